@@ -76,6 +76,14 @@ pub(crate) enum Error {
     TooExpensive,
     #[error("ERR too many of the hash's field names collide; use another name")]
     FieldsCollide,
+    #[error("ERR the collection is full")]
+    CollectionFull,
+    #[error("ERR at least 1 input key is needed for '{0}' command")]
+    NoInputKeys(&'static str),
+    #[error(
+        "ERR the command would read or copy too much: the limit is {MAX_OUTPUT_BYTES} bytes; nothing was applied"
+    )]
+    ProcedureTooLarge,
 
     #[error("NOSCRIPT No matching script. Please use EVAL.")]
     NoSuchScript,
@@ -178,6 +186,12 @@ impl From<StepError> for Error {
             StepError::OutputTooLarge => Self::OutputTooLarge,
             StepError::TooExpensive => Self::TooExpensive,
             StepError::FieldsCollide => Self::FieldsCollide,
+            StepError::CollectionFull => Self::CollectionFull,
+            StepError::ScoreIsNan => Self::Invalid("resulting score is not a number (NaN)"),
+            StepError::FieldNotAFloat => Self::Invalid("hash value is not a float"),
+            StepError::IncrementNotFinite => Self::Invalid("value is NaN or Infinity"),
+            StepError::NoSuchKey => Self::Invalid("no such key"),
+            StepError::IndexOutOfRange => Self::Invalid("index out of range"),
             StepError::PageUnknown => Self::ScriptReadsTooMuch,
         }
     }

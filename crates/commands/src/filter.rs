@@ -39,5 +39,8 @@ pub(crate) fn kind_name(kind: ValueType) -> &'static str {
     match kind {
         ValueType::String => "string",
         ValueType::Hash => "hash",
+        ValueType::Set => "set",
+        ValueType::SortedSet => "zset",
+        ValueType::List => "list",
     }
 }

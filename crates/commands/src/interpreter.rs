@@ -17,7 +17,7 @@ use crate::plan::{Plan, is};
 use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Protocol, RawCommand, Writer};
 use crate::table::{self, Action, Command, Control, Local, Scope};
-use crate::{Args, NodeInfo};
+use crate::{Args, NodeInfo, procedure};
 
 /// A reply that is already encoded in RESP.
 pub(crate) type Encoded = Cow<'static, [u8]>;
@@ -149,15 +149,10 @@ impl Interpreter {
 
     fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
         Ok(Some(match (command.action, &mut self.block) {
-            (Action::Data(planner), Some(block)) => {
-                block.queue(command.name, args, |plan| planner(plan, args));
-                Work::Reply(QUEUED)
-            }
-            (Action::Data(planner), None) => {
-                let mut plan = Plan::default();
-                let shape = planner(&mut plan, args)?;
-                Work::Run(plan, ReplyFormat::Command(shape))
-            }
+            (Action::Data(planner), _) => self.plan(command, args, |plan| planner(plan, args))?,
+            (Action::Procedure(parse), _) => self.plan(command, args, |plan| {
+                procedure::plan(plan, (command.name, command.writes), parse, args)
+            })?,
             (Action::Script(call), Some(block)) => {
                 block.queue_script(call.parse(args, self.client.login.rights(), node.scripts()), args);
                 Work::Reply(QUEUED)
@@ -185,6 +180,22 @@ impl Interpreter {
             },
             (Action::Control(control), _) => return self.control(control, args),
         }))
+    }
+
+    /// Queues a command in the open block, or else makes it a transaction of its own.
+    fn plan(
+        &mut self,
+        command: &Command,
+        args: Args,
+        planner: impl FnOnce(&mut Plan) -> Result<Shape, Error>,
+    ) -> Result<Work, Error> {
+        if let Some(block) = &mut self.block {
+            block.queue(command.name, args, planner);
+            return Ok(Work::Reply(QUEUED));
+        }
+        let mut plan = Plan::default();
+        let shape = planner(&mut plan)?;
+        Ok(Work::Run(plan, ReplyFormat::Command(shape)))
     }
 
     fn control(&mut self, control: Control, args: Args) -> Result<Option<Work>, Error> {

@@ -25,6 +25,7 @@ pub mod limits;
 mod login;
 mod node;
 mod plan;
+mod procedure;
 mod reply;
 mod resp;
 pub mod script;

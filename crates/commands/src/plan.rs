@@ -1,5 +1,7 @@
 //! Builds a transaction from commands, and enforces the size limits.
 
+use std::hash::{BuildHasher, RandomState};
+
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{Blob, Key, Op, Step, Token, TokenUse, Transaction, parse_integer};
 
@@ -18,6 +20,8 @@ pub(crate) struct Plan {
     payload_bytes: usize,
     /// The offset of [`Plan::command_number`].
     first_number: u32,
+    /// Set for a script's calls, which must draw the same elements when the script is run again.
+    pub seed: Option<u64>,
 }
 
 impl Plan {
@@ -35,6 +39,11 @@ impl Plan {
     /// A number for the next command, that no other in its transaction has.
     pub fn command_number(&self) -> u32 {
         self.first_number + self.steps().len() as u32
+    }
+
+    /// The seed for a command that picks elements at random. It travels in the step, so all replicas pick the same.
+    pub fn random_seed(&self) -> u64 {
+        self.seed.unwrap_or_else(|| RandomState::new().hash_one(()))
     }
 
     pub fn steps(&self) -> &[Step] {
@@ -102,7 +111,7 @@ pub(crate) fn value(word: &[u8]) -> Blob {
     Blob::new(word)
 }
 
-fn name(word: &[u8]) -> Result<Blob, Error> {
+pub(crate) fn name(word: &[u8]) -> Result<Blob, Error> {
     if word.len() > MAX_KEY_BYTES { Err(Error::KeyTooLarge) } else { Ok(value(word)) }
 }
 

@@ -4,12 +4,12 @@
 //! saved answer, even in the other version of RESP: the resent commands supply the shapes again.
 
 use skein_data::script::{Cause, ScriptFailure};
-use skein_data::{Answer, Blob, Key, Output, Rejection, ValueType};
+use skein_data::{Answer, Blob, Key, Output, Rejection, Score, ValueType};
 
 use crate::error::Error;
 use crate::filter::{Filter, kind_name};
 use crate::key_scan::KeyScan;
-use crate::resp::Writer;
+use crate::resp::{Writer, score_text};
 
 /// The outputs of some steps, with their positions.
 pub(crate) type Outputs<'a> = &'a [(u32, Output)];
@@ -31,10 +31,20 @@ pub(crate) enum Shape {
     Seconds,
     /// A whole hash.
     Fields(Columns),
-    /// A cursor, and the fields that pass.
-    Scan(Box<Filter>),
+    /// A cursor, and what passes the filter in a collection of this type.
+    Scan(ValueType, Box<Filter>),
     /// The keys that a walk has found. The session gives it the outputs as they come.
     Keys(Box<KeyScan>),
+    /// The first item of an array, or null if it has none.
+    OnlyItem,
+    /// An array as a set.
+    Set,
+    /// An array in which each name is followed by its value or score.
+    Pairs,
+    /// An array, or the null array for `Nil`.
+    NullableArray,
+    /// For `ZMPOP`: a key and its pairs, or the null array.
+    KeyAndPairs,
     /// 1 for a commit, and 0 for a conflict.
     AllOrNone,
     /// `OK`. The outputs are the versions of these keys, for the session to remember.
@@ -143,7 +153,7 @@ impl ReplyFormat {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Block(queued) => size_of_val(&queued[..]),
-            Self::Command(Shape::Scan(filter)) => filter.size_bytes(),
+            Self::Command(Shape::Scan(_, filter)) => filter.size_bytes(),
             Self::Command(Shape::Keys(scan)) => scan.size_bytes(),
             Self::Command(Shape::Watch(keys)) => size_of_val(&keys[..]),
             Self::Command(_) => 0,
@@ -183,8 +193,16 @@ impl Shape {
                 other => out.output(other),
             },
             Self::Fields(columns) => write_fields(*columns, first, out),
-            Self::Scan(filter) => write_scan(filter, first, out),
+            Self::Scan(value_type, filter) => write_scan(*value_type, filter, first, out),
             Self::Keys(scan) => scan.write(out),
+            Self::OnlyItem => out.output(first.items().first().unwrap_or(&Output::Nil)),
+            Self::Set => out.set(first.items().len()).outputs(first.items()),
+            Self::Pairs => out.pairs(first.items()),
+            Self::NullableArray if matches!(first, Output::Array(_)) => out.output(first),
+            Self::KeyAndPairs if first.items().len() == 2 => {
+                out.array(2).output(&first.items()[0]).nested_pairs(first.items()[1].items())
+            }
+            Self::NullableArray | Self::KeyAndPairs => out.null_array(),
             Self::AllOrNone => out.integer(1),
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
@@ -203,12 +221,25 @@ fn write_fields<'a, 'w>(columns: Columns, output: &Output, out: &'a mut Writer<'
     })
 }
 
-fn write_scan<'a, 'w>(filter: &Filter, output: &Output, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+fn write_scan<'a, 'w>(
+    value_type: ValueType,
+    filter: &Filter,
+    output: &Output,
+    out: &'a mut Writer<'w>,
+) -> &'a mut Writer<'w> {
     let passes = filter.compile();
-    let (next, words): (u64, Vec<&Blob>) = match output {
+    let (next, words): (u64, Vec<Blob>) = match output {
         Output::Fields { next, fields } => {
             let passing = fields.iter().filter(|(name, _)| passes(name, ValueType::String));
-            ((*next).into(), passing.flat_map(|(name, value)| [name, value]).collect())
+            let shown = |value: &Blob| match value_type {
+                ValueType::Set => None,
+                ValueType::SortedSet => Score::from_bytes(value).map(|score| score_text(score).into()),
+                _ => Some(value.clone()),
+            };
+            (
+                (*next).into(),
+                passing.flat_map(|(name, value)| [Some(name.clone()), shown(value)]).flatten().collect(),
+            )
         }
         _ => Default::default(),
     };

@@ -22,6 +22,8 @@ pub enum Condition {
     AtMost(i64),
     /// The key still has the version that [`Op::Version`] saw.
     Unchanged(Option<Version>),
+    /// The test holds for this field of a hash, as if the field were a key. Only for requirements.
+    Field(Box<(Blob, Condition)>),
 }
 
 impl Condition {
@@ -34,6 +36,16 @@ impl Condition {
             Self::AtLeast(bound) => counter(record)? >= *bound,
             Self::AtMost(bound) => counter(record)? <= *bound,
             Self::Unchanged(version) => record.map(|record| record.version) == *version,
+            Self::Field(_) => unreachable!("the executor looks up the field, and applies the inner test"),
         })
+    }
+
+    /// The size of the values that it carries.
+    pub(crate) fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Equals(value) | Self::Differs(value) => value.len(),
+            Self::Field(test) => test.0.len() + test.1.payload_bytes(),
+            _ => 0,
+        }
     }
 }

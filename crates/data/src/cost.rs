@@ -70,7 +70,8 @@ impl Record {
         match &self.value {
             Value::String(value) => value.len().saturating_sub(MAX_INTEGER_BYTES),
             Value::Token(token) => token.answer.size_bytes(),
-            Value::Hash(hash) => hash.inline_bytes(),
+            Value::Collection(collection) => collection.inline_bytes(),
+            Value::Node(node) => node.size_bytes(),
             Value::Page(page) => page.size_bytes(),
             Value::LargeField(field) => field.0.len() + field.1.len(),
             Value::FreeSlot(_) => 0,

@@ -76,7 +76,7 @@ impl<V: View> Executor<'_, V> {
     pub fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {
         Ok(Some(match op {
             Op::Guard(_) | Op::Require(_) | Op::Expect(_) | Op::Fail(_) => return Ok(None),
-            Op::Return(reply) => Output::String(reply.clone()),
+            Op::Return(output) => output.clone(),
             Op::Token(_) => unreachable!("a batch is split into its members before they run"),
             Op::Eval(_) => unreachable!("a script is run before its transaction is sent"),
             Op::Get => string(self.get(key)?.as_ref())?.cloned().map_or(Output::Nil, Output::String),
@@ -113,7 +113,7 @@ impl<V: View> Executor<'_, V> {
             }
             Op::Expiry(op) => self.expiry_step(key, op)?,
             Op::String(op) => self.string_step(key, op)?,
-            Op::Hash(op) => self.hash_step(key, op)?,
+            Op::Collection(op) => self.collection_step(key, op)?,
             Op::Msetnx(op) => return self.msetnx_step(key, op),
             Op::Flush => {
                 (self.flushed, self.spent, self.written) = (true, self.cost(), WriteSet::default());

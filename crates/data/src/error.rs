@@ -19,7 +19,7 @@ pub enum StepError {
     FieldNotAnInteger,
     /// The part would cost more than [`MAX_COST_BYTES`](crate::limits::MAX_COST_BYTES).
     TooExpensive,
-    /// A hash has too many fields whose names were chosen to hash alike.
+    /// A hash table has too many fields whose names were chosen to hash alike.
     FieldsCollide,
     /// The node that runs a script lacks a page of a collection. Shards never report this.
     PageUnknown,
@@ -27,6 +27,25 @@ pub enum StepError {
     NotAFloat,
     /// The sum is infinite, or not a number.
     NotFinite,
+    /// A collection has used all of its slots.
+    CollectionFull,
+    /// The sum of two scores is NaN.
+    ScoreIsNan,
+    /// The step needs a key that exists.
+    NoSuchKey,
+    /// The list has no element at that index.
+    IndexOutOfRange,
+    /// The field does not spell a floating-point number.
+    FieldNotAFloat,
+    /// The increment for a field is infinite.
+    IncrementNotFinite,
+}
+
+impl StepError {
+    /// Whether the step may have been left half done. A script must not continue after such an error.
+    pub fn is_fatal(self) -> bool {
+        matches!(self, Self::TooExpensive | Self::FieldsCollide | Self::PageUnknown | Self::CollectionFull)
+    }
 }
 
 /// Why a transaction changed nothing. If there are several reasons, the client is told the first in this order.

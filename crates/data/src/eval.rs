@@ -24,9 +24,27 @@ pub struct Eval {
     pub is_merged: bool,
     /// Its node has seen it write before. This only chooses the quicker way to run it.
     pub has_written: bool,
+    /// It is a *procedure*: a built-in command whose writes depend on what it reads of other keys, such as `SMOVE`. It runs
+    /// like a script. `source` is the command's name, and `words` are its arguments.
+    pub is_procedure: bool,
 }
 
 impl Eval {
+    /// A call of the procedure `command`. Its user's rights have been checked.
+    pub fn procedure(command: &str, words: Vec<Blob>, writes: bool) -> Self {
+        Self {
+            sha1: [0; 20],
+            source: Some(command.into()),
+            words,
+            keys: 0,
+            rights: Rights::ReadWrite,
+            is_read_only: !writes,
+            is_merged: false,
+            has_written: true,
+            is_procedure: true,
+        }
+    }
+
     /// The [cost](crate::Cost) that takes about as long as this many steps of the interpreter.
     pub const fn work_bytes(steps: u64) -> u64 {
         4 * steps

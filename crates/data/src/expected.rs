@@ -31,16 +31,41 @@ impl Expected {
             Ok(Output::String(value)) if value.len() > MAX_EXPECTED_BYTES => {
                 Self::Digest(xxh3_128(value).to_le_bytes())
             }
-            Ok(Output::Fields { next, fields }) => {
+            Ok(output @ (Output::Fields { .. } | Output::Array(_))) => {
                 let mut hasher = Xxh3::new();
-                hasher.update(&next.to_le_bytes());
-                for word in fields.iter().flat_map(|(name, value)| [name, value]) {
-                    hasher.update(&(word.len() as u32).to_le_bytes());
-                    hasher.update(word);
-                }
+                digest(output, &mut hasher);
                 Self::Digest(hasher.digest128().to_le_bytes())
             }
             Ok(small) => Self::Output(small.clone()),
+        }
+    }
+}
+
+/// Feeds an output to `hasher`, so that no two outputs of one operation give the same bytes. This is a stored format.
+fn digest(output: &Output, hasher: &mut Xxh3) {
+    let mut put = |tag: u8, number: u64, bytes: &[u8]| {
+        hasher.update(&[tag]);
+        hasher.update(&number.to_le_bytes());
+        hasher.update(bytes);
+    };
+    match output {
+        Output::Nil => put(0, 0, &[]),
+        Output::Integer(number) => put(1, *number as u64, &[]),
+        Output::Score(score) => put(2, score.get().to_bits(), &[]),
+        Output::String(value) => put(3, value.len() as u64, value),
+        Output::Fields { next, fields } => {
+            put(4, (*next).into(), &[]);
+            fields
+                .iter()
+                .flat_map(|(name, value)| [name, value])
+                .for_each(|word| put(3, word.len() as u64, word));
+        }
+        Output::Array(items) => {
+            put(5, items.len() as u64, &[]);
+            items.iter().for_each(|item| digest(item, hasher));
+        }
+        Output::Version(_) | Output::Type(_) | Output::Walked(_) => {
+            unreachable!("no array holds such an output")
         }
     }
 }

@@ -20,7 +20,7 @@ pub enum Space {
     Data,
     /// `ONCE` tokens.
     Token,
-    /// The pages of large hashes.
+    /// The pages and slots of large collections.
     Page,
     /// The expiry index: an entry for each deadline that a key was given.
     Deadline,

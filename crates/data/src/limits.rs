@@ -14,6 +14,8 @@ pub const MAX_PART_WHEN_FULL_BYTES: usize = 512 << 10;
 pub const MAX_OUTPUT_BYTES: usize = 8 << 20;
 /// What each field of a hash counts for besides its name and its value.
 pub const FIELD_OVERHEAD_BYTES: usize = 48;
+/// What each element in a step or in an array output counts for besides its own bytes.
+pub const ELEMENT_OVERHEAD_BYTES: usize = 32;
 /// The most that a transaction may [cost](crate::Cost) on one shard. Only running it shows that, so it is the one limit
 /// besides the outputs' that shards check.
 pub const MAX_COST_BYTES: u64 = 32 << 20;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use crate::{Due, Hash, Key, Record, Space, View, Walk, WalkResult, Write, cursor_at, slot_of};
+use crate::{Collection, Due, Key, Record, Space, View, Walk, WalkResult, Write, cursor_at, slot_of};
 
 /// A shard's records, or a whole database's.
 pub type Records = BTreeMap<Key, Record>;
@@ -19,7 +19,7 @@ impl View for Records {
 pub trait MapStore {
     /// Makes the changes, in order.
     fn write(&mut self, writes: Vec<Write>);
-    /// Drops the pages that no hash needs, and returns whether there were any.
+    /// Drops the pages that no collection needs, and returns whether there were any.
     fn drop_orphans(&mut self) -> bool;
     /// The expiry index, up to a time.
     fn due(&self, now_ms: u64) -> Vec<Due>;
@@ -41,7 +41,7 @@ impl MapStore for Records {
     fn drop_orphans(&mut self) -> bool {
         let find = |key: &Key| Ok::<_, Infallible>(View::get(self, key));
         let is_orphan =
-            |key: &&Key| key.space == Space::Page && Hash::needs_page(&key.name, find) == Ok(false);
+            |key: &&Key| key.space == Space::Page && Collection::needs_page(&key.name, find) == Ok(false);
         let orphans: Vec<_> = self.keys().filter(is_orphan).cloned().collect();
         orphans.iter().filter_map(|key| self.remove(key)).count() > 0
     }

@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::eval::Eval;
 use crate::expected::Expected;
-use crate::{Blob, Condition, ExpiryOp, HashOp, MsetnxOp, StringOp, TokenUse, Walk};
+use crate::{
+    Blob, CollectionOp, Condition, Contents, ExpiryOp, HashOp, ListOp, MsetnxOp, Output, RangeQuery, SetOp,
+    SortedSetOp, StringOp, TokenUse, ValueType, Walk,
+};
 
 /// One operation. This is a stored format: add variants only at the end.
 ///
@@ -42,8 +45,8 @@ pub enum Op {
     Type,
     /// Reads or changes the key's deadline.
     Expiry(Box<ExpiryOp>),
-    /// Reads or changes a hash.
-    Hash(Box<HashOp>),
+    /// Reads or changes a hash, a set, a sorted set or a list.
+    Collection(Box<CollectionOp>),
     /// Removes all keys. Its own key is [`Key::all`](crate::Key::all), and it goes to every shard. No output.
     Flush,
     /// One batch of a walk over all keys. It is the only step of its request; see [`Walk::request`].
@@ -55,8 +58,8 @@ pub enum Op {
     /// Compares the result of the previous step, which has the same key, with what a script saw. If they differ, the
     /// transaction is stale.
     Expect(Expected),
-    /// Outputs a script's reply. Its key only says which shard does that.
-    Return(Blob),
+    /// Outputs the result of a script or a procedure. Its key only says which shard does that.
+    Return(Output),
     /// Undoes the transaction with a script's error, unless it is stale or rejected. It comes last, and its key only says which shard does that.
     Fail(Blob),
     /// Reads or changes a part of a string.
@@ -66,6 +69,17 @@ pub enum Op {
 }
 
 impl Op {
+    /// The operation that outputs a whole value of this type.
+    pub fn read_all(value_type: ValueType) -> Self {
+        match value_type {
+            ValueType::String => Self::Get,
+            ValueType::Hash => HashOp::All.into(),
+            ValueType::Set => SetOp::All.into(),
+            ValueType::SortedSet => SortedSetOp::Range(RangeQuery::ALL).into(),
+            ValueType::List => ListOp::Range(0, -1).into(),
+        }
+    }
+
     /// Whether the operation can change its key.
     pub fn writes(&self) -> bool {
         match self {
@@ -76,7 +90,7 @@ impl Op {
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) => false,
             Self::Expiry(op) => !op.only_reads(),
             Self::String(op) => op.writes(),
-            Self::Hash(op) => op.writes(),
+            Self::Collection(op) => op.writes(),
             Self::Msetnx(op) => op.value().is_some(),
         }
     }
@@ -88,7 +102,7 @@ impl Op {
 
     /// Whether it can put values in a verdict, and not just a number or the like.
     pub(crate) fn outputs_value(&self) -> bool {
-        matches!(self, Self::Get | Self::GetIfString | Self::Hash(_) | Self::Walk(_))
+        matches!(self, Self::Get | Self::GetIfString | Self::Collection(_) | Self::Walk(_))
             || matches!(self, Self::String(op) if op.outputs_value())
             || !self.uses_key()
     }
@@ -106,22 +120,19 @@ impl Op {
 
     /// The bytes of the values that it carries.
     pub fn payload_bytes(&self) -> usize {
-        let compared = |condition: &Condition| match condition {
-            Condition::Equals(value) | Condition::Differs(value) => value.len(),
-            _ => 0,
-        };
         match self {
-            Self::Guard(condition) | Self::Require(condition) => compared(condition),
-            Self::SetIf(condition, value) => compared(condition) + value.len(),
-            Self::Set(value) | Self::Append(value) | Self::Return(value) | Self::Fail(value) => value.len(),
+            Self::Guard(condition) | Self::Require(condition) => condition.payload_bytes(),
+            Self::SetIf(condition, value) => condition.payload_bytes() + value.len(),
+            Self::Set(value) | Self::Append(value) | Self::Fail(value) => value.len(),
+            Self::Return(output) => output.payload_bytes(),
             Self::Eval(eval) => eval.size_bytes(),
             Self::Expiry(op) => match &**op {
                 ExpiryOp::Set { value, condition, .. } => {
-                    value.len() + condition.as_ref().map_or(0, compared)
+                    value.len() + condition.as_ref().map_or(0, Condition::payload_bytes)
                 }
                 _ => 0,
             },
-            Self::Hash(op) => op.payload_bytes(),
+            Self::Collection(op) => op.payload_bytes(),
             Self::String(op) => op.payload_bytes(),
             Self::Msetnx(op) => op.value().map_or(0, |value| value.len()),
             _ => 0,
@@ -141,14 +152,20 @@ impl From<StringOp> for Op {
     }
 }
 
-impl From<HashOp> for Op {
-    fn from(op: HashOp) -> Self {
-        Self::Hash(Box::new(op))
-    }
-}
-
 impl From<MsetnxOp> for Op {
     fn from(op: MsetnxOp) -> Self {
         Self::Msetnx(Box::new(op))
     }
 }
+
+macro_rules! from_collection_op {
+    ($($source:ty => $variant:ident),*) => {$(
+        impl From<$source> for Op {
+            fn from(op: $source) -> Self {
+                Self::Collection(Box::new(CollectionOp::$variant(op)))
+            }
+        }
+    )*};
+}
+
+from_collection_op!(HashOp => Hash, SetOp => Set, SortedSetOp => SortedSet, ListOp => List, Contents => Store);

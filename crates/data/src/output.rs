@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::FIELD_OVERHEAD_BYTES;
-use crate::{Blob, Version};
+use crate::limits::{ELEMENT_OVERHEAD_BYTES, FIELD_OVERHEAD_BYTES};
+use crate::{Blob, Score, Version};
 
 /// The types of value that clients know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -12,6 +12,12 @@ pub enum ValueType {
     String,
     /// A hash.
     Hash,
+    /// A set.
+    Set,
+    /// A sorted set.
+    SortedSet,
+    /// A list.
+    List,
 }
 
 /// Fields and their values, in the order of their names.
@@ -30,7 +36,7 @@ pub enum Output {
     Version(Option<Version>),
     /// The type of a key's value.
     Type(ValueType),
-    /// Some or all of a hash.
+    /// Some or all of a hash table.
     Fields {
         /// The cursor from which to go on, or 0 at the end.
         next: u32,
@@ -39,6 +45,10 @@ pub enum Output {
     },
     /// What a walk has found.
     Walked(Box<WalkResult>),
+    /// A sorted set's score.
+    Score(Score),
+    /// Several outputs, such as a range of elements.
+    Array(Vec<Output>),
 }
 
 /// What some legs of a walk have found.
@@ -58,6 +68,40 @@ pub struct WalkResult {
 pub(crate) const OUTPUT_BYTES: usize = 8;
 
 impl Output {
+    /// A count, a length or a rank.
+    pub fn count(count: u64) -> Self {
+        Self::Integer(count as i64)
+    }
+
+    /// 1 for true, and 0 for false.
+    pub fn flag(yes: bool) -> Self {
+        Self::Integer(yes.into())
+    }
+
+    /// The string, if it is one.
+    pub fn string(&self) -> Option<&Blob> {
+        if let Self::String(value) = self { Some(value) } else { None }
+    }
+
+    /// The strings in an array.
+    pub fn elements(&self) -> Vec<Blob> {
+        self.items().iter().filter_map(Self::string).cloned().collect()
+    }
+
+    /// The scores and members in an array in which each member is followed by its score.
+    pub fn scored_members(&self) -> Vec<(Score, Blob)> {
+        let scored = |pair: &[Self]| match pair {
+            [Self::String(member), Self::Score(score)] => Some((*score, member.clone())),
+            _ => None,
+        };
+        self.items().chunks(2).filter_map(scored).collect()
+    }
+
+    /// The items, if it is an array. Any other output has none.
+    pub fn items(&self) -> &[Self] {
+        if let Self::Array(items) = self { items } else { &[] }
+    }
+
     pub(crate) fn size_bytes_of(outputs: &[(u32, Self)]) -> usize {
         let size_bytes = |output: &Self| match output {
             Self::Walked(walked) => walked.keys.iter().map(|(name, _)| OUTPUT_BYTES + name.len()).sum(),
@@ -71,6 +115,9 @@ impl Output {
             Self::String(value) => value.len(),
             Self::Fields { fields, .. } => {
                 fields.iter().map(|(name, value)| name.len() + value.len() + FIELD_OVERHEAD_BYTES).sum()
+            }
+            Self::Array(items) => {
+                items.iter().map(|item| ELEMENT_OVERHEAD_BYTES + item.payload_bytes()).sum()
             }
             _ => 0,
         }

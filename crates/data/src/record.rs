@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::failure::ScriptFailure;
 use crate::limits::MAX_INTEGER_BYTES;
 use crate::{
-    Blob, Hash, Key, Output, Page, Rejection, RetryReason, ShardTime, StepError, ValueType, Version,
+    Blob, Collection, Key, Node, Output, Page, Rejection, RetryReason, ShardTime, StepError, ValueType,
+    Version,
 };
 
 /// A value with its type. This is a stored format: add variants only at the end.
@@ -20,20 +21,22 @@ pub enum Value {
     String(Blob),
     /// The saved answer of a `ONCE` token.
     Token(Box<TokenRecord>),
-    /// A Redis hash.
-    Hash(Arc<Hash>),
-    /// Some fields of a large hash.
+    /// The header of a hash, a set, a sorted set or a list.
+    Collection(Arc<Collection>),
+    /// Some fields of a large hash table.
     Page(Arc<Page>),
-    /// The name and the value of a hash's large field.
+    /// The name and the value of a hash table's large field.
     LargeField(Box<(Blob, Blob)>),
-    /// An overflow record of a hash that is not in use, and the next such.
+    /// A collection's slot that is not in use, and the next one in its free list.
     FreeSlot(Option<u32>),
+    /// A node of a large list or sorted set.
+    Node(Arc<Node>),
 }
 
 impl Value {
     /// The type of an ordinary key's value.
     pub fn kind(&self) -> ValueType {
-        if matches!(self, Self::Hash(_)) { ValueType::Hash } else { ValueType::String }
+        if let Self::Collection(collection) = self { collection.value_type } else { ValueType::String }
     }
 
     /// An auxiliary record, such as a page. The version and the deadline of its owning key apply to it.
@@ -91,10 +94,22 @@ pub enum Answer {
 pub struct Snapshot {
     /// The transaction's time on that shard.
     pub time: ShardTime,
-    /// The pages of a hash come after its key.
+    /// The pages of a collection come after its key.
     pub records: Vec<(Key, Option<Record>)>,
     /// The first key whose records are incomplete, because of the shard's output quota or the cost limit.
     pub truncated_at: Option<Key>,
+}
+
+impl Collection {
+    /// Whether the page or slot called `name` is still in use. `find` looks up the key that it was written for.
+    pub fn needs_page<E>(
+        name: &[u8],
+        find: impl FnOnce(&Key) -> Result<Option<Record>, E>,
+    ) -> Result<bool, E> {
+        let (owner, number) = Self::in_page_name(name);
+        let value = find(&Key::data(owner))?.map(|record| record.value);
+        Ok(matches!(value, Some(Value::Collection(collection)) if collection.has_page(number)))
+    }
 }
 
 impl Record {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, RECORD_COST_BYTES};
-use skein_data::{Cost, Key, Op, Record, Step};
+use skein_data::{Cost, Key, Record};
 use skein_env::mpsc;
 use skein_env::sync::Mutex;
 use skein_env::thread;
@@ -186,21 +186,9 @@ impl Prefetcher {
             (cost.total_bytes() <= CHEAP_COST_BYTES && cost.bytes <= MAX_CHEAP_BYTES).then_some(record)
         };
         let is_done =
-            share.fetch(self.store.applied(), &mut look) && fetch_pages(&share.steps, &mut look).is_some();
+            share.fetch(self.store.applied(), &mut look) && share.prefetch_pages(CHEAP_COST_BYTES, &mut look);
         if is_done { Ok(()) } else { Err(reason) }
     }
-}
-
-/// Calls `look` with the pages of hashes that will be read. To name one takes the hash's own record.
-fn fetch_pages(steps: &[Step], look: &mut impl FnMut(&Key) -> Option<Option<Record>>) -> Option<()> {
-    for Step { key, op, .. } in steps {
-        if let Op::Hash(op) = op
-            && let Some(record) = look(key)?
-        {
-            op.prefetch(key, &record, look)?;
-        }
-    }
-    Some(())
 }
 
 fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: u64) {
@@ -240,7 +228,7 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
         (is_intact && cost.total_bytes() <= MAX_COST_BYTES).then(|| record.clone())
     };
     if share.lookups().all(|(_, key)| look(key).is_some()) {
-        fetch_pages(&share.steps, &mut look);
+        share.prefetch_pages(MAX_COST_BYTES, &mut look);
     }
     is_intact
 }

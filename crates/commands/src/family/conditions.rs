@@ -9,9 +9,20 @@ use crate::error::Error;
 use crate::plan::{Plan, integer, is, value};
 use crate::reply::{ReplyFormat, Shape};
 
-/// `REQUIRE key EXISTS | ABSENT | EQ value | NE value | GE integer | LE integer`
+/// `REQUIRE key [FIELD field] test`
 pub fn require(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
-    let condition = match args[1..] {
+    let condition = match &args[1..] {
+        [option, field, words @ ..] if is(option, "FIELD") => {
+            Condition::Field(Box::new((value(field), test(words)?)))
+        }
+        words => test(words)?,
+    };
+    plan.push(args[0], Op::Require(condition)).map(|()| Shape::Ok)
+}
+
+/// `EXISTS | ABSENT | EQ value | NE value | GE integer | LE integer`
+fn test(words: Args) -> Result<Condition, Error> {
+    Ok(match *words {
         [test] if is(test, "ABSENT") => Condition::Absent,
         [test] if is(test, "EXISTS") => Condition::Exists,
         [test, word] if is(test, "EQ") => Condition::Equals(value(word)),
@@ -19,8 +30,7 @@ pub fn require(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
         [test, word] if is(test, "GE") => Condition::AtLeast(integer(word)?),
         [test, word] if is(test, "LE") => Condition::AtMost(integer(word)?),
         _ => return Err(Error::Syntax),
-    };
-    plan.push(args[0], Op::Require(condition)).map(|()| Shape::Ok)
+    })
 }
 
 /// `EXEC [IFEQ key value | IFNE key value | NX key | XX key]...`

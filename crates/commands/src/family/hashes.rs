@@ -1,19 +1,14 @@
 //! Hashes.
 
-use skein_data::HashOp;
+use skein_data::{HashOp, ValueType};
 
+use super::collections::{Planned, one, random};
 use super::scan::ScanOptions;
 use super::strings::pairs;
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, integer, value};
 use crate::reply::{Columns, Shape};
-
-type Planned = Result<Shape, Error>;
-
-fn one(plan: &mut Plan, args: Args, op: HashOp, shape: Shape) -> Planned {
-    plan.push(args[0], op.into()).map(|()| shape)
-}
 
 pub fn hget(plan: &mut Plan, args: Args) -> Planned {
     one(plan, args, HashOp::Get(value(args[1])), Shape::First)
@@ -44,11 +39,20 @@ pub fn hvals(plan: &mut Plan, args: Args) -> Planned {
     one(plan, args, HashOp::All, Shape::Fields(Columns::Values))
 }
 
+pub fn hstrlen(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::ValueLength(value(args[1])), Shape::First)
+}
+
+/// `HRANDFIELD key [count [WITHVALUES]]`
+pub fn hrandfield(plan: &mut Plan, args: Args) -> Planned {
+    let (sample, with_values, shape) = random(plan, args, Some("WITHVALUES"))?;
+    one(plan, args, HashOp::Random { sample, with_values }, shape)
+}
+
 /// `HSCAN key cursor [MATCH pattern] [COUNT count]`
 pub fn hscan(plan: &mut Plan, args: Args) -> Planned {
-    let ScanOptions { cursor, count, filter } = ScanOptions::parse(&args[1..], false)?;
-    let cursor = cursor.try_into().unwrap_or(u32::MAX);
-    one(plan, args, HashOp::Scan { cursor, count }, Shape::Scan(Box::new(filter)))
+    let (cursor, count, shape) = ScanOptions::of_collection(args, ValueType::Hash)?;
+    one(plan, args, HashOp::Scan { cursor, count }, shape)
 }
 
 fn set_all(name: &'static str, plan: &mut Plan, args: Args) -> Result<(), Error> {
@@ -75,4 +79,8 @@ pub fn hdel(plan: &mut Plan, args: Args) -> Planned {
 
 pub fn hincrby(plan: &mut Plan, args: Args) -> Planned {
     one(plan, args, HashOp::Increment(value(args[1]), integer(args[2])?), Shape::First)
+}
+
+pub fn hincrbyfloat(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::IncrementFloat(value(args[1]), value(args[2])), Shape::First)
 }

@@ -1,15 +1,21 @@
 //! What each command does, by family. The table has checked the arity before any of this runs.
 
+pub(crate) mod algebra;
 pub(crate) mod bits;
 pub(crate) mod cluster;
+mod collections;
 pub(crate) mod conditions;
 pub(crate) mod connection;
+pub(crate) mod copy;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;
+pub(crate) mod lists;
 pub(crate) mod scan;
 pub(crate) mod scripts;
 pub(crate) mod server;
+pub(crate) mod sets;
+pub(crate) mod sorted_sets;
 pub(crate) mod strings;
 
 use crate::NodeInfo;

@@ -1,6 +1,6 @@
 //! `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE`, which walk over all keys.
 
-use skein_data::{Blob, Key, Op, SLOTS, Walk, cursor_at};
+use skein_data::{Blob, Key, Op, SLOTS, ValueType, Walk, cursor_at};
 
 use crate::Args;
 use crate::error::Error;
@@ -42,6 +42,12 @@ impl ScanOptions {
             }
         }
         Ok(options)
+    }
+
+    /// Parses `key cursor [MATCH pattern] [COUNT count]`. Returns the cursor, the count and the reply's shape.
+    pub fn of_collection(args: Args, value_type: ValueType) -> Result<(u32, u32, Shape), Error> {
+        let Self { cursor, count, filter } = Self::parse(&args[1..], false)?;
+        Ok((cursor.try_into().unwrap_or(u32::MAX), count, Shape::Scan(value_type, Box::new(filter))))
     }
 }
 

@@ -53,7 +53,17 @@ impl Call {
         let source = cached.map(|cached| cached.source);
         let is_read_only = self.is_read_only || source.as_deref().is_some_and(skein_lua::is_read_only);
         let words = words.iter().map(|word| Blob::new(word)).collect();
-        Ok(Eval { sha1, source, words, keys, rights, is_read_only, is_merged: false, has_written })
+        Ok(Eval {
+            sha1,
+            source,
+            words,
+            keys,
+            rights,
+            is_read_only,
+            is_merged: false,
+            has_written,
+            is_procedure: false,
+        })
     }
 }
 

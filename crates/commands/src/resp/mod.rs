@@ -7,4 +7,4 @@ mod writer;
 
 pub(crate) use buffer::Buffer;
 pub(crate) use reader::{RawCommand, Reader};
-pub(crate) use writer::{Protocol, Writer};
+pub(crate) use writer::{Protocol, Writer, score_text};

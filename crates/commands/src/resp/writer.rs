@@ -1,6 +1,6 @@
 //! Writes replies. This is the only place that knows how RESP2 and RESP3 differ.
 
-use skein_data::{Output, parse_integer};
+use skein_data::{Output, Score, parse_integer};
 
 use crate::error::Error;
 
@@ -46,10 +46,36 @@ impl Writer<'_> {
         self.line(b'$', text.len()).raw(text).raw(b"\r\n")
     }
 
+    pub fn score(&mut self, score: Score) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(score_text(score)),
+            Protocol::Resp3 => self.raw(b",").raw(&score_text(score)).raw(b"\r\n"),
+        }
+    }
+
+    /// The items of an aggregate whose header has been written.
+    pub fn outputs(&mut self, items: &[Output]) -> &mut Self {
+        items.iter().fold(self, Self::output)
+    }
+
+    /// Alternating items as an array of pairs in RESP3, and as a flat array in RESP2.
+    pub fn pairs(&mut self, items: &[Output]) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.array(items.len()).outputs(items),
+            Protocol::Resp3 => self.nested_pairs(items),
+        }
+    }
+
+    pub fn nested_pairs(&mut self, items: &[Output]) -> &mut Self {
+        items.chunks_exact(2).fold(self.array(items.len() / 2), |out, pair| out.array(2).outputs(pair))
+    }
+
     pub fn output(&mut self, output: &Output) -> &mut Self {
         match output {
             Output::Integer(n) => self.integer(*n),
             Output::String(value) => self.bulk(value),
+            Output::Score(score) => self.score(*score),
+            Output::Array(items) => self.array(items.len()).outputs(items),
             Output::Walked(walked) => self.integer(walked.count),
             Output::Nil | Output::Version(_) | Output::Type(_) | Output::Fields { .. } => self.null(),
         }
@@ -142,4 +168,11 @@ impl Writer<'_> {
         self.bytes.push(marker);
         self.raw(itoa::Buffer::new().format(n).as_bytes()).raw(b"\r\n")
     }
+}
+
+/// A score with 17 significant digits, as Redis 7.0 prints it.
+pub(crate) fn score_text(score: Score) -> Vec<u8> {
+    let mut text = Vec::new();
+    skein_lua::write_general(&mut text, score.get(), 17);
+    text
 }

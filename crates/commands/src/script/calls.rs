@@ -11,6 +11,7 @@ use crate::error::Error;
 use crate::family::{connection, server};
 use crate::login::Login;
 use crate::plan::Plan;
+use crate::procedure::{Access, Procedure};
 use crate::resp::{Protocol, Writer};
 use crate::table::{self, Action, Command, Planner, Scope};
 
@@ -37,7 +38,12 @@ impl Host for Calls<'_, '_> {
         match result {
             Ok(()) => {}
             // These can leave a command half done, or the transaction without room, so no `pcall` may go on.
-            Err(error @ (Error::TooExpensive | Error::TransactionTooLarge | Error::FieldsCollide)) => {
+            Err(
+                error @ (Error::TooExpensive
+                | Error::TransactionTooLarge
+                | Error::FieldsCollide
+                | Error::CollectionFull),
+            ) => {
                 self.fatal = Some(error);
                 return Err(Stop);
             }
@@ -57,6 +63,11 @@ impl<'r, 'a> Calls<'r, 'a> {
         let (command, args) = self.admit(words)?;
         match (command.action, command.scope, command.name) {
             (Action::Data(planner), Scope::Anywhere | Scope::InBlock, _) => self.run(planner, args, out)?,
+            (Action::Procedure(parse), ..) => {
+                let (Procedure { shape, body }, position) =
+                    (parse(args)?, call_position(self.position, self.count));
+                shape.write(&[(position, body(&mut Access { recorder: self.recorder, position })?)], out);
+            }
             (_, _, "time") => server::write_time(self.unix_us, out),
             (_, _, "ping") => connection::write_pong(args, out)?,
             (_, _, "echo") => _ = out.bulk(args[0]),
@@ -86,6 +97,9 @@ impl<'r, 'a> Calls<'r, 'a> {
     fn run(&mut self, planner: Planner, args: Args, out: &mut Writer) -> Result<(), Error> {
         let Self { plan, recorder, outputs, .. } = self;
         plan.start_call(recorder.steps());
+        plan.seed = Some(
+            self.unix_us.rotate_left(32) ^ u64::from(self.position).rotate_left(16) ^ u64::from(self.count),
+        );
         outputs.clear();
         let shape = planner(plan, args)?;
         if !recorder.has_room(plan.steps()) {

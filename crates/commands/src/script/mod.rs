@@ -11,9 +11,9 @@ mod run;
 use std::sync::Arc;
 
 use skein_data::script::{Cause, Expected, ScriptFailure, ScriptRun};
-use skein_data::{Answer, HashOp, Key, Op, Rejection, SlotMap, Step, Transaction};
+use skein_data::{Answer, Key, Op, Rejection, SlotMap, Step, Transaction};
 
-use self::position::split_position;
+use self::position::{PROCEDURE_CALL, split_position};
 use self::read_cache::ReadCache;
 use self::run::{Limits, Run};
 pub use self::run::{rerun, rerun_by};
@@ -147,7 +147,7 @@ impl Execution {
             // A resend gets its saved answer even from a node that lacks the script. Otherwise this attempt is stale.
             let Some(token) = &self.program.token else { return Next::Answer(answer) };
             let mut run = Run::default();
-            run.fetch(Op::Exists, [Key::data(token.key.name.clone())]);
+            run.fetch([(Op::Exists, Key::data(token.key.name.clone()))]);
             return Next::Commit(self.transaction(run).into());
         }
         if self.runs > 0 && !self.is_fetching {
@@ -196,9 +196,8 @@ impl Execution {
 
     fn attempt(&mut self, mut run: Run, only_reads: bool, slots: &SlotMap) -> Attempt {
         if run.has_missed && self.runs > 1 {
-            let hashes =
-                run.missed_keys().into_iter().filter(|key| self.read_cache.is_better_fetched_whole(key));
-            run.fetch(HashOp::All.into(), hashes);
+            let whole = |key| Some((Op::read_all(self.read_cache.better_fetched_whole(&key)?), key));
+            run.fetch(run.missed_keys().into_iter().filter_map(whole));
         }
         self.was_narrowed = self.stuck_at.take().is_some_and(|key| run.narrow_to(&key, slots));
         if self.was_narrowed {
@@ -207,10 +206,9 @@ impl Execution {
         // A run that fails on a guess finds only one more key each time. The declared keys are likely to come next.
         if self.has_guessed && self.runs > 1 && run.has_failed() {
             let declared = self.program.scripts().flat_map(|eval| &eval.words[..eval.keys]);
-            run.fetch(
-                Op::Exists,
-                declared.map(|name| Key::data(name.clone())).filter(|key| !self.read_cache.has(key)),
-            );
+            let unknown =
+                declared.map(|name| Key::data(name.clone())).filter(|key| !self.read_cache.has(key));
+            run.fetch(unknown.map(|key| (Op::Exists, key)));
         }
         let may_write = || self.program.scripts().any(|eval| eval.has_written && !eval.is_read_only);
         let is_for_leader = !self.is_slow
@@ -263,6 +261,7 @@ fn in_programs_terms(mut answer: Answer) -> Answer {
         Answer::Rejected(rejection) => {
             if let Rejection::Declined { position } | Rejection::Failed { position, .. } = rejection {
                 let (step, call) = split_position(*position);
+                let call = call.filter(|&call| call != PROCEDURE_CALL);
                 *position = call.unwrap_or(step);
                 if call.is_some() {
                     return failure(step, Cause::Rejected(*rejection));

@@ -6,6 +6,8 @@
 use skein_data::limits::MAX_STEPS;
 
 pub(super) const CALL_BITS: u32 = 14;
+/// The last index, which no call of a script has. It marks the steps of a procedure, whose errors name no call.
+pub(super) const PROCEDURE_CALL: u32 = (1 << CALL_BITS) - 2;
 const _: () = assert!(MAX_STEPS < 1 << CALL_BITS);
 
 /// Returns the position of the request's step, and the index of the script's call if there is one.
@@ -13,7 +15,12 @@ pub(super) fn split_position(position: u32) -> (u32, Option<u32>) {
     (position >> CALL_BITS, (position % (1 << CALL_BITS)).checked_sub(1))
 }
 
-/// The position for a call of the script that stands at `script`. Calls beyond those that fit share the last.
+/// The position for a call of the script that stands at `script`. Calls beyond those that fit share one.
 pub(super) fn call_position(script: u32, call: u32) -> u32 {
-    script + (call + 1).min((1 << CALL_BITS) - 1)
+    script + (call + 1).min(PROCEDURE_CALL)
+}
+
+/// The position for the reads and writes of the procedure that stands at `procedure`.
+pub(super) fn procedure_position(procedure: u32) -> u32 {
+    procedure + PROCEDURE_CALL + 1
 }

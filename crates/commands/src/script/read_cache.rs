@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use skein_data::script::{Snapshot, Source};
-use skein_data::{Cost, Key, Record, ShardTime, Space, Value};
+use skein_data::{Cost, Key, Record, ShardTime, Space, Value, ValueType};
 
 use crate::node::ScriptHost;
 
@@ -79,15 +79,12 @@ impl ReadCache {
         if key.space == Space::Data { Some(&owner.record) } else { owner.pages.get(key) }
     }
 
-    /// Whether it has already taken more to fetch parts of this hash than to fetch all of it. Each round brings all the pages
-    /// that the script has used so far, so one that finds them one by one would otherwise fetch a quadratic amount.
-    pub fn is_better_fetched_whole(&self, key: &Key) -> bool {
-        let Some(CachedKey { record: Some(Record { value: Value::Hash(hash), .. }), fetched_bytes, .. }) =
-            self.keys.get(key)
-        else {
-            return false;
-        };
-        hash.output_bytes() < *fetched_bytes
+    /// The type of a hash or a set, if fetching parts of it has already cost more than fetching all of it would. Each round
+    /// brings all the pages that the script has used so far, so one that finds them one by one fetches a quadratic amount.
+    pub fn better_fetched_whole(&self, key: &Key) -> Option<ValueType> {
+        let CachedKey { record, fetched_bytes, .. } = self.keys.get(key)?;
+        let value @ Value::Collection(collection) = &record.as_ref()?.value else { return None };
+        (collection.unordered_bytes()? < *fetched_bytes).then(|| value.kind())
     }
 
     pub fn has(&self, key: &Key) -> bool {

@@ -8,9 +8,11 @@ use skein_data::{Answer, Blob, Key, Op, Output, SlotMap, Space, Step, StepError,
 use skein_lua::{Budget, Failure, Invocation};
 
 use super::calls::Calls;
-use super::position::CALL_BITS;
+use super::position::{CALL_BITS, procedure_position};
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS, STEPS_PER_US};
+use crate::procedure::Access;
+use crate::table::{self, Action};
 
 /// Reads the thread's CPU time, in microseconds.
 pub(super) type CpuClock<'a> = &'a dyn Fn() -> u64;
@@ -115,6 +117,7 @@ pub(super) fn run(
             // Conditions are about the state before the transaction, and outrank a failure wherever they stand.
             Op::Guard(_) | Op::Require(_) => Ok(Step { position, ..step.clone() }),
             _ if failure.is_some() => continue,
+            Op::Eval(eval) if eval.is_procedure => run_procedure(eval, position, &mut recorder),
             Op::Eval(eval) => {
                 let reply = evaluate(eval, position, &mut recorder, unix_us, &mut budget);
                 // Otherwise each script of a transaction would have all the time again.
@@ -136,7 +139,7 @@ pub(super) fn run(
     if let Some((position, stopped)) = failure {
         let text = match stopped {
             Stopped::Raised(text) => text,
-            Stopped::Exhausted(error) if limits == Limits::FULL => error.to_string().into(),
+            Stopped::Exhausted(error) if limits == Limits::FULL => limit_error(program, position, error),
             Stopped::Exhausted(_) => {
                 // Filling its memory may have taken few steps, and as long as all of them.
                 *work += budget.steps;
@@ -162,12 +165,33 @@ fn evaluate(
     let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed };
     let (mut calls, mut reply) = (Calls::new(eval, position, recorder, unix_us), Vec::new());
     match skein_lua::run(&invocation, &mut calls, budget, &mut reply) {
-        Ok(()) => Ok(Step { position, key: Key::all(), op: Op::Return(reply.into()) }),
+        Ok(()) => Ok(Step { position, key: Key::all(), op: Op::Return(Output::String(reply.into())) }),
         Err(Failure::Error(text)) => Err(Stopped::Raised(text.into())),
         Err(Failure::OutOfSteps) => Err(Error::ScriptTooLong.into()),
         Err(Failure::OutOfMemory) => Err(Error::ScriptTooLarge.into()),
         Err(Failure::Stopped) => Err(calls.fatal.expect("a call says why it stops the script").into()),
     }
+}
+
+/// Runs one procedure, and returns the step that outputs its result.
+fn run_procedure(eval: &Eval, position: u32, recorder: &mut Recorder) -> Result<Step, Stopped> {
+    let command = eval.source.as_deref().and_then(table::find);
+    let Some(Action::Procedure(parse)) = command.map(|command| command.action) else {
+        return Err(Error::NoSuchScript.into());
+    };
+    let args: Vec<&[u8]> = eval.words.iter().map(|word| &word[..]).collect();
+    match (parse(&args)?.body)(&mut Access { recorder, position: procedure_position(position) }) {
+        Ok(output) => Ok(Step { position, key: Key::all(), op: Op::Return(output) }),
+        Err(Error::OutputTooLarge | Error::TransactionTooLarge) => Err(Error::ProcedureTooLarge.into()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// The error for the request's step at `position`, which has exceeded a limit. A procedure's client knows of no script.
+fn limit_error(program: &Transaction, position: u32, error: Error) -> Blob {
+    let step = program.steps.iter().find(|step| step.position << CALL_BITS == position);
+    let is_procedure = matches!(step, Some(Step { op: Op::Eval(eval), .. }) if eval.is_procedure);
+    if is_procedure { Error::ProcedureTooLarge } else { error }.to_string().into()
 }
 
 fn are_on_one_shard<'a>(steps: impl Iterator<Item = &'a Step>, slots: &SlotMap) -> bool {
@@ -181,7 +205,7 @@ impl Run {
     pub fn failed(program: &Transaction, error: Error) -> Self {
         let first = program.steps.iter().find(|step| matches!(step.op, Op::Eval(_)));
         let position = first.map_or(0, |step| step.position << CALL_BITS);
-        let step = Step { position, key: Key::all(), op: Op::Fail(error.to_string().into()) };
+        let step = Step { position, key: Key::all(), op: Op::Fail(limit_error(program, position, error)) };
         Self { steps: vec![step], ..Self::default() }.with_reply_key(program.token.as_ref())
     }
 
@@ -232,15 +256,15 @@ impl Run {
     }
 
     /// Adds `read` steps that fetch these keys too, as far as the limits allow. The run is then certain to be stale.
-    pub fn fetch(&mut self, read: Op, keys: impl IntoIterator<Item = Key>) {
+    pub fn fetch(&mut self, reads: impl IntoIterator<Item = (Op, Key)>) {
         const MAX_NAME_BYTES: usize = 64 * MAX_KEY_BYTES;
         let (mut steps, mut name_bytes) = (Vec::new(), 0);
-        for key in keys.into_iter().filter(|key| key.name.len() <= MAX_KEY_BYTES) {
+        for (read, key) in reads.into_iter().filter(|(_, key)| key.name.len() <= MAX_KEY_BYTES) {
             name_bytes += key.name.len();
             if self.steps.len() + steps.len() + 2 > MAX_STEPS || name_bytes > MAX_NAME_BYTES {
                 break;
             }
-            let ops = [read.clone(), Op::Expect(Expected::Unknown)];
+            let ops = [read, Op::Expect(Expected::Unknown)];
             steps.extend(ops.map(|op| Step { position: 0, key: key.clone(), op }));
         }
         self.steps.splice(..0, steps);
@@ -251,7 +275,7 @@ impl Run {
         let mut outputs = Vec::new();
         for Step { position, op, .. } in self.steps {
             match op {
-                Op::Return(reply) => outputs.push((position, Output::String(reply))),
+                Op::Return(output) => outputs.push((position, output)),
                 Op::Fail(text) => return super::failure(position, Cause::Error(text)),
                 _ => {}
             }

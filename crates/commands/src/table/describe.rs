@@ -65,15 +65,16 @@ fn write_info(command: &Command, out: &mut Writer) {
     let flags = [
         ("write", command.writes),
         ("readonly", !command.writes && !may_write && command.keys != Keys::None),
-        ("movablekeys", command.keys == Keys::Counted),
+        ("movablekeys", matches!(command.keys, Keys::Counted | Keys::CountedFirst | Keys::FirstAndCounted)),
         ("no_multi", matches!(command.scope, Scope::OutsideBlock | Scope::TopLevel)),
     ];
     let flags = flags.iter().filter(|(_, set)| *set);
     out.array(10).bulk(command.name).integer(command.arity).set(flags.clone().count());
     flags.for_each(|(flag, _)| _ = out.status(flag));
     let (first, last, step) = match command.keys {
-        Keys::None | Keys::Counted => (0, 0, 0),
-        Keys::First => (1, 1, 1),
+        Keys::None | Keys::Counted | Keys::CountedFirst => (0, 0, 0),
+        Keys::First | Keys::FirstAndCounted => (1, 1, 1),
+        Keys::FirstTwo => (1, 2, 1),
         Keys::All => (1, -1, 1),
         Keys::Pairs => (1, -1, 2),
     };
@@ -88,18 +89,22 @@ fn write_keys(command: &Command, args: Args, out: &mut Writer) -> Result<(), Err
     }
     let wrong_arity = Error::Invalid("Invalid number of arguments specified for command");
     command.check_arity(args.len() + 1).or(Err(wrong_arity))?;
-    let (keys, step) = match command.keys {
-        Keys::None | Keys::All => (args, 1),
-        Keys::First => (&args[..1], 1),
-        Keys::Pairs => (args, 2),
-        Keys::Counted => {
-            let count = integer(args[1]).ok().and_then(|count| usize::try_from(count).ok());
-            let keys = count.and_then(|count| args[2..].get(..count));
-            (keys.ok_or(Error::Invalid("Invalid arguments specified for command"))?, 1)
-        }
+    let counted = |at: usize| {
+        let count = integer(args[at]).ok().and_then(|count| usize::try_from(count).ok());
+        count
+            .and_then(|count| args[at + 1..].get(..count))
+            .ok_or(Error::Invalid("Invalid arguments specified for command"))
     };
-    let keys = keys.iter().step_by(step);
+    let keys = match command.keys {
+        Keys::None | Keys::All => args.to_vec(),
+        Keys::First => args[..1].to_vec(),
+        Keys::FirstTwo => args[..2].to_vec(),
+        Keys::Pairs => args.iter().copied().step_by(2).collect(),
+        Keys::Counted => counted(1)?.to_vec(),
+        Keys::CountedFirst => counted(0)?.to_vec(),
+        Keys::FirstAndCounted => [&args[..1], counted(1)?].concat(),
+    };
     out.array(keys.len());
-    keys.for_each(|key| _ = out.bulk(key));
+    keys.iter().for_each(|key| _ = out.bulk(key));
     Ok(())
 }

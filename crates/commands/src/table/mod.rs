@@ -10,9 +10,11 @@ use crate::Args;
 use crate::error::Error;
 use crate::family::scripts::{self, Call};
 use crate::family::{
-    Context, bits, cluster, conditions, connection, expiry, hashes, keys, scan, server, strings,
+    Context, algebra, bits, cluster, conditions, connection, copy, expiry, hashes, keys, lists, scan, server,
+    sets, sorted_sets, strings,
 };
 use crate::plan::{Plan, is};
+use crate::procedure::ProcedureParser;
 use crate::reply::Shape;
 
 /// Adds a command's steps to a plan. The arity has been checked.
@@ -23,6 +25,7 @@ pub(crate) type Local = fn(&mut Context, Args) -> Result<(), Error>;
 #[derive(Clone, Copy)]
 pub(crate) enum Action {
     Data(Planner),
+    Procedure(ProcedureParser),
     Script(Call),
     Local(Local),
     Control(Control),
@@ -65,6 +68,11 @@ pub(crate) enum Keys {
     Pairs,
     /// As many as the second argument says, after it.
     Counted,
+    FirstTwo,
+    /// As many as the first argument says, after it.
+    CountedFirst,
+    /// The first argument, and then as for `Counted`.
+    FirstAndCounted,
 }
 
 pub(crate) struct Command {
@@ -130,6 +138,10 @@ const fn data(name: &'static str, arity: i8, planner: Planner, summary: &'static
     Command::new(name, arity, Action::Data(planner), summary)
 }
 
+const fn procedure(name: &'static str, arity: i8, parser: ProcedureParser, summary: &'static str) -> Command {
+    Command::new(name, arity, Action::Procedure(parser), summary)
+}
+
 const fn local(name: &'static str, arity: i8, local: Local, summary: &'static str) -> Command {
     Command::new(name, arity, Action::Local(local), summary)
 }
@@ -146,7 +158,7 @@ const fn control(name: &'static str, arity: i8, control: Control, summary: &'sta
 /// Commands in the groups of Redis's documentation.
 #[rustfmt::skip]
 pub(crate) static GROUPS: &[(&str, &[Command])] = {
-    use {Control::*, Keys::{All, First, Pairs}, Scope::*};
+    use {Control::*, Keys::{All, CountedFirst, First, FirstAndCounted, FirstTwo, Pairs}, Scope::*};
     &[
         ("string", &[
             data("get", 2, strings::get, "Returns a key's value.").reads(First),
@@ -188,14 +200,92 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("hgetall", 2, hashes::hgetall, "Returns all fields and their values.").reads(First),
             data("hkeys", 2, hashes::hkeys, "Returns all fields' names.").reads(First),
             data("hvals", 2, hashes::hvals, "Returns all fields' values.").reads(First),
+            data("hstrlen", 3, hashes::hstrlen, "Returns the length of a field's value.").reads(First),
+            data("hrandfield", -2, hashes::hrandfield, "Returns random fields.").reads(First),
             data("hscan", -3, hashes::hscan, "Returns some fields, and a cursor for more.").reads(First),
             data("hset", -4, hashes::hset, "Sets fields, and counts the new ones.").writes(First),
             data("hmset", -4, hashes::hmset, "Sets fields.").writes(First),
             data("hsetnx", 4, hashes::hsetnx, "Sets a field that does not exist.").writes(First),
             data("hdel", -3, hashes::hdel, "Deletes fields.").writes(First),
+            data("hincrbyfloat", 4, hashes::hincrbyfloat, "Adds a floating-point number to a field.").writes(First),
             data("hincrby", 4, hashes::hincrby, "Adds a number to a field and returns the sum.").writes(First),
         ]),
+        ("list", &[
+            data("llen", 2, lists::llen, "Counts the elements.").reads(First),
+            data("lindex", 3, lists::lindex, "Returns the element at an index.").reads(First),
+            data("lrange", 4, lists::lrange, "Returns the elements between two indexes.").reads(First),
+            data("lpos", -3, lists::lpos, "Returns the indexes of matching elements.").reads(First),
+            data("lpush", -3, lists::lpush, "Prepends elements.").writes(First),
+            data("rpush", -3, lists::rpush, "Appends elements.").writes(First),
+            data("lpushx", -3, lists::lpushx, "Prepends elements to a list that exists.").writes(First),
+            data("rpushx", -3, lists::rpushx, "Appends elements to a list that exists.").writes(First),
+            data("lpop", -2, lists::lpop, "Removes and returns the first elements.").writes(First),
+            data("rpop", -2, lists::rpop, "Removes and returns the last elements.").writes(First),
+            data("lset", 4, lists::lset, "Replaces the element at an index.").writes(First),
+            data("linsert", 5, lists::linsert, "Inserts an element next to another.").writes(First),
+            data("lrem", 4, lists::lrem, "Removes matching elements.").writes(First),
+            data("ltrim", 4, lists::ltrim, "Keeps only the elements between two indexes.").writes(First),
+            procedure("lmove", 5, lists::lmove, "Moves an element from one list to another.").writes(FirstTwo),
+            procedure("rpoplpush", 3, lists::rpoplpush, "Moves a last element to a list's front.").writes(FirstTwo),
+            procedure("lmpop", -4, lists::lmpop, "Pops from the first list that has elements.").writes(CountedFirst),
+        ]),
+        ("set", &[
+            data("scard", 2, sets::scard, "Counts the members.").reads(First),
+            data("sismember", 3, sets::sismember, "Tells whether a member exists.").reads(First),
+            data("smismember", -3, sets::smismember, "Tells which of several members exist.").reads(First),
+            data("smembers", 2, sets::smembers, "Returns all members.").reads(First),
+            data("srandmember", -2, sets::srandmember, "Returns random members.").reads(First),
+            data("sscan", -3, sets::sscan, "Returns some members, and a cursor for more.").reads(First),
+            data("sadd", -3, sets::sadd, "Adds members, and counts the new ones.").writes(First),
+            data("srem", -3, sets::srem, "Removes members.").writes(First),
+            data("spop", -2, sets::spop, "Removes and returns random members.").writes(First),
+            procedure("smove", 4, sets::smove, "Moves a member from one set to another.").writes(FirstTwo),
+            procedure("sunion", -2, algebra::sunion, "Returns the union of sets.").reads(All),
+            procedure("sinter", -2, algebra::sinter, "Returns the intersection of sets.").reads(All),
+            procedure("sdiff", -2, algebra::sdiff, "Returns the difference of sets.").reads(All),
+            procedure("sintercard", -3, algebra::sintercard, "Counts the intersection of sets.").reads(CountedFirst),
+            procedure("sunionstore", -3, algebra::sunionstore, "Stores the union of sets.").writes(All),
+            procedure("sinterstore", -3, algebra::sinterstore, "Stores the intersection of sets.").writes(All),
+            procedure("sdiffstore", -3, algebra::sdiffstore, "Stores the difference of sets.").writes(All),
+        ]),
+        ("sorted-set", &[
+            data("zcard", 2, sorted_sets::zcard, "Counts the members.").reads(First),
+            data("zcount", 4, sorted_sets::zcount, "Counts the members between two scores.").reads(First),
+            data("zlexcount", 4, sorted_sets::zlexcount, "Counts the members between two names.").reads(First),
+            data("zscore", 3, sorted_sets::zscore, "Returns a member's score.").reads(First),
+            data("zmscore", -3, sorted_sets::zmscore, "Returns several members' scores.").reads(First),
+            data("zrank", 3, sorted_sets::zrank, "Returns a member's rank from the lowest.").reads(First),
+            data("zrevrank", 3, sorted_sets::zrevrank, "Returns a member's rank from the highest.").reads(First),
+            data("zrange", -4, sorted_sets::zrange, "Returns a range by index, score or name.").reads(First),
+            data("zrevrange", -4, sorted_sets::zrevrange, "Returns a range by index, highest first.").reads(First),
+            data("zrangebyscore", -4, sorted_sets::zrangebyscore, "Returns a range by score.").reads(First),
+            data("zrevrangebyscore", -4, sorted_sets::zrevrangebyscore, "Returns scores in reverse.").reads(First),
+            data("zrangebylex", -4, sorted_sets::zrangebylex, "Returns a range by name.").reads(First),
+            data("zrevrangebylex", -4, sorted_sets::zrevrangebylex, "Returns names in reverse.").reads(First),
+            data("zrandmember", -2, sorted_sets::zrandmember, "Returns random members.").reads(First),
+            data("zscan", -3, sorted_sets::zscan, "Returns some members, and a cursor for more.").reads(First),
+            data("zadd", -4, sorted_sets::zadd, "Adds members, or changes their scores.").writes(First),
+            data("zincrby", 4, sorted_sets::zincrby, "Adds a number to a member's score.").writes(First),
+            data("zrem", -3, sorted_sets::zrem, "Removes members.").writes(First),
+            data("zremrangebyrank", 4, sorted_sets::zremrangebyrank, "Removes a range by index.").writes(First),
+            data("zremrangebyscore", 4, sorted_sets::zremrangebyscore, "Removes a range by score.").writes(First),
+            data("zremrangebylex", 4, sorted_sets::zremrangebylex, "Removes a range by name.").writes(First),
+            data("zpopmin", -2, sorted_sets::zpopmin, "Removes and returns the lowest members.").writes(First),
+            data("zpopmax", -2, sorted_sets::zpopmax, "Removes and returns the highest members.").writes(First),
+            procedure("zmpop", -4, sorted_sets::zmpop, "Pops from the first key that has members.").writes(CountedFirst),
+            procedure("zrangestore", -5, sorted_sets::zrangestore, "Stores a range.").writes(FirstTwo),
+            procedure("zunion", -3, algebra::zunion, "Returns the union of sorted sets.").reads(CountedFirst),
+            procedure("zinter", -3, algebra::zinter, "Returns the intersection of sorted sets.").reads(CountedFirst),
+            procedure("zdiff", -3, algebra::zdiff, "Returns the difference of sorted sets.").reads(CountedFirst),
+            procedure("zintercard", -3, algebra::zintercard, "Counts the intersection.").reads(CountedFirst),
+            procedure("zunionstore", -4, algebra::zunionstore, "Stores the union.").writes(FirstAndCounted),
+            procedure("zinterstore", -4, algebra::zinterstore, "Stores the intersection.").writes(FirstAndCounted),
+            procedure("zdiffstore", -4, algebra::zdiffstore, "Stores the difference.").writes(FirstAndCounted),
+        ]),
         ("generic", &[
+            procedure("copy", -3, copy::copy, "Copies a key's value and time to live.").writes(FirstTwo),
+            procedure("rename", 3, copy::rename, "Moves a value to another key.").writes(FirstTwo),
+            procedure("renamenx", 3, copy::renamenx, "Moves a value to a key that does not exist.").writes(FirstTwo),
             data("del", -2, keys::del, "Deletes keys.").writes(All),
             data("unlink", -2, keys::del, "Deletes keys.").writes(All),
             data("exists", -2, keys::exists, "Counts the keys that exist.").reads(All),

@@ -263,7 +263,7 @@ fn unmet_condition(step: &Step, executor: &mut Executor<impl View>) -> Option<Re
         Op::Require(condition) => (condition, Rejection::Declined { position }),
         _ => return None,
     };
-    match executor.get_before(&step.key).and_then(|record| condition.holds(record.as_ref())) {
+    match executor.holds_before(&step.key, condition) {
         Ok(holds) => (!holds).then_some(rejection),
         Err(error) => Some(Rejection::Failed { position, error }),
     }

@@ -6,10 +6,11 @@ use crate::executor::Executor;
 use crate::expected::Expected;
 use crate::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use crate::{
-    Budget, ExpiryOp, Key, Op, Output, Record, ShardTime, Step, StepError, Timestamp, Transaction, View,
+    Budget, ExpiryOp, Key, Op, Output, Record, ShardTime, Step, StepError, Timestamp, Transaction, Value,
+    View,
 };
 
-/// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a hash must be from the same
+/// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a collection must be from the same
 /// instant as its key.
 pub trait Source {
     /// What is stored under `key`, or `None` if that is unknown.
@@ -45,7 +46,7 @@ pub struct Recorder<'a> {
     /// The steps before `indexed` that have not been run, by key.
     unrun: BTreeMap<Key, Vec<usize>>,
     indexed: usize,
-    /// The hashes of which a page was unknown. No further step on them can be run.
+    /// The collections of which a page was unknown. No further step on them can be run.
     unreadable: BTreeSet<Key>,
     has_missed: bool,
 }
@@ -147,6 +148,15 @@ impl<'a> Recorder<'a> {
         self.push(expectation);
         self.indexed = self.steps.len();
         result
+    }
+
+    /// The number of elements that `key` seems to have, just after a step on it was observed. No expectation is kept, so this
+    /// may only choose between ways to reach the same result.
+    pub fn size_hint(&mut self, key: &Key) -> u64 {
+        match self.executor.stored(key) {
+            Ok(Some(Record { value: Value::Collection(collection), .. })) => collection.elements(),
+            _ => 0,
+        }
     }
 
     /// Whether any result was a guess, because a page or a shard's time was unknown.

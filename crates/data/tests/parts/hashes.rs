@@ -114,8 +114,8 @@ fn a_read_needs_no_pages_but_those_that_it_names_beforehand() {
         HashOp::Scan { cursor: 1 << 30, count: 1 },
     ] {
         let mut named = Vec::new();
-        op.prefetch(&skein_data::Key::data("a"), database.record("a").unwrap(), &mut |key| {
-            named.push(key.clone());
+        Part::from(transaction([("a", op.clone().into())])).prefetch_pages(u64::MAX, |key| {
+            named.extend((key.space == Space::Page && !named.contains(key)).then(|| key.clone()));
             Some(database.records.get(key).cloned())
         });
         assert!(if op == HashOp::All { named.len() == database.pages() } else { named.len() <= 3 });

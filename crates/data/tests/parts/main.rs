@@ -1,6 +1,7 @@
 //! Certifying and applying parts, on a database that is one map.
 
 mod claims;
+mod collections;
 mod costs;
 mod hashes;
 mod msetnx;

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use skein_data::{Hash, Key, Record, Space};
+use skein_data::{Collection, Key, Record, Space};
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
 use super::manifest::Manifest;
@@ -101,7 +101,7 @@ impl Compaction {
         };
         Ok(match self.space {
             Space::Token => encoding::deadline_ms(value) < self.floor_ms,
-            Space::Page => value != TOMBSTONE && !Hash::needs_page(name, find)?,
+            Space::Page => value != TOMBSTONE && !Collection::needs_page(name, find)?,
             _ => false,
         })
     }

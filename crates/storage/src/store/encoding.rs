@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Due, Hash, Key, Record, SLOTS, Space, ValueType, Version, slot_of};
+use skein_data::{Blob, Collection, Due, Key, Record, SLOTS, Space, ValueType, Version, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
@@ -42,7 +42,7 @@ impl SortPrefix {
     pub fn of(space: Space, name: &[u8]) -> Self {
         let spread = |Self(prefix), bits: u32| Self(prefix >> bits << bits | xxh3_64(name) >> (64 - bits));
         match space {
-            Space::Page => spread(Self::of_key(Hash::in_page_name(name).0), 16),
+            Space::Page => spread(Self::of_key(Collection::in_page_name(name).0), 16),
             Space::Deadline => spread(Self::at_time(Due::in_entry(name).0), Self::BITS_IN_TIME),
             Space::Element => Self::of_key(Key::in_element_name(name).0),
             _ => Self::of_key(name),
@@ -141,11 +141,11 @@ pub(super) fn kind(bytes: &[u8], folder: &Path) -> Result<ValueType, Error> {
     enum Tag {
         String,
         Token,
-        Hash,
+        Collection(ValueType),
     }
     match postcard::from_bytes::<(Option<u64>, Version, Tag)>(bytes) {
         Ok((.., Tag::String)) => Ok(ValueType::String),
-        Ok((.., Tag::Hash)) => Ok(ValueType::Hash),
+        Ok((.., Tag::Collection(value_type))) => Ok(value_type),
         _ => Err(Error::corrupt(folder, "a record cannot be decoded")),
     }
 }

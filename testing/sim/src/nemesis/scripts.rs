@@ -200,6 +200,7 @@ pub fn eval(source: &str, keys: &[Key], args: &[String], has_written: bool) -> O
         keys: keys.len(),
         rights: Rights::Admin,
         is_read_only: false,
+        is_procedure: false,
         is_merged: false,
         has_written,
     }))
@@ -208,7 +209,9 @@ pub fn eval(source: &str, keys: &[Key], args: &[String], has_written: bool) -> O
 /// Makes a request one that names its scripts to a node which lacks them.
 pub(super) fn forget_sources(request: &mut Transaction) {
     for step in &mut request.steps {
-        if let Op::Eval(eval) = &mut step.op {
+        if let Op::Eval(eval) = &mut step.op
+            && !eval.is_procedure
+        {
             eval.source = None;
         }
     }

@@ -114,7 +114,10 @@ fn step(Step { key, op, .. }: &Step) -> String {
         }
         Op::Expect(Expected::Output(output)) => format!("expect{}", outputs(&[(0, output.clone())])),
         Op::Expect(other) => format!("expect {other:?}"),
-        Op::Return(reply) => format!("return {}", reply.escape_ascii()),
+        Op::Return(reply) => match reply.string() {
+            Some(reply) => format!("return {}", reply.escape_ascii()),
+            None => format!("return {reply:?}"),
+        },
         Op::Fail(text) => format!("fail {}", text.escape_ascii()),
         Op::Expiry(op) => match &**op {
             ExpiryOp::Set { value, condition: None, deadline: Some(Deadline::In(ms)) } => {

@@ -1,4 +1,4 @@
-//! One page of a hash: a few fields, in the order of their cursors. These are stored formats.
+//! One page of a hash table: a few fields, in the order of their cursors.
 
 use std::ops::Range;
 
@@ -9,25 +9,25 @@ use crate::Blob;
 /// What an entry counts for besides a small field's name and value. It is more than it takes, for each must be decoded.
 const ENTRY_BYTES: usize = 32;
 
-/// Some fields of a hash.
+/// Some fields of a hash table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<Entry>")]
 pub struct Page {
-    pub(super) entries: Vec<Entry>,
+    pub(crate) entries: Vec<Entry>,
     /// Kept, for every step that uses the page is metered by it.
     #[serde(skip)]
     size_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Entry {
+pub(crate) struct Entry {
     /// The hash of the field's name, with its bits reversed.
     pub cursor: u32,
     pub field: Field,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Field {
+pub(crate) enum Field {
     /// A name and its value.
     Small(Blob, Blob),
     /// Name and value are in the overflow record with this slot number. Together they have this size.
@@ -67,18 +67,18 @@ impl Page {
     }
 
     /// Puts `entry`, if there is one, in the place of those at `places`.
-    pub(super) fn splice(&mut self, places: Range<usize>, entry: Option<Entry>) {
+    pub(crate) fn splice(&mut self, places: Range<usize>, entry: Option<Entry>) {
         self.size_bytes += entry.as_ref().map_or(0, Entry::size_bytes);
         self.size_bytes -= self.entries.splice(places, entry).map(|old| old.size_bytes()).sum::<usize>();
     }
 
     /// The place of the first entry that is not before `cursor`.
-    pub(super) fn seek(&self, cursor: u32) -> usize {
+    pub(crate) fn seek(&self, cursor: u32) -> usize {
         self.entries.partition_point(|entry| entry.cursor < cursor)
     }
 
     /// The places of the entries with this cursor.
-    pub(super) fn at(&self, cursor: u32) -> Range<usize> {
+    pub(crate) fn at(&self, cursor: u32) -> Range<usize> {
         self.seek(cursor)..self.entries.partition_point(|entry| entry.cursor <= cursor)
     }
 }

@@ -1,0 +1,135 @@
+//! The operations on collections: hashes, sets, sorted sets and lists. [`layout`](crate::layout) describes their records.
+//!
+//! A step reads and writes only the pages that it needs. Every change also writes the key's own record, so the claim on the
+//! key covers the pages, and `WATCH`, expiry and `DEL` need not know about them.
+//!
+//! A missing key counts as an empty collection, and a collection that becomes empty is deleted.
+
+mod bulk;
+mod hash;
+mod list;
+mod open;
+mod sample;
+mod set;
+mod sorted_set;
+mod table;
+mod tree;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::bulk::Contents;
+pub use self::hash::HashOp;
+pub use self::list::{End, ListOp, Search};
+use self::open::{OpenCollection, Result};
+pub use self::sample::Sample;
+pub use self::set::SetOp;
+pub use self::sorted_set::{AddIf, Boundary, RangeQuery, SortedSetOp, Span};
+use crate::executor::Executor;
+use crate::layout::Slots;
+use crate::{Collection, Condition, Key, Output, StepError, Value, ValueType, View};
+
+/// An operation on a collection. This is a stored format: add variants only at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CollectionOp {
+    /// On a hash.
+    Hash(HashOp),
+    /// On a set.
+    Set(SetOp),
+    /// On a sorted set.
+    SortedSet(SortedSetOp),
+    /// On a list.
+    List(ListOp),
+    /// Overwrites the key, whatever it holds, without reading it. Outputs `Nil`.
+    Store(Contents),
+}
+
+impl CollectionOp {
+    pub(crate) fn writes(&self) -> bool {
+        match self {
+            Self::Hash(op) => op.writes(),
+            Self::Set(op) => op.writes(),
+            Self::SortedSet(op) => op.writes(),
+            Self::List(op) => op.writes(),
+            Self::Store(_) => true,
+        }
+    }
+
+    pub(crate) fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Hash(op) => op.payload_bytes(),
+            Self::Set(op) => op.payload_bytes(),
+            Self::SortedSet(op) => op.payload_bytes(),
+            Self::List(op) => op.payload_bytes(),
+            Self::Store(contents) => contents.payload_bytes(),
+        }
+    }
+
+    fn value_type(&self) -> ValueType {
+        match self {
+            Self::Hash(_) => ValueType::Hash,
+            Self::Set(_) => ValueType::Set,
+            Self::SortedSet(_) => ValueType::SortedSet,
+            Self::List(_) => ValueType::List,
+            Self::Store(contents) => contents.value_type(),
+        }
+    }
+}
+
+impl<V: View> Executor<'_, V> {
+    #[inline(never)]
+    pub(crate) fn collection_step(&mut self, key: &Key, op: &CollectionOp) -> Result<Output> {
+        let is_blind = matches!(op, CollectionOp::Store(_));
+        let old = if is_blind { None } else { self.get(key)? };
+        let header = match old.as_ref().map(|old| &old.value) {
+            Some(Value::Collection(header)) if header.value_type == op.value_type() => {
+                Collection::clone(header)
+            }
+            Some(_) => return Err(StepError::WrongType),
+            None => Collection::new(op.value_type()),
+        };
+        let mut open = OpenCollection { executor: self, key, header, changed: is_blind };
+        let result = match op {
+            CollectionOp::Hash(op) => open.hash_step(op),
+            CollectionOp::Set(op) => open.set_step(op),
+            CollectionOp::SortedSet(op) => open.sorted_set_step(op),
+            CollectionOp::List(op) => open.list_step(op),
+            CollectionOp::Store(contents) => open.fill(contents).map(|()| Output::Nil),
+        };
+        let OpenCollection { mut header, changed, .. } = open;
+        let deadline_ms = old.and_then(|old| old.deadline_ms);
+        match result {
+            _ if !changed => {}
+            // The pages are half changed. The transaction cannot commit, but its later steps may still be run, to check a
+            // script's expectations. Those must not see the pages.
+            Err(error) => {
+                debug_assert!(error.is_fatal(), "{error:?} came after a change");
+                self.written.insert(key, None);
+            }
+            Ok(_) if header.elements() == 0 => {
+                self.written.insert(key, None);
+                self.reschedule(key, deadline_ms, None);
+            }
+            Ok(_) => {
+                if header.slots.free == header.slots.total {
+                    // This lets compaction drop the free list.
+                    header.slots = Slots::default();
+                }
+                self.overwrite(key, Value::Collection(Arc::new(header)), deadline_ms);
+            }
+        }
+        result
+    }
+
+    /// Whether a guard or a requirement holds. It must be called before any step has run.
+    #[inline]
+    pub(crate) fn holds_before(&mut self, key: &Key, condition: &Condition) -> Result<bool> {
+        let Condition::Field(test) = condition else {
+            return condition.holds(self.get_before(key)?.as_ref());
+        };
+        let (name, condition) = &**test;
+        let value = self.collection_step(key, &CollectionOp::Hash(HashOp::Get(name.clone())))?;
+        condition.holds(value.string().map(|value| Value::String(value.clone()).unversioned()).as_ref())
+    }
+}

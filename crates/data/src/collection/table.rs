@@ -1,0 +1,323 @@
+//! The hash table of a hash, a set or a sorted set: linear hashing, with overflow records for large fields.
+//!
+//! The lowest bits of a field's hash are the number of its page. A table grows by splitting one page at a time, in a
+//! fixed order, so the number of pages is all that it takes to find a field, and no lookup touches more than a few.
+//!
+//! A large field has an overflow record of its own, and only that record's slot number in its page. So pages stay
+//! small, and a step never copies a large field other than its own.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::open::{OpenCollection, Result};
+use super::sample::Sample;
+use crate::layout::{Entry, FIRST_SLOT, Field, Page, Table};
+use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
+use crate::{Blob, Fields, Output, StepError, Value, View};
+
+/// A table has about one page for this many bytes, and up to this size has none.
+const PAGE_BYTES: u64 = 1 << 10;
+/// A field whose name and value are longer than this together goes to an overflow record.
+const MAX_SMALL_FIELD_BYTES: usize = 512;
+/// A page has a few dozen fields at most, and two hardly ever share a cursor, unless their names were chosen to collide.
+const MAX_PAGE_FIELDS: usize = 256;
+const MAX_FIELDS_PER_CURSOR: usize = 8;
+/// A scan stops at the end of the field that takes it past this.
+const SCAN_BYTES: usize = 256 << 10;
+/// The work that is charged for each field that a step draws at random, or stores as part of a whole table.
+pub(super) const FIELD_WORK_BYTES: u64 = 128;
+/// The same for each member of a step that adds or removes many. Their pages may be paid for already.
+pub(super) const CHANGE_WORK_BYTES: u64 = 512;
+/// Drawing one field at random takes about this many pages.
+const PAGES_PER_DRAW: u64 = 4;
+
+impl Table {
+    /// The page at a cursor, and the cursor of the next page or else 0.
+    fn page_at(&self, cursor: u32) -> (u32, u32) {
+        let (number, bits) = self.locate(cursor.reverse_bits());
+        (number, (cursor | u32::MAX >> bits).wrapping_add(1))
+    }
+
+    /// The page for a field's hash, and how many of that hash's bits chose it.
+    fn locate(&self, hash: u32) -> (u32, u32) {
+        let pages = self.pages.max(1);
+        let bits = pages.ilog2();
+        let low = hash & ((1 << bits) - 1);
+        let is_split = low + (1 << bits) < pages;
+        if is_split { (hash & (u32::MAX >> (31 - bits)), bits + 1) } else { (low, bits) }
+    }
+
+    fn wanted_pages(&self) -> u64 {
+        self.bytes_in_pages.div_ceil(PAGE_BYTES).min(FIRST_SLOT.into())
+    }
+
+    fn count_in(&mut self, field: &Field) {
+        self.fields += 1;
+        self.bytes += (field.bytes() + FIELD_OVERHEAD_BYTES) as u64;
+        self.bytes_in_pages += (field.bytes_in_page() + FIELD_OVERHEAD_BYTES) as u64;
+    }
+
+    /// Saturates, because a prefetch may see pages that are newer than the header.
+    fn count_out(&mut self, field: &Field) {
+        let less = |total: u64, bytes: usize| total.saturating_sub((bytes + FIELD_OVERHEAD_BYTES) as u64);
+        self.fields = self.fields.saturating_sub(1);
+        self.bytes = less(self.bytes, field.bytes());
+        self.bytes_in_pages = less(self.bytes_in_pages, field.bytes_in_page());
+    }
+}
+
+/// The page that page `number` was split from.
+fn parent(number: u32) -> u32 {
+    number - (1 << number.ilog2())
+}
+
+impl<V: View> OpenCollection<'_, '_, V> {
+    /// A cursor is a hash with its bits reversed. In that order each page is one range, and a split only cuts a range in
+    /// two, so a cursor keeps its meaning however the table changes. This is a stored format.
+    fn cursor_of(&self, name: &[u8]) -> u32 {
+        (xxh3_64_with_seed(name, xxh3_64(&self.key.name)) as u32).reverse_bits()
+    }
+
+    fn read_page(&mut self, number: u32) -> Result<Arc<Page>> {
+        if self.header.table.pages == 0 {
+            return Ok(self.header.table.inline.clone());
+        }
+        match self.load_page(number)? {
+            Value::Page(page) => Ok(page),
+            _ => Err(self.inconsistent("a page has the wrong type")),
+        }
+    }
+
+    fn write_page(&mut self, number: u32, page: Arc<Page>) {
+        if self.header.table.pages == 0 {
+            (self.header.table.inline, self.changed) = (page, true);
+        } else {
+            self.store_page(number, Some(Value::Page(page)));
+        }
+    }
+
+    /// The field's name and value.
+    fn open_field(&mut self, field: &Field) -> Result<(Blob, Blob)> {
+        match *field {
+            Field::Small(ref name, ref value) => Ok((name.clone(), value.clone())),
+            Field::Large { slot, .. } => match self.load_slot(slot)? {
+                Value::LargeField(field) => Ok(*field),
+                _ => Err(self.inconsistent("a large field is missing")),
+            },
+        }
+    }
+
+    /// The index of a field in its page, and its value.
+    fn find_in_page(&mut self, page: &Page, cursor: u32, name: &Blob) -> Result<Option<(usize, Blob)>> {
+        for at in page.at(cursor) {
+            let (other, value) = self.open_field(&page.entries[at].field)?;
+            if other == *name {
+                return Ok(Some((at, value)));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn get_field(&mut self, name: &Blob) -> Result<Option<Blob>> {
+        let cursor = self.cursor_of(name);
+        let page = self.read_page(self.header.table.page_at(cursor).0)?;
+        Ok(self.find_in_page(&page, cursor, name)?.map(|(_, value)| value))
+    }
+
+    /// Sets or removes a field, and returns its old value.
+    pub fn put_field(&mut self, name: &Blob, value: Option<Blob>) -> Result<Option<Blob>> {
+        let cursor = self.cursor_of(name);
+        let number = self.header.table.page_at(cursor).0;
+        let mut page = self.read_page(number)?;
+        let (found, old) = self.find_in_page(&page, cursor, name)?.unzip();
+        match found {
+            Some(at) => self.discard_field(&page.entries[at].field),
+            None if value.is_none() => return Ok(None),
+            None if page.entries.len() >= MAX_PAGE_FIELDS
+                || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR =>
+            {
+                return Err(StepError::FieldsCollide);
+            }
+            None => {}
+        }
+        let field = value.map(|value| self.make_field(name.clone(), value)).transpose()?;
+        if self.header.table.pages > 0 {
+            // With no other copy left, the page changes in place.
+            self.store_page(number, None);
+        }
+        let at = found.unwrap_or_else(|| page.seek(cursor));
+        let replaced = at..at + usize::from(found.is_some());
+        Arc::make_mut(&mut page).splice(replaced, field.map(|field| Entry { cursor, field }));
+        self.write_page(number, page);
+        self.resize()?;
+        Ok(old)
+    }
+
+    /// Fills an empty table, writing each page once. The names must be distinct.
+    pub fn fill_table(&mut self, fields: impl Iterator<Item = (Blob, Blob)>) -> Result<()> {
+        let mut entries = Vec::new();
+        for (name, value) in fields {
+            self.executor.charge(FIELD_WORK_BYTES)?;
+            entries.push(Entry { cursor: self.cursor_of(&name), field: self.make_field(name, value)? });
+        }
+        entries.sort_by_key(|entry| entry.cursor);
+        let wanted = self.header.table.wanted_pages() as u32;
+        self.header.table.pages = if wanted > 1 { wanted } else { 0 };
+        let mut pages = vec![Vec::new(); wanted as usize];
+        for entry in entries {
+            pages[self.header.table.page_at(entry.cursor).0 as usize].push(entry);
+        }
+        for (number, entries) in (0..).zip(pages) {
+            let mut cursors = entries.chunk_by(|one, next| one.cursor == next.cursor);
+            if entries.len() > MAX_PAGE_FIELDS || cursors.any(|same| same.len() > MAX_FIELDS_PER_CURSOR) {
+                return Err(StepError::FieldsCollide);
+            }
+            self.write_page(number, Arc::new(entries.into()));
+        }
+        Ok(())
+    }
+
+    fn make_field(&mut self, name: Blob, value: Blob) -> Result<Field> {
+        let field = match name.len() + value.len() {
+            ..=MAX_SMALL_FIELD_BYTES => Field::Small(name, value),
+            bytes => {
+                let slot = self.allocate_slot(Value::LargeField(Box::new((name, value))))?;
+                Field::Large { slot, bytes: bytes as u32 }
+            }
+        };
+        self.header.table.count_in(&field);
+        Ok(field)
+    }
+
+    fn discard_field(&mut self, field: &Field) {
+        self.header.table.count_out(field);
+        if let Field::Large { slot, .. } = *field {
+            self.free_slot(slot);
+        }
+    }
+
+    /// Moves toward the right number of pages, fast enough to keep up with a change in the number of fields.
+    fn resize(&mut self) -> Result<()> {
+        let wanted = self.header.table.wanted_pages();
+        if self.header.table.pages == 0 && wanted > 1 {
+            let page = std::mem::take(&mut self.header.table.inline);
+            self.header.table.pages = 1;
+            self.write_page(0, page);
+        }
+        for _ in 0..2 {
+            match u64::from(self.header.table.pages) {
+                pages @ 1.. if pages < wanted => self.split_page()?,
+                pages @ 2.. if pages > 2 * wanted => self.join_pages()?,
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// The new page takes the upper half of its parent's range.
+    fn split_page(&mut self) -> Result<()> {
+        let new = self.header.table.pages;
+        let page = self.read_page(parent(new))?;
+        let (kept, moved) = page.entries.split_at(page.seek(new.reverse_bits()));
+        self.header.table.pages += 1;
+        self.write_page(parent(new), Arc::new(kept.to_vec().into()));
+        self.write_page(new, Arc::new(moved.to_vec().into()));
+        Ok(())
+    }
+
+    fn join_pages(&mut self) -> Result<()> {
+        let last = self.header.table.pages - 1;
+        let (lower, upper) = (self.read_page(parent(last))?, self.read_page(last)?);
+        if lower.entries.len() + upper.entries.len() <= MAX_PAGE_FIELDS {
+            self.header.table.pages = last;
+            self.write_page(parent(last), Arc::new([&lower.entries[..], &upper.entries].concat().into()));
+            self.store_page(last, None);
+        }
+        Ok(())
+    }
+
+    /// All fields, in the order of their names.
+    pub fn all_fields(&mut self) -> Result<Fields> {
+        if self.header.table.bytes > MAX_OUTPUT_BYTES as u64 {
+            return Err(StepError::OutputTooLarge);
+        }
+        self.executor.afford(self.header.table.bytes)?;
+        Ok(self.read_fields(0, usize::MAX, usize::MAX)?.1)
+    }
+
+    /// One call of `HSCAN`, `SSCAN` or `ZSCAN`.
+    pub fn scan(&mut self, cursor: u32, count: u32) -> Result<Output> {
+        let (next, fields) = self.read_fields(cursor, count as usize, SCAN_BYTES)?;
+        Ok(Output::Fields { next, fields })
+    }
+
+    /// The next cursor, and the fields from `cursor` on: whole pages until there are `count`, unless they pass `most_bytes` first.
+    fn read_fields(&mut self, mut cursor: u32, count: usize, most_bytes: usize) -> Result<(u32, Fields)> {
+        let (mut fields, mut bytes) = (Fields::new(), 0);
+        let next = 'pages: loop {
+            let (number, next_page) = self.header.table.page_at(cursor);
+            let page = self.read_page(number)?;
+            for entry in &page.entries[page.seek(cursor)..] {
+                if bytes >= most_bytes && entry.cursor > cursor {
+                    break 'pages entry.cursor;
+                }
+                (cursor, bytes) = (entry.cursor, bytes + entry.field.bytes() + FIELD_OVERHEAD_BYTES);
+                fields.push(self.open_field(&entry.field)?);
+            }
+            cursor = next_page;
+            if cursor == 0 || fields.len() >= count || bytes >= most_bytes {
+                break cursor;
+            }
+        };
+        fields.sort_unstable();
+        Ok((next, fields))
+    }
+
+    /// Passes random fields to `take`.
+    pub fn sample_fields(
+        &mut self,
+        sample: Sample,
+        mut take: impl FnMut(Blob, Blob) -> Result<()>,
+    ) -> Result<()> {
+        let (pages, size) = (u64::from(self.header.table.pages), sample.size(self.len()));
+        let chosen = match pages <= size.saturating_mul(PAGES_PER_DRAW) {
+            true => self.sample_all_pages(sample)?,
+            false => self.sample_random_pages(sample)?,
+        };
+        for field in chosen {
+            let (name, value) = self.open_field(&field)?;
+            take(name, value)?;
+        }
+        Ok(())
+    }
+
+    fn sample_all_pages(&mut self, sample: Sample) -> Result<Vec<Field>> {
+        self.executor.charge(
+            self.header.table.bytes_in_pages + sample.size(self.len()) * FIELD_OVERHEAD_BYTES as u64,
+        )?;
+        let mut all = Vec::new();
+        for number in 0..self.header.table.pages.max(1) {
+            all.extend(self.read_page(number)?.entries.iter().map(|entry| entry.field.clone()));
+        }
+        Ok(sample.ranks(all.len() as u64).map(|rank| all[rank as usize].clone()).collect())
+    }
+
+    /// Rejection sampling: draws a page and an index below a bound that hardly any page reaches, and draws again if there
+    /// is no field at that index. So every field is equally likely, although some pages hold twice as many as others.
+    fn sample_random_pages(&mut self, sample: Sample) -> Result<Vec<Field>> {
+        let pages = u64::from(self.header.table.pages);
+        let bound = PAGES_PER_DRAW * self.len() / pages + PAGES_PER_DRAW;
+        let (mut below, mut drawn, mut chosen) = (sample.generator(), BTreeSet::new(), Vec::new());
+        while (chosen.len() as u64) < sample.size(self.len()) {
+            self.executor.charge(FIELD_WORK_BYTES)?;
+            let number = below(pages) as u32;
+            let page = self.read_page(number)?;
+            let index = below(bound.max(page.entries.len() as u64)) as usize;
+            let entry = page.entries.get(index).filter(|_| sample.repeats || drawn.insert((number, index)));
+            chosen.extend(entry.map(|entry| entry.field.clone()));
+        }
+        Ok(chosen)
+    }
+}

@@ -1,0 +1,254 @@
+//! The counted B+ tree that orders a list or a sorted set.
+//!
+//! A branch stores the number of elements under each child, so an element is found by its rank in one descent. In a sorted
+//! set it also stores each child's first item, so a descent by score and member yields the rank. Every change is a
+//! [`splice`](OpenCollection::splice) of a range of ranks, and rewrites the nodes on the paths to that range.
+//!
+//! The root lies in the collection's header. Every other node, and every large element, has a slot.
+
+use std::cmp::Ordering;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use super::open::{OpenCollection, Result};
+use crate::layout::{Child, Item, Node, NodeEntry};
+use crate::{Blob, Score, Value, View};
+
+/// A larger node is split. A write copies one node for each level, so small nodes cost less although there are more levels.
+const MAX_NODE_BYTES: usize = 1280;
+/// A smaller node is merged with a neighbour.
+const MIN_NODE_BYTES: usize = MAX_NODE_BYTES / 4;
+/// A longer element goes to an overflow record. This keeps a branch's fan-out at about four or more.
+const MAX_INLINE_BYTES: usize = 128;
+/// What its node keeps of such an element. It decides most comparisons.
+const PREFIX_BYTES: usize = 32;
+/// The work that is charged for a splice, and for each element that it inserts. The nodes may be paid for already.
+const SPLICE_WORK_BYTES: u64 = 512;
+const INSERT_WORK_BYTES: u64 = 32;
+
+/// The ranks that Redis's inclusive indexes stand for. Negative indexes count from the end.
+pub(super) fn ranks_between(start: i64, stop: i64, len: u64) -> Range<u64> {
+    let absolute = |index: i64| i128::from(index) + if index < 0 { i128::from(len) } else { 0 };
+    let start = absolute(start).clamp(0, len.into());
+    start as u64..(absolute(stop) + 1).clamp(start, len.into()) as u64
+}
+
+/// The same ranks, counted from the other end.
+pub(super) fn mirrored(ranks: Range<u64>, len: u64) -> Range<u64> {
+    len - ranks.end..len - ranks.start
+}
+
+/// The part of `ranks` that lies in a subtree of `len` elements from rank `offset` on, relative to that subtree.
+fn within(ranks: &Range<u64>, offset: u64, len: u64) -> Range<u64> {
+    ranks.start.saturating_sub(offset).min(len)..ranks.end.saturating_sub(offset).min(len)
+}
+
+impl<V: View> OpenCollection<'_, '_, V> {
+    /// Reads the child of a branch's entry, and checks that it is the node that the branch describes.
+    fn read_child(&mut self, parent: &Node, at: usize) -> Result<(u32, Arc<Node>)> {
+        let Child { slot, len } = parent.entries[at].child.expect("a branch's entries have children");
+        match self.load_slot(slot)? {
+            Value::Node(node) if node.height + 1 == parent.height && node.len() == len => Ok((slot, node)),
+            _ => Err(self.inconsistent("a node does not match its parent")),
+        }
+    }
+
+    /// The whole element.
+    pub fn open_item(&mut self, item: &Item) -> Result<Blob> {
+        let Some(slot) = item.overflow else { return Ok(item.inline.clone()) };
+        match self.load_slot(slot)? {
+            Value::String(element) => Ok(element),
+            _ => Err(self.inconsistent("a large element is missing")),
+        }
+    }
+
+    /// Compares an item's element with `other`. It reads the overflow record only if the prefix does not decide.
+    pub fn compare_item(&mut self, item: &Item, other: &[u8]) -> Result<Ordering> {
+        if item.overflow.is_none() || !other.starts_with(&item.inline) {
+            return Ok((*item.inline).cmp(other));
+        }
+        let element = self.open_item(item)?;
+        // Comparing is about ten times as fast as the copying and decoding that the cost is modelled on.
+        self.executor.charge(element.len().min(other.len()) as u64 / 8)?;
+        Ok((*element).cmp(other))
+    }
+
+    /// The rank of the first item that is not `is_before`, by binary search.
+    pub fn partition_point(
+        &mut self,
+        mut is_before: impl FnMut(&mut Self, &Item) -> Result<bool>,
+    ) -> Result<u64> {
+        let (mut node, mut rank) = (self.header.root.clone(), 0);
+        loop {
+            let (mut before, mut end) = (0, node.entries.len());
+            while before < end {
+                let middle = before.midpoint(end);
+                match is_before(self, &node.entries[middle].item)? {
+                    true => before = middle + 1,
+                    false => end = middle,
+                }
+            }
+            if node.height == 0 || before == 0 {
+                return Ok(rank + before as u64);
+            }
+            rank += node.entries[..before - 1].iter().map(NodeEntry::len).sum::<u64>();
+            node = self.read_child(&node, before - 1)?.1;
+        }
+    }
+
+    /// Calls `visit` with each item in `ranks` and its rank, until it breaks. Each item is charged as work, because a
+    /// transaction pays for a node only once however often it walks over it.
+    pub fn visit_items(
+        &mut self,
+        ranks: Range<u64>,
+        reverse: bool,
+        mut visit: impl FnMut(&mut Self, u64, &Item) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        self.visit_subtree(&self.header.root.clone(), 0, &ranks, reverse, &mut visit).map(drop)
+    }
+
+    fn visit_subtree(
+        &mut self,
+        node: &Node,
+        first_rank: u64,
+        ranks: &Range<u64>,
+        reverse: bool,
+        visit: &mut impl FnMut(&mut Self, u64, &Item) -> Result<ControlFlow<()>>,
+    ) -> Result<ControlFlow<()>> {
+        let (count, total, mut passed) = (node.entries.len(), node.len(), 0);
+        for at in (0..count).map(|at| if reverse { count - 1 - at } else { at }) {
+            let entry = &node.entries[at];
+            let rank = first_rank + if reverse { total - passed - entry.len() } else { passed };
+            passed += entry.len();
+            if within(ranks, rank, entry.len()).is_empty() {
+                continue;
+            }
+            let flow = if node.height == 0 {
+                self.executor.charge(entry.item.size_bytes() as u64)?;
+                visit(self, rank, &entry.item)?
+            } else {
+                let child = self.read_child(node, at)?.1;
+                self.visit_subtree(&child, rank, ranks, reverse, visit)?
+            };
+            if flow.is_break() {
+                return Ok(flow);
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// Passes each element in `ranks` to `take`, with its score if it has one.
+    pub fn read_elements(
+        &mut self,
+        ranks: Range<u64>,
+        reverse: bool,
+        mut take: impl FnMut(Blob, Option<Score>) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_items(ranks, reverse, |this, _, item| {
+            take(this.open_item(item)?, item.score).map(ControlFlow::Continue)
+        })
+    }
+
+    /// Replaces the elements in `ranks` with `elements`. In a sorted set the caller must keep the order.
+    pub fn splice(
+        &mut self,
+        ranks: Range<u64>,
+        elements: impl IntoIterator<Item = (Blob, Option<Score>)>,
+    ) -> Result<()> {
+        self.changed = true;
+        let mut root = Node::clone(&self.header.root);
+        if ranks.end > root.len() {
+            return Err(self.inconsistent("the tree is shorter than the table"));
+        }
+        let entries = elements.into_iter().map(|(element, score)| self.make_entry(element, score));
+        let entries = entries.collect::<Result<Vec<_>>>()?;
+        self.executor.charge(SPLICE_WORK_BYTES + INSERT_WORK_BYTES * entries.len() as u64)?;
+        self.splice_subtree(&mut root, ranks, entries)?;
+        while root.size_bytes() > MAX_NODE_BYTES {
+            root = Node { height: root.height + 1, entries: self.write_nodes(root, Vec::new())? };
+        }
+        while root.height > 0 && root.entries.len() == 1 {
+            let (slot, child) = self.read_child(&root, 0)?;
+            self.free_slot(slot);
+            root = Arc::unwrap_or_clone(child);
+        }
+        self.header.root = Arc::new(if root.entries.is_empty() { Node::default() } else { root });
+        Ok(())
+    }
+
+    fn make_entry(&mut self, element: Blob, score: Option<Score>) -> Result<NodeEntry> {
+        let (inline, overflow) = match element.len() {
+            ..=MAX_INLINE_BYTES => (element, None),
+            _ => (element[..PREFIX_BYTES].into(), Some(self.allocate_slot(Value::String(element))?)),
+        };
+        Ok(NodeEntry { item: Item { score, inline, overflow }, child: None })
+    }
+
+    /// Splices below `node`, and writes the changed nodes below it. `node` itself may end up too large, too small or empty.
+    fn splice_subtree(
+        &mut self,
+        node: &mut Node,
+        ranks: Range<u64>,
+        mut inserted: Vec<NodeEntry>,
+    ) -> Result<()> {
+        if node.height == 0 {
+            let removed = node.entries.splice(ranks.start as usize..ranks.end as usize, inserted);
+            removed.filter_map(|entry| entry.item.overflow).for_each(|slot| self.free_slot(slot));
+            return Ok(());
+        }
+        let (mut first, mut offset) = (0, 0);
+        while first + 1 < node.entries.len() && offset + node.entries[first].len() <= ranks.start {
+            (first, offset) = (first + 1, offset + node.entries[first].len());
+        }
+        // The affected children become one node, which is then split again as needed.
+        let (mut merged, mut slots) = (Node { height: node.height - 1, entries: Vec::new() }, Vec::new());
+        let mut end = first;
+        while end == first || offset < ranks.end {
+            let ((slot, child), len) = (self.read_child(node, end)?, node.entries[end].len());
+            let mut child = Arc::unwrap_or_clone(child);
+            self.splice_subtree(&mut child, within(&ranks, offset, len), std::mem::take(&mut inserted))?;
+            merged.entries.append(&mut child.entries);
+            slots.push(slot);
+            (end, offset) = (end + 1, offset + len);
+        }
+        if (1..MIN_NODE_BYTES).contains(&merged.size_bytes()) && end - first < node.entries.len() {
+            let (neighbour, at) = if first > 0 { (first - 1, 0) } else { (end, merged.entries.len()) };
+            let (slot, child) = self.read_child(node, neighbour)?;
+            merged.entries.splice(at..at, child.entries.iter().cloned());
+            slots.push(slot);
+            (first, end) = (first.min(neighbour), end.max(neighbour + 1));
+        }
+        let written = self.write_nodes(merged, slots)?;
+        node.entries.splice(first..end, written);
+        Ok(())
+    }
+
+    /// Writes `node` as the fewest nodes of equal size that fit, and returns their entries for the parent. It reuses
+    /// `slots`, and frees those that are left over.
+    fn write_nodes(&mut self, node: Node, mut slots: Vec<u32>) -> Result<Vec<NodeEntry>> {
+        let (total_bytes, mut passed_bytes) = (node.size_bytes(), 0);
+        let count = total_bytes.div_ceil(MAX_NODE_BYTES);
+        let mut pieces = vec![Node { height: node.height, entries: Vec::new() }; count];
+        for entry in node.entries {
+            let piece = &mut pieces[passed_bytes * count / total_bytes];
+            passed_bytes += entry.item.size_bytes();
+            piece.entries.push(entry);
+        }
+        let mut entries = Vec::with_capacity(count);
+        for piece in pieces {
+            let (first, len) = (&piece.entries[0].item, piece.len());
+            let item = if first.score.is_some() { first.clone() } else { Item::default() };
+            let value = Value::Node(Arc::new(piece));
+            let slot = match slots.pop() {
+                Some(slot) => {
+                    self.store_slot(slot, value);
+                    slot
+                }
+                None => self.allocate_slot(value)?,
+            };
+            entries.push(NodeEntry { item, child: Some(Child { slot, len }) });
+        }
+        slots.into_iter().for_each(|slot| self.free_slot(slot));
+        self.executor.afford(0).map(|()| entries)
+    }
+}

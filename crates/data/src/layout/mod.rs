@@ -1,0 +1,100 @@
+//! The stored formats of collections: hashes, sets, sorted sets and lists.
+//!
+//! The key's own record holds a [`Collection`] header. A small collection lies whole in that header. A larger one has
+//! further records in [`Space::Page`], named by the key and a number. There are two kinds:
+//!
+//! - The **pages** of a hash table, numbered from 0. Hashes, sets and sorted sets have a table.
+//! - **Slots**, which are allocated as needed and go to a free list after use. A slot holds a tree's [`Node`] or an
+//!   **overflow record**, which is one large field or element. Lists and sorted sets have a tree.
+//!
+//! A page or a slot is always written as it comes into use, and never read after it has gone out of use. So deleting or
+//! overwriting a collection writes only its key, and compaction drops the rest: see [`Collection::needs_page`].
+
+mod node;
+mod page;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::node::Node;
+pub(crate) use self::node::{Child, Item, NodeEntry};
+pub use self::page::Page;
+pub(crate) use self::page::{Entry, Field};
+use crate::{Key, Space, ValueType};
+
+/// A slot's record is named like a page, with this added to its number.
+pub(crate) const FIRST_SLOT: u32 = 1 << 31;
+
+/// What a collection keeps under its own key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Collection {
+    /// It comes first, so that a store can tell the type without decoding the rest.
+    pub(crate) value_type: ValueType,
+    pub(crate) table: Table,
+    /// The root of the tree.
+    pub(crate) root: Arc<Node>,
+    pub(crate) slots: Slots,
+}
+
+/// The header of a hash table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Table {
+    pub fields: u64,
+    /// The size of all fields, each with its overhead.
+    pub bytes: u64,
+    /// The same, without what is in overflow records.
+    pub bytes_in_pages: u64,
+    pub pages: u32,
+    /// All fields, if there are no pages.
+    pub inline: Arc<Page>,
+}
+
+/// The state of a collection's slot allocator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Slots {
+    /// How many slots exist, free ones included.
+    pub total: u32,
+    pub free: u32,
+    pub first_free: Option<u32>,
+}
+
+impl Collection {
+    pub(crate) fn new(value_type: ValueType) -> Self {
+        Self { value_type, table: Table::default(), root: Arc::default(), slots: Slots::default() }
+    }
+
+    /// The number of its fields, members or elements.
+    pub fn elements(&self) -> u64 {
+        if self.value_type == ValueType::List { self.root.len() } else { self.table.fields }
+    }
+
+    /// The size of all its fields or members, if it is a hash or a set.
+    pub fn unordered_bytes(&self) -> Option<u64> {
+        matches!(self.value_type, ValueType::Hash | ValueType::Set).then_some(self.table.bytes)
+    }
+
+    /// The owning key and the number in the name of a page or slot.
+    pub fn in_page_name(name: &[u8]) -> (&[u8], u32) {
+        let (owner, number) = name.split_last_chunk().expect("a page's name ends in its number");
+        (owner, u32::from_be_bytes(*number))
+    }
+
+    /// Whether the page or slot with this number is in use.
+    pub(crate) fn has_page(&self, number: u32) -> bool {
+        number.checked_sub(FIRST_SLOT).map_or(number < self.table.pages, |slot| slot < self.slots.total)
+    }
+
+    /// Whether it lies whole in its key's record.
+    pub(crate) fn is_inline(&self) -> bool {
+        self.table.pages == 0 && self.slots.total == 0
+    }
+
+    pub(crate) fn inline_bytes(&self) -> usize {
+        self.table.inline.size_bytes() + self.root.size_bytes()
+    }
+}
+
+pub(crate) fn page_key(key: &Key, number: u32) -> Key {
+    Key { space: Space::Page, name: [&key.name[..], &number.to_be_bytes()].concat().into() }
+}

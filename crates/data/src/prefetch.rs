@@ -1,0 +1,64 @@
+//! Finds the pages that a part will read, so that a host can fetch them before the event loop needs them.
+//!
+//! Which page comes next depends on the pages before it. So the steps on collections are run, and their writes discarded.
+
+use std::cell::{Cell, RefCell};
+
+use crate::executor::Executor;
+use crate::{Budget, Condition, Key, Op, Part, Record, ShardTime, StepError, Timestamp, Value, View};
+
+/// A view of a store that may change between two lookups.
+struct Lookups<F> {
+    look: RefCell<F>,
+    gave_up: Cell<bool>,
+}
+
+impl<F: FnMut(&Key) -> Option<Option<Record>>> View for Lookups<F> {
+    const IS_PARTIAL: bool = true;
+
+    fn get(&self, key: &Key) -> Option<Record> {
+        let found = self.look.borrow_mut()(key);
+        self.gave_up.update(|so_far| so_far || found.is_none());
+        found.flatten()
+    }
+}
+
+impl Part {
+    /// Calls `look` for the records of collections that the part is likely to read. Returns false if it stopped early,
+    /// because `look` returned `None` or because the work cost more than `limit_bytes`.
+    #[inline]
+    pub fn prefetch_pages(&self, limit_bytes: u64, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
+        !self.steps.iter().any(|step| reads_pages(&step.op)) || self.dry_run(limit_bytes, look)
+    }
+
+    fn dry_run(&self, limit_bytes: u64, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
+        let view = Lookups { look: RefCell::new(look), gave_up: Cell::new(false) };
+        let budget = Budget { limit_bytes, ..Budget::FULL };
+        let mut executor = Executor::new(&view, Timestamp::default(), ShardTime::default(), budget);
+        let steps: Vec<_> = self.steps.iter().filter(|step| reads_pages(&step.op)).collect();
+        for run in steps.chunk_by(|step, next| step.key == next.key) {
+            let key = &run[0].key;
+            let header = executor.stored(key).ok().flatten().map(|record| record.value);
+            if matches!(header, Some(Value::Collection(header)) if !header.is_inline()) {
+                let mut outputs = Vec::new();
+                // After an error the transaction fails, or the store has changed. Either way the rest is not needed.
+                _ = run.iter().try_for_each(|step| -> Result<(), StepError> {
+                    match &step.op {
+                        Op::Require(condition) => executor.holds_before(key, condition).map(drop),
+                        op => executor
+                            .step(key, op)?
+                            .map_or(Ok(()), |output| executor.keep(0, output, &mut outputs)),
+                    }
+                });
+            }
+            if view.gave_up.get() || executor.afford(executor.output_bytes as u64).is_err() {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+fn reads_pages(op: &Op) -> bool {
+    matches!(op, Op::Collection(_) | Op::Require(Condition::Field(_)))
+}
