@@ -9,6 +9,8 @@
 //!
 //! **Holds** take a seat for a moment, and are left to expire. **Hashes** are hashes that grow a field at a time.
 //!
+//! **Queues** are each two Redis lists, a set and a sorted set, which lie on several shards and must always agree.
+//!
 //! **Scripts** make some of the bookings, and read and rewrite the same lists as the other clients.
 //!
 //! All move on to fresh keys as they go, which keeps contention high and the record small.
@@ -37,6 +39,10 @@ const FIELDS_PER_HASH: u64 = 40;
 /// A hash needs pages from about its eighth addition on.
 const FIELD_BYTES: usize = 80;
 
+const OPERATIONS_PER_QUEUE: u64 = 60;
+/// A queue's keys need pages from about its eighth element on.
+const ELEMENT_BYTES: usize = 120;
+
 /// The positions of a booking's two conditions among its queued commands.
 pub const SEAT_CONDITION: usize = 1;
 pub const WALLET_CONDITION: usize = 2;
@@ -56,6 +62,17 @@ pub struct Booking {
     pub wallet: usize,
     pub fare: i64,
     pub is_script: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QueueOp {
+    /// Adds the operation's id to the list of waiting elements, to the set and to the sorted set.
+    Push,
+    /// Moves the first waiting element to the end of the other list.
+    Move,
+    /// Reads all four keys.
+    Read,
 }
 
 /// What a client wants of one operation.
@@ -82,6 +99,8 @@ pub enum Intent {
     AddField { hash: u64 },
     /// An `HKEYS` of a hash.
     ListFields { hash: u64 },
+    /// A `MULTI` block on a queue.
+    Queue { queue: u64, op: QueueOp },
 }
 
 /// Hands out intents to all clients.
@@ -93,14 +112,15 @@ pub struct Workload {
     bookings: AtomicU64,
     visits: AtomicU64,
     additions: AtomicU64,
+    queue_operations: AtomicU64,
 }
 
 impl Workload {
     pub fn new(map: SlotMap) -> Self {
         let tag = |shard| (0..).find(|tag: &u32| map.shard_of(tag.to_string().as_bytes()) == shard);
         let tags = (0..map.shards()).filter_map(tag).collect();
-        let [operations, elements, bookings, visits, additions] = Default::default();
-        Self { tags, operations, elements, bookings, visits, additions }
+        let [operations, elements, bookings, visits, additions, queue_operations] = Default::default();
+        Self { tags, operations, elements, bookings, visits, additions, queue_operations }
     }
 
     pub fn next_id(&self) -> u64 {
@@ -112,7 +132,7 @@ impl Workload {
         let mut lists: Vec<_> = (0..rng.usize(1..=4)).map(|_| self.draw_list(rng, home)).collect();
         let element = || self.elements.fetch_add(1, Relaxed);
         let seat = |rng: &mut Rng| self.visits.fetch_add(1, Relaxed) / VISITS_PER_SEAT + rng.u64(..4);
-        match rng.u8(..150) {
+        match rng.u8(..165) {
             0..40 => {
                 let step = |list| match rng.bool() {
                     true => Step::Read { list },
@@ -140,6 +160,17 @@ impl Workload {
             104..112 => Intent::Look { seat: seat(rng) },
             112..117 => Intent::AddField { hash: self.additions.fetch_add(1, Relaxed) / FIELDS_PER_HASH },
             117..120 => Intent::ListFields { hash: self.hash() },
+            150..165 => Intent::Queue {
+                queue: self.queue_operations.fetch_add(1, Relaxed) / OPERATIONS_PER_QUEUE,
+                op: [
+                    QueueOp::Push,
+                    QueueOp::Push,
+                    QueueOp::Push,
+                    QueueOp::Move,
+                    QueueOp::Move,
+                    QueueOp::Read,
+                ][rng.usize(..6)],
+            },
             _ => Intent::Script(self.draw_script(rng)),
         }
     }
@@ -175,7 +206,9 @@ impl Workload {
         let lists = lists.chunks(16).map(|lists| Intent::Read { lists: lists.to_vec() });
         let ledgers = (0..=self.departure()).map(|departure| Intent::Ledger { departure });
         let seats = (0..self.visits.load(Relaxed) / VISITS_PER_SEAT + 4).map(|seat| Intent::Look { seat });
+        let queues = 0..=self.queue_operations.load(Relaxed) / OPERATIONS_PER_QUEUE;
         lists
+            .chain(queues.map(|queue| Intent::Queue { queue, op: QueueOp::Read }))
             .chain(ledgers)
             .chain(seats)
             .chain((0..=self.hash()).map(|hash| Intent::ListFields { hash }))
@@ -235,6 +268,7 @@ impl Workload {
             Intent::Transact { .. }
             | Intent::Script(_)
             | Intent::Book(_)
+            | Intent::Queue { .. }
             | Intent::Hold { .. }
             | Intent::AddField { .. } => Vec::new(),
         }
@@ -286,6 +320,7 @@ impl Workload {
             Intent::AddField { hash } => {
                 vec![format!("HSET hash:{hash} {id} {id:0FIELD_BYTES$}"), format!("HLEN hash:{hash}")]
             }
+            Intent::Queue { queue, op } => op.commands(*queue, id),
             Intent::Read { .. }
             | Intent::Script(_)
             | Intent::Ledger { .. }
@@ -296,6 +331,26 @@ impl Workload {
         };
         let opening = vec!["MULTI".to_owned(), format!("ONCE {}", self.token(id, intent))];
         Some([opening, body, vec!["EXEC".to_owned()]].concat())
+    }
+}
+
+impl QueueOp {
+    fn commands(self, queue: u64, id: u64) -> Vec<String> {
+        let element = format!("{id:0ELEMENT_BYTES$}");
+        match self {
+            Self::Push => vec![
+                format!("RPUSH waiting:{queue} {element}"),
+                format!("SADD members:{queue} {element}"),
+                format!("ZADD ordered:{queue} {id} {element}"),
+            ],
+            Self::Move => vec![format!("LMOVE waiting:{queue} moved:{queue} LEFT RIGHT")],
+            Self::Read => vec![
+                format!("LRANGE moved:{queue} 0 -1"),
+                format!("LRANGE waiting:{queue} 0 -1"),
+                format!("SMEMBERS members:{queue}"),
+                format!("ZRANGE ordered:{queue} 0 -1"),
+            ],
+        }
     }
 }
 

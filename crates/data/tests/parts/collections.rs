@@ -23,7 +23,7 @@ fn small(number: u32) -> Blob {
 }
 
 fn score(number: impl Into<f64>) -> Score {
-    Score::new(number.into()).unwrap()
+    Score::new(number.into()).expect("a test uses no NaN")
 }
 
 fn strings(elements: impl IntoIterator<Item = Blob>) -> Output {
@@ -98,7 +98,7 @@ fn change_list(model: &mut Vec<Blob>, (kind, a, b, count): (u8, u32, u32, u32)) 
         55..65 => (ListOp::Set(at as i64, element(b)).into(), (model[at] = element(b), Output::Nil).1),
         65..80 => {
             let pivot = model[at].clone();
-            model.insert(model.iter().position(|other| *other == pivot).unwrap() + 1, element(b));
+            model.insert(model.iter().position(|other| *other == pivot).unwrap_or(at) + 1, element(b));
             (ListOp::Insert { pivot, after: true, element: element(b) }.into(), length(model))
         }
         80..92 => {

@@ -6,6 +6,7 @@ mod hashes;
 mod holds;
 mod lists;
 mod logs;
+mod queues;
 #[cfg(test)]
 mod tests;
 mod violation;
@@ -16,7 +17,7 @@ pub use lists::elle_history;
 pub use logs::check_log;
 
 pub fn check(operations: &[Operation]) -> Vec<Violation> {
-    [answers::check, lists::check, bookings::check, holds::check, hashes::check]
+    [answers::check, lists::check, bookings::check, holds::check, hashes::check, queues::check]
         .iter()
         .flat_map(|check| check(operations))
         .collect()

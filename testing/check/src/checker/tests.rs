@@ -6,7 +6,7 @@ use skein_data::SlotMap;
 use super::{check, check_log};
 use crate::history::{Exchange, Operation};
 use crate::scripts::ListScript;
-use crate::workload::{Booking, Intent, SEATS, Step, Workload};
+use crate::workload::{Booking, Intent, QueueOp, SEATS, Step, Workload};
 use crate::{FaultKind, InjectedFault};
 
 /// A record in which each exchange ends before the next begins.
@@ -298,6 +298,46 @@ fn a_hold_ends_once_and_not_early() {
         .begin(Intent::Hold { seat: 0 })
         .exec(error("DECLINED 1 held"))
         .is_caught_as("false decline");
+}
+
+/// Operations 4 and 5 have pushed, and the first element has been moved.
+fn with_queue() -> HistoryBuilder {
+    let mut history = HistoryBuilder::honest();
+    history
+        .on_queue(QueueOp::Push, vec![Reply::Integer(1); 3])
+        .on_queue(QueueOp::Push, vec![Reply::Integer(1); 3]);
+    history.on_queue(QueueOp::Move, vec![Reply::Text("4".into())]);
+    history
+}
+
+impl HistoryBuilder {
+    fn on_queue(&mut self, op: QueueOp, replies: Vec<Reply>) -> &mut Self {
+        self.begin(Intent::Queue { queue: 0, op }).exec(Reply::Array([vec![status("OK")], replies].concat()))
+    }
+
+    /// Each digit is an element.
+    fn read_queue(&mut self, keys: [&str; 4]) -> &mut Self {
+        let elements =
+            |digits: &str| Reply::Array(digits.chars().map(|digit| Reply::Text(digit.into())).collect());
+        self.on_queue(QueueOp::Read, keys.map(elements).into())
+    }
+}
+
+#[test]
+fn a_queue_has_each_element_once_and_in_order() {
+    let mut honest = with_queue();
+    honest.read_queue(["4", "5", "54", "45"]).read_queue(["", "4", "4", "4"]).began_long_ago();
+    assert!(check(&honest.operations).is_empty(), "{:#?}", check(&honest.operations));
+
+    with_queue().read_queue(["4", "45", "45", "45"]).is_caught_as("element from nowhere");
+    with_queue().read_queue(["", "5", "45", "45"]).is_caught_as("lost element");
+    with_queue().read_queue(["4", "5", "4", "45"]).is_caught_as("partial push");
+    with_queue().read_queue(["4", "5", "45", "54"]).is_caught_as("partial push");
+    with_queue().read_queue(["5", "4", "45", "45"]).is_caught_as("elements out of order");
+    with_queue().read_queue(["45", "", "45", "45"]).is_caught_as("lost or doubled move");
+    with_queue().read_queue(["", "45", "45", "45"]).is_caught_as("lost or doubled move");
+    with_queue().on_queue(QueueOp::Move, vec![Reply::Null]).is_caught_as("queue wrongly empty");
+    with_queue().on_queue(QueueOp::Move, vec![Reply::Text("4".into())]).is_caught_as("wrong element moved");
 }
 
 #[test]

@@ -64,6 +64,41 @@ pub(super) const COMMANDS: &[&str] = &[
     "HKEYS $hash; HLEN $hash",
     "HSCAN $hash $cursor MATCH $pattern COUNT $count",
     "PEXPIRE $hash $lifetime; TYPE $hash",
+    "HRANDFIELD $hash $sample WITHVALUES; HSTRLEN $hash $field",
+    "RPUSH $list ... $field",
+    "LPUSH $list $value; RPOP $list",
+    "LRANGE $list $index $index; LINDEX $list $index",
+    "LPOS $list $field RANK -1 COUNT 0",
+    "LINSERT $list AFTER $field $value; LREM $list 0 $value",
+    "RPUSH $list $field; LSET $list $index $value",
+    "LTRIM $list $index $index; RPUSH $list ... $field",
+    "LPOP $list $count; RPUSH $list ... $field",
+    "LMOVE $list $list LEFT RIGHT",
+    "LMPOP 2 $fresh $list RIGHT COUNT $count; RPUSH $list ... $field",
+    "SADD $set ... $field",
+    "SREM $set ... $field; SADD $set ... $field",
+    "SMISMEMBER $set ... $field",
+    "SMEMBERS $set; SSCAN $set $cursor MATCH $pattern COUNT $count",
+    "SRANDMEMBER $set $sample",
+    "SPOP $set $count; SADD $set ... $field",
+    "SMOVE $set $set $field",
+    "SINTER ... $set",
+    "SUNIONSTORE $copy ... $set",
+    "SDIFF $set $copy; SINTERCARD 2 $set $set",
+    "ZADD $zset ... $integer $field",
+    "ZINCRBY $zset $integer $field; ZRANK $zset $field",
+    "ZREM $zset ... $field; ZADD $zset ... 0 $field",
+    "ZRANGE $zset $index $index WITHSCORES; ZCOUNT $zset -inf $integer",
+    "ZRANGEBYLEX $zset - + LIMIT $index $count; ZSCAN $zset $cursor MATCH $pattern COUNT $count",
+    "ZRANDMEMBER $zset $sample WITHSCORES",
+    "ZPOPMIN $zset $count; ZADD $zset ... $integer $field",
+    "ZREMRANGEBYRANK $zset $index $index; ZADD $zset ... 0 $field",
+    "ZUNIONSTORE $copy 2 $zset $zset WEIGHTS $integer 1",
+    "ZINTER 2 $zset $zset WITHSCORES; ZRANGESTORE $copy $zset $index $index",
+    "COPY $zset $copy REPLACE",
+    "COPY $list $copy REPLACE; DEL $copy",
+    "RENAME $hash $hash",
+    "RENAMENX $string $string",
     "ECHO $value",
     "COMMAND",
     "COMMAND DOCS ... get",
@@ -73,8 +108,12 @@ pub(super) const COMMANDS: &[&str] = &[
 ];
 
 /// Those that may stand only inside `MULTI`, and only outside.
-pub(super) const CONDITIONS: &[&str] =
-    &["REQUIRE $string EXISTS", "REQUIRE $string NE $value", "REQUIRE $counter GE $negative; ADD $counter 1"];
+pub(super) const CONDITIONS: &[&str] = &[
+    "REQUIRE $string EXISTS",
+    "REQUIRE $string NE $value",
+    "REQUIRE $hash FIELD $field NE $value",
+    "REQUIRE $counter GE $negative; ADD $counter 1",
+];
 pub(super) const LONE_COMMANDS: &[&str] = &[
     "SCAN $cursor MATCH $pattern COUNT $count",
     "SCAN 0 COUNT $count TYPE $value",
@@ -97,6 +136,9 @@ pub(super) const LONG_REPLIES: &[&str] = &[
     "ADD $counter 1; MGET ... $string",
     "HMGET $hash ... $field",
     "HGETALL $hash",
+    "LRANGE $list 0 -1",
+    "SRANDMEMBER $set -100000",
+    "ZRANDMEMBER $zset -100000",
     "HSCAN $hash 0 MATCH *y COUNT 2000",
     "HSCAN $hash 0 MATCH $pattern COUNT 2000",
     "SCAN 0 MATCH $pattern COUNT 2000",
@@ -105,6 +147,10 @@ pub(super) const LONG_REPLIES: &[&str] = &[
 ];
 
 pub(super) const FLUSH: &str = "FLUSHALL";
+
+/// The words for the keys of the other collections, and the commands that add an element to each.
+const COLLECTIONS: [(&str, &str); 3] =
+    [("$list", "RPUSH $list"), ("$set", "SADD $set"), ("$zset", "ZADD $zset 0")];
 
 /// About the most that the strings, the fields or the fresh keys of one attack take together.
 const DATA_BYTES: usize = 64 << 20;
@@ -149,6 +195,7 @@ impl Grammar {
         let bytes = pick(&[400, 3_000, 15_000, 15_000, 100_000, 1_000_000, 1_000_000]);
         let (key_bytes, field_bytes, value_bytes, spread) = match template.split(' ').next() {
             Some("SCAN" | "KEYS") => (MAX_KEY_BYTES, 0, 1, 2_000),
+            Some("LRANGE") => (0, 0, 1, bytes / 40),
             Some("HSCAN") => (0, bytes, 1, 1),
             Some("HGETALL") if bytes <= 15_000 => (0, 0, 1, bytes / 60),
             _ => (0, 0, bytes, 1),
@@ -168,6 +215,9 @@ impl Grammar {
             if template.contains("$hash") {
                 let words = [b"HSET".into(), self.key("hash", tag, 0), self.field(tag, number), value];
                 encode(&words, &mut script);
+            } else if let Some((_, add)) = COLLECTIONS.iter().find(|(kind, _)| template.contains(kind)) {
+                let words = add.split(' ').map(|word| self.word(word, tag, rng));
+                encode(&words.chain([self.field(tag, number)]).collect::<Vec<_>>(), &mut script);
             } else if template.contains("$string")
                 || template.contains("SCAN")
                 || template.starts_with("KEYS")
@@ -191,7 +241,16 @@ impl Grammar {
             let (head, tail) = command.split_once(" ... ").unwrap_or((command, ""));
             // A hash is on one shard, and its fields' names depend on its key.
             let first_tag = &self.tags[rng.usize(..self.tags.len())];
-            let mut words: Vec<_> = head.split(' ').map(|word| self.word(word, first_tag, rng)).collect();
+            let word = |(at, word)| match at {
+                // A second key may be on another shard.
+                2.. if COLLECTIONS.iter().any(|(kind, _)| *kind == word)
+                    || ["$hash", "$copy"].contains(&word) =>
+                {
+                    self.word(word, &self.tags[rng.usize(..self.tags.len())], rng)
+                }
+                _ => self.word(word, first_tag, rng),
+            };
+            let mut words: Vec<_> = head.split(' ').enumerate().map(word).collect();
             let key_bytes = words.get(1).map_or(0, Vec::len);
             bytes += words.iter().map(Vec::len).sum::<usize>();
             steps += usize::from(tail.is_empty());
@@ -219,7 +278,7 @@ impl Grammar {
             "$fresh" => {
                 self.key("fresh", tag, rng.usize(..DATA_BYTES / (self.key_bytes + self.value_bytes + 300)))
             }
-            "$hash" | "$counter" => self.key(&word[1..], tag, 0),
+            "$hash" | "$counter" | "$list" | "$set" | "$zset" | "$copy" => self.key(&word[1..], tag, 0),
             "$token" => self.key("token", tag, rng.usize(..self.spread)),
             "$field" => self.field(tag, rng.usize(..self.spread)),
             "$value" => {
@@ -237,6 +296,20 @@ impl Grammar {
             "$negative" => (-rng.i64(1..)).to_string().into(),
             "$lifetime" => one_of(&["1", "700", "700", "100000", "9000000000000000000"]),
             "$count" => one_of(&["1", "2000", "9223372036854775807"]),
+            "$index" => one_of(&[
+                "0",
+                "0",
+                "-1",
+                "-1",
+                "3",
+                "-3",
+                "2500",
+                "9223372036854775807",
+                "-9223372036854775808",
+            ]),
+            "$sample" => {
+                one_of(&["1", "2000", "-2000", "-200000", "9223372036854775807", "-9223372036854775808"])
+            }
             "$cursor" => one_of(&["0", "0", "0", "2147483648", "4294967295", "18446744073709551615"]),
             "$pattern" => {
                 let piece: Vec<u8> = one_of(&["a", "?", "*a", "[a-z]", "[^b]", "\\a"]);

@@ -8,6 +8,7 @@ pub(crate) mod history;
 pub(crate) mod lifetimes;
 pub(crate) mod memory;
 pub(crate) mod order;
+mod procedures;
 pub(crate) mod replication;
 mod scripts;
 pub(crate) mod serializability;

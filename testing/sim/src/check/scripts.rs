@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use skein_data::script::{Cause, Eval, ScriptFailure};
+use skein_data::{AddIf, End, ListOp, RangeQuery, Score, SortedSetOp, Span};
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
 };
@@ -17,6 +18,7 @@ use skein_data::{Transaction, Value, Verdict, Version, Write};
 use skein_lua::{Budget, Failure, Host, Invocation, Stop};
 
 use super::history::Call;
+use super::procedures;
 
 /// What a request writes in `state`, if it gets its client's answer there. If all its shards have applied it, `applied` has
 /// the steps from their logs, and those must leave the same data.
@@ -112,6 +114,11 @@ impl<'a> Model<'a> {
     fn evaluate(&mut self, eval: &Eval) -> Result<Output, Blob> {
         let (keys, args) = eval.words.split_at(eval.keys);
         let source = eval.source.as_ref().expect("a request with an unknown script does not run");
+        if eval.is_procedure {
+            let run =
+                |name: &Blob, op| self.step_or_reject(&Key::data(name.clone()), &op).unwrap_or(Output::Nil);
+            return procedures::evaluate(source, args, run);
+        }
         let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: 0 };
         let (mut budget, mut reply) =
             (Budget { steps: 10_000_000, memory_bytes: 8 << 20, is_hurried: false }, Vec::new());
@@ -172,6 +179,14 @@ impl Host for Model<'_> {
                         fields.iter().map(|(name, value)| bulk(name) + &bulk(value)).collect();
                     format!("*{}\r\n{pairs}", 2 * fields.len())
                 }
+                ("LPOP", Ok(Some(popped))) => bulk(&popped.elements()[0]),
+                (_, Ok(Some(array @ Output::Array(_)))) => {
+                    format!(
+                        "*{}\r\n{}",
+                        array.items().len(),
+                        array.elements().iter().map(bulk).collect::<String>()
+                    )
+                }
                 (_, Err(Rejection::Failed { error, .. })) => format!("-{}\r\n", message(error)),
                 other => panic!("a simulated script gets {other:?}"),
             },
@@ -208,6 +223,20 @@ fn operation(words: &[&str]) -> Op {
         ["HDEL", _, field] => HashOp::Delete(field.into()).into(),
         ["HLEN", _] => HashOp::Length.into(),
         ["HGETALL", _] => HashOp::All.into(),
+        ["LPOP", _] => ListOp::Pop(End::First, 1).into(),
+        ["RPUSH", _, element] => {
+            ListOp::Push { end: End::Last, elements: vec![element.into()], creates: true }.into()
+        }
+        ["ZADD", _, score, member] => {
+            let members =
+                Vec::from_iter(Score::new(number(score) as f64).map(|score| (score, member.into())));
+            SortedSetOp::Add { members, only: AddIf::default(), counts_updates: false }.into()
+        }
+        ["ZRANK", _, member] => SortedSetOp::Rank(member.into(), End::First).into(),
+        ["ZRANGE", _, start, stop] => {
+            let span = Span::Indexes(number(start), number(stop));
+            SortedSetOp::Range(RangeQuery { span, with_scores: false, ..RangeQuery::ALL }).into()
+        }
         ["FLUSHALL"] => Op::Flush,
         _ => panic!("the reference model does not know {words:?}"),
     }

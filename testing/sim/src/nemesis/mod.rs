@@ -5,6 +5,7 @@
 //! replica proposes, votes, saves or takes a rare branch, either by chance or as the next step of a [fault
 //! sequence](sequences).
 
+mod collections;
 mod config;
 mod disks;
 mod faults;

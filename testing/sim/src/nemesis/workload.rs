@@ -6,6 +6,7 @@ use skein_data::{
 use skein_data::{Cost, Deadline, ExpireIf, ExpiryOp, HashOp, MsetnxOp, Walk};
 use skein_protocol::{NodeId, Settings};
 
+use super::collections::Collections;
 use super::config::{KEEP_TOKENS_LONG_MS, LOW_COST_LIMIT_BYTES};
 use super::scripts::{self, Scripts, Takes};
 use crate::check::history::{Call, CallRole};
@@ -46,6 +47,11 @@ enum_with_all! {
         ReadScript,
         /// Several requests of one connection, each with its own answer.
         Batch,
+        /// Changes lists, sets and sorted sets. This kind and those after it come only with their own theme.
+        Elements,
+        ReadElements,
+        /// A procedure or a script that takes elements from one collection to another.
+        Transfer,
     }
 }
 
@@ -60,6 +66,7 @@ struct Keys {
     strings: [Key; 2],
     counter: Key,
     hash: Key,
+    collections: Collections,
 }
 
 pub(crate) struct Workload {
@@ -171,10 +178,16 @@ impl Workload {
         }
         let steps = match kind {
             Kind::Script | Kind::ReadScript => self.script_steps(kind, home, world, rng),
+            // The reference model has no cost limit.
+            Kind::Elements | Kind::ReadElements | Kind::Transfer
+                if world.settings.limits.max_cost_bytes != LOW_COST_LIMIT_BYTES =>
+            {
+                self.collection_steps(kind, home, rng)
+            }
             _ => self.plain_steps(kind, home, world, rng),
         };
         let mut request = transaction(steps);
-        let reads = matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::ReadScript);
+        let reads = matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::ReadScript | Kind::ReadElements);
         if matches!(kind, Kind::Resend | Kind::Outcome) || (!reads && rng.percent(self.token_percent)) {
             let shard = if rng.percent(80) { home } else { rng.index(self.used_shards) };
             // A token without `SENT` may rightly run again once it is forgotten.
@@ -248,6 +261,19 @@ impl Workload {
             steps = jointly(steps, calls.len(), rng);
         }
         steps
+    }
+
+    fn collection_steps(&self, kind: Kind, home: usize, rng: &mut Rng) -> Vec<(Key, Op)> {
+        let other = if rng.percent(self.spread_percent) { rng.index(self.used_shards) } else { home };
+        let [own, other] = [home, other].map(|shard| &self.shards[shard].collections);
+        match kind {
+            Kind::ReadElements => vec![own.read(rng), other.read(rng)],
+            Kind::Elements => vec![own.change(rng), other.change(rng)],
+            _ if rng.percent(25) => {
+                vec![own.change(rng), (Key::data(""), own.transfer(other, rng)), other.read(rng)]
+            }
+            _ => vec![(Key::data(""), own.transfer(other, rng))],
+        }
     }
 
     fn script_steps(&self, kind: Kind, home: usize, world: &World, rng: &mut Rng) -> Vec<(Key, Op)> {
@@ -353,7 +379,13 @@ impl Keys {
         let tag = tags.find(|tag| settings.slots.shard_of(tag.as_bytes()) == shard);
         let tag = tag.expect("the letters cover a few shards");
         let key = |name| Key::data(format!("{name}{shard}{tag}"));
-        Self { strings: [key('x'), key('y')], counter: key('n'), hash: key('h'), tag }
+        Self {
+            strings: [key('x'), key('y')],
+            counter: key('n'),
+            hash: key('h'),
+            collections: Collections::new(key),
+            tag,
+        }
     }
 
     /// An add to a counter that a few requests in a row share, and that the first of them creates. Half of the adds come with
@@ -385,9 +417,11 @@ fn draw_mix(rng: &mut Rng) -> Vec<Kind> {
         7 => &[Script, Script, ReadScript, Count, Append, Resend],
         8 => &[Script, Script, ReadScript, Limit, Fields],
         9 => &[Batch, Batch, Count, Resend],
+        21 => &[Elements, Elements, ReadElements],
+        22 => &[Elements, Transfer, Transfer, ReadElements, Resend],
         _ => return rng.mix(&Kind::ALL[..PLAIN_KINDS]),
     };
-    let mut mix = rng.mix(Kind::ALL);
+    let mut mix = rng.mix(&Kind::ALL[..Elements as usize]);
     mix.extend(theme.repeat(rng.pick(&[2, 8])));
     mix
 }
