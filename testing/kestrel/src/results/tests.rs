@@ -98,7 +98,7 @@ fn quick_bookings_after_a_handover_do_not_make_up_for_slow_ones_at_other_times()
             // Seven in ten bookings stay on one shard, so one in 60 of those is one in 85 of all.
             is_wanted && seen.get().is_multiple_of(if crosses_shards { 85 } else { 60 })
         });
-        assert_eq!(falling_short(Criterion::Failover, &waits), [format!("{whose} in is_outside_faults")]);
+        assert_eq!(falling_short(Criterion::Failover, &waits), [format!("{whose} outside faults")]);
         assert_eq!(falling_short(Criterion::Handover, &waits), [format!("{whose} between handovers")]);
     }
 }
