@@ -65,8 +65,12 @@ marks! {
     Inherited,
     /// A leader voted again, because a transaction's timestamp had changed.
     Revoted,
-    /// A proposal or a vote was sent without the summary that it had waited for.
+    /// A message was sent alone, after it had waited for another to the same node.
     Lingered,
+    /// A delegate passed an outcome on to a passive leader.
+    OutcomePassedOn,
+    /// A passive leader met contention, and asked for a transaction's status.
+    Activated,
     /// A transaction or a read waited for one that it conflicts with.
     Waited,
     /// An add passed others because no condition's answer could change.

@@ -85,7 +85,7 @@ pub struct Timing {
     pub pace_us: u64,
     /// A busy leader sends blocks this often to the followers that it does not need for a majority.
     pub standby_us: u64,
-    /// The longest that a busy leader keeps a proposal or a vote back, to send it with a summary of acks.
+    /// The longest that a busy leader keeps a message back, to send it with another. It must be well below `retry_us`.
     pub linger_us: u64,
     /// The heartbeat interval.
     pub heartbeat_us: u64,
@@ -128,7 +128,7 @@ impl Default for Timing {
         Self {
             pace_us: 4 * MS,
             standby_us: 20 * MS,
-            linger_us: 20 * MS,
+            linger_us: 30 * MS,
             heartbeat_us: 25 * MS,
             suspicion_us: 35 * MS,
             check_us: 15 * MS,

@@ -29,21 +29,57 @@ fn busy_stage() -> TestResult<TestCluster> {
     Ok(cluster)
 }
 
-#[test]
-fn two_busy_leaders_commit_with_three_packets() -> TestResult {
-    let mut cluster = busy_stage()?;
-    let ticket = cluster.ask("s0a", "append x0 a, append x1 a")?;
-    bustle(&mut cluster, 40)?;
+/// The packets that the two shards have sent each other's leaders.
+fn packets_between_leaders(cluster: &TestCluster) -> TestResult<usize> {
     let mut packets = BTreeSet::new();
     for (leader, other) in [(node("s0a")?, "from s1"), (node("s1a")?, "from s0")] {
         let heard = cluster.lines.iter().filter(|line| line.node == leader && line.text.starts_with(other));
         packets.extend(heard.map(|line| (line.at_us, line.node)));
     }
+    Ok(packets.len())
+}
+
+#[test]
+fn two_busy_leaders_commit_with_two_packets_and_the_outcome_rides_on_the_next() -> TestResult {
+    let mut cluster = busy_stage()?;
+    let first = cluster.ask("s0a", "append x0 a, append x1 a")?;
+    bustle(&mut cluster, 10)?;
+    let second = cluster.ask("s0a", "append y0 a, append y1 a")?;
+    bustle(&mut cluster, 10)?;
     // Four delays, and up to one more in which the part waits for its round.
+    let waits_us = [cluster.committed_after_us(first)?, cluster.committed_after_us(second)?];
+    let (packets, delivered_us) =
+        (packets_between_leaders(&cluster)?, cluster.delivered_after_us(first, "s1a")?);
+    let is_quick = waits_us.iter().all(|&wait_us| wait_us <= 5 * DELAY_US);
+    ensure(packets == 4 && is_quick && delivered_us == 11 * DELAY_US, (packets, waits_us, delivered_us))
+}
+
+#[test]
+fn a_passive_leader_asks_for_the_outcome_as_soon_as_a_request_waits_for_it() -> TestResult {
+    let mut cluster = busy_stage()?;
+    cluster.ask("s0a", "append x0 a, append x1 a")?;
+    bustle(&mut cluster, 6)?;
+    let waiter = cluster.ask("s1a", "append x1 b")?;
+    bustle(&mut cluster, 60)?;
+    // A round trip for the outcome, and one for its own entry, which may wait for its round.
+    let wait_us = cluster.committed_after_us(waiter)?;
+    ensure(wait_us <= 5 * DELAY_US, wait_us)
+}
+
+#[test]
+fn after_contention_two_busy_leaders_commit_and_deliver_with_three_packets() -> TestResult {
+    let mut cluster = busy_stage()?;
+    cluster.ask("s0a", "append x0 a, append x1 a")?;
+    cluster.ask("s0a", "append x0 b, append x1 b")?;
+    bustle(&mut cluster, 30)?;
+    cluster.lines.clear();
+    let ticket = cluster.ask("s0a", "append x0 c, append x1 c")?;
+    bustle(&mut cluster, 40)?;
     let waits_us =
         [cluster.committed_after_us(ticket)?, cluster.delivered_after_us(ticket, "s1a")? - DELAY_US];
-    let is_quick = waits_us.iter().all(|&wait_us| wait_us <= 5 * DELAY_US);
-    ensure(packets.len() == 3 && is_quick, (packets, waits_us))
+    let (packets, is_quick) =
+        (packets_between_leaders(&cluster)?, waits_us.iter().all(|&wait_us| wait_us <= 5 * DELAY_US));
+    ensure(packets == 3 && is_quick, (packets, waits_us))
 }
 
 #[test]
