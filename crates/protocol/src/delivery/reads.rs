@@ -88,7 +88,7 @@ impl Scheduler {
             return self.defer_read(id, part, env);
         }
         part.steps.iter().for_each(|step| self.conflicts.note_read(&step.key, &self.overlay, env.cx));
-        if !part.steps.iter().any(|step| self.conflicts.has_voted_writer(&step.key, &self.overlay)) {
+        if !part.steps.iter().any(|step| self.conflicts.delays_reads(&step.key, &self.overlay)) {
             return self.evaluate(id, part, store, env);
         }
         self.throttle.charge(handling_bytes, env.cx);
@@ -109,7 +109,7 @@ impl Scheduler {
     fn lock_reads(&mut self, keys: Vec<Key>, is_sparse: bool, env: &mut Env) {
         let mut claims: Vec<_> = keys.iter().map(|key| (self.overlay.row(key), Claim::Read)).collect();
         claims.sort_unstable_by_key(|(row, _)| *row);
-        let voted = self.conflicts.highest_voted(claims.iter().map(|(row, _)| *row));
+        let voted = self.conflicts.highest_delaying(claims.iter().map(|(row, _)| *row));
         // No shard has that number, so no transaction has that timestamp.
         let timestamp = Timestamp { counter: voted.unwrap_or(0), shard: ShardId::MAX };
         let lock = self.conflicts.enter(Owner::Reads, claims, timestamp, is_sparse, &mut self.overlay);
@@ -125,7 +125,7 @@ impl Scheduler {
 
     pub(super) fn step_reads(&mut self, lock: LockId, store: &impl View, env: &mut Env) {
         let (keys, timestamp) = &self.reads.locked[&lock];
-        let clear = !keys.iter().any(|key| self.conflicts.has_voted_writer(key, &self.overlay));
+        let clear = !keys.iter().any(|key| self.conflicts.delays_reads(key, &self.overlay));
         if clear || self.conflicts.may_pass(lock, *timestamp, &self.overlay.over(store), env.cx) {
             let held_up_writers = self.conflicts.has_waiters(lock);
             let keys = self.unlock_reads(lock);

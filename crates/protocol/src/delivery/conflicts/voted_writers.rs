@@ -48,12 +48,28 @@ impl Conflicts {
             || self.flushes.locks().any(|flush| self.has_voted(flush))
     }
 
-    /// The highest timestamp counter among the votes and floors of these keys' voted writers.
-    pub fn highest_voted(&self, rows: impl Iterator<Item = RowId>) -> Option<u64> {
+    /// Whether a read of `key` waits.
+    pub fn delays_reads(&self, key: &Key, overlay: &Overlay) -> bool {
+        self.has_voted_writer(key, overlay)
+            || overlay.find(key).is_some_and(|row| self.imminent_writer(row).is_some())
+    }
+
+    /// The floor of the key's next writer, if that involves no other shard and waits only for transactions that have
+    /// read the key. Such a key is being read and then checked, and a check of the present value would fail.
+    fn imminent_writer(&self, row: RowId) -> Option<u64> {
+        let writer = &self.locks[self.queues.get(row)?.writers.locks().next()?];
+        let blocker = &self.locks[writer.blocker.filter(|blocker| blocker.row == Some(row))?.lock];
+        (!writer.is_cross_shard && blocker.owner != Owner::Reads && blocker.claim(row) == Some(&Claim::Read))
+            .then_some(writer.floor.counter)
+    }
+
+    /// The highest timestamp counter among the votes and floors of the writers that delay reads of these keys.
+    pub fn highest_delaying(&self, rows: impl Iterator<Item = RowId> + Clone) -> Option<u64> {
+        let imminent = rows.clone().filter_map(|row| self.imminent_writer(row));
         let queues = rows.filter_map(|row| self.queues.get(row));
         let writers = queues.flat_map(|queue| queue.counters.locks().chain(queue.writers.locks()));
         let locks = writers.chain(self.flushes.locks()).map(|id| &self.locks[id]);
-        locks.filter_map(|lock| Some(lock.voted_up_to?.max(lock.floor.counter))).max()
+        locks.filter_map(|lock| Some(lock.voted_up_to?.max(lock.floor.counter))).chain(imminent).max()
     }
 
     /// Notes a read of `key`. If it must wait, the key's writers vote late for as long as reads keep coming.
