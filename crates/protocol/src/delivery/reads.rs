@@ -10,6 +10,9 @@
 //! slow. At keys where reads have had to wait, writers therefore **vote late**, once their timestamp is final. That
 //! costs them a message delay, and leaves a read only a few votes to wait for, none of which waits for a disk.
 //!
+//! A read also waits for a writer that is held up only by transactions that have read the key. That is not needed for
+//! safety. It keeps a client from checking a value that is about to change.
+//!
 //! A majority confirms the leadership (read index) *after* the evaluation. The other order would be wrong: a deposed
 //! leader goes on learning outcomes from other shards, so its data may be a state that never existed.
 

@@ -195,6 +195,7 @@ macro_rules! transcripts {
 }
 
 transcripts!(
+    imminent_writer,
     expiry,
     flush,
     status_query,

@@ -31,7 +31,7 @@
 //! | It is sent to | Every follower | Those that have acked most, enough for a majority. The others **stand by**, and get what they missed every `standby_us`. That lets them overtake one that falters |
 //! | Listeners get | Each replica's ack | One [summary](super::summaries) from the leader, a message delay later |
 //! | Votes, and the proposal for the delegate, go | At once | With that summary where it is still to come, or else after `linger_us` |
-//! | A leader that is the delegate | Has the acks sent like any other | **Withholds** the summary until the others' proposals are in, so that its vote can go with it |
+//! | Leaders other than the delegate | Get the acks like any listener | Get the summary once all proposals are in, unless theirs says that they are passive |
 //!
 //! The last two rows are the scheduler's doing, in `delivery/proposing.rs`.
 //!
