@@ -77,6 +77,10 @@ impl<V: View> View for Progress<'_, V> {
         self.read_written(key).unwrap_or_else(|| self.base.get(key))
     }
 
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        self.read_written(key).or_else(|| self.base.try_get(key))
+    }
+
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         self.read_written(key).or_else(|| self.base.get_if_small(key))
     }

@@ -8,13 +8,14 @@ mod msetnx;
 mod steps;
 mod tokens;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use proptest::sample::select;
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpiryOp, HashOp, Key, MapStore, Op, Part, Record, ShardId, SlotMap,
-    Step, Timestamp, TokenWindow, Transaction, apply, certify,
+    Step, Timestamp, TokenWindow, Transaction, View, apply, certify, replay,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -22,6 +23,23 @@ struct Database {
     records: BTreeMap<Key, Record>,
     window: TokenWindow,
     clock: u64,
+}
+
+/// A store that meets damage after a few reads. A replay must neither panic then, nor make a read that cannot give up.
+struct GivingUp<'a> {
+    records: &'a BTreeMap<Key, Record>,
+    reads_left: Cell<u32>,
+}
+
+impl View for GivingUp<'_> {
+    fn get(&self, key: &Key) -> Option<Record> {
+        panic!("the applier would wait for {key:?} to be repaired, even if a snapshot has come")
+    }
+
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        self.reads_left.set(self.reads_left.get().checked_sub(1)?);
+        Some(self.records.get(key).cloned())
+    }
 }
 
 impl Database {
@@ -41,6 +59,10 @@ impl Database {
             parts.iter().map(|(_, part)| certify(part, self.window, &self.records)).collect();
         for ((_, part), voted) in parts.iter().zip(&verdicts) {
             let applied = apply(part, self.window, timestamp, &verdicts, &self.records);
+            for reads in 0..4 {
+                let view = GivingUp { records: &self.records, reads_left: reads.into() };
+                replay(u64::MAX, voted, part, self.window, timestamp, &view);
+            }
             assert_eq!(applied.verdict, *voted, "a replica would stop here");
             let whole = Transaction { steps: part.steps.clone(), token: part.token.clone() };
             assert!(whole.writes() || applied.writes.is_empty());
@@ -103,4 +125,19 @@ fn any_database() -> impl Strategy<Value = Database> {
         history.into_iter().for_each(|transaction| _ = database.run(transaction));
         database
     })
+}
+
+proptest! {
+    /// [`Database::run_parts`] makes the check.
+    #[test]
+    fn the_replay_of_a_batch_may_give_up_at_any_read(
+        mut database in any_database(),
+        members in prop::collection::vec(any_transaction(), 1..4),
+    ) {
+        let can_join = |member: &&Transaction| member.steps.iter().all(|step| step.op != Op::Version);
+        let members = Vec::from_iter(members.iter().filter(can_join));
+        if !members.is_empty() {
+            database.run(Transaction::batch(members));
+        }
+    }
 }
