@@ -6,6 +6,7 @@
 //! They know the rest of the node only as a [`Host`], so the server and the simulator run the same code. A host calls
 //! [`load()`], makes its replica from what that finds, and starts a [`Disk`].
 
+mod activity;
 mod applier;
 mod discard;
 mod fetch;

@@ -24,6 +24,9 @@ pub(super) fn run(
 ) {
     let (mut base, mut written_bytes, mut reviewed_bytes) = (0, 0, 0);
     for save in saves.iter() {
+        if !save.blocks.is_empty() {
+            node.state().activity.note();
+        }
         let began_us = node.now_us();
         save_when_there_is_room(node, &mut log, &save);
         let took_us = node.now_us() - began_us;
@@ -62,6 +65,7 @@ fn save_when_there_is_room(node: &Arc<dyn Host>, log: &mut Log, save: &Save) {
             Ok(()) => return tracing::info!("the disk has room again"),
             Err(error @ Error::DiskFull { .. }) => {
                 node.state().space.write_failed.store(true, Relaxed);
+                node.state().activity.note();
                 if attempt % 50 == 0 {
                     tracing::error!("{error}");
                 }

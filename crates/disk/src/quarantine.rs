@@ -18,6 +18,8 @@ use crate::host::{Event, Host};
 pub const ORIGIN_NOTE: &str = "origin";
 
 const ROUND: Duration = Duration::from_millis(200);
+/// Once that is done, only an unsafe recovery makes more work.
+const SETTLED_ROUND: Duration = Duration::from_secs(2);
 /// A copy that is quarantined before its origin has been noted is never deleted, so a node that starts looks often.
 const FIRST_ROUNDS: Duration = Duration::from_millis(10);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -35,7 +37,7 @@ pub(super) fn run(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader) {
                 }
             }
         }
-        sleep(if settled.is_none() { FIRST_ROUNDS } else { ROUND });
+        sleep(if settled.is_none() { FIRST_ROUNDS } else { SETTLED_ROUND });
     }
 }
 

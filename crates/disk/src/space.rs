@@ -14,6 +14,9 @@ use crate::state::DiskSpace;
 /// The log writer asks for a review sooner when it writes much.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
+/// The period on a node that has not read or written for this long. The next read or write wakes the thread.
+const IDLE_REVIEW_EVERY: Duration = Duration::from_secs(2);
+
 /// Reclaiming goes on for this long after the disk has room again, because the operator is probably still deleting.
 const RECLAIM_FOR: Duration = Duration::from_secs(60);
 
@@ -32,14 +35,16 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
     let (mut reads_ended, mut were_stuck) = (0, false);
+    let mut active_at = Instant::now();
     loop {
         let are_stuck = node.state().reads.are_stuck(&mut reads_ended);
         if std::mem::replace(&mut were_stuck, are_stuck) != are_stuck {
             node.post(Event::ReadsStuck(are_stuck));
         }
         let has_failed = write_failed.swap(false, Relaxed) | store.take_write_failure();
+        let data_bytes = store.disk_bytes() + store.unsaved_bytes();
         // A disk that cannot even be asked will soon fail a save, which says why.
-        let full = reserve.review(store.reclaim_bytes(), has_failed).unwrap_or(false);
+        let full = reserve.review(data_bytes, store.reclaim_bytes(), has_failed).unwrap_or(false);
         if is_full.swap(full, Relaxed) != full {
             node.post(Event::DiskFull(full));
         }
@@ -59,7 +64,14 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
             checkpoint_at = Instant::now();
             node.post(Event::CheckpointWanted);
         }
-        park_timeout(REVIEW_EVERY);
+        if node.state().activity.take() || are_stuck || full_at.is_some() {
+            active_at = Instant::now();
+        }
+        if active_at.elapsed() < IDLE_REVIEW_EVERY {
+            park_timeout(REVIEW_EVERY);
+        } else {
+            node.state().activity.wait(IDLE_REVIEW_EVERY);
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use skein_env::thread::Thread;
 
+use crate::activity::Activity;
 use crate::reads::Reads;
 
 /// What the disk threads share with each other, and show to operators.
@@ -19,8 +20,18 @@ pub struct DiskState {
     /// How many transactions the store has applied since the start.
     pub transactions_applied: AtomicU64,
     pub(crate) reads: Reads,
+    /// Set by reads and writes, for the space monitor.
+    pub(crate) activity: Activity,
     /// An operator has told it to stop at no verdict mismatch.
     pub forces_all: AtomicBool,
+}
+
+impl DiskState {
+    /// Makes a read that a request waits for, so that the space monitor notices if it hangs.
+    pub(crate) fn count_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        self.activity.note();
+        self.reads.count(read)
+    }
 }
 
 /// What the space monitor shares with the other threads.

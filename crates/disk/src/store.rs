@@ -31,9 +31,7 @@ impl Store {
 
     /// Returns the record's size, unless it is still damaged at `until_us`.
     pub fn warm(&self, key: &Key, until_us: u64) -> Option<usize> {
-        retry_on_damage_until(&self.node, until_us, || {
-            self.node.state().reads.count(|| self.reader.warm(key))
-        })
+        retry_on_damage_until(&self.node, until_us, || self.node.state().count_read(|| self.reader.warm(key)))
     }
 
     pub fn get_if_cached(&self, key: &Key) -> Result<Option<Record>, Skipped> {
@@ -42,7 +40,7 @@ impl Store {
 
     /// Waits for the disk, but not for a repair. It counts as a [read](crate::reads) that a request waits for.
     pub fn get_if_intact(&self, key: &Key) -> Result<Option<Record>, Skipped> {
-        let found = self.node.state().reads.count(|| self.reader.get_if_small(key));
+        let found = self.node.state().count_read(|| self.reader.get_if_small(key));
         found.unwrap_or_else(|error| self.node.halt(error))
     }
 }

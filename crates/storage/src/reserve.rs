@@ -11,6 +11,9 @@
 //!                 free ≥ wanted + 2 × margin
 //! ```
 //!
+//! A node that is nearly empty has little to delete, so its file starts small and grows with the data. The thresholds
+//! above do not depend on the file's size, which matters only when another program fills the disk.
+//!
 //! The reserve depends on the store only through the size that the store asks for. The file has allocated blocks but no
 //! length, so copies of the folder do not grow by it.
 
@@ -26,6 +29,12 @@ const FILE: &str = "reserve";
 
 /// The margin is a sixteenth of the node's memory within these bounds, and at most a sixteenth of its disk.
 const MARGIN_BYTES: [u64; 2] = [4 << 20, 64 << 20];
+
+/// An empty node's file has this size. With the log's first segments, that is about the smallest margin.
+const EMPTY_BYTES: u64 = 3 << 20;
+
+/// The file may grow by this many bytes for each byte of data, so a few megabytes of data get the whole reserve.
+const BYTES_PER_DATA_BYTE: u64 = 16;
 
 /// A reserve shrinks once it has been twice as large as wanted for this long.
 const SHRINK_AFTER: Duration = Duration::from_secs(60);
@@ -69,11 +78,14 @@ impl Reserve {
         (self.margin_bytes / 4).max(if self.is_full { 0 } else { self.free_bytes / 32 })
     }
 
-    /// Takes, resizes or gives up the reserve, and returns whether the disk is full. `store_bytes` is what the store
-    /// needs to reclaim space, and `write_failed` says that a write has found no room since the last call.
-    pub fn review(&mut self, store_bytes: u64, write_failed: bool) -> Result<bool, Error> {
+    /// Takes, resizes or gives up the reserve, and returns whether the disk is full. `data_bytes` is the size of the store,
+    /// `reclaim_bytes` is what it needs to reclaim space, and `write_failed` says that a write has found no room since the
+    /// last call.
+    pub fn review(&mut self, data_bytes: u64, reclaim_bytes: u64, write_failed: bool) -> Result<bool, Error> {
         let (path, margin_bytes) = (self.folder.join(FILE), self.margin_bytes);
-        let wanted_bytes = margin_bytes + store_bytes;
+        let wanted_bytes = margin_bytes + reclaim_bytes;
+        // Rounded, so that the file need not grow at every call.
+        let most_bytes = EMPTY_BYTES + BYTES_PER_DATA_BYTE * data_bytes.next_power_of_two();
         let held_bytes = fs::metadata(&path).map_or(0, |file| file.used_bytes());
         let free_bytes = crate::files::free_bytes(&self.folder).at(&self.folder)?;
         self.free_bytes = free_bytes;
@@ -83,7 +95,7 @@ impl Reserve {
         }
         self.is_full = free_bytes + held_bytes < wanted_bytes + spare_bytes
             || self.refused_at.is_some_and(|at| at.elapsed() < RETRY_AFTER);
-        if held_bytes <= 2 * wanted_bytes {
+        if held_bytes <= 2 * wanted_bytes.min(most_bytes) {
             self.needed_at = Instant::now();
         }
         let is_oversized = self.needed_at.elapsed() > SHRINK_AFTER
@@ -91,11 +103,11 @@ impl Reserve {
         if self.is_full || is_oversized {
             remove(&path)?;
         }
-        if !self.is_full && self.can_allocate && (held_bytes < wanted_bytes || is_oversized) {
+        if !self.is_full && self.can_allocate && (held_bytes < wanted_bytes.min(most_bytes) || is_oversized) {
             // A little more, so that it need not grow at every call.
-            match allocate(&path, wanted_bytes + margin_bytes / 4).at(&path) {
+            match allocate(&path, most_bytes.min(wanted_bytes + margin_bytes / 4)).at(&path) {
                 Ok(()) => {}
-                Err(Error::DiskFull { .. }) => return self.review(store_bytes, true),
+                Err(Error::DiskFull { .. }) => return self.review(data_bytes, reclaim_bytes, true),
                 Err(error) => {
                     self.can_allocate = false;
                     tracing::warn!(
@@ -117,4 +129,28 @@ fn remove(path: &Path) -> Result<(), Error> {
 
 fn allocate(path: &Path, bytes: u64) -> io::Result<()> {
     File::options().write(true).create(true).open(path)?.allocate(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_env::sim::{Disk, Fill};
+
+    use super::*;
+
+    #[test]
+    fn the_file_grows_with_the_data_and_is_released_when_another_program_fills_the_disk() {
+        let disk = Disk::new("/reserve", 0);
+        disk.mount();
+        let mut reserve = Reserve::new(disk.root(), 1 << 30);
+        let margin_bytes = reserve.margin_bytes;
+        let mut review = |data_bytes| {
+            let is_full = reserve.review(data_bytes, data_bytes, false).unwrap();
+            (is_full, fs::metadata(disk.root().join(FILE)).map_or(0, |file| file.used_bytes()))
+        };
+        assert!(matches!(review(0), (false, bytes) if (EMPTY_BYTES..4 << 20).contains(&bytes)));
+        assert!(matches!(review(100 << 10), (false, bytes) if bytes >= 4 << 20));
+        assert!(matches!(review(5 << 20), (false, bytes) if bytes >= margin_bytes + (5 << 20)));
+        disk.set_fill(Some(Fill::Leaving(0)));
+        assert_eq!(review(5 << 20), (true, 0));
+    }
 }
