@@ -75,7 +75,7 @@ impl LocalCluster {
             }
             Fault::Resume | Fault::Heal if !running => Ok(()),
             Fault::Pause => {
-                process.signal(Signal::STOP)?;
+                process.pause()?;
                 super::process::create_with_folder(&self.pause_note(id)).map(drop)
             }
             Fault::Resume => {

@@ -79,6 +79,20 @@ impl<'a> Process<'a> {
         }
     }
 
+    /// Stops the process. The signal takes effect only once its main thread gets a core, and until then the other threads
+    /// go on serving. So where the system shows a process's state, this waits for that, for a second at most.
+    pub fn pause(&self) -> Result<(), Error> {
+        self.signal(Signal::STOP)?;
+        let Some(pid) = self.pid() else { return Ok(()) };
+        let runs =
+            || fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") T "));
+        let deadline = Instant::now() + Duration::from_secs(1);
+        while runs() && Instant::now() < deadline {
+            thread::sleep(Duration::from_micros(200));
+        }
+        Ok(())
+    }
+
     /// Returns once the process is gone, and its ports and files are free.
     pub fn kill(&self) -> Result<(), Error> {
         self.signal(Signal::KILL)?;
