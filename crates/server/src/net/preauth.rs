@@ -29,6 +29,9 @@ const GRACE: Duration = Duration::from_millis(250);
 /// dropped unread. Running such requests would keep the queue long, so that the clients behind them timed out too.
 const STANDING_QUEUE: Duration = Duration::from_millis(500);
 
+/// How often a port that nobody connects to looks whether the process has been paused.
+const IDLE_WAIT: Duration = Duration::from_secs(2);
+
 #[cfg(target_os = "linux")]
 const CLOSED: PollFlags = PollFlags::RDHUP;
 #[cfg(not(target_os = "linux"))]
@@ -43,11 +46,17 @@ where
     F: Future<Output: Send> + Send + 'static,
 {
     let mut pending = VecDeque::<(Instant, AbortHandle)>::new();
-    let mut empty_at = Instant::now();
+    let (mut empty_at, mut accepted_at) = (Instant::now(), Instant::now());
     loop {
-        // The timeout refreshes `empty_at` on an idle port, so that only a real backlog or a paused process counts as
-        // stale.
-        let tcp = timeout(STANDING_QUEUE / 2, accept(&listener)).await;
+        // The timeout tells a paused process from an idle port, so that only a pause or a real backlog counts as stale.
+        // It grows while the port is unused. The queue is taken to be empty until shortly before it ends.
+        let wait = (accepted_at.elapsed() / 8).clamp(STANDING_QUEUE / 2, IDLE_WAIT);
+        let assumed_empty_until = empty_at + wait - STANDING_QUEUE / 2;
+        let tcp = timeout(wait, accept(&listener)).await;
+        empty_at = assumed_empty_until.min(Instant::now());
+        if tcp.is_ok() {
+            accepted_at = Instant::now();
+        }
         let is_stale = empty_at.elapsed() > STANDING_QUEUE;
         if !is_ready(&listener, PollFlags::IN) {
             empty_at = Instant::now();
