@@ -51,6 +51,7 @@ A few words come up everywhere:
 - [On separate machines](separate-machines.md)
 - [Leaders on starved machines](starved-leaders.md)
 - [A thousand nodes](a-thousand-nodes.md)
+- [Idle shards](idle-shards.md)
 - [The slot map without a full mesh](slot-map-gossip.md)
 - [More data than memory](more-data-than-memory.md)
 - [Setting up the peers](peers.md)

@@ -19,6 +19,10 @@ marks! {
     LeaderChecked,
     /// The leader's process answered that check, so the follower kept waiting.
     LeaderWasAlive,
+    /// A leader that nobody needed began to send fewer heartbeats.
+    BecameIdle,
+    /// A follower asked its idle leader for a heartbeat, because somebody needed that leader.
+    WokeIdleShard,
     /// A replica stood for election.
     Campaigned,
     /// A replica won an election.

@@ -19,7 +19,8 @@ use crate::{Message, Request, Timing};
 const HEARTBEATS_PER_PING: u64 = 4;
 
 /// The least round trip is that of the last one or two periods of this many `quorum_us`.
-const QUORUMS_PER_PERIOD: u64 = 5;
+/// A period ends at a sample, and on an idle shard those are up to a second apart.
+const QUORUMS_PER_PERIOD: u64 = 4;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Measurements {

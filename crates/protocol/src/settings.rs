@@ -89,6 +89,10 @@ pub struct Timing {
     pub linger_us: u64,
     /// The heartbeat interval.
     pub heartbeat_us: u64,
+    /// A shard is idle once nobody has needed its leader for this long. See `group/idle.rs`.
+    pub idle_after_us: u64,
+    /// The heartbeat interval of an idle shard.
+    pub idle_heartbeat_us: u64,
     /// A follower that hears nothing for this long checks its leader's process. See `group/detector.rs`.
     pub suspicion_us: u64,
     /// The timeout of that check on a quiet machine.
@@ -130,6 +134,8 @@ impl Default for Timing {
             standby_us: 20 * MS,
             linger_us: 30 * MS,
             heartbeat_us: 25 * MS,
+            idle_after_us: 2_100 * MS,
+            idle_heartbeat_us: 250 * MS,
             suspicion_us: 35 * MS,
             check_us: 15 * MS,
             noise_half_life_us: 60_000 * MS,

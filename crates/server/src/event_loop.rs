@@ -170,6 +170,10 @@ impl EventLoop {
     fn open(&mut self, mail: Mail) {
         match mail {
             Mail::Disk(event) => event.deliver(&mut self.replica),
+            Mail::LeaderNeeded => {
+                self.handles.replica.is_leader_needed.store(false, Relaxed);
+                self.replica.handle_leader_needed();
+            }
             Mail::FindLeaders => {
                 self.leaders_found_us = self.leaders_found_us.min(self.replica.survey_leaders(clock::now()))
             }

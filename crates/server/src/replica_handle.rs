@@ -1,5 +1,7 @@
 //! How other threads reach the replica, which the event loop owns.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use parking_lot::Mutex;
 use skein_data::ShardId;
 use skein_protocol::{Admission, Inspection, Origin, Replicas, TURN_REQUESTS};
@@ -12,11 +14,24 @@ pub(crate) struct ReplicaHandle {
     pub admission: Mutex<Admission>,
     /// For everything else.
     pub mailbox: Mailbox<Mail>,
+    /// A [`Mail::LeaderNeeded`] is in the mailbox.
+    pub is_leader_needed: AtomicBool,
 }
 
 impl ReplicaHandle {
     pub fn new(shard: ShardId, mailbox: Mailbox<Mail>) -> Self {
-        Self { admission: Mutex::new(Admission::new(shard, TURN_REQUESTS)), mailbox }
+        Self {
+            admission: Mutex::new(Admission::new(shard, TURN_REQUESTS)),
+            mailbox,
+            is_leader_needed: false.into(),
+        }
+    }
+
+    /// Tells the replica that a client may be looking for its shard's leader.
+    pub fn hint_leader_needed(&self) {
+        if !self.is_leader_needed.swap(true, Relaxed) {
+            self.mailbox.post(Mail::LeaderNeeded);
+        }
     }
 }
 
@@ -26,6 +41,8 @@ pub(crate) enum Mail {
     Disk(skein_disk::Event),
     /// A client wants to know who leads each shard.
     FindLeaders,
+    /// A client has asked for this node's role, as it does when the leader does not answer.
+    LeaderNeeded,
     /// A peer has answered a liveness check.
     Alive {
         asked_us: u64,

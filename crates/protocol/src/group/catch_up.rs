@@ -18,7 +18,7 @@ impl Group {
     ) {
         match &mut self.phase {
             _ if nonce.is_some() => {}
-            Phase::Leader(leader) => leader.hear(from, cx),
+            Phase::Leader(leader) => leader.hear(from),
             _ => return,
         }
         let answer = match (after.into_iter().find(|&position| self.log.holds(position)), nonce) {

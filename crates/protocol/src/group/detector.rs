@@ -13,7 +13,7 @@
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Effect, Mark, NodeId};
+use crate::{Effect, GroupMessage, Mark, NodeId};
 
 /// A check opens a connection, which may be encrypted.
 const ROUND_TRIPS_PER_CHECK: u64 = 3;
@@ -35,7 +35,10 @@ pub(super) struct CheckLateness {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LeaderWatch {
     leader: NodeId,
-    heard_us: u64,
+    /// When the next heartbeat should come.
+    due_us: u64,
+    /// That is after the long interval of an [idle](super::idle) leader.
+    is_idle: bool,
     /// When it checked the leader's process, on the host's monotonic clock.
     checked_us: Option<u64>,
 }
@@ -67,12 +70,28 @@ impl CheckLateness {
 }
 
 impl LeaderWatch {
-    pub fn new(leader: NodeId, cx: &Context) -> Self {
-        Self { leader, heard_us: cx.now_us, checked_us: None }
+    pub fn new(leader: NodeId, is_idle: bool, cx: &Context) -> Self {
+        let interval_us = if is_idle { cx.timing.idle_heartbeat_us } else { cx.timing.heartbeat_us };
+        Self { leader, due_us: cx.now_us + interval_us, is_idle, checked_us: None }
+    }
+
+    /// The watch after a request for a heartbeat, if one is needed.
+    pub fn woken(self, cx: &Context) -> Option<Self> {
+        let due_us = self.due_us.min(cx.now_us + cx.round_trip_us());
+        (self.is_idle && self.checked_us.is_none()).then_some(Self { due_us, is_idle: false, ..self })
+    }
+
+    /// When a timeout ends. Timeouts are given from the last heartbeat of a leader that is not idle.
+    fn end_us(&self, timeout_us: u64, cx: &Context) -> u64 {
+        self.due_us + timeout_us.saturating_sub(cx.timing.heartbeat_us)
+    }
+
+    pub fn left_us(&self, timeout_us: u64, cx: &Context) -> u64 {
+        self.end_us(timeout_us, cx).saturating_sub(cx.now_us)
     }
 
     pub fn check_due_us(&self, cx: &Context) -> u64 {
-        if self.checked_us.is_none() { self.heard_us + cx.timing.suspicion_us } else { u64::MAX }
+        if self.checked_us.is_none() { self.end_us(cx.timing.suspicion_us, cx) } else { u64::MAX }
     }
 }
 
@@ -89,6 +108,10 @@ impl Group {
         };
         watch.checked_us = Some(cx.monotonic_us);
         cx.mark(Mark::LeaderChecked);
+        if watch.is_idle {
+            // If the heartbeat was lost, the next one would come too late.
+            cx.send(watch.leader, GroupMessage::WakeUp);
+        }
         cx.emit(Effect::CheckAlive { peer: watch.leader, asked_us: cx.monotonic_us });
         // The timeout runs from now, not from the last heartbeat: whatever delayed this replica may have stopped the
         // leader too.
@@ -100,7 +123,7 @@ impl Group {
         self.noise.on_answer(cx.monotonic_us - asked_us, cx);
         if let Phase::Follower(follower) = &mut self.phase
             && let Some(watch) = follower.watch.take_if(|watch| watch.checked_us == Some(asked_us))
-            && let Some(left_us) = (watch.heard_us + 2 * cx.timing.election_us).checked_sub(cx.now_us)
+            && let Some(left_us) = watch.end_us(2 * cx.timing.election_us, cx).checked_sub(cx.now_us)
         {
             cx.mark(Mark::LeaderWasAlive);
             follower.wait_for_leader(left_us, cx);

@@ -60,6 +60,17 @@ impl Follower {
         self.watch.map_or(u64::MAX, |watch| watch.check_due_us(cx)).min(self.pre_vote_us)
     }
 
+    fn watch_leader(&mut self, watch: LeaderWatch, cx: &Context) {
+        self.wait_for_leader(watch.left_us(cx.timing.election_us, cx), cx);
+        self.watch = Some(watch);
+    }
+
+    /// Stops allowing an idle leader its long interval. Returns false if there was no such allowance.
+    pub fn expect_heartbeat_now(&mut self, cx: &Context) -> bool {
+        let watch = self.watch.and_then(|watch| watch.woken(cx));
+        watch.inspect(|&watch| self.watch_leader(watch, cx)).is_some()
+    }
+
     /// Postpones the next pre-vote by a full election timeout.
     pub fn reset_election_timer(&mut self, cx: &Context) {
         self.wait_for_leader(cx.timing.election_us, cx);
@@ -126,8 +137,7 @@ impl Group {
         self.hard.clock = self.hard.clock.max(append.clock);
 
         let Phase::Follower(follower) = &mut self.phase else { unreachable!("two leaders share a ballot") };
-        follower.reset_election_timer(cx);
-        follower.watch = Some(LeaderWatch::new(from, cx));
+        follower.watch_leader(LeaderWatch::new(from, append.is_idle, cx), cx);
         add_listeners(follower.ack_due.get_or_insert_default(), append.listeners);
         follower.round = follower.round.max(append.round);
         if let Some(matched) = matched.filter(|&matched| matched > follower.matched) {

@@ -29,6 +29,13 @@ pub(super) struct FullDisks {
     until_us: [u64; MAX_REPLICAS],
 }
 
+impl FullDisks {
+    /// When this replica next has to say that its disk is full.
+    pub fn wake_us(&self) -> u64 {
+        if self.own { self.tell_us } else { u64::MAX }
+    }
+}
+
 impl Group {
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.full_disks.own = is_full;

@@ -20,6 +20,7 @@
 //! The leader changes the members by standing for election again. It readmits a replica as soon as that answers,
 //! however far behind it is. The price is that until then the replica cannot stand in for a member that fails.
 
+use super::lead::Leader;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, MAX_REPLICAS, Mark, NodeId, Replicas};
@@ -57,9 +58,11 @@ impl Silences {
         }
     }
 
-    fn count(&mut self, elected_us: u64, cx: &Context) {
-        let passed_us = cx.now_us - std::mem::replace(&mut self.counted_us, cx.now_us).max(elected_us);
-        cx.peers().for_each(|peer| self.lasted_us[usize::from(peer.replica)] += passed_us);
+    fn count(&mut self, leader: &Leader, cx: &Context) {
+        let passed_us = cx.now_us - std::mem::replace(&mut self.counted_us, cx.now_us).max(leader.elected_us);
+        cx.peers().for_each(|peer| {
+            self.lasted_us[usize::from(peer.replica)] += passed_us.min(leader.silent_us(peer, cx))
+        });
         self.end(cx.me);
         self.last_leader = None;
     }
@@ -91,7 +94,7 @@ impl Group {
         let Phase::Leader(leader) = &self.phase else { return };
         let (ballot, timing) = (self.hard.promised, &cx.timing);
         let (mut silent, mut answering) = (Replicas::default(), 1);
-        self.silences.count(leader.elected_us, cx);
+        self.silences.count(leader, cx);
         for peer in cx.peers().filter(|peer| ballot.includes(peer.replica)) {
             if self.silences.lasted_us[usize::from(peer.replica)] > timing.exclusion_us {
                 silent = silent.with(peer.replica);

@@ -11,6 +11,7 @@
 //! - A replica does not trust its disk after a start. It **recovers** from its peers first.
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
+//! An [`idle`] shard sends fewer heartbeats.
 //! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
 //! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`epochs`] shuts out its former processes.
 //! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
@@ -24,6 +25,7 @@ mod epochs;
 mod follow;
 mod full_disks;
 mod health;
+mod idle;
 mod lead;
 mod log;
 mod membership;
@@ -212,12 +214,16 @@ impl Group {
             GroupMessage::Superseded => {}
             _ if matches!(self.phase, Phase::Recovering(_)) => {}
             GroupMessage::CannotAck(ballot) => self.on_cannot_ack(from, ballot, cx),
-            GroupMessage::PreVote { tail } => self.on_pre_vote(from, tail, cx),
+            GroupMessage::PreVote { tail } => {
+                self.on_leader_needed(cx);
+                self.on_pre_vote(from, tail, cx)
+            }
             GroupMessage::PreVoteGranted { promised } => self.on_pre_vote_granted(from, promised, cx),
             GroupMessage::Prepare { ballot, tail, call } => self.on_prepare(from, ballot, tail, call, cx),
             GroupMessage::Promise(promise) => self.on_promise(from, promise, cx),
             GroupMessage::ReadIndex { ballot, number } => self.on_read_index(from, ballot, number, cx),
             GroupMessage::ReadIndexAck { ballot, number } => self.on_read_index_ack(from, ballot, number, cx),
+            GroupMessage::WakeUp => self.on_leader_needed(cx),
             GroupMessage::Stale(ballot) => self.observe(ballot, cx),
             GroupMessage::TimeoutNow(ballot) => self.on_timeout_now(ballot, cx),
         }
@@ -269,11 +275,12 @@ impl Group {
 
     /// When [`Group::tick`] or [`Group::flush`] next has something to do.
     pub fn wake_us(&self, cx: &Context) -> u64 {
-        match &self.phase {
+        let phase_us = match &self.phase {
             Phase::Recovering(_) | Phase::Candidate(_) => cx.now_us + cx.timing.probe_us,
             Phase::Follower(follower) => follower.wake_us(cx),
             Phase::Leader(leader) => leader.wake_us(cx),
-        }
+        };
+        phase_us.min(self.full_disks.wake_us())
     }
 
     /// Records a ballot of this shard. If it is higher than the promised one, all work under the promised one ends.

@@ -87,6 +87,9 @@ pub enum GroupMessage {
         /// Copied from the request.
         number: u64,
     },
+    /// From a follower of an idle leader to all its peers: the leader should send a heartbeat now, and the followers
+    /// should expect it.
+    WakeUp,
     /// The receiver's ballot is out of date: the sender has promised this higher one.
     Stale(Ballot),
     /// The answer to any message from a process whose epoch is not its replica's highest. The header has that one.
@@ -154,6 +157,8 @@ pub struct Append {
     pub commit: Index,
     /// Whether that includes the leader's first block.
     pub established: bool,
+    /// The next heartbeat may come as late as `idle_heartbeat_us` after this one.
+    pub is_idle: bool,
     /// How much of the log every replica holds.
     pub everyone_holds: Index,
     /// For how long each replica has not answered this leader and those before it.

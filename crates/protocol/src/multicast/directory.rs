@@ -255,6 +255,11 @@ impl Directory {
         self.found.pop()
     }
 
+    /// Whether a shard's leader owes this node an answer.
+    pub fn is_waiting_for(&self, shard: ShardId) -> bool {
+        !matches!(self.shards[usize::from(shard)].state, State::Trusted)
+    }
+
     pub fn is_watching(&self) -> bool {
         !self.watched.is_empty()
     }

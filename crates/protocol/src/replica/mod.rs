@@ -55,6 +55,7 @@ enum Input {
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     PeerLost(NodeId),
+    LeaderNeeded,
     Alive { asked_us: u64 },
     Saved(Receipt),
 }
@@ -117,6 +118,11 @@ impl Replica {
     /// A connection with `peer` broke or was refused. This is only a hint, which makes failover faster.
     pub fn handle_peer_lost(&mut self, peer: NodeId) {
         self.inbox.push_back(Input::PeerLost(peer));
+    }
+
+    /// A client may be looking for this shard's leader. This is only a hint, which makes an idle shard's failover faster.
+    pub fn handle_leader_needed(&mut self) {
+        self.inbox.push_back(Input::LeaderNeeded);
     }
 
     /// The process that an [`Effect::CheckAlive`] named has answered.

@@ -29,6 +29,7 @@ impl Replica {
                 self.delegate.submit(ticket, transaction, &mut self.directory, cx)
             }
             Input::Message(from, message) => self.receive(from, message),
+            Input::LeaderNeeded => self.group.on_leader_needed(cx),
             Input::Alive { asked_us } => self.group.on_alive(asked_us, cx),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
             // These are repeated anyway, and losing one says nothing about who leads.
@@ -82,16 +83,7 @@ impl Replica {
                 self.directory.hear(from);
                 self.learner.hear(from.shard, evidence, cx);
             }
-            Message::Request(request) => {
-                self.directory.hear(from);
-                // A serving leader empties this queue before it next sleeps, and delegates' windows bound the writes
-                // in it. They do not bound reads, because a delegate gives those up and sends new ones.
-                let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
-                if is_bounded || self.leader_queue.len() < 2 * cx.settings.limits.open {
-                    let is_sparse = request.is_sparse();
-                    self.leader_queue.push((from, request), is_sparse);
-                }
-            }
+            Message::Request(request) => self.on_request(from, request),
             Message::ReadReply(id, verdict) => {
                 self.directory.hear(from);
                 self.directory.saw_leading(from, cx);
@@ -132,7 +124,21 @@ impl Replica {
         }
     }
 
+    fn on_request(&mut self, from: NodeId, request: Request) {
+        let cx = &mut self.cx;
+        self.group.on_leader_needed(cx);
+        self.directory.hear(from);
+        // A serving leader empties this queue before it next sleeps, and delegates' windows bound the writes
+        // in it. They do not bound reads, because a delegate gives those up and sends new ones.
+        let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
+        if is_bounded || self.leader_queue.len() < 2 * cx.settings.limits.open {
+            let is_sparse = request.is_sparse();
+            self.leader_queue.push((from, request), is_sparse);
+        }
+    }
+
     fn on_who_leads(&mut self, from: NodeId) {
+        self.group.on_leader_needed(&mut self.cx);
         match &self.scheduler {
             Some(scheduler) if !self.group.is_log_full(&self.cx) => {
                 self.cx.send(from, Message::Leading(scheduler.ballot(), self.cx.origin()))
@@ -235,6 +241,9 @@ impl Replica {
                 .for_each(|asker| cx.send(asker, Message::Leading(group.promised(), cx.origin())));
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
+        }
+        if directory.is_waiting_for(cx.me.shard) && group.follows() {
+            group.on_leader_needed(cx);
         }
         directory.set_own_leader(group.known_leader(), cx);
         self.gossip.set_own_leader(group.known_leader(), cx);

@@ -11,6 +11,7 @@ use skein_trust::Keys;
 
 use crate::clock::{rough_thread_cpu_us, unix_us};
 use crate::membership::Membership;
+use crate::replica_handle::ReplicaHandle;
 use crate::stats::Stats;
 
 pub(crate) struct SessionHost {
@@ -18,6 +19,7 @@ pub(crate) struct SessionHost {
     /// `None` if clients need not log in.
     pub keys: Option<Arc<Keys>>,
     pub stats: Arc<Stats>,
+    pub replica: Arc<ReplicaHandle>,
     /// A script's first run guesses the data from this.
     pub store: Reader,
     pub scripts: ScriptCache,
@@ -50,7 +52,9 @@ impl NodeInfo for SessionHost {
         &self.membership.own().id
     }
 
+    /// A client whose leader does not answer asks the followers for their role, so this also wakes an idle shard.
     fn role(&self) -> &str {
+        self.replica.hint_leader_needed();
         self.stats.loop_stats.lock().role().name()
     }
 

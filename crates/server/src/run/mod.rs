@@ -178,6 +178,7 @@ fn start_event_loop(
             membership,
             keys,
             stats: stats.clone(),
+            replica: host.replica.clone(),
             store,
             scripts,
             wide_pipelines: Arc::default(),

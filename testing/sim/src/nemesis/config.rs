@@ -46,6 +46,8 @@ pub(super) fn fit_to_real_disks(settings: &mut Settings, tick_us: u64) {
 }
 
 fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
+    // From a generator of their own, which leaves each seed's other draws as they were before shards could be idle.
+    let mut idle = Rng::new(rng.clone().any());
     let mut ticks = |choices: &[u64]| rng.pick(choices) * tick_us;
     let heartbeat_us = ticks(&[6, 12, 20]);
     let election_us = 2 * heartbeat_us + ticks(&[4, 12]);
@@ -54,6 +56,8 @@ fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
         standby_us: ticks(&[0, 1, 1]),
         linger_us: 4 * tick_us,
         heartbeat_us,
+        idle_after_us: idle.pick(&[0, 5, 20, 10_000]) * tick_us,
+        idle_heartbeat_us: idle.pick(&[2, 4, 10]) * heartbeat_us,
         suspicion_us: heartbeat_us + ticks(&[1, 4]),
         check_us: ticks(&[0, 4]),
         noise_half_life_us: ticks(&[20, 200, 10_000]),

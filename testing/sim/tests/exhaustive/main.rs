@@ -93,6 +93,8 @@ fn settings(reservation_us: u64) -> Settings {
         standby_us: 0,
         linger_us: soon_us,
         heartbeat_us: never_us,
+        idle_after_us: never_us,
+        idle_heartbeat_us: never_us,
         suspicion_us: never_us,
         check_us: never_us,
         noise_half_life_us: never_us,

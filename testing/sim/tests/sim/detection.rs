@@ -23,7 +23,7 @@ fn elections(cluster: &TestCluster) -> usize {
 /// A fault of a leader that lasts a second, and closes no connection.
 type Failure = fn(&mut World, NodeId);
 
-const FAILURES: [Failure; 3] = [
+pub const FAILURES: [Failure; 3] = [
     |world, leader| world.crash(leader, 0),
     |world, leader| world.pause(leader, 1_000 * MS),
     |world, leader| {

@@ -1,6 +1,7 @@
 //! The leader's side of replication: collect entries into blocks, send them in [`rounds`], count the acks and pass on
 //! [`summaries`] of them; confirm reads ([`read_index`]); and decide when to stop leading ([`transfer`]).
 
+mod heartbeats;
 mod read_index;
 mod rounds;
 mod summaries;
@@ -10,6 +11,7 @@ use std::collections::VecDeque;
 
 use serde::Serialize;
 
+use self::heartbeats::Heartbeats;
 use self::read_index::ReadIndex;
 use self::rounds::FULL_ROUND;
 use super::preferred_leader::Probation;
@@ -51,6 +53,7 @@ pub(super) struct Leader {
     /// Since when its wall clock has disagreed with its followers'.
     skewed_since_us: Option<u64>,
     probation: Probation,
+    pub heartbeats: Heartbeats,
     read_index: ReadIndex,
 }
 
@@ -58,7 +61,8 @@ pub(super) struct Leader {
 struct Progress {
     matched: Index,
     round: u64,
-    heard_us: u64,
+    /// When it was sent the first round since it was last heard.
+    unanswered_since_us: Option<u64>,
     fitness: Fitness,
     save_us: u64,
     /// The last round that it was sent, when, and the end of the log at the time.
@@ -77,12 +81,16 @@ impl Leader {
     }
 
     pub fn is_alive(&self, peer: NodeId, cx: &Context) -> bool {
-        let Progress { matched, heard_us, .. } = self.progress(peer);
-        matched > 0 && cx.now_us - heard_us < cx.timing.election_us
+        self.progress(peer).matched > 0 && self.silent_us(peer, cx) < cx.timing.election_us
     }
 
-    pub fn hear(&mut self, from: NodeId, cx: &Context) {
-        self.replicas[usize::from(from.replica)].heard_us = cx.now_us;
+    /// For how long a peer has owed an answer. The time between an answer and the next heartbeat does not count.
+    pub fn silent_us(&self, peer: NodeId, cx: &Context) -> u64 {
+        self.progress(peer).unanswered_since_us.map_or(0, |since_us| cx.now_us - since_us)
+    }
+
+    pub fn hear(&mut self, from: NodeId) {
+        self.replicas[usize::from(from.replica)].unanswered_since_us = None;
     }
 
     /// The leader's own ack, which like any other waits for the disk.
@@ -122,10 +130,11 @@ impl Group {
             rest_until_us: 0,
             urgent_round: 0,
             ack_due: None,
-            replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],
+            replicas: [Progress { sent, ..Progress::default() }; MAX_REPLICAS],
             read_index: ReadIndex::default(),
             starved_since_us: None,
             skewed_since_us: None,
+            heartbeats: Heartbeats::default(),
             probation: Probation::new(self.commit, cx),
         }));
         (self.unsafe_recovery, self.hard.former_origin) = (None, None);
@@ -195,7 +204,7 @@ impl Group {
         if ack.ballot != self.hard.promised {
             return;
         }
-        leader.hear(from, cx);
+        leader.hear(from);
         self.silences.end(from);
         let progress = &mut leader.replicas[usize::from(from.replica)];
         progress.matched = progress.matched.max(ack.index);
@@ -215,12 +224,12 @@ impl Group {
     pub fn lags(&self, cx: &Context) -> Vec<Lag> {
         let Phase::Leader(leader) = &self.phase else { return Vec::new() };
         let lag = |node| {
-            let Progress { matched, heard_us, fitness, .. } = leader.progress(node);
+            let Progress { matched, fitness, .. } = leader.progress(node);
             let blocks = (matched > 0).then(|| self.commit.saturating_sub(matched));
             Lag {
                 node,
                 blocks,
-                silent_us: cx.now_us - heard_us,
+                silent_us: leader.silent_us(node, cx),
                 is_unfit: matched > 0 && fitness == Fitness::Unfit,
             }
         };

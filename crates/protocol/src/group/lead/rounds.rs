@@ -13,7 +13,7 @@
 //!
 //! | Waiting | It goes |
 //! | --- | --- |
-//! | Nobody | `heartbeat_us` after the last |
+//! | Nobody | `heartbeat_us` after the last, or later if the shard is [idle](crate::group::idle) and a majority has acked the last |
 //! | [`FULL_ROUND`], or a full block | At once |
 //! | Some, and a majority has acked all that was waited for | When the rest is over |
 //! | Some, and it has not | When the rest is over, and `pace_us` after the last |
@@ -95,7 +95,8 @@ impl Leader {
     fn round_due_us(&self, cx: &Context) -> u64 {
         let timing = &cx.timing;
         match self.waiting {
-            0 => self.sent_us + timing.heartbeat_us,
+            0 if self.confirmed_round(cx) >= self.round => self.heartbeats.due_us,
+            0 => self.heartbeats.due_us.min(self.sent_us + timing.heartbeat_us),
             waiting if waiting >= FULL_ROUND => 0,
             _ if self.confirmed_round(cx) >= self.urgent_round => self.rest_until_us,
             _ => self.rest_until_us.max(self.sent_us + timing.pace_us),
@@ -120,14 +121,16 @@ impl Group {
         }
     }
 
-    pub(super) fn begin_round(&mut self, cx: &Context) -> Round {
+    pub(super) fn begin_round(&mut self, cx: &mut Context) -> Round {
         self.seal();
         let rest_us = (SAVES_IN_A_REST * cx.measurements.sync_us()).min(2 * cx.timing.pace_us);
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
+        let is_committed = self.commit == tail;
         let leader = self.leader();
         leader.round += 1;
         leader.sent_us = cx.now_us;
         let waiting = std::mem::take(&mut leader.waiting);
+        leader.heartbeats.on_round(waiting > 0, is_committed, cx);
         // One small round does not end a busy period, as long as rounds overlap.
         let is_crowded =
             waiting >= BUSY_ROUND || (leader.busy && leader.confirmed_round(cx) < leader.urgent_round);
@@ -160,6 +163,7 @@ impl Group {
         let (round, tail) = (leader.round, leader.sent);
         let progress = &mut leader.replicas[usize::from(peer.replica)];
         (progress.sent_round, progress.sent_us) = (round, cx.now_us);
+        progress.unanswered_since_us.get_or_insert(cx.now_us);
         let mut sent = std::mem::replace(&mut progress.sent, tail).max(self.log.base().index);
         loop {
             let append =
@@ -175,7 +179,8 @@ impl Group {
     /// A message with as many of the blocks after `after` as fit.
     pub(in crate::group) fn append_after(&mut self, after: Position, cx: &Context) -> Append {
         let leader = self.leader();
-        let (start, tail, round) = (leader.start, leader.sent, leader.round);
+        let (start, tail, round, is_idle) =
+            (leader.start, leader.sent, leader.round, leader.heartbeats.is_idle);
         let mut blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
         // A block must not get ahead of the round that carries its clock.
         blocks.truncate(tail.saturating_sub(after.index) as usize);
@@ -186,6 +191,7 @@ impl Group {
             tail,
             commit: self.commit,
             established: self.commit >= start,
+            is_idle,
             everyone_holds: self.everyone_holds,
             silent_ms: self.silences.report_ms(),
             clock: self.hard.clock,

@@ -37,7 +37,8 @@ impl Leader {
 
 impl Group {
     pub(in crate::group) fn tick_leader(&mut self, cx: &mut Context) {
-        let mut heard_us = self.leader().replicas.map(|replica| replica.heard_us);
+        let mut heard_us =
+            self.leader().replicas.map(|replica| replica.unanswered_since_us.unwrap_or(cx.now_us));
         // A follower answers only through its disk, and the leader counts itself by the same rule.
         heard_us[usize::from(cx.me.replica)] = cx.now_us - self.saving.wait_us(cx);
         if cx.now_us - cx.majority_of(heard_us) > cx.timing.quorum_us {
@@ -76,6 +77,10 @@ impl Group {
         let is_well = fitness == Fitness::Ready
             && leader.is_alive(first, cx)
             && self.save_time.is_matched_by(save_us, cx);
+        if is_well {
+            // A stall of the preferred leader could fall between the heartbeats of an idle shard.
+            leader.heartbeats.on_needed(cx);
+        }
         let served_us = leader.probation.served_us(is_well, matched, commit, cx);
         if self.preferred_leader.fire(served_us, cx) {
             cx.mark(Mark::ReturnedLead);

@@ -10,6 +10,7 @@ use skein_storage::DataDir;
 use super::*;
 use crate::config::Config;
 use crate::membership::Membership;
+use crate::replica_handle::ReplicaHandle;
 use crate::worker::Poller;
 
 /// One is sent in each turn. The socket has room for all of their replies.
@@ -41,6 +42,7 @@ fn node(folder: &std::path::Path, delay: &str) -> Node {
         membership,
         keys: None,
         stats: Arc::default(),
+        replica: Arc::new(ReplicaHandle::new(0, Poller::new().unwrap().mailbox().0)),
         store,
         scripts: Default::default(),
         wide_pipelines: Default::default(),
