@@ -163,11 +163,6 @@ fn gauges(
         ),
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
-        (
-            "skein_frontends",
-            "Threads that serve client connections.",
-            node.frontends.frontends_in_use() as u64,
-        ),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
     ]
 }
@@ -227,7 +222,6 @@ fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Ve
             "Clients disconnected for not logging in, not reading, or using too much memory.",
             clients.dropped,
         ),
-        ("skein_clients_moved", "Connections handed from one thread to another.", clients.moved),
         (
             "skein_cross_shard_messages_received",
             "Messages from other shards' nodes.",
