@@ -21,7 +21,7 @@ pub struct Step {
 }
 
 /// Shorter keys are always written out, except in steps that do not use their key, such as expectations.
-const LONG_KEY_BYTES: usize = 64;
+pub(crate) const LONG_KEY_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 enum StepKey<N, K> {

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::eval::Eval;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
+use crate::step::LONG_KEY_BYTES;
 use crate::{ExpiryOp, Guess, Key, Op, ShardId, SlotMap, Space, Step, Token};
 
 /// What a client asks for, to be done atomically.
@@ -129,8 +130,15 @@ impl Transaction {
         } else if let Some(first) = steps.first().map(|step| slots.shard_of(&step.key.name)) {
             // Most steps, and often all, go where the first one does. Those stay where they are.
             let mut shards = SmallVec::<[ShardId; 8]>::new();
+            let mut last_long_key: Option<(crate::Blob, ShardId)> = None;
             let elsewhere = |step: &mut Step| {
-                let shard = slots.shard_of(&step.key.name);
+                // Thousands of steps can share one long key, and comparing it is far cheaper than its CRC.
+                let name = &step.key.name;
+                let shard = match &last_long_key {
+                    _ if name.len() < LONG_KEY_BYTES => slots.shard_of(name),
+                    Some((last, shard)) if last == name => *shard,
+                    _ => last_long_key.insert((name.clone(), slots.shard_of(name))).1,
+                };
                 shards.extend((shard != first).then_some(shard));
                 shard != first
             };
