@@ -14,7 +14,7 @@ use crate::net::{LinkTask, PeerEvent, Peers};
 use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::shutdown::Shutdown;
 use crate::stats::{LoopStats, Stats};
-use crate::worker::{Inbox, Mailbox, Worker};
+use crate::worker::{BatchingDelay, Inbox, Mailbox, Worker};
 
 /// How stale `/status` and `/metrics` may be on a busy node.
 const PUBLISH_US: u64 = 5_000;
@@ -36,6 +36,7 @@ pub(crate) struct Handles {
     pub stats: Arc<Stats>,
     pub disk_state: Arc<DiskState>,
     pub prefetcher: Prefetcher,
+    pub batching_delay: Arc<BatchingDelay>,
     pub shutdown: Shutdown,
 }
 
@@ -125,6 +126,7 @@ impl EventLoop {
         let now_us = clock::monotonic_us();
         let peers_us = self.peers.flush(now_us);
         self.publish(now_us);
+        self.handles.batching_delay.update(self.replica.requests(), self.replica.sync_us());
         let mut store_us = u64::MAX;
         if self.replica.awaits_store() {
             self.disk.wake_applier();

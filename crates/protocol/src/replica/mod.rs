@@ -287,6 +287,16 @@ impl Replica {
         &self.cx.settings
     }
 
+    /// How many of its own clients' requests are in flight.
+    pub fn requests(&self) -> usize {
+        self.delegate.requests()
+    }
+
+    /// How long a save has taken recently, from the effect to the receipt.
+    pub fn sync_us(&self) -> u64 {
+        self.cx.measurements.sync_us()
+    }
+
     /// Whether it leads, and serves.
     pub fn leads(&self) -> bool {
         self.scheduler.is_some()

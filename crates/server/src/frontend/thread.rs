@@ -6,14 +6,14 @@ use skein_commands::script::Attempt;
 use skein_disk::Prefetcher;
 use skein_protocol::{Prepared, Refusal, Ticket};
 
-use super::clients::Clients;
+use super::clients::{Clients, Queue};
 use super::frontends::Frontends;
 use super::mail::FrontendMail;
 use super::session_host::SessionHost;
 use crate::clock;
 use crate::replica_handle::ReplicaHandle;
 use crate::stats::hot_keys::Sampler;
-use crate::worker::{BatchingDelay, Inbox, Token, Worker};
+use crate::worker::{Inbox, Token, Worker};
 
 /// What a frontend uses of the rest of the node.
 #[derive(Clone)]
@@ -22,7 +22,6 @@ pub(crate) struct Handles {
     pub frontends: Arc<Frontends>,
     pub replica: Arc<ReplicaHandle>,
     pub prefetcher: Prefetcher,
-    pub batching_delay: Arc<BatchingDelay>,
 }
 
 pub(crate) struct Frontend {
@@ -61,19 +60,22 @@ impl Frontend {
         for mail in self.inbox.take() {
             self.open(mail, now_us);
         }
-        let now_us = clock::monotonic_us();
-        let requests = self.clients.receive(now_us);
-        if !requests.is_empty() {
-            self.pass_on(requests, now_us);
+        let mut wake_us = u64::MAX;
+        // The quiet connections' requests and replies go out before any work for the busy ones begins.
+        for queue in [Queue::Quiet, Queue::Busy] {
+            let now_us = clock::monotonic_us();
+            let requests = self.clients.receive(queue, now_us);
+            if !requests.is_empty() {
+                self.pass_on(requests, now_us);
+            }
+            wake_us = self.clients.flush(clock::monotonic_us());
         }
-        let wake_us = self.clients.flush(clock::monotonic_us());
 
-        let Handles { frontends, batching_delay, .. } = &self.handles;
+        let frontends = &self.handles.frontends;
         if self.clients.take_needs_other_frontends() {
             frontends.on_over_budget(self.number);
         }
         *frontends.traffic[self.number].lock() = self.clients.traffic();
-        batching_delay.report(self.clients.take_progress());
         wake_us
     }
 

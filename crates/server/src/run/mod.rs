@@ -192,7 +192,6 @@ fn start_threads(
         frontends: host.frontends.clone(),
         replica: host.replica.clone(),
         prefetcher: prefetcher.clone(),
-        batching_delay: spawner.batching_delay.clone(),
     };
     let mut frontends = Vec::new();
     for (number, (poller, inbox)) in pollers.of_frontends().iter().zip(frontend_inboxes).enumerate() {
@@ -210,6 +209,7 @@ fn start_threads(
         stats: stats.clone(),
         disk_state: host.state.clone(),
         prefetcher,
+        batching_delay: spawner.batching_delay.clone(),
         shutdown: shutdown.clone(),
     };
     let peers = Peers::new(connector.clone(), pollers.event_loop.registry()?);

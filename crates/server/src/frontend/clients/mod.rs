@@ -26,18 +26,16 @@ use crate::net::preauth::MAX_UNAUTHENTICATED;
 use crate::net::socket::{READ_BYTES, Socket};
 use crate::replica_handle::Mail;
 use crate::stats::ClientTraffic;
-use crate::worker::{Mailbox, Progress, Token};
+use crate::worker::{Mailbox, Token};
 
 const MAX_CLIENTS: usize = 10_000;
 
-/// Once this much work has been done for one of the two queues, its other connections wait for the next turn: the event
-/// loop may share the thread. Work is counted in bytes, as a [session](Session::poll_request_within) does.
-const TURN_BYTES: usize = 1 << 20;
+/// The work that one turn does for each [`Queue`], after which its other connections wait for the next turn. Work is
+/// counted in bytes, as a [session](Session::poll_request_within) does.
+const TURN_BYTES: usize = 128 << 10;
 
-/// The work for one connection at a time. One that needs more is **busy**, and queues apart, so that however many of those
-/// there are, a client that asks for little is served at once.
+/// A connection that needs more work than this at once is busy.
 const QUIET_BYTES: usize = 16 << 10;
-const BUSY_BYTES: usize = 512 << 10;
 
 /// An answer up to this size is written out as it comes. Larger ones wait for their connection's share of a turn.
 const SMALL_ANSWER_BYTES: usize = 1 << 10;
@@ -54,6 +52,14 @@ const CROWD: usize = 256;
 const TIMEOUT_US: u64 = 200_000;
 const TIMEOUT_MEMORY_US: u64 = 2_000_000;
 
+/// Connections wait for service in two queues. So however many are busy, a client that asks for little waits for at most
+/// one turn's work, or for one large request.
+#[derive(Clone, Copy)]
+pub(super) enum Queue {
+    Quiet,
+    Busy,
+}
+
 /// A connection's key, and its socket's serial number.
 type ClientId = (usize, u64);
 
@@ -66,7 +72,6 @@ pub(super) struct Clients {
     clients: Slab<Client>,
     /// The requests that the replica has, by its ticket, and when each came.
     tickets: Slab<Pending>,
-    progress: Progress,
     /// Those that may have input to read or requests to make, quiet and busy; and those that may have output.
     to_poll: [VecDeque<usize>; 2],
     to_flush: Vec<usize>,
@@ -116,7 +121,6 @@ impl Clients {
             registry,
             clients: Slab::new(),
             tickets: Slab::new(),
-            progress: Progress::default(),
             to_poll: Default::default(),
             to_flush: Vec::new(),
             map_requests: VecDeque::new(),
@@ -130,10 +134,6 @@ impl Clients {
 
     pub fn traffic(&self) -> ClientTraffic {
         ClientTraffic { connections: self.clients.len(), ..self.traffic }
-    }
-
-    pub fn take_progress(&mut self) -> Progress {
-        std::mem::take(&mut self.progress)
     }
 
     pub fn adopt(&mut self, stream: Channel, serial: u64) {
@@ -220,8 +220,8 @@ impl Clients {
         }
     }
 
-    /// Reads what has come in, and returns the requests in it. Each must in time get its [`Clients::reply`].
-    pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Attempt)> {
+    /// Serves the connections in `queue`, and returns their requests. Each must eventually get its [`Clients::reply`].
+    pub fn receive(&mut self, queue: Queue, now_us: u64) -> Vec<(Ticket, Attempt)> {
         let mut requests = Vec::new();
         self.answer_map_requests();
         while let Some((id, bytes)) = self.delayed_input.pop(now_us) {
@@ -231,12 +231,11 @@ impl Clients {
                 self.poll_soon(id.0);
             }
         }
-        for (queue, quantum_bytes) in [QUIET_BYTES, BUSY_BYTES].into_iter().enumerate() {
-            let mut work_bytes = 0;
-            for _ in 0..self.to_poll[queue].len() {
-                let Some(key) = self.to_poll[queue].pop_front_if(|_| work_bytes < TURN_BYTES) else { break };
-                work_bytes += self.serve(key, quantum_bytes, now_us, &mut requests);
-            }
+        let (queue, quantum_bytes) = (queue as usize, [QUIET_BYTES, TURN_BYTES][queue as usize]);
+        let mut work_bytes = 0;
+        for _ in 0..self.to_poll[queue].len() {
+            let Some(key) = self.to_poll[queue].pop_front_if(|_| work_bytes < TURN_BYTES) else { break };
+            work_bytes += self.serve(key, quantum_bytes, now_us, &mut requests);
         }
         requests
     }
@@ -307,7 +306,6 @@ impl Clients {
             self.clients[key].session.poll_request_within(&*self.host, budget_bytes)
         {
             let mut ticket = || {
-                self.progress.start();
                 let pending = Pending { client: id, request_id, arrived_us: now_us, _transaction: None };
                 frontends::ticket(self.frontend, self.tickets.insert(pending))
             };
@@ -343,7 +341,6 @@ impl Clients {
         let Pending { client, request_id, arrived_us, .. } =
             self.tickets.remove(frontends::split_ticket(ticket).1);
         let wait_us = now_us.saturating_sub(arrived_us);
-        self.progress.finish(wait_us);
         if let Completion::Reply(reply) = &completion {
             self.count(reply, client, wait_us, now_us);
         }

@@ -47,6 +47,11 @@ fn node(folder: &std::path::Path) -> Node {
     }
 }
 
+/// One turn's requests.
+fn receive(frontend: &mut Clients, now_us: u64) -> Vec<(Ticket, Attempt)> {
+    [Queue::Quiet, Queue::Busy].into_iter().flat_map(|queue| frontend.receive(queue, now_us)).collect()
+}
+
 /// A new connection from which `frontend` has read `input` already.
 fn connect(frontend: &mut Clients, input: &str) -> TcpStream {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -64,7 +69,7 @@ fn a_flood_queues_apart_after_its_first_turn() {
     let mut frontend = node(folder.path()).clients(0, &poll);
     let flood = format!("HDEL {}{}\r\n", "k".repeat(1_000), " f".repeat(2_000));
     let _streams = ["GET key\r\n", &flood].map(|input| connect(&mut frontend, input));
-    frontend.receive(1);
+    receive(&mut frontend, 1);
     assert_eq!([0, 1].map(|key| frontend.clients[key].is_busy), [false, true]);
 }
 
@@ -75,7 +80,7 @@ fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
     let mut frontend = node(folder.path()).clients(0, &poll);
     let scans = "ASYNC 1\r\nHSCAN hash 0 MATCH *y\r\n".repeat(SCANS);
     let _streams = [&scans, "GET key\r\n"].map(|input| connect(&mut frontend, input));
-    let requests = frontend.receive(1);
+    let requests = receive(&mut frontend, 1);
     assert_eq!(requests.len(), SCANS + 1);
 
     let fields = vec![(vec![b'x'; 1 << 20].into(), "1".into())];
@@ -86,7 +91,7 @@ fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
     }
     assert_eq!(frontend.clients[1].session.output(), b"$-1\r\n");
     for (now_us, left) in (3..).zip((0..SCANS).rev()) {
-        frontend.receive(now_us);
+        receive(&mut frontend, now_us);
         assert_eq!(frontend.clients[0].session.requests(), left);
         assert!(frontend.clients[0].is_busy);
     }
@@ -103,7 +108,7 @@ fn the_frontend_whose_client_overruns_the_budget_acts_without_waiting_for_the_ot
     let mut hoard = |frontend: &mut Clients, count, megabytes| {
         for _ in 0..count {
             streams.push(connect(frontend, &format!("*9\r\n{}", word.repeat(megabytes))));
-            frontend.receive(1);
+            receive(frontend, 1);
             frontend.flush(1);
         }
     };
