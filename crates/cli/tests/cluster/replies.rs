@@ -81,13 +81,13 @@ fn a_read_that_names_one_small_key_many_times_is_throttled() {
 }
 
 #[test]
-fn a_scan_of_a_long_name_is_work_for_the_flood_threads_although_its_reply_is_empty() {
+fn a_scan_of_a_long_name_makes_its_connection_busy_although_its_reply_is_empty() {
     let cluster = Cluster::start(1);
     let [leader, follower, _] = cluster.replicas(0);
     assert_eq!(cluster.ask(&leader, &[format!("HSET hash {} 1", "x".repeat(1_000_000))]), Reply::Integer(1));
     let nothing = Reply::Array(vec![text(0), Reply::Array(Vec::new())]);
     assert!(answers(&cluster, &follower, "HSCAN hash 0 MATCH *y", 4).iter().all(|reply| *reply == nothing));
-    assert!(cluster.metric(&follower, "skein_clients_moved_total", |_| true) > 0);
+    assert!(cluster.metric(&follower, "skein_busy_client_turns_total", |_| true) > 0);
 }
 
 #[test]

@@ -223,6 +223,11 @@ fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Ve
             clients.dropped,
         ),
         (
+            "skein_busy_client_turns",
+            "Turns given to connections that ask for much work at once, such as floods.",
+            clients.busy_turns,
+        ),
+        (
             "skein_cross_shard_messages_received",
             "Messages from other shards' nodes.",
             peers.received_from_other_shards,

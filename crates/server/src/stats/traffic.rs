@@ -27,6 +27,8 @@ pub(crate) struct ClientTraffic {
     pub stale_scripts: u64,
     /// Connections that did not log in, stopped reading, or held too much.
     pub dropped: u64,
+    /// How often a connection was served from the queue for busy ones.
+    pub busy_turns: u64,
     pub latency: LatencyHistogram,
 }
 
@@ -39,6 +41,7 @@ impl std::iter::Sum for ClientTraffic {
             refused: sum.refused + more.refused,
             stale_scripts: sum.stale_scripts + more.stale_scripts,
             dropped: sum.dropped + more.dropped,
+            busy_turns: sum.busy_turns + more.busy_turns,
             latency: [sum.latency, more.latency].into_iter().sum(),
         })
     }

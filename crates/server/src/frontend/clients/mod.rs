@@ -235,6 +235,7 @@ impl Clients {
         let mut work_bytes = 0;
         for _ in 0..self.to_poll[queue].len() {
             let Some(key) = self.to_poll[queue].pop_front_if(|_| work_bytes < TURN_BYTES) else { break };
+            self.traffic.busy_turns += u64::from(queue == Queue::Busy as usize);
             work_bytes += self.serve(key, quantum_bytes, now_us, &mut requests);
         }
         requests
