@@ -36,6 +36,7 @@ A few words come up everywhere:
 - [A node that runs twice](epochs.md)
 - [Restarting one of five while another is down](five-replicas.md)
 - [Restarting while a peer is dead](exclusion.md)
+- [Serving with a majority](rollback-tolerance.md)
 - [Starting a shard once](origins.md)
 - [A leader that only other shards cannot reach](complaints.md)
 - [Timers from measurement](timers.md)
