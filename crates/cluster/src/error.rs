@@ -55,6 +55,16 @@ pub enum Error {
     NoPeers(String),
     #[error("{node} must answer, and does not ({problem}); start it, and try again")]
     MustAnswer { node: String, problem: String },
+    #[error(
+        "shard {0} has no majority of intact disks among the nodes that answer, so confirming them cannot help; start its \
+         other nodes, or see `skein replace --help` and `skein unsafe-recover --help`"
+    )]
+    TooFewDisks(ShardId),
+    #[error(
+        "the disk of {node} is an old copy, as its peers have shown, so shard {shard} was not confirmed; start its other \
+         nodes, or see `skein replace --help` and `skein unsafe-recover --help`"
+    )]
+    RolledBack { node: String, shard: ShardId },
     #[error("shard {0} serves, so there is nothing to recover")]
     NothingToRecover(ShardId),
     #[error(

@@ -8,6 +8,7 @@
 //! All calls are blocking, have timeouts, and may be made from any thread.
 
 mod addresses;
+mod confirmation;
 mod deploy;
 mod error;
 mod folder;
@@ -17,6 +18,7 @@ mod remote;
 mod replacement;
 mod target;
 
+pub use confirmation::Confirmation;
 pub use deploy::{Deployment, Host};
 pub use error::Error;
 pub use folder::{CONFIG_FILE, issue_certificate};

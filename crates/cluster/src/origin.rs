@@ -151,16 +151,18 @@ impl RemoteCluster {
 
     /// Carries out an unsafe recovery. If a replica that is left out has the best copy, commits are lost.
     pub fn unsafe_recover(&self, plan: &UnsafeRecoveryPlan) -> Result<(), Error> {
-        let mut left_out = String::new();
-        for node in &plan.left_out {
-            left_out += &self.config.find(&node.id)?.0.replica.to_string();
-        }
+        let left_out = self.replica_numbers(&plan.left_out)?;
         // The best log goes first, so that no majority can recover without it.
         let path = format!("/unsafe-recover/{}?without={left_out}", Origin::random());
         plan.kept.iter().try_for_each(|node| self.post(node, &path).map(drop))
     }
 
-    fn post(&self, node: &NodeReport, path: &str) -> Result<String, Error> {
+    /// The nodes' numbers within their shard, one digit each.
+    pub(crate) fn replica_numbers(&self, nodes: &[&NodeReport]) -> Result<String, Error> {
+        nodes.iter().map(|node| Ok(self.config.find(&node.id)?.0.replica.to_string())).collect()
+    }
+
+    pub(crate) fn post(&self, node: &NodeReport, path: &str) -> Result<String, Error> {
         let body = self.call(self.config.find(&node.id)?.1, Method::POST, path, TIMEOUT)?;
         Ok(String::from_utf8_lossy(&body).into_owned())
     }

@@ -3,6 +3,7 @@
 //! ```toml
 //! cluster = "9f2c41d07be35a68"   # random; nodes and data folders of another cluster are turned away
 //! keep_tokens = "1h"             # optional
+//! rollback_tolerance = 1         # optional, how many of a shard's disks may be old copies at once
 //! memory = "1GiB"                # optional, each node's budget for caches
 //! io_threads = 2                 # optional, each node's threads for client connections
 //!
@@ -46,6 +47,10 @@ pub struct Config {
     /// How long the answer to a `ONCE` token is kept.
     #[serde(default = "default_keep_tokens", with = "humantime_serde")]
     pub keep_tokens: Duration,
+    /// How many of a shard's disks may be restored from old copies at once without a commit being lost. See
+    /// [`Config::rollback_tolerance()`] for the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollback_tolerance: Option<u8>,
     /// The delivery order, which decides which transactions wait for one another.
     #[serde(default)]
     pub delivery: Order,
@@ -150,6 +155,7 @@ impl Config {
             cluster,
             delay: Duration::ZERO,
             keep_tokens: default_keep_tokens(),
+            rollback_tolerance: None,
             delivery: Order::default(),
             memory: default_memory(),
             io_threads: default_io_threads(),
@@ -193,6 +199,12 @@ impl Config {
             return out_of_range(
                 "io_threads",
                 "use at most 64; one event loop seldom keeps more than 4 busy",
+            );
+        }
+        if usize::from(self.rollback_tolerance()) > self.replicas() / 2 {
+            return out_of_range(
+                "rollback_tolerance",
+                "use at most 1 with three replicas, 2 with five, and 0 with one",
             );
         }
         if self.memory < ByteSize::mib(8) {
@@ -244,6 +256,11 @@ impl Config {
     /// How many replicas each shard has.
     pub fn replicas(&self) -> usize {
         self.shards[0].nodes.len()
+    }
+
+    /// How many rolled-back disks a shard survives. The default is one, except that a sole replica can survive none.
+    pub fn rollback_tolerance(&self) -> u8 {
+        self.rollback_tolerance.unwrap_or(u8::from(self.replicas() > 1))
     }
 
     /// Which shard owns which slots.

@@ -51,13 +51,18 @@ pub(super) fn replace_store(node: &Arc<dyn Host>, reader: &Reader, from: NodeId)
     })
 }
 
-/// A replica that starts waits for each peer that is not excluded. A dead one is excluded within seconds, but only while
-/// this replica's log makes up the majority, so it must not go before.
+/// Whether enough peers are up for this replica to recover after a restart. A dead one that it would wait for is excluded
+/// within seconds, but only while this replica's log makes up the majority, so it must not go before.
 pub(super) fn can_restart(node: &Arc<dyn Host>) -> bool {
-    let Some((origin, excluded)) = node.status().and_then(|status| Some((status.origin?, status.excluded)))
-    else {
+    let Some((origin, status)) = node.status().and_then(|status| Some((status.origin?, status))) else {
         return false;
     };
-    let mut members = node.peers().into_iter().filter(|peer| !excluded.contains(peer.replica));
-    members.all(|peer| node.clone().dial(peer, Transfer::Repair(origin)).is_ok())
+    let members: Vec<_> =
+        node.peers().into_iter().filter(|peer| !status.excluded.contains(peer.replica)).collect();
+    let is_up = |&&peer: &&NodeId| node.clone().dial(peer, Transfer::Repair(origin)).is_ok();
+    // The members that are down and the disks that may be old must be a minority, and the rest a majority.
+    let minority = usize::from(node.replicas() / 2);
+    let may_be_down = minority.saturating_sub(status.rollback_tolerance.into());
+    let needed = members.len().saturating_sub(may_be_down).max(minority);
+    members.iter().filter(is_up).take(needed).count() == needed
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skein_config::ClusterId;
 use skein_data::ShardId;
-use skein_protocol::Role;
+use skein_protocol::{DiskLoss, LogRegression, Role};
 
 use crate::latency::LatencyHistogram;
 use crate::origin::Origin;
@@ -40,6 +40,14 @@ pub struct NodeStatus {
     pub complete: bool,
     /// The replicas that have long been silent, and that it could restart without.
     pub excluded: Vec<String>,
+    /// The replicas that the last ballot in its log excludes, and that therefore cannot elect it.
+    pub non_voters: Vec<String>,
+    /// How many rolled-back disks it was configured to tolerate.
+    pub rollback_tolerance: u8,
+    /// What it has found to be missing from the disk that it started with.
+    pub disk_loss: Option<DiskLoss>,
+    /// The shards that it has seen lose commits in the last hour.
+    pub regressions: Vec<LogRegression>,
     /// The ballot of the last entry in its log.
     pub log_ballot: u64,
     /// The index of the last entry in its log.
@@ -83,6 +91,11 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Whether its disk is known to be an old copy, and it has not caught up yet.
+    pub fn is_on_old_disk(&self) -> bool {
+        self.role == Role::Recovering && self.disk_loss.is_some_and(|loss| !loss.was_empty)
+    }
+
     /// Whether it has read its disk. Until then the fields that describe its log say nothing.
     pub fn has_started(&self) -> bool {
         self.role != Role::Recovering || self.waiting.is_some()

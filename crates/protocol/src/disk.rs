@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Epochs, Membership, Origin, Position};
+use crate::{Ballot, Epochs, Index, MAX_REPLICAS, Membership, Origin, Position};
 
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct HardState {
     pub former_origin: Option<Origin>,
     /// Which peers are excluded, so that the replica may restart without their answers.
     pub membership: Membership,
+    /// How far each peer is known to have saved the committed log. The replica's own entry is the furthest that its log
+    /// has ever reached. This only serves to notice a rollback, and is written whenever something else is.
+    pub acked: [Index; MAX_REPLICAS],
 }
 
 /// The unit of replication: the entries that a leader appended between two messages to its followers.

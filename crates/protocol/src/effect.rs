@@ -5,8 +5,8 @@ use std::fmt;
 use skein_data::{Answer, ShardId, Timestamp, Transaction, Walk};
 
 use crate::{
-    Ballot, Checkpoint, Delivery, Destinations, Index, Message, NodeId, Origin, Outcome, Position, Save,
-    TxnId,
+    Ballot, Checkpoint, Delivery, Destinations, DiskLoss, Index, LogRegression, Message, NodeId, Origin,
+    Outcome, Position, Save, TxnId,
 };
 
 /// The host's name for a client's request.
@@ -121,6 +121,10 @@ pub enum Event {
     Recovered,
     /// A later process has started as this replica, so its peers ignore this one for good. The host should stop.
     Superseded,
+    /// It has found that its disk lacks blocks which it had acked.
+    DiskLoss(DiskLoss),
+    /// It has found that a shard has lost committed blocks.
+    LogRegression(LogRegression),
     /// It has won an election.
     Elected(Ballot),
     /// It has stopped leading under this ballot.

@@ -87,6 +87,16 @@ impl Replicas {
         self.0 == 0
     }
 
+    /// How many there are.
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Those that are not among `others`.
+    pub fn without_all(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+
     /// Their numbers, in order.
     pub fn iter(self) -> impl Iterator<Item = u8> {
         (0..MAX_REPLICAS as u8).filter(move |replica| self.0 >> replica & 1 == 1)

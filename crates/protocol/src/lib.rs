@@ -72,12 +72,12 @@ pub use mark::Mark;
 pub use membership::Membership;
 pub use message::{
     Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, Fitness, GroupHeader, GroupMessage,
-    Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Request, Vote,
+    Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Request, Trust, Vote,
 };
 pub use prepared::{Packed, Prepared, PreparedPart};
 pub use replica::Replica;
 pub use save::{Receipt, Save};
 pub use settings::{Limits, Order, Settings, Timing};
 pub use shard_clock::TimeReading;
-pub use status::{Role, Stall, Status, Waiting};
+pub use status::{DiskLoss, LogRegression, Role, Shortfall, Stall, Status, Waiting};
 pub use time::Now;

@@ -31,6 +31,9 @@ pub struct Settings {
     pub slots: SlotMap,
     /// The number of replicas in each shard.
     pub replicas: u8,
+    /// How many of a shard's disks may be old copies at the same time without a commit being lost. It is at most half of
+    /// `replicas`. Replicas may have different values, and the shard then tolerates the smallest.
+    pub rollback_tolerance: u8,
     /// This server's own generation. No two servers of one replica may ever have the same.
     pub generation: Generation,
     /// Which transactions wait for one another.
@@ -57,6 +60,7 @@ impl Settings {
         Self {
             slots,
             replicas,
+            rollback_tolerance: (replicas / 2).min(1),
             generation: 0,
             order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
@@ -72,9 +76,10 @@ impl Settings {
         usize::from(self.replicas) / 2 + 1
     }
 
-    /// Whether a majority is left without a replica and one of its peers.
-    pub(crate) fn can_overlook_a_peer(&self) -> bool {
-        usize::from(self.replicas) >= self.majority() + 2
+    /// Whether a leader excludes dead peers. Where no disk is ever rolled back, restarts do not need that, and an excluded
+    /// replica could not stand in for another.
+    pub(crate) fn excludes_replicas(&self) -> bool {
+        self.rollback_tolerance > 0
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use skein_data::ShardId;
 
 use crate::{Ballot, Index, NodeId, Origin, Replicas};
 
@@ -27,6 +28,14 @@ pub struct Status {
     pub complete: bool,
     /// The replicas that its disk says are excluded, and that it could restart without.
     pub excluded: Replicas,
+    /// See [`Settings::rollback_tolerance`](crate::Settings::rollback_tolerance).
+    pub rollback_tolerance: u8,
+    /// What it has found to be missing from the disk that it started with.
+    pub disk_loss: Option<DiskLoss>,
+    /// The shards that it has seen lose committed blocks in the last hour.
+    pub regressions: Vec<LogRegression>,
+    /// How often it has seen that since it started.
+    pub regression_count: u64,
     /// The ballot of the last block in its log.
     pub log_ballot: Ballot,
     /// The end of its log.
@@ -103,11 +112,56 @@ impl fmt::Display for Stall {
     }
 }
 
+/// A replica's disk lacked committed blocks that the replica had acked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskLoss {
+    /// The disk was empty, or in quarantine. Otherwise it was an old copy.
+    pub was_empty: bool,
+    /// How far a peer knows the replica to have saved the log.
+    pub acked_index: Index,
+    /// How far the log on this disk had reached.
+    pub found_index: Index,
+}
+
+impl fmt::Display for DiskLoss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { was_empty, acked_index, found_index } = self;
+        let how = if *was_empty { "an empty disk" } else { "a disk that was rolled back" };
+        write!(
+            f,
+            "started with {how}: its log reached block {found_index}, but it had saved block {acked_index}"
+        )
+    }
+}
+
+/// A shard's new leader began its log before the end of what a majority had acked. More of the shard's disks were rolled
+/// back or lost than it tolerates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRegression {
+    /// The shard.
+    pub shard: ShardId,
+    /// How far this node had seen a majority of it ack the log.
+    pub seen_index: Index,
+    /// A block that the new leader has written.
+    pub claimed_index: Index,
+}
+
+impl fmt::Display for LogRegression {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { shard, seen_index, claimed_index } = self;
+        write!(
+            f,
+            "saw shard {shard} lose commits: its log had reached block {seen_index}, and its new leader wrote block \
+             {claimed_index}; transactions with other shards may be half applied"
+        )
+    }
+}
+
 /// What a recovering replica is waiting for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Waiting {
-    /// These peers have not answered.
-    Peers(Vec<NodeId>),
+    /// These peers have not answered, and those that have are not enough for this reason.
+    Peers(Vec<NodeId>, Shortfall),
     /// It is copying the log of a peer.
     Log(NodeId),
     /// It is copying a snapshot.
@@ -122,14 +176,34 @@ pub enum Waiting {
     Foreign(Vec<NodeId>),
 }
 
+/// Why the peers that have answered a recovering replica are not enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// They are no majority, or the others may yet answer in a moment.
+    Answers,
+    /// They would be, if an operator confirmed that none of their disks was restored from a copy.
+    Confirmation,
+    /// Too many of their disks are empty, damaged, foreign or known to be old.
+    Disks,
+}
+
 impl Waiting {
     /// This in words for an operator, who knows the nodes by `name`.
     pub fn explain(&self, name: impl Fn(NodeId) -> String) -> String {
         let names = |peers: &[NodeId]| peers.iter().map(|&peer| name(peer)).collect::<Vec<_>>().join(" and ");
         match self {
-            Self::Peers(peers) if peers.is_empty() => "settling with its peers".into(),
-            Self::Peers(peers) => format!(
-                "waiting for {} to answer; if a peer is gone for good, see `skein replace` and `skein unsafe-recover`",
+            Self::Peers(peers, _) if peers.is_empty() => "settling with its peers".into(),
+            Self::Peers(peers, Shortfall::Answers) => format!("waiting for {} to answer", names(peers)),
+            Self::Peers(peers, Shortfall::Confirmation) => format!(
+                "waiting for {} to answer, which may have commits that the others lack if one of their disks was restored \
+                 from a copy; if none was, run `skein confirm-not-restored {}`, and otherwise see \
+                 `skein replace` and `skein unsafe-recover`",
+                names(peers),
+                peers[0].shard
+            ),
+            Self::Peers(peers, Shortfall::Disks) => format!(
+                "waiting for {} to answer, which may have commits that were lost with another disk; if it is gone for \
+                 good, see `skein replace` and `skein unsafe-recover`",
                 names(peers)
             ),
             Self::Log(peer) => format!("copying the log of {}", name(*peer)),

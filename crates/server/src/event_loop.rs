@@ -199,6 +199,7 @@ impl EventLoop {
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
             Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
             Mail::UnsafeRecover(origin, left_out) => self.replica.unsafe_recover(origin, left_out),
+            Mail::ConfirmNotRestored(electorate) => self.replica.confirm_not_restored(electorate),
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
@@ -233,6 +234,8 @@ impl EventLoop {
                 Effect::Report(Event::SteppedDown(ballot)) => {
                     tracing::info!(ballot = ballot.number(), "stepped down")
                 }
+                Effect::Report(Event::DiskLoss(loss)) => tracing::warn!("{loss}"),
+                Effect::Report(Event::LogRegression(regression)) => tracing::error!("{regression}"),
                 Effect::Report(Event::Skipped(id, shards)) => tracing::error!(
                     "skipped its part of transaction {id:?} of shards {shards:?}, which may be half applied: it was \
                      decided across an unsafe recovery, on data that this shard does not have"

@@ -51,6 +51,7 @@ pub(crate) enum Mail {
     Initialize(Origin, oneshot::Sender<Option<Origin>>),
     /// An operator forces the shard to continue without these replicas.
     UnsafeRecover(Origin, Replicas),
+    ConfirmNotRestored(Option<Replicas>),
     /// Asks for the followers' lag, and for the transactions that have waited longer than this.
     Inspect {
         patience_us: u64,

@@ -18,6 +18,7 @@ pub(crate) fn settings(me: NodeId, config: &Config) -> Settings {
     Settings {
         timing: if config.one_machine { usual.timing } else { usual.timing.with_own_cores() },
         generation: config.node(me).generation,
+        rollback_tolerance: config.rollback_tolerance(),
         order: config.delivery,
         limits,
         run_scripts: Some(|program, source, unix_us, allowance_bytes| {

@@ -32,6 +32,14 @@ enum_with_all! {
         WipeMajority,
         /// A node restarts while a peer is down, and an operator vouches for the shard. The peer comes back later.
         UnsafeRecover,
+        /// The shard loses power. One node stays down for long, and as many disks are rolled back as the setting allows.
+        PowerCutAndOldDisks,
+        /// The shard loses power, one node stays down for long, and an operator confirms the disks of the others.
+        ConfirmAfterPowerCut,
+        /// An excluded node returns just as a member dies, and an operator confirms the disks.
+        ConfirmAfterExclusion,
+        /// An operator changes the shard's rollback tolerance, and restarts its nodes.
+        ChangeTolerance,
         Pause,
         PauseLeader,
         /// The leader is cut off from its followers, but still talks to clients and to other shards.

@@ -25,6 +25,9 @@ pub struct Args {
     /// The client port of each host's first node. Each node takes the next three ports
     #[arg(long, default_value_t = 6379)]
     port: u16,
+    /// How many of a shard's disks may be restored from old copies at once. With 0, any majority serves [default: 1]
+    #[arg(long, value_name = "N")]
+    rollback_tolerance: Option<u8>,
     /// Cache memory per node [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -49,6 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     config.memory = args.memory.unwrap_or(config.memory);
     config.keep_tokens = args.keep_tokens.unwrap_or(config.keep_tokens);
     config.delay = args.delay.unwrap_or(config.delay);
+    config.rollback_tolerance = args.rollback_tolerance;
     deployment.write(&args.out, !args.insecure)?;
 
     let (out, first) = (args.out.display(), &deployment.config.shards[0].nodes[0].client);

@@ -3,6 +3,7 @@
 mod bench;
 mod bootstrap;
 mod check;
+mod confirm_not_restored;
 mod demo;
 mod diagnostics;
 mod down;
@@ -52,6 +53,8 @@ pub enum Command {
     Node(node::Args),
     /// Replace a node by a new server, while the cluster keeps serving
     Replace(replace::Args),
+    /// State that no disk of a waiting shard was restored from a copy, so that it serves without its absent nodes
+    ConfirmNotRestored(confirm_not_restored::Args),
     /// Force a shard to serve without replicas or disks that are permanently lost (can lose data)
     UnsafeRecover(unsafe_recover::Args),
     /// Run the booking workload, or one of a family of transfer workloads, against a cluster, and audit it
@@ -80,6 +83,7 @@ impl Command {
             Self::IssueCert(args) => issue_cert::run(args),
             Self::Node(args) => node::run(args),
             Self::Replace(args) => replace::run(args),
+            Self::ConfirmNotRestored(args) => confirm_not_restored::run(args),
             Self::UnsafeRecover(args) => unsafe_recover::run(args),
             Self::Bench(args) => bench::run(*args),
             Self::Check(args) => check::run(args),

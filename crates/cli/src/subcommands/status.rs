@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use skein_cluster::{ClusterStatus, NodeReport, ShardStatus, Target};
+use skein_cluster::{ClusterStatus, Confirmation, NodeReport, ShardStatus, Target};
 
 use crate::options::QueryArgs;
 use crate::output::print;
@@ -72,7 +72,8 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
 }
 
 fn note(shard: &ShardStatus, node: &NodeReport) -> String {
-    let problem = node.problem.clone().unwrap_or_default();
+    let disk_loss = node.status.as_ref().and_then(|status| status.disk_loss).map(|loss| loss.to_string());
+    let problem = node.problem.iter().chain(&disk_loss).cloned().collect::<Vec<_>>().join("; ");
     let Some(leader) = shard.leader().and_then(|leader| leader.status.as_ref()) else { return problem };
     if !problem.is_empty() && leader.excluded.contains(&node.id) {
         problem + " (excluded, so its peers can restart without it)"
@@ -83,7 +84,8 @@ fn note(shard: &ShardStatus, node: &NodeReport) -> String {
 
 /// The nodes' own warnings, causes before symptoms, except those that the table already shows.
 fn warnings(status: &ClusterStatus) -> String {
-    let mut lines = Vec::new();
+    let mut lines =
+        Vec::from_iter(cluster_warnings(status).into_iter().map(|text| (false, format!("! {text}\n"))));
     for node in status.nodes() {
         let warnings = node.status.iter().flat_map(|status| &status.warnings);
         for warning in warnings.filter(|warning| Some(&warning.text) != node.problem.as_ref()) {
@@ -92,6 +94,23 @@ fn warnings(status: &ClusterStatus) -> String {
     }
     lines.sort_by_key(|&(is_symptom, _)| is_symptom);
     lines.into_iter().map(|(_, line)| line).collect()
+}
+
+/// What no single node can tell, because it takes the statuses of several.
+fn cluster_warnings(status: &ClusterStatus) -> Vec<String> {
+    let waiting = status.shards.iter().filter(|shard| !shard.is_serving());
+    let mut warnings: Vec<_> =
+        waiting.filter_map(|shard| Confirmation::plan(shard).ok()?.explain_exclusion(shard)).collect();
+    let started = || status.nodes().filter_map(|node| node.status.as_ref()).filter(|node| node.has_started());
+    if let Some(least) = started().min_by_key(|node| node.rollback_tolerance)
+        && started().any(|node| node.rollback_tolerance != least.rollback_tolerance)
+    {
+        let (id, tolerance) = (&least.id, least.rollback_tolerance);
+        warnings.push(format!(
+            "the nodes differ in `rollback_tolerance`, and a shard has its smallest; {id} has {tolerance}"
+        ));
+    }
+    warnings
 }
 
 fn summary(status: &ClusterStatus) -> String {

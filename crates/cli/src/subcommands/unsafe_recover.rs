@@ -41,10 +41,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Describes the risk that the operator accepts.
 fn describe_risk(shard: ShardId, UnsafeRecoveryPlan { kept, left_out }: &UnsafeRecoveryPlan) -> String {
-    let names = |nodes: &[&NodeReport]| nodes.iter().map(|node| &*node.id).collect::<Vec<_>>().join(" and ");
     let (best, without) = match left_out.is_empty() {
         true => (&kept[0].id, String::new()),
-        false => (&kept[0].id, format!(", and without {}", names(left_out))),
+        false => (&kept[0].id, format!(", and without {}", NodeReport::names(left_out))),
     };
     format!(
         "Shard {shard} will continue from the data of {best}, the most recent that answers{without}.\n\

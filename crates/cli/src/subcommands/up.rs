@@ -33,6 +33,9 @@ pub struct Args {
     /// Which transactions wait for one another: those that conflict, or all [default: conflict-aware]
     #[arg(long, value_parser = delivery_parser())]
     delivery: Option<Order>,
+    /// How many of a shard's disks may be restored from old copies at once. With 0, any majority serves [default: 1]
+    #[arg(long, value_name = "N")]
+    rollback_tolerance: Option<u8>,
     /// Cache memory per node [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -55,6 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         port,
         delay,
         keep_tokens,
+        rollback_tolerance,
         delivery,
         memory,
         io_threads,
@@ -63,7 +67,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } = args;
     let interrupt = Interrupt::catch()?;
     let started = Instant::now();
-    let spec = Spec { shards, replicas, port, delay, keep_tokens, delivery, memory, io_threads, locked };
+    let spec = Spec {
+        shards,
+        replicas,
+        port,
+        delay,
+        keep_tokens,
+        rollback_tolerance,
+        delivery,
+        memory,
+        io_threads,
+        locked,
+    };
     let cluster = LocalCluster::create(&dir, &spec)?;
     // If this command fails, it must not stop nodes that were already running.
     let mut guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };

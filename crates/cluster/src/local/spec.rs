@@ -27,6 +27,8 @@ pub struct Spec {
     pub delay: Option<Duration>,
     /// See [`Config::keep_tokens`].
     pub keep_tokens: Option<Duration>,
+    /// See [`Config::rollback_tolerance()`].
+    pub rollback_tolerance: Option<u8>,
     /// See [`Config::delivery`].
     pub delivery: Option<Order>,
     /// See [`Config::memory`].
@@ -75,6 +77,7 @@ impl Spec {
 
     fn with_settings(&self, mut config: Config) -> Result<Config, Error> {
         config.delay = self.delay.unwrap_or(config.delay);
+        config.rollback_tolerance = self.rollback_tolerance.or(config.rollback_tolerance);
         config.delivery = self.delivery.unwrap_or(config.delivery);
         config.io_threads = self.io_threads.unwrap_or(config.io_threads);
         // The file holds a rounded size, and the same option given again must not count as a change.

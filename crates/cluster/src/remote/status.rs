@@ -218,6 +218,11 @@ impl NodeReport {
         }
     }
 
+    /// The nodes' ids, for a sentence.
+    pub fn names(nodes: &[&Self]) -> String {
+        nodes.iter().map(|node| &*node.id).collect::<Vec<_>>().join(" and ")
+    }
+
     /// Whether it answered that its disk was found empty or damaged, and that it has not caught up since.
     pub fn has_lost_disk(&self) -> bool {
         self.status.as_ref().is_some_and(|status| !status.complete)

@@ -97,7 +97,7 @@ impl Group {
     }
 
     pub(super) fn on_pre_vote_granted(&mut self, from: NodeId, promised: Ballot, cx: &mut Context) {
-        if self.non_voters().contains(from.replica) {
+        if self.non_voters(cx).contains(from.replica) {
             return;
         }
         let Phase::Follower(follower) = &mut self.phase else { return };
@@ -117,7 +117,9 @@ impl Group {
     }
 
     pub(super) fn campaign(&mut self, cx: &mut Context) {
-        self.campaign_excluding(self.non_voters(), cx);
+        let excluded =
+            if cx.settings.excludes_replicas() { self.non_voters(cx) } else { Replicas::default() };
+        self.campaign_excluding(excluded, cx);
     }
 
     pub(super) fn campaign_excluding(&mut self, excluded: Replicas, cx: &mut Context) {
@@ -181,7 +183,7 @@ impl Group {
 
     pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {
         let Promise { ballot, clock, tail, call, boot_id } = promise;
-        let is_voter = !self.non_voters().contains(from.replica);
+        let is_voter = !self.non_voters(cx).contains(from.replica);
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         candidate.is_answered |= ballot == self.hard.promised;
         if is_voter && ballot == self.hard.promised && tail <= self.log.tail() {

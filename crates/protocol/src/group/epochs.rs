@@ -72,11 +72,13 @@ impl Group {
                 continue;
             }
             self.set_epochs(self.hard.epochs.with(peer, heard), cx);
-            self.discard_answer_of(peer, cx);
+            if let Phase::Recovering(recovery) = &mut self.phase {
+                recovery.discard_answer_of(peer, cx);
+            }
             if heard.generation > known.generation {
                 cx.mark(Mark::SuccessorMet);
                 if let Phase::Recovering(recovery) = &mut self.phase {
-                    recovery.next_round(None, cx);
+                    recovery.start_over(cx);
                 }
             }
         }
@@ -84,8 +86,8 @@ impl Group {
 
     fn on_superseded(&mut self, by: Epoch, cx: &mut Context) {
         match &mut self.phase {
-            Phase::Recovering(recovery) if !recovery.has_fence() => {
-                recovery.next_round(None, cx);
+            Phase::Recovering(recovery) if recovery.fence().is_none() => {
+                recovery.start_over(cx);
                 self.take_epoch_above(by, cx);
             }
             _ => cx.report(Event::Superseded),

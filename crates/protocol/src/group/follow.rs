@@ -126,11 +126,12 @@ impl Group {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(append.ballot, cx);
-        self.unsafe_recovery = None;
+        (self.unsafe_recovery, self.electorate) = (None, None);
         self.hard.membership.on_promised(append.ballot);
         if append.established {
             self.hard.membership.on_established(append.ballot);
         }
+        cx.peers().for_each(|peer| self.note_acked(peer.replica, append.everyone_holds));
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
         let congested = self.is_congested(cx) && (append.established || !self.has_room_for_new_leader(cx));
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };

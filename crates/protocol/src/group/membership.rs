@@ -1,7 +1,7 @@
 //! Excluding a replica that has long been silent, so that the others can restart without it.
 //!
-//! A replica that restarts must hear from everybody with whom it may have formed a quorum, since its own disk may be
-//! an old copy. So its peers stop forming quorums with a dead one, and write that down.
+//! A restarting replica must allow for every quorum that may have formed, and a silent peer may have been in any. So the
+//! others stop forming quorums with a dead peer, and save that they have.
 //!
 //! Every [`Ballot`] names the replicas that it **excludes**. The others are its **members**. A quorum is a majority of
 //! the whole shard as before, so nothing changes for Paxos, but it is drawn from fewer replicas:
@@ -13,12 +13,15 @@
 //!
 //! A restarting replica may do without a peer that an established ballot excludes, if no disk that answers has seen
 //! that peer included since. For let B be that ballot. Every later leader has B's first block, and with it all that was
-//! committed before. So by rule 2, the first later ballot to include the peer again was elected without it, by replicas
-//! that have all answered. One of them has a sound disk, which would show it by rule 3. There is thus no such ballot,
-//! and by rule 1 every commit is on a quorum of the replicas that have answered.
+//! committed before. So by rule 2, the first later ballot to include the peer again was elected by a quorum without it.
+//! The [recovery](super::recovery) has heard a member of that quorum whose disk is sound, and which would show it by rule
+//! 3. There is thus no such ballot, and by rule 1 the peer has been in no quorum since B.
 //!
 //! The leader changes the members by standing for election again. It readmits a replica as soon as that answers,
 //! however far behind it is. The price is that until then the replica cannot stand in for a member that fails.
+//!
+//! If one does fail, an operator can name the replicas that are up as the **electorate** of the next election. That breaks
+//! rule 2, so the absent members' disks are out of date on who is excluded, and count as rolled back until they rejoin.
 
 use super::lead::Leader;
 use super::{Group, Phase};
@@ -70,11 +73,19 @@ impl Silences {
 
 impl Group {
     /// The replicas that do not count in an election of this one.
-    pub(super) fn non_voters(&self) -> Replicas {
-        if self.unsafe_recovery.is_some() {
-            return Replicas::default();
+    pub(super) fn non_voters(&self, cx: &Context) -> Replicas {
+        match self.electorate {
+            _ if self.unsafe_recovery.is_some() => Replicas::default(),
+            Some(electorate) => (0..cx.settings.replicas).collect::<Replicas>().without_all(electorate),
+            None => self.log.tail().ballot.excluded,
         }
-        self.log.tail().ballot.excluded
+    }
+
+    pub(super) fn set_electorate(&mut self, electorate: Option<Replicas>, cx: &mut Context) {
+        // All promises of one election must come from one set of voters.
+        if std::mem::replace(&mut self.electorate, electorate) != electorate && self.leads_or_campaigns() {
+            self.step_down(cx);
+        }
     }
 
     /// Counts the last leader's silence while this replica follows it or is a candidate. Time in a pre-vote does not
@@ -104,7 +115,11 @@ impl Group {
         }
         // A new leader gives everybody time to answer: it may have heard nothing only because it did not lead.
         let has_asked = cx.now_us - leader.elected_us > timing.election_us;
-        if !silent.is_empty() && has_asked && answering >= cx.settings.majority() {
+        if cx.settings.excludes_replicas()
+            && !silent.is_empty()
+            && has_asked
+            && answering >= cx.settings.majority()
+        {
             cx.mark(Mark::Excluded);
             self.step_down(cx);
             self.campaign_excluding(ballot.excluded.iter().chain(silent.iter()).collect(), cx);

@@ -13,6 +13,7 @@
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
 //! An [`idle`] shard sends fewer heartbeats.
 //! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
+//! [`rollback`] notices an old disk, and [`full_disks`] stops a shard from growing.
 //! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`epochs`] shuts out its former processes.
 //! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
@@ -33,6 +34,7 @@ mod origin;
 mod preferred_leader;
 mod promises;
 mod recovery;
+mod rollback;
 mod save_time;
 mod saving;
 
@@ -52,7 +54,9 @@ use self::recovery::Recovery;
 use self::save_time::SaveTime;
 use self::saving::Saving;
 use crate::context::Context;
-use crate::{Ballot, BootId, Event, GroupMessage, HardState, Index, NodeId, Position, Replicas, Stored};
+use crate::{
+    Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, Index, NodeId, Position, Replicas, Stored,
+};
 
 /// One replica's consensus state.
 #[derive(Clone, Debug)]
@@ -91,6 +95,11 @@ pub(crate) struct Group {
     had_leader_us: Option<u64>,
     /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
     unsafe_recovery: Option<Replicas>,
+    /// An operator has stated that this process did not start from an old copy of its disk.
+    is_confirmed: bool,
+    /// From that statement until the shard has a leader: the replicas that elect one, if the members cannot.
+    electorate: Option<Replicas>,
+    disk_loss: Option<DiskLoss>,
     preferred_leader: PreferredLeader,
     complaints: Complaints,
     save_time: SaveTime,
@@ -134,6 +143,9 @@ impl Group {
             silences: Silences::default(),
             had_leader_us: Some(0),
             unsafe_recovery: None,
+            is_confirmed: false,
+            electorate: None,
+            disk_loss: None,
             preferred_leader: PreferredLeader::default(),
             complaints: Complaints::default(),
             save_time: SaveTime::default(),
@@ -201,6 +213,10 @@ impl Group {
 
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
         self.silences.on_message(from);
+        if self.electorate.is_some_and(|electorate| !electorate.contains(from.replica)) {
+            // A replica that the operator found absent is back.
+            self.set_electorate(None, cx);
+        }
         match message {
             GroupMessage::Recover { nonce, fence } => self.on_recover(from, nonce, fence, cx),
             GroupMessage::RecoverReply { nonce, state } => self.on_recover_reply(from, nonce, *state, cx),

@@ -42,8 +42,9 @@ impl Group {
 
     fn join(&mut self, origin: Origin, cx: &mut Context) {
         self.set_origin(origin, cx);
+        self.hard.acked = Default::default();
         if let Phase::Recovering(recovery) = &mut self.phase {
-            recovery.next_round(None, cx);
+            recovery.start_over(cx);
         }
     }
 

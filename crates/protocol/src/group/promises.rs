@@ -49,7 +49,7 @@ impl Promises {
 
     /// Whether a majority's promises can be relied on.
     pub fn is_complete(&self, cx: &Context) -> bool {
-        if !cx.settings.can_overlook_a_peer() {
+        if cx.settings.majority() <= 2 {
             return self.is_majority(|_| true, cx);
         }
         let mut calls = self.promisers.iter().flatten().map(|promiser| promiser.answered);

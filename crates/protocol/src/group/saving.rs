@@ -87,9 +87,11 @@ impl Group {
             Phase::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
             Phase::Recovering(_) | Phase::Candidate(_) => {}
         }
+        self.note_acked(cx.me.replica, self.log.tail().index);
         let saving = &mut self.saving;
         // An epoch needs no save of its own. It has to be durable only once the fence that follows it is.
-        let hard_changed = saving.hard != HardState { epochs: saving.hard.epochs, ..self.hard };
+        let HardState { epochs, acked, .. } = saving.hard;
+        let hard_changed = saving.hard != HardState { epochs, acked, ..self.hard };
         let changed = saving.reset || hard_changed || saving.handed < self.log.tail().index;
         if !changed {
             messages.drain(..).for_each(|(to, message)| cx.send(to, message));

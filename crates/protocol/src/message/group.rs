@@ -136,10 +136,23 @@ pub struct PeerState {
     pub tail: Position,
     /// Its process.
     pub boot_id: BootId,
-    /// It is not recovering itself, so it has forgotten nothing that counts, whatever disk it started from.
-    pub recovered: bool,
+    /// How far its disk can be relied on, if that is complete.
+    pub trust: Trust,
     /// All this is on its disk. One whose log is slow or hangs answers from memory first.
     pub saved: bool,
+}
+
+/// How sure it is that a complete disk has forgotten nothing, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Trust {
+    /// A peer has shown that it is an old copy.
+    RolledBack,
+    /// Its replica has restarted, so it could be an old copy.
+    Unverified,
+    /// An operator has stated that it is not.
+    Confirmed,
+    /// Its replica has recovered, so it lacks nothing that counts, whatever it started with.
+    Recovered,
 }
 
 /// The Paxos accept, which is also the heartbeat.

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
 pub use self::evidence::{Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
-pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise};
+pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise, Trust};
 pub use self::request::{Contention, Horizon, Request};
-use crate::{Ballot, Epochs, Origin, OriginTag, Position, TimeReading, TxnId};
+use crate::{Ballot, Epochs, Index, Origin, OriginTag, Position, TimeReading, TxnId};
 
 /// A message, grouped by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,8 +31,8 @@ pub enum Message {
     Contended(TxnId, Contention),
     /// Asks for [`Message::Leading`], which only a leader sends.
     WhoLeads,
-    /// The sender leads its shard under this ballot, in the history with this origin.
-    Leading(Ballot, OriginTag),
+    /// The sender leads its shard under this ballot, in the history with this origin, and its first block has this index.
+    Leading(Ballot, OriginTag, Index),
     /// From a leader to a delegate whose part named no origin, or another. Unlike `Leading`, it makes nobody send anything again.
     Origin(OriginTag),
     /// The sender does not lead. It follows the leader of this ballot, if any.

@@ -8,8 +8,11 @@ use skein_data::{Map, ShardId, Timestamp};
 use smallvec::SmallVec;
 
 use super::quorum::Quorum;
+use super::regression::LogWatch;
 use crate::context::Context;
-use crate::{Ack, Decision, Event, Evidence, Mark, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
+use crate::{
+    Ack, Decision, Event, Evidence, Mark, NodeId, Outcome, Position, Proposal, QuorumAck, TxnId, Vote,
+};
 
 /// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
 /// query.
@@ -30,6 +33,7 @@ pub(crate) struct Learner {
     transactions: Map<TxnId, TxnEvidence>,
     shards: Vec<ShardAcks>,
     learned: VecDeque<(TxnId, Learned)>,
+    pub logs: LogWatch,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -109,6 +113,7 @@ impl Learner {
             transactions: Map::default(),
             shards: vec![ShardAcks::default(); shards.into()],
             learned: VecDeque::new(),
+            logs: LogWatch::new(shards),
         }
     }
 
@@ -132,6 +137,7 @@ impl Learner {
             Evidence::Vote(vote) => self.hear_vote(from, vote, cx),
             Evidence::Outcome(id, outcome) => self.close(id, outcome, cx),
             Evidence::QuorumAck(held) => {
+                self.logs.check(from, Position { ballot: held.ballot, index: held.index }, cx);
                 if self.shards[usize::from(from)].quorum.add_held(held) {
                     self.wake(from, cx);
                 }
@@ -140,6 +146,7 @@ impl Learner {
     }
 
     pub fn hear_ack(&mut self, from: NodeId, ack: Ack, cx: &mut Context) {
+        self.logs.check(from.shard, Position { ballot: ack.ballot, index: ack.index }, cx);
         if self.shards[usize::from(from.shard)].quorum.add_ack(from.replica, ack, cx) {
             self.wake(from.shard, cx);
         }
@@ -183,6 +190,7 @@ impl Learner {
         cx.count_steps(waiting.len());
         cx.count_steps(waiting.len());
         let held = quorum.held();
+        self.logs.on_committed(shard, held);
         let over = |(_, needed): &mut (TxnId, QuorumAck)| held.covers(*needed) || needed.ballot < held.ballot;
         for (id, _) in waiting.extract_if(.., over).collect::<Vec<_>>() {
             if let Some(txn) = self.transactions.get_mut(&id) {

@@ -15,6 +15,7 @@ mod directory;
 mod learner;
 mod missing;
 mod quorum;
+mod regression;
 
 pub(crate) use directory::Directory;
 pub(crate) use learner::{Learned, Learner};

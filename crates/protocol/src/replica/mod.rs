@@ -215,6 +215,14 @@ impl Replica {
         self.group.unsafe_recover(origin, left_out, &mut self.cx)
     }
 
+    /// States that this process did not start from an old copy of its disk. The caller tells every replica that is up.
+    ///
+    /// If those are a majority only together with excluded ones, it also names them all as the `electorate`. No disk of
+    /// the shard may then be rolled back or lost until the absent replicas have rejoined.
+    pub fn confirm_not_restored(&mut self, electorate: Option<Replicas>) {
+        self.group.confirm_not_restored(electorate, &mut self.cx)
+    }
+
     /// A client wants the slot map. Returns the monotonic time from which [`Replica::leader_of`] should be up to date for
     /// every shard. If some node of the cluster was asked in the last two seconds or so, that time has passed.
     pub fn survey_leaders(&mut self, now: Now) -> u64 {
@@ -339,6 +347,10 @@ impl Replica {
             former_origin: self.group.saved().former_origin,
             complete: self.group.saved().complete,
             excluded: self.group.saved().membership.excluded(),
+            rollback_tolerance: self.cx.settings.rollback_tolerance,
+            disk_loss: self.group.disk_loss(),
+            regressions: self.learner.logs.recent(&self.cx),
+            regression_count: self.learner.logs.count(),
             log_ballot: self.group.log().tail().ballot,
             log_index: self.group.log().tail().index,
             log_base_index: self.group.log().base().index,

@@ -5,7 +5,7 @@ use skein_data::View;
 use super::{Input, Replica};
 use crate::delivery::{Env, Scheduler};
 use crate::multicast::Learned;
-use crate::{GroupHeader, GroupMessage, Message, NodeId, Request};
+use crate::{GroupHeader, GroupMessage, Message, NodeId, Position, Request};
 
 impl Replica {
     pub(super) fn take_in(&mut self, input: Input, store: &impl View) {
@@ -103,7 +103,8 @@ impl Replica {
                 }
             }
             Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
-            Message::Leading(ballot, origin) => {
+            Message::Leading(ballot, origin, start) => {
+                self.learner.logs.check(from.shard, Position { ballot, index: start }, cx);
                 self.directory.set_origin(from.shard, origin);
                 self.directory.check_ballot(from, ballot, self.learner.held(from.shard).ballot, cx);
                 self.directory.confirm(from.shard, ballot);
@@ -140,9 +141,10 @@ impl Replica {
     fn on_who_leads(&mut self, from: NodeId) {
         self.group.on_leader_needed(&mut self.cx);
         match &self.scheduler {
-            Some(scheduler) if !self.group.is_log_full(&self.cx) => {
-                self.cx.send(from, Message::Leading(scheduler.ballot(), self.cx.origin()))
-            }
+            Some(scheduler) if !self.group.is_log_full(&self.cx) => self.cx.send(
+                from,
+                Message::Leading(scheduler.ballot(), self.cx.origin(), self.group.start().unwrap_or(0)),
+            ),
             None if !self.group.follows() && !self.leader_queries.contains(&from) => {
                 self.leader_queries.push(from)
             }
@@ -238,7 +240,7 @@ impl Replica {
             directory.confirm(cx.me.shard, group.promised());
             self.leader_queries
                 .drain(..)
-                .for_each(|asker| cx.send(asker, Message::Leading(group.promised(), cx.origin())));
+                .for_each(|asker| cx.send(asker, Message::Leading(group.promised(), cx.origin(), start)));
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
         }

@@ -35,6 +35,7 @@ pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener
         .route("/enroll", post(origin::enroll))
         .route("/initialize/{origin}", post(origin::initialize))
         .route("/reinitialize/{origin}", post(origin::reinitialize))
+        .route("/confirm-not-restored", post(origin::confirm_not_restored))
         .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<Overview>::default()))

@@ -1,4 +1,4 @@
-//! The requests that give a shard a new origin: bootstrap and unsafe recovery.
+//! The requests with which an operator gets a shard to serve: bootstrap, confirming its disks, and unsafe recovery.
 
 use std::sync::Arc;
 
@@ -62,10 +62,30 @@ pub(super) async fn unsafe_recover(
     Path(origin): Path<Origin>,
     RawQuery(query): RawQuery,
 ) -> StatusCode {
-    let number = |digit: char| digit.to_digit(MAX_REPLICAS as u32).map(|replica| replica as u8);
-    let left_out = query.and_then(|query| query.strip_prefix("without=")?.chars().map(number).collect());
-    let Some::<Replicas>(left_out) = left_out else { return StatusCode::BAD_REQUEST };
+    let Some(left_out) = query.and_then(|query| parse_replicas(&query, "without=")) else {
+        return StatusCode::BAD_REQUEST;
+    };
     node.event_loop.post(Mail::UnsafeRecover(origin.0, left_out));
     tracing::warn!(%origin, ?left_out, "an operator has started an unsafe recovery of this shard, which may lose commits");
     StatusCode::OK
+}
+
+/// The query `electorate=12`, if there is one, has the second and the third replica elect the next leader.
+pub(super) async fn confirm_not_restored(
+    State(node): State<Arc<Observer>>,
+    RawQuery(query): RawQuery,
+) -> StatusCode {
+    let electorate = match query.map(|query| parse_replicas(&query, "electorate=")) {
+        None => None,
+        Some(Some(electorate)) if electorate.contains(node.membership.me.replica) => Some(electorate),
+        Some(_) => return StatusCode::BAD_REQUEST,
+    };
+    node.event_loop.post(Mail::ConfirmNotRestored(electorate));
+    tracing::warn!(?electorate, "an operator has confirmed that its disk was not restored from a copy");
+    StatusCode::OK
+}
+
+fn parse_replicas(query: &str, prefix: &str) -> Option<Replicas> {
+    let number = |digit: char| digit.to_digit(MAX_REPLICAS as u32).map(|replica| replica as u8);
+    query.strip_prefix(prefix)?.chars().map(number).collect()
 }

@@ -136,6 +136,11 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
         _ if report.has_leader => {}
         _ => note("no_leader", "has no leader; check its network, and that most of its shard is up".into()),
     }
+    if let Some(regression) =
+        node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.regressions.first())
+    {
+        note("log_regressed", regression.to_string());
+    }
     let names = |is_bad: fn(&Follower) -> bool| {
         let bad = report.followers.iter().filter(|follower| is_bad(follower));
         bad.map(|follower| follower.id.as_str()).reduce(|_, _| "several followers")

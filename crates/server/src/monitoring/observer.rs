@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
-use skein_protocol::{Mark, NodeId};
+use skein_protocol::{Mark, NodeId, Replicas};
 use skein_storage::Quarantined;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -75,6 +75,8 @@ impl Observer {
         };
         let loop_stats = self.stats.loop_stats.lock();
         let Some(replica) = &loop_stats.status else { return status };
+        let id = |replica| self.membership.config_of(NodeId { replica, ..self.membership.me }).id;
+        let ids = |replicas: Replicas| replicas.iter().map(id).collect();
         NodeStatus {
             role: replica.role,
             waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),
@@ -84,11 +86,11 @@ impl Observer {
             former_origin: replica.former_origin.map(Origin),
             was_initialized: status.was_initialized || replica.origin.is_some(),
             complete: replica.complete,
-            excluded: replica
-                .excluded
-                .iter()
-                .map(|replica| self.membership.config_of(NodeId { replica, ..self.membership.me }).id)
-                .collect(),
+            excluded: ids(replica.excluded),
+            non_voters: ids(replica.log_ballot.excluded),
+            rollback_tolerance: replica.rollback_tolerance,
+            disk_loss: replica.disk_loss,
+            regressions: replica.regressions.clone(),
             log_ballot: replica.log_ballot.number(),
             log_index: replica.log_index,
             clock_skew_us: replica.clock_skew_us,

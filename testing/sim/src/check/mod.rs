@@ -214,7 +214,11 @@ impl Checkers {
                 invariant: Invariant::StableVerdicts,
                 evidence: format!("{node:?} has skipped {id:?}"),
             }),
-            Event::Recovered | Event::Superseded | Event::SteppedDown(_) => Ok(()),
+            Event::Recovered
+            | Event::DiskLoss(_)
+            | Event::LogRegression(_)
+            | Event::Superseded
+            | Event::SteppedDown(_) => Ok(()),
         }
     }
 

@@ -26,6 +26,8 @@ pub(super) fn settings(tick_us: u64, rng: &mut Rng) -> Settings {
         order: if rng.percent(15) { Order::Total } else { Order::ConflictAware },
         keep_tokens_ms: if rng.percent(30) { keep_ticks * tick_us / 1_000 } else { KEEP_TOKENS_LONG_MS },
         reservation_us: rng.pick(&[0, 0, 1, tick_us, 20 * tick_us, 1_000_000]),
+        // It is capped once the number of replicas is final.
+        rollback_tolerance: rng.pick(&[0, 1, 1, 2]),
         timing: timing(tick_us, rng),
         limits: limits(rng),
         run_scripts: rng.percent(90).then_some(skein_commands::script::rerun),

@@ -53,6 +53,10 @@ impl Nemesis {
             Fault::BackUp => self.plan(world, 0, Action::BackUp),
             Fault::WipeMajority => self.wipe_majority(node, for_us, world),
             Fault::UnsafeRecover => self.unsafe_recover(node, world),
+            Fault::PowerCutAndOldDisks => self.roll_back_in_power_cut(node, for_us, world),
+            Fault::ConfirmAfterPowerCut => self.confirm_after_power_cut(node, for_us, world),
+            Fault::ConfirmAfterExclusion => self.confirm_after_exclusion(node, for_us, world),
+            Fault::ChangeTolerance => self.change_tolerance(node.shard, for_us, world),
             Fault::Pause => world.pause(node, for_us),
             Fault::PauseLeader => {
                 world.pause(leader, for_us);
@@ -205,11 +209,24 @@ impl Nemesis {
         self.plan(world, down_us, Action::Start(node));
     }
 
-    /// Crashes the node, and swaps its disk if a majority of the shard's disks then remain intact.
+    /// Crashes the node, and swaps its disk if the shard is promised to survive that.
     fn swap_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
         self.crash(node, world);
-        if self.can_spare_disk(node, world) {
+        if self.can_spare_disk(node, world) && (!disk.log.hard.complete || world.can_roll_back(node)) {
             world.swap_disk(node, disk);
+        }
+    }
+
+    fn roll_back_in_power_cut(&mut self, node: NodeId, for_us: u64, world: &mut World) {
+        self.take_down(node, 2 * world.settings.timing.quorum_us + for_us, world);
+        let replicas = world.settings.replicas;
+        let first = self.rng.up_to(replicas.into()) as u8;
+        let peers = (0..replicas).map(|step| NodeId { replica: (first + step) % replicas, ..node });
+        for peer in peers.filter(|&peer| peer != node) {
+            match self.backups.get(&peer) {
+                Some(copy) => self.swap_disk(peer, copy.clone(), world),
+                None => self.crash(peer, world),
+            }
         }
     }
 
@@ -234,7 +251,9 @@ impl Nemesis {
         if has_recovered && self.can_spare_disk(node, world) {
             let percents = self.plan_overlap(node, for_us, world);
             world.duplicate(node, percents);
-            if let Some(copy) = self.backups.get(&node).filter(|_| self.rng.percent(50)) {
+            if let Some(copy) =
+                self.backups.get(&node).filter(|_| self.rng.percent(50) && world.can_roll_back(node))
+            {
                 world.swap_disk(node, copy.clone());
             }
         }
@@ -249,7 +268,7 @@ impl Nemesis {
         percents
     }
 
-    fn is_operator_working(&self, shard: ShardId) -> bool {
+    pub(super) fn is_operator_working(&self, shard: ShardId) -> bool {
         self.operated_shards.contains(&shard)
     }
 

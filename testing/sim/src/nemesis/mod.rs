@@ -9,6 +9,7 @@ mod collections;
 mod config;
 mod disks;
 mod faults;
+mod operator;
 mod scripts;
 mod sequences;
 mod workload;
@@ -88,6 +89,9 @@ enum Action {
     BackUp,
     RestoreDisk(NodeId, Box<Disk>),
     SetDiskAside(NodeId),
+    /// Crashes a node, which stays down for this long.
+    TakeDown(NodeId, u64),
+    Confirm(ShardId),
 }
 
 impl TriggerRate {
@@ -129,6 +133,7 @@ impl Nemesis {
             (config::settings(tick_us, &mut rng), config::conditions(tick_us, &mut rng));
         let sequence = FaultSequence::draw(&mut rng);
         (sequence.configure)(&mut settings, &mut conditions, tick_us);
+        settings.rollback_tolerance = settings.rollback_tolerance.min(settings.replicas / 2);
         let sequence_shard = rng.index(settings.slots.shards().into()) as ShardId;
         let (mut world, boot_ticks) = match disks {
             Disks::Model => (World::new(settings, conditions, EPOCH_US, rng.any()), BOOT_TICKS),
@@ -284,6 +289,8 @@ impl Nemesis {
             Action::Start(node) => world.start(node),
             Action::StopPredecessor(shard) => world.stop_predecessor(shard),
             Action::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
+            Action::TakeDown(node, for_us) => self.take_down(node, for_us, world),
+            Action::Confirm(shard) => self.confirm(shard, world),
             Action::SetDiskAside(node) => self.set_disk_aside(node, world),
             Action::RestoreDisk(node, disk) => self.restore_disk(node, *disk, world),
         }

@@ -111,6 +111,7 @@ fn five(settings: &mut Settings, conditions: &mut Conditions, tick_us: u64) {
 fn quick_exclusion(settings: &mut Settings, conditions: &mut Conditions, tick_us: u64) {
     generous_limits(settings, conditions, tick_us);
     settings.timing.exclusion_us = settings.timing.election_us;
+    settings.rollback_tolerance = settings.rollback_tolerance.max(1);
 }
 
 fn slow_votes(settings: &mut Settings, conditions: &mut Conditions, tick_us: u64) {
@@ -198,6 +199,22 @@ const KNOWN_SEQUENCES: &[fn() -> FaultSequence] = &[
             .ask(Mark::Elected, Write)
             .inject(Milestone::Delivered, OldDisk)
             .inject(Milestone::SavedBlocks, Isolate)
+    },
+    // Or it comes back as a member goes, and an operator lets it vote.
+    || {
+        let sequence = FaultSequence::new(&[])
+            .configured(quick_exclusion)
+            .inject(Milestone::Proposed, ConfirmAfterExclusion)
+            .ask(Mark::Excluded, Write);
+        sequence.ask(Mark::ElectedByElectorate, Write).inject(Milestone::Delivered, ShardPowerCut)
+    },
+    // Five replicas lose power with one out of reach, and as many disks are old as the setting allows.
+    || {
+        let sequence = FaultSequence::new(&[])
+            .configured(five)
+            .inject(Milestone::Multicast, BackUp)
+            .inject(Milestone::Proposed, Partition);
+        sequence.inject(Milestone::Final, PowerCutAndOldDisks)
     },
     // An ack is forgotten with a clock.
     || {

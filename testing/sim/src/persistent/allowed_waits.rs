@@ -1,6 +1,6 @@
 //! The cases in which `docs/promises.md` lets a shard wait, although only a minority of its disks are bad.
 
-use skein_protocol::{NodeId, Stall, Waiting};
+use skein_protocol::{NodeId, Shortfall, Stall, Status, Waiting};
 
 use super::PersistentPhase;
 use crate::coverage::AllowedWait;
@@ -21,7 +21,9 @@ impl PersistentPhase<'_> {
     /// disk counts as silence. A replica that restarts of its own accord must not do so while a peer is silent. And a majority
     /// of peers that are not recovering will do.
     fn waits_for_silent_peer(&self, node: NodeId) -> bool {
-        let Some(Waiting::Peers(peers)) = self.world.status(node).and_then(|status| status.waiting) else {
+        let Some(Status { waiting: Some(Waiting::Peers(peers, shortfall)), rollback_tolerance, .. }) =
+            self.world.status(node)
+        else {
             return false;
         };
         let (machine, quorum_us) = (self.world.machine(node), self.world.settings.timing.quorum_us);
@@ -39,7 +41,10 @@ impl PersistentPhase<'_> {
                         && spoke_us + quorum_us > machine.last_exit_us
                 }
             };
-            self.counts_as_down(*peer) && was_too_soon
+            // Where no disk may be old, nobody is excluded, and only a lost disk or a lost majority is a reason to wait.
+            let has_reason =
+                if rollback_tolerance == 0 { shortfall != Shortfall::Confirmation } else { was_too_soon };
+            self.counts_as_down(*peer) && has_reason
         };
         let runs = |peer: &NodeId| {
             !self.is_silent(*peer) && self.world.status(*peer).is_some_and(|status| status.waiting.is_none())

@@ -5,7 +5,7 @@ use skein_protocol::{Checkpoint, Delivery, Effect, Event, Index, NodeId, Save};
 
 use super::machine::{Process, StoreJob};
 use super::{Device, Input, Local, Milestone, Topic, Trigger, World, trace};
-use crate::check::{self, CheckResult};
+use crate::check::{self, CheckResult, Invariant, ensure};
 use crate::coverage::Observation;
 use crate::disk::StoreImage;
 
@@ -67,6 +67,15 @@ impl World {
                     self.machine_mut(node).last_recovered_us = self.now_us;
                 } else if event == Event::Superseded {
                     self.schedule(self.conditions.delay_us, node, Local::Superseded);
+                } else if let Event::DiskLoss(loss) = event {
+                    ensure!(
+                        self.machine(node).suspect,
+                        Invariant::Durability,
+                        "{node:?} has a sound disk, yet {loss}"
+                    );
+                } else if let Event::LogRegression(regression) = event {
+                    let was_emptied = self.reinitialized.contains(&regression.shard);
+                    ensure!(was_emptied, Invariant::Durability, "{node:?} {regression}");
                 }
                 self.checkers.on_event(self.replica_on(node), &event)?;
             }

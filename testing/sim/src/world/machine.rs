@@ -36,6 +36,8 @@ pub(crate) struct Machine {
     /// The operator repeats this at every start, until the disk has its origin.
     pub(super) operator_command: Option<OperatorCommand>,
     pub(super) generation: Generation,
+    /// The setting with which its last process started.
+    pub(super) rollback_tolerance: u8,
     /// Set on a spare machine, while a server that has been replaced runs there.
     pub(super) predecessor: Option<Predecessor>,
     /// Changes at every start and crash, and is never reused on any machine.
@@ -158,7 +160,10 @@ impl World {
     }
 
     pub(super) fn start_replica(&mut self, node: NodeId) {
-        let mut settings = Settings { generation: self.machine(node).generation, ..self.settings.clone() };
+        let rollback_tolerance = self.rollback_tolerances[usize::from(node.shard)];
+        self.machine_mut(node).rollback_tolerance = rollback_tolerance;
+        let generation = self.machine(node).generation;
+        let mut settings = Settings { generation, rollback_tolerance, ..self.settings.clone() };
         if self.has_real_storage() {
             // Servers stagger their checkpoints, so their tables differ.
             settings.limits.checkpoint_bytes -= self.rng.up_to(settings.limits.checkpoint_bytes / 2);
@@ -316,7 +321,36 @@ impl World {
     /// Has an operator initialize the shard a second time, as if it were new.
     pub fn initialize_again(&mut self, shard: ShardId) {
         let operator_command = OperatorCommand::Initialize(self.rng.any());
+        self.reinitialized.push(shard);
         self.replicas_of(shard).for_each(|node| self.operator_command(node, operator_command));
+    }
+
+    /// Has an operator tell every replica that is up that its disk is no old copy.
+    pub fn confirm_not_restored(&mut self, shard: ShardId, electorate: Option<Replicas>) {
+        let present = Vec::from_iter(self.replicas_of(shard).filter(|&node| self.status(node).is_some()));
+        present.into_iter().for_each(|node| self.input(0, node, Input::ConfirmNotRestored(electorate)));
+    }
+
+    /// Changes the setting for the shard's processes that start from now on.
+    pub fn set_rollback_tolerance(&mut self, shard: ShardId, tolerance: u8) {
+        self.rollback_tolerances[usize::from(shard)] = tolerance;
+    }
+
+    /// The replicas whose disks may lack something, and do not show it.
+    pub(crate) fn rolled_back_disks(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.replicas_of(shard)
+            .filter(|&node| self.machine(node).suspect && self.machine(node).disk.log.hard.complete)
+    }
+
+    /// Whether the smallest setting that is in force in the node's shard allows for its disk to be an old copy too.
+    pub(crate) fn can_roll_back(&self, node: NodeId) -> bool {
+        let running = self
+            .replicas_of(node.shard)
+            .map(|peer| self.machine(peer))
+            .filter(|machine| machine.process.is_some());
+        let configured = self.rollback_tolerances[usize::from(node.shard)];
+        let tolerance = running.map(|machine| machine.rollback_tolerance).fold(configured, u8::min);
+        self.rolled_back_disks(node.shard).filter(|&peer| peer != node).count() < tolerance.into()
     }
 
     fn operator_command(&mut self, node: NodeId, operator_command: OperatorCommand) {

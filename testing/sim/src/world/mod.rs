@@ -19,7 +19,7 @@ mod turns;
 use skein_commands::script::Execution;
 use skein_data::{Answer, Map, ShardId, Transaction};
 use skein_protocol::{
-    Index, Message, NodeId, Origin, Receipt, Refusal, Role, ScanChunk, Settings, Status, Ticket,
+    Index, Message, NodeId, Origin, Receipt, Refusal, Replicas, Role, ScanChunk, Settings, Status, Ticket,
 };
 
 pub use self::conditions::Conditions;
@@ -57,6 +57,10 @@ pub struct World {
     pub(crate) meter: Meter,
     pub(crate) events: u64,
     pub(crate) max_events: u64,
+    /// What each shard's config says, which its processes read when they start.
+    rollback_tolerances: Vec<u8>,
+    /// The shards whose logs an operator has started anew.
+    reinitialized: Vec<ShardId>,
     now_us: u64,
     /// Counts the starts and crashes of all machines.
     last_process_id: u32,
@@ -122,6 +126,7 @@ enum Input {
     HandOver,
     Leave,
     OperatorCommand,
+    ConfirmNotRestored(Option<Replicas>),
     RequestCheckpoint,
     FindDue {
         now_ms: u64,
@@ -157,6 +162,7 @@ impl World {
         let settings = Settings { trace: true, ..settings };
         let mut world = Self {
             checkers: Checkers::new(&settings),
+            rollback_tolerances: vec![settings.rollback_tolerance.min(settings.replicas / 2); shards],
             settings,
             conditions,
             rng: Rng::new(seed),
@@ -167,6 +173,7 @@ impl World {
             meter: Meter::default(),
             events: 0,
             max_events: MAX_EVENTS,
+            reinitialized: Vec::new(),
             now_us: 0,
             last_process_id: 0,
             epoch_us,
@@ -254,7 +261,7 @@ impl World {
                 self.input(
                     0,
                     node,
-                    Input::Message(leader, Message::Leading(Default::default(), FIRST_ORIGIN.into())),
+                    Input::Message(leader, Message::Leading(Default::default(), FIRST_ORIGIN.into(), 0)),
                 );
             }
         }

@@ -186,6 +186,8 @@ fn outcome(outcome: &Outcome) -> String {
 pub(super) fn event(event: &Event) -> String {
     match event {
         Event::Superseded => "is superseded".into(),
+        Event::DiskLoss(loss) => loss.to_string(),
+        Event::LogRegression(regression) => regression.to_string(),
         Event::Recovered => "has recovered".into(),
         Event::Elected(ballot) => format!("is elected under {ballot:?}"),
         Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),

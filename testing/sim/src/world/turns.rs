@@ -260,6 +260,7 @@ impl World {
                 replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));
             }
             Input::HandOver => _ = replica.transfer_leadership(),
+            Input::ConfirmNotRestored(electorate) => replica.confirm_not_restored(electorate),
             Input::Leave => replica.leave(),
             Input::OperatorCommand => {
                 operator_command.into_iter().for_each(|operator_command| operator_command.give(replica))

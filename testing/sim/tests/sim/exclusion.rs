@@ -6,29 +6,9 @@ use skein_sim::Disk;
 use skein_sim::world::Device;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
-use crate::shard::Shard;
-
-/// The time, in message delays, after which a dead replica is promised to be excluded.
-const TEN_SECONDS: u64 = 10_000;
+use crate::shard::{Shard, TEN_SECONDS};
 
 impl Shard {
-    fn back_up(&self, name: &str) -> TestResult<Disk> {
-        Ok(self.0.world.disk(node(name)?))
-    }
-
-    fn restart_from(&mut self, name: &str, disk: Disk) -> TestResult {
-        self.0.world.swap_disk(node(name)?, disk);
-        self.restart(name, false)
-    }
-
-    /// Kills these replicas, and waits until they are excluded.
-    fn lose(&mut self, names: &[&str]) -> TestResult {
-        for name in names {
-            self.0.world.crash(node(name)?, 0);
-        }
-        self.run(TEN_SECONDS)
-    }
-
     /// Cuts the power of `a` and `b` while `c` is out of reach, and gives `a` an old disk.
     fn roll_back_while_c_is_away(&mut self, old: Disk) -> TestResult {
         self.connect(&["ab"])?;

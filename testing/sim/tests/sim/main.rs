@@ -32,5 +32,6 @@ mod stalls;
 mod throttle;
 mod time;
 mod timers;
+mod tolerance;
 mod unsafe_recovery;
 mod verdicts;

@@ -2,18 +2,30 @@
 
 use skein_data::{Answer, Output};
 use skein_protocol::{Role, Settings};
+use skein_sim::Disk;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
 
 /// Longer than any of the tests.
 const FOREVER: u64 = 100_000;
 
+/// The time, in message delays, after which a dead replica is promised to be excluded.
+pub const TEN_SECONDS: u64 = 10_000;
+
 /// One shard, whose replicas go by their letters.
 pub struct Shard(pub TestCluster, &'static str);
 
 impl Shard {
+    /// It tolerates as many old disks as it can.
     pub fn new(replicas: u8) -> TestResult<Self> {
-        Ok(Self(TestCluster::new(Settings { replicas, ..settings(1) })?, &"abcde"[..replicas.into()]))
+        Self::tolerating(replicas, replicas / 2)
+    }
+
+    pub fn tolerating(replicas: u8, rollback_tolerance: u8) -> TestResult<Self> {
+        Ok(Self(
+            TestCluster::new(Settings { replicas, rollback_tolerance, ..settings(1) })?,
+            &"abcde"[..replicas.into()],
+        ))
     }
 
     pub fn run(&mut self, delays: u64) -> TestResult {
@@ -46,6 +58,26 @@ impl Shard {
         }
         self.0.world.start(node(name)?);
         Ok(())
+    }
+
+    pub fn kill(&mut self, name: &str) -> TestResult {
+        self.0.world.crash(node(name)?, 0);
+        Ok(())
+    }
+
+    pub fn back_up(&self, name: &str) -> TestResult<Disk> {
+        Ok(self.0.world.disk(node(name)?))
+    }
+
+    pub fn restart_from(&mut self, name: &str, disk: Disk) -> TestResult {
+        self.0.world.swap_disk(node(name)?, disk);
+        self.restart(name, false)
+    }
+
+    /// Kills these replicas, and waits until they are excluded.
+    pub fn lose(&mut self, names: &[&str]) -> TestResult {
+        names.iter().try_for_each(|name| self.kill(name))?;
+        self.run(TEN_SECONDS)
     }
 
     pub fn is_recovering(&self, name: &str) -> TestResult<bool> {

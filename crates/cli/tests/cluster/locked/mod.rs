@@ -115,6 +115,7 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
         "GET /metrics",
         "GET /hot",
         "POST /unsafe-recover/1",
+        "POST /confirm-not-restored",
     ] {
         assert_eq!([code(line, None, ""), code(line, Some(&theirs), "")], ["401"; 2], "{line}");
     }
@@ -122,6 +123,7 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
     assert_eq!(["GET /", "GET /metrics"].map(|line| code(line, Some(&monitor), "")), ["200"; 2]);
     for line in [
         "POST /unsafe-recover/1",
+        "POST /confirm-not-restored",
         "POST /enroll",
         "POST /initialize/1",
         "POST /reinitialize/1",

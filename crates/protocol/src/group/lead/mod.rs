@@ -138,6 +138,9 @@ impl Group {
             probation: Probation::new(self.commit, cx),
         }));
         (self.unsafe_recovery, self.hard.former_origin) = (None, None);
+        if self.electorate.take().is_some() {
+            cx.mark(Mark::ElectedByElectorate);
+        }
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }
@@ -218,6 +221,7 @@ impl Group {
             self.hard.membership.on_established(ack.ballot);
         }
         self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
+        self.note_acked(from.replica, ack.index.min(self.commit));
     }
 
     /// How the followers keep up, if it leads.

@@ -1,0 +1,97 @@
+//! `skein confirm-not-restored`
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use skein_cluster::{Confirmation, NodeReport, RemoteCluster, ShardStatus};
+use skein_data::ShardId;
+
+use crate::options::TargetArgs;
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long it waits for the shards to serve. They go on by themselves afterwards.
+const WAIT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: TargetArgs,
+    /// The shards of whose running nodes you know that none was started on a snapshot, backup or other copy of its disk
+    #[arg(required_unless_present = "all", value_name = "SHARD")]
+    shards: Vec<ShardId>,
+    /// State it for every shard that does not serve
+    #[arg(long, conflicts_with = "shards")]
+    all: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let target = args.target.find(TIMEOUT)?;
+    let cluster = target.remote();
+    let status = cluster.status(TIMEOUT)?;
+    let find =
+        |&id: &ShardId| status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"));
+    let named = if args.all {
+        status.shards.iter().collect()
+    } else {
+        args.shards.iter().map(find).collect::<Result<Vec<_>, _>>()?
+    };
+    let waiting: Vec<_> = named.into_iter().filter(|shard| !shard.is_serving()).collect();
+    if waiting.is_empty() {
+        say!("Nothing was done, because no such shard is waiting.");
+        return Ok(());
+    }
+
+    // One shard that this cannot help must not keep the others waiting.
+    let mut confirmed = Vec::new();
+    for shard in &waiting {
+        match confirm(cluster, shard) {
+            Ok(()) => confirmed.push(shard.id),
+            Err(error) => say_err!("{error:#}\n"),
+        }
+    }
+    wait_until_serving(cluster, &confirmed)?;
+    ensure!(
+        confirmed.len() == waiting.len(),
+        "{} of {} shards could not be confirmed",
+        waiting.len() - confirmed.len(),
+        waiting.len()
+    );
+    Ok(())
+}
+
+fn confirm(cluster: &RemoteCluster, shard: &ShardStatus) -> anyhow::Result<()> {
+    let plan = Confirmation::plan(shard)?;
+    cluster.confirm_not_restored(&plan)?;
+    say!(
+        "Shard {}: confirmed that the disks of {} are not copies.",
+        shard.id,
+        NodeReport::names(&plan.present)
+    );
+    if !plan.readmitted.is_empty() {
+        say!(
+            "This readmits {} without the knowledge of {absent}. Until {absent} is back or replaced, do not restore, wipe or \
+             replace any other node of this shard: commits could be lost.",
+            NodeReport::names(&plan.readmitted),
+            absent = NodeReport::names(&plan.absent)
+        );
+    }
+    Ok(())
+}
+
+fn wait_until_serving(cluster: &RemoteCluster, shards: &[ShardId]) -> anyhow::Result<()> {
+    let started = Instant::now();
+    loop {
+        let status = cluster.status(TIMEOUT)?;
+        let is_serving = |shard: &ShardId| status.shards[usize::from(*shard)].is_serving();
+        if shards.iter().all(is_serving) || started.elapsed() > WAIT {
+            for shard in shards {
+                let state =
+                    if is_serving(shard) { "serves" } else { "does not serve yet; see `skein status`" };
+                say!("Shard {shard} {state}.");
+            }
+            return Ok(());
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

@@ -1,0 +1,108 @@
+//! The last stage of a recovery: copying the most recent log among the answers, and taking part again.
+
+use super::{Recovery, Stage};
+use crate::context::Context;
+use crate::group::{Follower, Group, Phase};
+use crate::{Ballot, Block, Event, GroupMessage, HardState, Index, Mark, NodeId, PeerState, Position};
+
+impl Recovery {
+    pub(super) fn begin_copy(&mut self, fence: Ballot, cx: &Context) {
+        (self.stage, self.since_us, self.ask_us) = (Stage::Copy(fence), cx.now_us, 0);
+    }
+
+    /// A snapshot is progress, however long it took. `tail` is that of the log that it replaces.
+    pub fn on_snapshot(&mut self, own: &HardState, tail: Position, cx: &Context) {
+        (self.snapshot_peer, self.since_us) = (self.answers.source(own, tail), cx.now_us);
+    }
+}
+
+impl Group {
+    pub(super) fn copy_log(&mut self, fence: Ballot, cx: &mut Context) {
+        // The origin is saved with the fence, and so before any of its data. And this replica is one of the majority
+        // that must have saved the fence.
+        if self.saving.saved().promised < fence {
+            return;
+        }
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        let is_stuck = cx.now_us - recovery.since_us > 2 * cx.timing.quorum_us && !self.awaiting_snapshot;
+        match recovery.answers.source(&self.hard, self.log.tail()) {
+            None if !self.awaiting_snapshot => {
+                self.become_complete();
+                // It takes no part until a crash would leave its disk complete, or an election would prove nothing.
+                if self.saving.saved().complete {
+                    self.finish_recovery(fence.round, cx);
+                }
+            }
+            Some(_) if is_stuck => recovery.begin_round(Stage::Confirm(fence), cx),
+            Some(replica) if recovery.is_due(2 * cx.timing.retry_us, cx) => {
+                let shared = self.log.position(recovery.matched.max(self.commit).min(self.log.tail().index));
+                cx.send(
+                    NodeId { replica, ..cx.me },
+                    GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: Some(recovery.nonce) },
+                );
+            }
+            _ => {}
+        }
+    }
+
+    pub(in crate::group) fn on_blocks(
+        &mut self,
+        (from, nonce): (NodeId, u64),
+        after: Position,
+        blocks: Vec<Block>,
+        tail: Position,
+        commit: Index,
+        cx: &mut Context,
+    ) {
+        // Only a more recent log may overwrite this one, because only that is sure to have its committed blocks.
+        let wanted = matches!(&self.phase, Phase::Recovering(recovery) if recovery.nonce == nonce);
+        if !wanted || tail <= self.log.tail() || self.is_congested(cx) {
+            return;
+        }
+        let Some(matched) = self.splice(after, blocks, cx) else { return };
+        self.commit = self.commit.max(commit.min(matched));
+        let recovery = self.recovery();
+        if recovery.snapshot_peer == Some(from.replica)
+            && let Some(PeerState { tail: goal, .. }) = recovery.answers.of(from.replica)
+        {
+            *goal = tail.max(*goal);
+        }
+        if matched > recovery.matched {
+            (recovery.matched, recovery.since_us, recovery.ask_us) = (matched, cx.now_us, 0);
+            cx.mark(Mark::RecoveryCopied);
+        }
+    }
+
+    /// Takes the largest ballot and clock among the answers, and what they know of the members, now that it has the log.
+    pub(super) fn become_complete(&mut self) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        let own = self.hard;
+        self.hard.membership = recovery.answers.membership(&own);
+        for (_, PeerState { hard, .. }) in recovery.answers.same_origin(&own) {
+            self.hard.promised = self.hard.promised.max(hard.promised);
+            self.hard.clock = self.hard.clock.max(hard.clock);
+        }
+        self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
+        self.hard.complete = true;
+    }
+
+    pub(super) fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        let census = self.census(recovery, cx);
+        for peer in census.silent().iter().filter(|_| self.unsafe_recovery.is_none()) {
+            let is_excluded = census.excluded.contains(peer);
+            cx.mark(if is_excluded { Mark::RecoveredWithoutExcluded } else { Mark::PeerOverlooked });
+        }
+        if self.is_confirmed && !census.covers_members(cx.settings.rollback_tolerance) {
+            cx.mark(Mark::RecoveredOnConfirmation);
+        }
+        self.incarnation = Some(incarnation);
+        let mut follower = Follower::new(cx);
+        // With a head start the first replica leads a new shard, so the config decides where leaders begin.
+        if cx.me.replica == 0 {
+            follower.pre_vote_us = cx.now_us;
+        }
+        self.phase = Phase::Follower(follower);
+        cx.report(Event::Recovered);
+    }
+}

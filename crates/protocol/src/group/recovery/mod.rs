@@ -1,0 +1,220 @@
+//! Rejoining the shard after a start.
+//!
+//! A replica's disk may be empty or an old copy, so it may have forgotten acks and promises that others still count on.
+//! It therefore takes no part until it has been through these [stages](Stage):
+//!
+//! 1. **Probe.** It asks its peers for their ballots, and picks a **fence** above them all.
+//! 2. **Fence.** The same peers promise the fence. Every ballot under which it may have acked is now dead, so a
+//!    forgotten ack can no longer pair up with a later one, whoever counts them.
+//! 3. **Confirm.** It asks them once more. Those that answer again, from the same process, held the fence at one
+//!    instant, and no later recovery can miss that. So the next fence, and with it the next incarnation, is higher.
+//! 4. **[Copy](copy).** It copies a log at least as recent as theirs, and takes their largest ballot and clock.
+//!
+//! Each of the three rounds needs enough answers for every quorum to have a member among them that has forgotten
+//! nothing. The [`census`] decides that. That member has every block and clock which the quorum ever acks under an old
+//! ballot, so this replica ends up with them too.
+//!
+//! The peers elect a leader above the fence, and serve while it copies. They answer even when they are recovering
+//! themselves, so a shard survives a power cut of all its replicas.
+
+mod answers;
+mod census;
+mod copy;
+mod waiting;
+
+use self::answers::Answers;
+use self::census::Census;
+use super::{Group, Phase};
+use crate::context::Context;
+use crate::{Ballot, BootId, GroupMessage, HardState, Index, MAX_REPLICAS, NodeId, PeerState, Replicas};
+
+/// The wall clock raises a fence no higher than this round, which leaves enough for years of elections.
+const HIGHEST_FLOOR: u32 = u32::MAX - (1 << 28);
+
+/// How far a recovery has come. From the second stage on it has a fence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Probe,
+    Fence(Ballot),
+    Confirm(Ballot),
+    Copy(Ballot),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Recovery {
+    stage: Stage,
+    /// Distinguishes this round's answers from those of any other.
+    pub(super) nonce: u64,
+    answers: Answers,
+    /// The processes that answered the round before, if there was one. No other answers count.
+    respondents: Option<[Option<BootId>; MAX_REPLICAS]>,
+    /// When this round began, or the copying last made progress.
+    since_us: u64,
+    /// When the next question or fetch is due.
+    ask_us: u64,
+    /// The log matches that of the peer being copied up to here.
+    matched: Index,
+    /// The peer whose snapshot was installed. Only it is sure to have kept the log from there on, so it is followed to
+    /// its present tail, and not just to the one that it had before the copy.
+    snapshot_peer: Option<u8>,
+}
+
+impl Recovery {
+    pub fn new(nonce: u64) -> Self {
+        Self { nonce, ..Self::default() }
+    }
+
+    pub fn start_over(&mut self, cx: &Context) {
+        self.begin_round(Stage::Probe, cx);
+    }
+
+    fn begin_round(&mut self, stage: Stage, cx: &Context) {
+        let respondents = (stage != Stage::Probe).then(|| self.answers.boot_ids());
+        *self = Self { stage, respondents, since_us: cx.now_us, ..Self::new(self.nonce.wrapping_add(1)) };
+    }
+
+    pub fn fence(&self) -> Option<Ballot> {
+        match self.stage {
+            Stage::Probe => None,
+            Stage::Fence(fence) | Stage::Confirm(fence) | Stage::Copy(fence) => Some(fence),
+        }
+    }
+
+    /// Drops the answer of a peer that has turned out to have a later process. Once the last round is complete its
+    /// answers stand, as they do when a peer restarts.
+    pub fn discard_answer_of(&mut self, peer: NodeId, cx: &Context) {
+        match self.stage {
+            Stage::Probe => *self.answers.of(peer.replica) = None,
+            Stage::Fence(_) | Stage::Confirm(_) if self.answers.of(peer.replica).is_some() => {
+                self.start_over(cx)
+            }
+            Stage::Fence(_) | Stage::Confirm(_) | Stage::Copy(_) => {}
+        }
+    }
+
+    fn has_timed_out(&self, cx: &Context) -> bool {
+        cx.now_us - self.since_us > cx.timing.quorum_us
+    }
+
+    /// The peers whose answers this round still hopes for.
+    fn awaited(&self, cx: &Context) -> Vec<NodeId> {
+        let answered = self.answers.boot_ids();
+        let is_awaited =
+            |at: usize| answered[at].is_none() && self.respondents.is_none_or(|all| all[at].is_some());
+        cx.peers().filter(|peer| is_awaited(peer.replica.into())).collect()
+    }
+
+    fn is_due(&mut self, interval_us: u64, cx: &Context) -> bool {
+        let due = cx.now_us >= self.ask_us;
+        if due {
+            self.ask_us = cx.now_us + interval_us;
+        }
+        due
+    }
+}
+
+impl Group {
+    pub(super) fn tick_recovery(&mut self, cx: &mut Context) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        let stage = recovery.stage;
+        match stage {
+            Stage::Copy(fence) => return self.copy_log(fence, cx),
+            _ if !self.has_heard_enough(recovery, cx) => return self.ask_peers(cx),
+            Stage::Probe => self.raise_fence(cx),
+            Stage::Fence(fence) => self.recovery().begin_round(Stage::Confirm(fence), cx),
+            Stage::Confirm(fence) => self.recovery().begin_copy(fence, cx),
+        }
+        self.tick_recovery(cx);
+    }
+
+    fn recovery(&mut self) -> &mut Recovery {
+        let Phase::Recovering(recovery) = &mut self.phase else { panic!("the replica is not recovering") };
+        recovery
+    }
+
+    fn census(&self, recovery: &Recovery, cx: &Context) -> Census {
+        recovery.answers.census(&self.hard, self.trust(), self.is_confirmed, cx)
+    }
+
+    fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
+        let census = self.census(recovery, cx);
+        // More disks may be old than the setting allows for. A peer that is up would show it, so it gets time to answer.
+        let has_waited = recovery.awaited(cx).is_empty() || recovery.has_timed_out(cx);
+        let needs_no_more = has_waited || census.is_sufficient_however_many_are_old();
+        (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more)
+            || self.unsafe_recovery.is_some_and(|left_out| self.have_all_joined(left_out, recovery, cx))
+    }
+
+    /// An unsafe recovery needs only one complete disk, and every replica that it keeps to have taken the new origin.
+    fn have_all_joined(&self, left_out: Replicas, recovery: &Recovery, cx: &Context) -> bool {
+        let joined: Replicas = recovery.answers.same_origin(&self.hard).map(|(replica, _)| replica).collect();
+        let census = self.census(recovery, cx);
+        census.complete() > 0
+            && census.savers.len() >= census.majority()
+            && cx.peers().all(|peer| left_out.contains(peer.replica) || joined.contains(peer.replica))
+    }
+
+    /// Asks all peers again and again, because one that has answered may since have recovered or been confirmed.
+    fn ask_peers(&mut self, cx: &mut Context) {
+        let recovery = self.recovery();
+        if recovery.stage != Stage::Probe && recovery.has_timed_out(cx) {
+            // A respondent has gone, and another peer may be back.
+            recovery.start_over(cx);
+        }
+        if recovery.is_due(cx.timing.heartbeat_us, cx) {
+            let question = GroupMessage::Recover { nonce: recovery.nonce, fence: recovery.fence() };
+            cx.peers().for_each(|peer| cx.send(peer, question.clone()));
+        }
+    }
+
+    /// Promises a ballot above all that it has heard of, and starts to ask its peers to do the same.
+    fn raise_fence(&mut self, cx: &mut Context) {
+        let own = self.hard;
+        let recovery = self.recovery();
+        let highest =
+            recovery.answers.all().map(|(_, peer)| peer.hard.promised).fold(own.promised, Ballot::max);
+        // Other shards may remember rounds of which these disks know nothing, if an operator has changed the shard's origin.
+        // The wall clock keeps ballots and incarnations above those.
+        let floor = (cx.wall_us / 1_000_000).min(HIGHEST_FLOOR.into()) as u32;
+        let fence = Ballot { round: floor.max(highest.round + 1), ..Ballot::default() };
+        let origin = recovery.answers.origin(&own);
+        recovery.begin_round(Stage::Fence(fence), cx);
+        self.hard.promised = fence;
+        self.set_origin(origin.unwrap_or_default(), cx);
+    }
+
+    pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
+        self.observe(fence.unwrap_or_default(), cx);
+        let (hard, tail, boot_id, trust) = (self.hard, self.log.tail(), self.boot_id, self.trust());
+        let state = PeerState { hard, tail, boot_id, trust, saved: true };
+        let answer = |state| GroupMessage::RecoverReply { nonce, state: Box::new(state) };
+        self.saving.send_after(from, answer(state));
+
+        // A replica whose log is slow, hangs or has no room also answers from memory. If it then crashes, its disk lacks
+        // the fence and so counts as rolled back, which the shard must be able to tolerate.
+        if cx.settings.rollback_tolerance > 0 && self.saving.wait_us(cx) > cx.timing.quorum_us / 4 {
+            let on_disk = self.saving.saved();
+            let complete = hard.complete && on_disk.complete && on_disk.origin == hard.origin;
+            cx.send(from, answer(PeerState { hard: HardState { complete, ..hard }, saved: false, ..state }));
+        }
+    }
+
+    pub(super) fn on_recover_reply(&mut self, from: NodeId, nonce: u64, state: PeerState, cx: &mut Context) {
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        if recovery.nonce != nonce || matches!(recovery.stage, Stage::Copy(_)) {
+            return;
+        }
+        match recovery.respondents.map(|respondents| respondents[usize::from(from.replica)]) {
+            Some(None) => return,
+            Some(Some(boot_id)) if boot_id != state.boot_id => return recovery.start_over(cx),
+            _ => {}
+        }
+        let answer = recovery.answers.of(from.replica);
+        let was_saved = answer.is_some_and(|earlier| earlier.saved && earlier.boot_id == state.boot_id);
+        *answer = Some(PeerState { saved: state.saved || was_saved, ..state });
+        if recovery.answers.origin(&self.hard) == state.hard.origin {
+            self.check_own_disk(&state.hard, cx);
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! What each value of `rollback_tolerance` survives and serves, and what an operator's confirmation changes.
+
+use skein_protocol::{Replicas, Shortfall, Status, Waiting};
+use skein_sim::world::Device;
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::shard::{Shard, TEN_SECONDS};
+
+/// Every valid pair of a number of replicas and a tolerance, but for a sole replica.
+const SETTINGS: [(u8, u8); 5] = [(3, 0), (3, 1), (5, 0), (5, 1), (5, 2)];
+const NAMES: [&str; 5] = ["s0a", "s0b", "s0c", "s0d", "s0e"];
+
+impl Shard {
+    fn status(&self, name: &str) -> TestResult<Status> {
+        Ok(self.0.world.status(node(name)?).ok_or("it is down")?)
+    }
+
+    fn confirm(&mut self, electorate: &str) -> TestResult {
+        let electorate: Replicas = electorate.bytes().map(|letter| letter - b'a').collect();
+        self.0.world.confirm_not_restored(0, Some(electorate).filter(|replicas| !replicas.is_empty()));
+        self.run(2_000)
+    }
+
+    /// Fails if `delegate` gets the read answered without the write. A refusal is fine.
+    fn read_nothing_stale(&mut self, delegate: &str) -> TestResult {
+        let read = self.0.ask(delegate, "get x0")?;
+        self.run(1_000)?;
+        if self.0.committed_after_us(read).is_ok() { self.read_the_write(delegate) } else { Ok(()) }
+    }
+}
+
+/// A bare majority commits a write. The shard loses power, and `old` of that majority's disks are rolled back. Of the rest
+/// of it, `absent` stay down.
+fn lose_power(replicas: u8, tolerance: u8, old: u8, absent: u8) -> TestResult<Shard> {
+    let mut shard = Shard::tolerating(replicas, tolerance)?;
+    let names = &NAMES[..replicas.into()];
+    let holders = usize::from(replicas / 2 + 1);
+    let copies =
+        names[..old.into()].iter().map(|name| shard.back_up(name)).collect::<TestResult<Vec<_>>>()?;
+    shard.connect(&[&"abcde"[..holders]])?;
+    shard.write("s0a")?;
+    names.iter().try_for_each(|name| shard.kill(name))?;
+    shard.connect(&["abcde"])?;
+    names.iter().zip(copies).try_for_each(|(name, copy)| shard.restart_from(name, copy))?;
+    let is_absent = |at| (holders - usize::from(absent)..holders).contains(&at);
+    (usize::from(old)..names.len())
+        .filter(|&at| !is_absent(at))
+        .try_for_each(|at| shard.restart(names[at], false))?;
+    shard.run(3_000)?;
+    Ok(shard)
+}
+
+#[test]
+fn a_shard_serves_with_as_many_old_disks_as_it_tolerates_and_the_rest_of_a_minority_down() -> TestResult {
+    for (replicas, tolerance) in SETTINGS {
+        lose_power(replicas, tolerance, tolerance, replicas / 2 - tolerance)?.read_the_write("s0a")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn with_one_more_replica_down_it_waits() -> TestResult {
+    for (replicas, tolerance) in SETTINGS.into_iter().filter(|&(_, tolerance)| tolerance > 0) {
+        let mut shard = lose_power(replicas, tolerance, tolerance, replicas / 2 + 1 - tolerance)?;
+        shard.read_nothing_stale("s0a")?;
+        for name in &NAMES[..replicas.into()] {
+            shard.0.world.start(node(name)?);
+        }
+        shard.find_the_write()?;
+    }
+    Ok(())
+}
+
+/// This is the limit of the promise, and shows that the tests above would notice a loss.
+#[test]
+fn one_more_old_disk_loses_a_write() -> TestResult {
+    for (replicas, tolerance) in SETTINGS {
+        let outcome = lose_power(replicas, tolerance, tolerance + 1, replicas / 2 - tolerance)
+            .and_then(|mut shard| shard.read_the_write("s0a"));
+        let error = outcome.err().ok_or("the write has survived")?.to_string();
+        ensure(error.contains("the write is lost: Some(Ok(") || error.contains("lose commits"), error)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_empty_disk_waits_for_the_other_holders_at_every_setting() -> TestResult {
+    for (replicas, tolerance) in SETTINGS {
+        let mut shard = Shard::tolerating(replicas, tolerance)?;
+        let (holders, others) = if replicas == 3 { ("ab", "ac") } else { ("abc", "ade") };
+        shard.connect(&[holders])?;
+        shard.write("s0a")?;
+        shard.connect(&[others])?;
+        shard.restart("s0a", true)?;
+        shard.run(3_000)?;
+        shard.confirm("")?;
+        let waiting = shard.status("s0a")?.waiting;
+        ensure(matches!(waiting, Some(Waiting::Peers(_, Shortfall::Disks))), waiting)?;
+        shard.find_the_write()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn at_zero_a_replica_that_was_long_away_stands_in_for_another() -> TestResult {
+    let mut shard = Shard::tolerating(3, 0)?;
+    shard.lose(&["s0c"])?;
+    shard.write("s0a")?;
+    shard.kill("s0a")?;
+    shard.restart("s0c", false)?;
+    shard.run(2_000)?;
+    shard.read_the_write("s0c")
+}
+
+#[test]
+fn at_zero_an_old_disk_does_no_harm_while_its_peers_are_up() -> TestResult {
+    let mut shard = Shard::tolerating(3, 0)?;
+    let old = shard.back_up("s0a")?;
+    shard.connect(&["ab"])?;
+    shard.write("s0a")?;
+    shard.connect(&["ac"])?;
+    shard.restart_from("s0a", old)?;
+    shard.run(500)?;
+    shard.find_the_write()
+}
+
+/// `c` cannot save that `a` has a successor. If the successor went on anyway, `c` would forget it in a crash, and at this
+/// setting recover from the predecessor alone.
+#[test]
+fn at_zero_no_replica_answers_from_memory() -> TestResult {
+    let mut shard = Shard::tolerating(3, 0)?;
+    shard.0.world.stall(node("s0c")?, Device::Log, 5_000 * DELAY_US);
+    shard.0.ask("s0a", "set y0 a")?;
+    shard.run(400)?;
+    shard.0.world.pause(node("s0a")?, 5_000 * DELAY_US);
+    shard.0.world.replace(node("s0a")?, [0, 0]);
+    shard.0.world.start(node("s0a")?);
+    shard.run(2_000)?;
+    if shard.is_recovering("s0a")? {
+        return Ok(());
+    }
+    shard.kill("s0c")?;
+    shard.write("s0b")?;
+    shard.connect(&["ac"])?;
+    shard.kill("s0a")?;
+    shard.0.world.reroute(0, [100, 100]);
+    shard.restart("s0c", false)?;
+    shard.run(6_000)?;
+    shard.read_nothing_stale("s0c")
+}
+
+#[test]
+fn a_confirmation_lets_any_majority_serve_and_the_others_rejoin() -> TestResult {
+    for (replicas, tolerance) in SETTINGS.into_iter().filter(|&(_, tolerance)| tolerance > 0) {
+        let mut shard = lose_power(replicas, tolerance, 0, replicas / 2)?;
+        let waiting = shard.status("s0a")?.waiting;
+        ensure(matches!(waiting, Some(Waiting::Peers(_, Shortfall::Confirmation))), waiting)?;
+        shard.confirm("")?;
+        shard.read_the_write("s0a")?;
+        shard.restart("s0b", false)?;
+        shard.run(2_000)?;
+        shard.read_the_write("s0b")?;
+    }
+    Ok(())
+}
+
+/// It was about the processes that ran then.
+#[test]
+fn a_confirmation_does_not_cover_a_replica_that_starts_later() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    let old = shard.back_up("s0a")?;
+    shard.connect(&["ab"])?;
+    shard.write("s0a")?;
+    shard.connect(&["ac"])?;
+    shard.kill("s0a")?;
+    shard.restart("s0c", false)?;
+    shard.confirm("")?;
+    shard.restart_from("s0a", old)?;
+    shard.run(3_000)?;
+    ensure(shard.is_recovering("s0c")?, "a recovery without the write")?;
+    shard.find_the_write()
+}
+
+/// `c` is excluded, and an operator lets it elect a leader with `b` while `a` is down.
+fn override_the_exclusion_of_c(shard: &mut Shard) -> TestResult {
+    shard.lose(&["s0c"])?;
+    shard.kill("s0a")?;
+    shard.restart("s0c", false)?;
+    shard.run(2_000)?;
+    ensure(shard.0.world.leader(0).is_none(), "a leader")?;
+    shard.confirm("bc")
+}
+
+#[test]
+fn an_excluded_replica_votes_after_a_confirmation_and_the_absent_one_rejoins() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    override_the_exclusion_of_c(&mut shard)?;
+    shard.write("s0c")?;
+    shard.restart("s0a", false)?;
+    shard.run(1_000)?;
+    shard.kill("s0b")?;
+    shard.run(1_000)?;
+    shard.read_the_write("s0a")
+}
+
+/// `a` still believes that `c` is excluded. Its disk is no copy, but it lacks what `b` and `c` have committed.
+#[test]
+fn a_confirmed_disk_is_not_believed_about_an_exclusion() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    override_the_exclusion_of_c(&mut shard)?;
+    shard.write("s0c")?;
+    shard.connect(&["ab"])?;
+    shard.restart("s0b", true)?;
+    shard.restart("s0a", false)?;
+    shard.confirm("")?;
+    shard.read_nothing_stale("s0a")?;
+    shard.find_the_write()
+}
+
+/// `b` never hears of what `c` does after the confirmation. If `a` could elect `c`, it could then be rolled back and recover
+/// from `b` alone.
+#[test]
+fn an_absent_replica_does_not_vote_for_an_excluded_one() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.cut("c", "ab")?;
+    shard.run(TEN_SECONDS)?;
+    let old = shard.back_up("s0a")?;
+    shard.connect(&[])?;
+    shard.run(2_000)?;
+    shard.confirm("bc")?;
+    shard.connect(&["ac"])?;
+    shard.run(1_000)?;
+    let write = shard.0.ask("s0c", "set x0 a")?;
+    shard.run(400)?;
+    if shard.0.committed_after_us(write).is_err() {
+        return Ok(());
+    }
+    shard.connect(&["ab"])?;
+    shard.restart_from("s0a", old)?;
+    shard.run(3_000)?;
+    shard.read_nothing_stale("s0a")
+}
+
+#[test]
+fn a_shard_heals_if_other_replicas_come_back_than_the_operator_named() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.lose(&["s0c"])?;
+    shard.write("s0a")?;
+    // Only b can win an election with this in its log.
+    shard.0.world.transfer_leadership(node("s0a")?);
+    shard.0.run_until("s0b", "(Elected")?;
+    shard.connect(&[])?;
+    shard.run(2_000)?;
+    shard.confirm("bc")?;
+    shard.connect(&["ab"])?;
+    shard.run(2_000)?;
+    shard.read_the_write("s0a")
+}
+
+#[test]
+fn a_replica_learns_from_its_peers_that_its_disk_is_old_or_empty() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    let old = shard.back_up("s0b")?;
+    shard.write("s0a")?;
+    // The evidence outlasts a power cut, and a replica that only restarts reports nothing.
+    shard.run(2_000)?;
+    shard.restart_from("s0b", old)?;
+    ["s0a", "s0c"].into_iter().try_for_each(|name| shard.restart(name, false))?;
+    shard.run(1_000)?;
+    shard.restart("s0c", true)?;
+    shard.run(1_000)?;
+    let was_empty = |name| Ok(shard.status(name)?.disk_loss.map(|loss| loss.was_empty));
+    let found = NAMES[..3].iter().copied().map(was_empty).collect::<TestResult<Vec<_>>>()?;
+    ensure(found == [None, Some(false), Some(true)], found)
+}
+
+/// `c` has seen `a` ack one write, but only `b` has the next.
+#[test]
+fn a_disk_that_is_known_to_be_old_is_trusted_at_no_setting() -> TestResult {
+    let mut shard = Shard::tolerating(3, 0)?;
+    let old = shard.back_up("s0a")?;
+    shard.0.ask("s0a", "set y0 a")?;
+    shard.run(400)?;
+    shard.connect(&["ab"])?;
+    shard.write("s0a")?;
+    shard.connect(&["ac"])?;
+    shard.restart_from("s0a", old)?;
+    shard.confirm("")?;
+    shard.read_nothing_stale("s0a")?;
+    shard.find_the_write()
+}
+
+/// The simulator takes that report for a broken invariant, since no seed may cause it.
+#[test]
+fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    let nodes = [node("s1a")?, node("s1b")?, node("s1c")?];
+    let copies = nodes.map(|node| cluster.world.disk(node));
+    cluster.ask("s0a", "set x0 a, set x1 a")?;
+    cluster.run(10_000 * DELAY_US)?;
+    for (node, copy) in nodes.into_iter().zip(copies) {
+        cluster.world.swap_disk(node, copy);
+        cluster.world.start(node);
+    }
+    cluster.run(3_000 * DELAY_US)?;
+    cluster.ask("s0a", "set y1 a")?;
+    let error = cluster.run(100 * DELAY_US).err().ok_or("no report")?.to_string();
+    ensure(error.contains("s0a saw shard 1 lose commits"), error)
+}
