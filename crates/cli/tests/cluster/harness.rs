@@ -1,8 +1,10 @@
 //! A cluster that lives for one test.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -103,7 +105,7 @@ impl Cluster {
     /// Waits until every node has noted its origin, apart from its log.
     pub fn wait_for_origin_notes(&self) {
         for id in self.ids() {
-            let note = || std::fs::read(self.local.data_dir(id).join("origin.note")).unwrap();
+            let note = || fs::read(self.local.data_dir(id).join("origin.note")).unwrap();
             eventually("the note of the origin", || !String::from_utf8_lossy(&note()).contains("enrolled"));
         }
     }
@@ -125,6 +127,30 @@ impl Cluster {
             }
             leader == id
         });
+    }
+
+    /// Restarts node `id`, and returns a copy of its data folder from while it was down.
+    pub fn back_up(&self, id: &str) -> PathBuf {
+        let copy = self.scratch.path().join(format!("{id}.copy"));
+        self.fault(Fault::Kill, id);
+        skein_check::disk::copy(&self.local.data_dir(id), &copy).unwrap();
+        self.fault(Fault::Restart, id);
+        self.wait_until(ClusterStatus::is_healthy);
+        copy
+    }
+
+    /// Commits a write, and waits until each replica of `shard` has been told that all of them have it.
+    pub fn write_to_every_replica(&self, shard: ShardId) {
+        let indexes = |status: &ClusterStatus| {
+            let nodes = status.shards[usize::from(shard)].nodes.iter();
+            Vec::from_iter(nodes.map(|node| node.status.as_ref().map_or(0, |status| status.applied_index)))
+        };
+        // The appends of a later write carry that news.
+        for _ in 0..3 {
+            let before = indexes(&self.local.status().unwrap()).into_iter().max().unwrap();
+            assert_eq!(self.ask("s0a", &[format!("SET {} 1", self.key(shard, "nudge"))]), ok());
+            self.wait_until(|status| indexes(status).into_iter().all(|index| index > before));
+        }
     }
 
     pub fn connect(&self, id: &str) -> Connection {
@@ -192,7 +218,7 @@ impl Cluster {
     }
 
     pub fn log(&self, id: &str) -> String {
-        std::fs::read_to_string(self.local.log_path(id)).unwrap()
+        fs::read_to_string(self.local.log_path(id)).unwrap()
     }
 }
 
@@ -240,14 +266,16 @@ pub fn skein(dir: &Path, words: &str) -> Command {
 
 /// Makes a program in `scratch` that runs `skein` with the C file `source` preloaded, and `variable` set to `path`.
 #[cfg(target_os = "linux")]
-pub fn preloading(source: &str, variable: &str, path: &Path, scratch: &Path) -> std::path::PathBuf {
-    use std::fs;
-    use std::os::unix::fs::PermissionsExt;
-
-    let [library, program] = ["preloaded.so", "skein"].map(|name| scratch.join(name));
+pub fn preloading(source: &str, variable: &str, path: &Path, scratch: &Path) -> PathBuf {
+    let library = scratch.join("preloaded.so");
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster").join(source);
     succeeds(Command::new("cc").args(["-shared", "-fPIC"]).arg(source).arg("-o").arg(&library));
-    let script = format!("#!/bin/sh\n{variable}={path:?} LD_PRELOAD={library:?} exec {SKEIN:?} \"$@\"\n");
+    script(&format!("{variable}={path:?} LD_PRELOAD={library:?} exec {SKEIN:?} \"$@\""), scratch)
+}
+
+/// Makes a program in `scratch` that runs these lines of shell.
+pub fn script(lines: &str, scratch: &Path) -> PathBuf {
+    let (program, script) = (scratch.join("skein"), format!("#!/bin/sh\n{lines}\n"));
     // Copied by another process: a file that this one has had open for writing may be inherited, and then cannot be run.
     fs::write(scratch.join("script"), script).unwrap();
     succeeds(Command::new("cp").arg(scratch.join("script")).arg(&program));

@@ -19,6 +19,7 @@ mod health;
 mod like_redis;
 mod limits;
 mod locked;
+mod majority;
 mod operations;
 mod origins;
 mod pipelines;
@@ -26,6 +27,7 @@ mod quarantine;
 mod repair;
 mod replies;
 mod returning;
+mod rollbacks;
 mod scripts;
 mod slot_map;
 #[cfg(target_os = "linux")]

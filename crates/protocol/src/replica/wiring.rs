@@ -5,7 +5,7 @@ use skein_data::View;
 use super::{Input, Replica};
 use crate::delivery::{Env, Scheduler};
 use crate::multicast::Learned;
-use crate::{GroupHeader, GroupMessage, Message, NodeId, Position, Request};
+use crate::{Ballot, GroupHeader, GroupMessage, Index, Message, NodeId, OriginTag, Position, Request};
 
 impl Replica {
     pub(super) fn take_in(&mut self, input: Input, store: &impl View) {
@@ -103,14 +103,7 @@ impl Replica {
                 }
             }
             Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
-            Message::Leading(ballot, origin, start) => {
-                self.learner.logs.check(from.shard, Position { ballot, index: start }, cx);
-                self.directory.set_origin(from.shard, origin);
-                self.directory.check_ballot(from, ballot, self.learner.held(from.shard).ballot, cx);
-                self.directory.confirm(from.shard, ballot);
-                self.directory.saw_leading(from, cx);
-                self.delegate.on_leader_verified();
-            }
+            Message::Leading(ballot, origin, start) => self.on_leading(from, ballot, origin, start),
             Message::Origin(origin) => self.directory.set_origin(from.shard, origin),
             // Giving way to a higher ballot is always safe. The next election then picks one above it.
             Message::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
@@ -136,6 +129,16 @@ impl Replica {
             let is_sparse = request.is_sparse();
             self.leader_queue.push((from, request), is_sparse);
         }
+    }
+
+    fn on_leading(&mut self, from: NodeId, ballot: Ballot, origin: OriginTag, start: Index) {
+        let cx = &mut self.cx;
+        self.learner.logs.check(from.shard, Position { ballot, index: start }, cx);
+        self.directory.set_origin(from.shard, origin);
+        self.directory.check_ballot(from, ballot, self.learner.held(from.shard).ballot, cx);
+        self.directory.confirm(from.shard, ballot);
+        self.directory.saw_leading(from, cx);
+        self.delegate.on_leader_verified();
     }
 
     fn on_who_leads(&mut self, from: NodeId) {

@@ -1,0 +1,244 @@
+//! The manual's table of when a majority serves. Each test is a row, and reads from the manual what must happen.
+
+use std::fs;
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use skein_check::disk;
+use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
+
+use crate::harness::{Cluster, SKEIN, eventually, fails_saying, ok, script, skein, succeeds, text};
+
+const MANUAL: &str = include_str!("../../../../docs/operations.md");
+
+/// The table's columns: the number of replicas, and the rollback tolerance. `None` is the default.
+const COLUMNS: [(u8, Option<u8>); 5] = [(3, Some(0)), (3, None), (5, Some(0)), (5, None), (5, Some(2))];
+
+/// Shard 0 of a cluster, in one cell of the table.
+struct Cell {
+    cluster: Cluster,
+    ids: Vec<String>,
+    key: String,
+}
+
+impl Cell {
+    /// The largest minority, which includes the first leader.
+    fn minority(&self) -> &[String] {
+        &self.ids[..self.ids.len() / 2]
+    }
+
+    /// A replica that is needed for a majority without those.
+    fn middle(&self) -> &str {
+        &self.ids[self.ids.len() / 2]
+    }
+
+    fn last(&self) -> &str {
+        self.ids.last().unwrap()
+    }
+
+    fn fault(&self, fault: Fault, ids: &[String]) {
+        ids.iter().for_each(|id| self.cluster.fault(fault, id));
+    }
+
+    /// Commits the value that must survive.
+    fn write(&self) {
+        assert_eq!(self.cluster.ask(&self.ids[0], &[format!("SET {} kept", self.key)]), ok());
+    }
+
+    fn run(&self, words: &str) -> std::process::Command {
+        skein(self.cluster.local.dir(), words)
+    }
+
+    /// Checks that the shard stays down, and that the status names one of `awaited` together with `advice`.
+    fn assert_waits_for(&self, awaited: &[String], advice: &str) {
+        let says_so = || {
+            let status = succeeds(&mut self.run("status"));
+            let names_one = |line: &str| awaited.iter().any(|id| line.contains(&format!("waiting for {id}")));
+            status.lines().any(|line| names_one(line) && line.contains(advice))
+        };
+        eventually("the reason in the status", says_so);
+        // Longer than any timer after which a replica might go on.
+        sleep(Duration::from_secs(2));
+        assert!(!self.cluster.local.status().unwrap().shards[0].is_serving());
+        let answer = self.cluster.connect(self.last()).call(&format!("GET {}", self.key)).unwrap();
+        assert!(answer.is_error("TRYAGAIN"), "{answer:?}");
+    }
+
+    fn assert_serves(&self, old: &str, new: &str) {
+        self.cluster.wait_until(ClusterStatus::is_serving);
+        assert_eq!(self.cluster.ask(self.last(), &[format!("GETSET {} {new}", self.key)]), text(old));
+    }
+}
+
+/// Runs all cells of the row that begins with `case`. `cause` returns the nodes that are then down or out of reach.
+fn check_row(case: &str, cause: impl Fn(&Cell) -> Vec<String> + Sync) {
+    let row =
+        MANUAL.lines().find(|line| line.starts_with(&format!("| {case}"))).expect("the manual has the row");
+    let outcomes: Vec<_> = row.split('|').map(str::trim).skip(2).take(COLUMNS.len()).collect();
+    assert_eq!(outcomes.len(), COLUMNS.len());
+    scope(|scope| {
+        for (column, outcome) in
+            COLUMNS.into_iter().zip(outcomes).filter(|(_, outcome)| *outcome != "no majority")
+        {
+            let thread = std::thread::Builder::new().name(format!("{case} at {column:?}"));
+            let cause = &cause;
+            thread.spawn_scoped(scope, move || check_cell(column, outcome, cause)).unwrap();
+        }
+    });
+}
+
+fn check_cell(
+    (replicas, rollback_tolerance): (u8, Option<u8>),
+    outcome: &str,
+    cause: impl Fn(&Cell) -> Vec<String>,
+) {
+    // The default setting of three replicas also runs under audited load, with transactions that span shards.
+    let is_loaded = (replicas, rollback_tolerance) == (3, None);
+    let spec = Spec { replicas: Some(replicas), rollback_tolerance, ..Spec::default() };
+    let cluster = Cluster::start_after(spec, 1 + u16::from(is_loaded), |local, scratch| {
+        // A node that has a config of its own in the scratch folder uses that.
+        let own = format!("own={scratch:?}/\"$5\".toml");
+        let choose = "if [ -e \"$own\" ]; then shift 3; set -- node --config \"$own\" \"$@\"; fi";
+        local.with_program(script(&format!("{own}\n{choose}\nexec {SKEIN:?} \"$@\""), scratch))
+    });
+    let load = is_loaded.then(|| cluster.load());
+    let ids = cluster.ids()[..replicas.into()].iter().map(|&id| id.to_owned()).collect();
+    let cell = Cell { key: cluster.key(0, "precious"), cluster, ids };
+
+    let absent = cause(&cell);
+    match outcome {
+        "serves" => {}
+        "confirm" => {
+            cell.assert_waits_for(&absent, "`skein confirm-not-restored 0`");
+            succeeds(&mut cell.run("confirm-not-restored 0"));
+        }
+        "waits" => {
+            cell.assert_waits_for(&absent, "`skein replace`");
+            fails_saying(&mut cell.run("confirm-not-restored --all"), "could not be confirmed");
+            cell.fault(Fault::Restart, &absent);
+        }
+        other => panic!("`{other}` is no outcome"),
+    }
+    cell.assert_serves("kept", "later");
+
+    for id in &absent {
+        _ = fs::remove_file(cell.cluster.scratch.path().join(format!("{id}.toml")));
+    }
+    cell.fault(Fault::Restart, &absent);
+    cell.cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cell.cluster.ask(&absent[0], &[format!("GET {}", cell.key)]), text("later"));
+    load.into_iter().for_each(|load| cell.cluster.audit(load));
+}
+
+fn cut_the_power(cell: &Cell, staying_down: usize) -> Vec<String> {
+    cell.write();
+    cell.fault(Fault::Kill, &cell.ids);
+    cell.fault(Fault::Restart, &cell.ids[staying_down..]);
+    cell.ids[..staying_down].to_vec()
+}
+
+#[test]
+fn one_replica_stays_down_after_a_power_cut() {
+    check_row("After a power cut one", |cell| cut_the_power(cell, 1));
+}
+
+#[test]
+fn two_replicas_stay_down_after_a_power_cut() {
+    check_row("After a power cut two", |cell| cut_the_power(cell, 2));
+}
+
+#[test]
+fn a_node_restarts_just_after_a_peer_has_died() {
+    check_row("A node restarts within 7 s", |cell| {
+        cell.write();
+        cell.cluster.fault(Fault::Kill, &cell.ids[0]);
+        cell.cluster.fault(Fault::Restart, cell.last());
+        cell.ids[..1].to_vec()
+    });
+}
+
+#[test]
+fn a_replica_returns_from_a_long_absence_after_others_have_died() {
+    check_row("A replica that was away for long", |cell| {
+        // It does not restart, so only the election is in the way.
+        cell.cluster.fault(Fault::Cut, cell.last());
+        if cell.cluster.local.config().rollback_tolerance() == 0 {
+            sleep(Duration::from_secs(10));
+        } else {
+            let has_excluded =
+                |node: &NodeReport| node.status.as_ref().is_some_and(|it| !it.excluded.is_empty());
+            cell.cluster.wait_until(|status| status.shards[0].nodes.iter().rev().skip(1).all(has_excluded));
+        }
+        cell.write();
+        cell.fault(Fault::Kill, cell.minority());
+        cell.cluster.fault(Fault::Heal, cell.last());
+        cell.minority().to_vec()
+    });
+}
+
+#[test]
+fn two_nodes_restart_with_the_link_between_them_broken() {
+    check_row("Two nodes restart", |cell| {
+        cell.write();
+        let (pair, config) = (&cell.ids[..2], fs::read_to_string(cell.cluster.local.config_path()).unwrap());
+        for (id, other) in pair.iter().zip(pair.iter().rev()) {
+            // Nothing listens on port 1.
+            let broken = config.replace(&format!("\"{}\"", cell.cluster.node(other).peer), "\"127.0.0.1:1\"");
+            assert_ne!(broken, config);
+            fs::write(cell.cluster.scratch.path().join(format!("{id}.toml")), broken).unwrap();
+        }
+        cell.fault(Fault::Kill, pair);
+        cell.fault(Fault::Restart, pair);
+        pair.to_vec()
+    });
+}
+
+/// A minority dies, and one of the rest restarts with a disk that `spoil` has changed.
+fn lose_a_disk(cell: &Cell, spoil: impl Fn(&std::path::Path)) -> Vec<String> {
+    cell.write();
+    cell.fault(Fault::Kill, cell.minority());
+    cell.cluster.fault(Fault::Kill, cell.middle());
+    spoil(&cell.cluster.local.data_dir(cell.middle()));
+    cell.cluster.fault(Fault::Restart, cell.middle());
+    cell.minority().to_vec()
+}
+
+#[test]
+fn a_bare_majority_includes_an_empty_disk() {
+    check_row("A bare majority includes an empty", |cell| {
+        lose_a_disk(cell, |_| cell.cluster.fault(Fault::Wipe, cell.middle()))
+    });
+}
+
+#[test]
+fn a_bare_majority_includes_a_damaged_log() {
+    check_row("A bare majority includes a damaged", |cell| {
+        lose_a_disk(cell, |folder| {
+            for file in disk::files(&folder.join("log")).unwrap() {
+                // Some are too short.
+                _ = disk::flip_bit_at(&file, 10, 0);
+            }
+        })
+    });
+}
+
+#[test]
+fn a_bare_majority_includes_a_foreign_disk() {
+    check_row("A bare majority includes another node's", |cell| {
+        let other = cell.cluster.local.data_dir(&cell.ids[0]);
+        lose_a_disk(cell, |folder| {
+            ["log", "store"]
+                .iter()
+                .for_each(|part| disk::copy(&other.join(part), &folder.join(part)).unwrap())
+        })
+    });
+}
+
+#[test]
+fn a_bare_majority_includes_a_disk_that_a_peer_knows_to_be_old() {
+    check_row("A bare majority includes an old", |cell| {
+        let copy = cell.cluster.back_up(cell.middle());
+        cell.cluster.write_to_every_replica(0);
+        lose_a_disk(cell, |folder| disk::copy(&copy, folder).unwrap())
+    });
+}

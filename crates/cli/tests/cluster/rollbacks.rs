@@ -1,0 +1,90 @@
+//! Rollbacks are reported, and the setting that tolerates them can be changed under load.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+use skein_check::disk;
+use skein_cluster::{ClusterStatus, Fault};
+
+use crate::harness::{Cluster, commit_on, eventually, fails_saying, ok, skein, succeeds};
+
+fn status_says(cluster: &Cluster, words: &str) -> bool {
+    succeeds(&mut skein(cluster.local.dir(), "status")).contains(words)
+}
+
+#[test]
+fn a_node_warns_and_counts_when_its_disk_is_old_or_empty() {
+    let cluster = Cluster::start(1);
+    let copy = cluster.back_up("s0b");
+    cluster.write_to_every_replica(0);
+    assert!(!status_says(&cluster, "started with"));
+
+    cluster.fault(Fault::Kill, "s0b");
+    disk::copy(&copy, &cluster.local.data_dir("s0b")).unwrap();
+    cluster.fault(Fault::Restart, "s0b");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0c"));
+    cluster.wait_until(ClusterStatus::is_healthy);
+
+    for (id, words, mark) in [
+        ("s0b", "started with a disk that was rolled back", "DiskWasRolledBack"),
+        ("s0c", "started with an empty disk", "DiskWasEmpty"),
+    ] {
+        assert!(cluster.log(id).lines().any(|line| line.contains("WARN") && line.contains(words)), "{id}");
+        assert!(status_says(&cluster, words));
+        let count = || cluster.metric(id, "skein_protocol_events_total", |labels| labels.contains(mark));
+        eventually("the count", || count() == 1);
+    }
+}
+
+#[test]
+fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() {
+    let cluster = Cluster::start(2);
+    let ids = ["s1a", "s1b", "s1c"];
+    let copies = ids.map(|id| cluster.back_up(id));
+    let write = [format!("MSET {} 1 {} 1", cluster.key(0, "from"), cluster.key(1, "to"))];
+    (0..200).for_each(|_| assert_eq!(cluster.ask("s0a", &write), ok()));
+    assert!(!status_says(&cluster, "lose commits"));
+
+    let ballots =
+        cluster.local.status().unwrap().shards.swap_remove(1).nodes.into_iter().flat_map(|node| node.status);
+    let round = ballots.map(|status| status.ballot / 10).max().unwrap();
+    ids.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    // Restarts have put the shard's rounds ahead of the clock. A real restore takes long enough for it to catch up.
+    while SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() <= round {
+        sleep(Duration::from_millis(100));
+    }
+    for (id, copy) in ids.iter().zip(copies) {
+        disk::copy(&copy, &cluster.local.data_dir(id)).unwrap();
+        cluster.fault(Fault::Restart, id);
+    }
+    assert_eq!(cluster.ask("s0a", &write), ok());
+    eventually("the warning", || status_says(&cluster, "s0a saw shard 1 lose commits"));
+    assert!(cluster.log("s0a").lines().any(|line| line.contains("ERROR") && line.contains("lose commits")));
+}
+
+#[test]
+fn the_tolerance_changes_with_a_rolling_restart() {
+    let cluster = Cluster::start(2);
+    let (load, path) = (cluster.load(), cluster.local.config_path());
+    let config = fs::read_to_string(&path).unwrap();
+    for tolerance in [0, 1] {
+        fs::write(&path, format!("rollback_tolerance = {tolerance}\n{config}")).unwrap();
+        for (done, id) in cluster.ids().into_iter().enumerate() {
+            assert_eq!(status_says(&cluster, "differ in `rollback_tolerance`"), done > 0);
+            cluster.fault(Fault::Restart, id);
+            cluster.wait_until(ClusterStatus::is_healthy);
+            commit_on(&load);
+        }
+        let status = cluster.local.status().unwrap();
+        assert!(
+            status.nodes().flat_map(|node| &node.status).all(|node| node.rollback_tolerance == tolerance)
+        );
+    }
+    cluster.audit(load);
+    fails_saying(
+        &mut skein(cluster.local.dir(), "up --detach --rollback-tolerance 2"),
+        "at most 1 with three",
+    );
+}
