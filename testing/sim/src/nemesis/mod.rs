@@ -36,6 +36,9 @@ const EPOCH_US: u64 = 10_000_000_000;
 /// By then a cluster that is left alone has its leaders.
 const BOOT_TICKS: u64 = 16;
 
+/// The number of requests in a crowd.
+const CROWD: usize = 24;
+
 /// Which storage the nodes use.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Disks {
@@ -263,6 +266,9 @@ impl Nemesis {
         match next {
             Reaction::Inject(fault) => self.plan(world, after_us, Action::Inject(fault, node)),
             Reaction::Ask(kind) => self.plan(world, after_us, Action::Ask(kind, Some(node))),
+            Reaction::CrowdVictim(kind) => {
+                (0..CROWD).for_each(|_| self.react(Reaction::AskVictim(kind), node, world))
+            }
             Reaction::AskVictim(kind) => {
                 self.plan(world, 3 * self.tick_us, Action::AskAt(kind, self.victim.unwrap_or(node)))
             }

@@ -21,6 +21,8 @@ pub(super) enum Reaction {
     Ask(Kind),
     /// Sends a request to the node where the sequence's first trigger fired.
     AskVictim(Kind),
+    /// Sends that node more requests at once than it refuses without a delay.
+    CrowdVictim(Kind),
 }
 
 /// How the wall clocks of the sequence's shard compare with the other shards'.
@@ -335,6 +337,14 @@ const KNOWN_SEQUENCES: &[fn() -> FaultSequence] = &[
             .inject(Milestone::AskedForSnapshot, ReelectInSnapshot)
             .then(Mark::Elected, Reaction::AskVictim(Write))
             .then(Milestone::Multicast, Reaction::AskVictim(Write))
+    },
+    // A node is cut off, and a crowd of its clients must be refused.
+    || {
+        let sequence = FaultSequence::new(&[]).configured(|settings, conditions, tick_us| {
+            generous_limits(settings, conditions, tick_us);
+            (settings.timing.refuse_us, conditions.sparse_percent) = (30 * tick_us, 100);
+        });
+        sequence.inject(Milestone::Multicast, Isolate).then(Mark::Suspected, Reaction::CrowdVictim(Read))
     },
     // A store stops saving, and clients keep trying.
     || {
