@@ -16,7 +16,7 @@ use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise, Repl
 /// `quorum_us` for each. A candidate that gave up sooner would only ask again under a new ballot, and wait as long.
 /// One that gets no answer at all does give up sooner: its peers may hear it although it cannot hear them, and would
 /// keep waiting for it.
-const SAVES_PER_PROMISE: u64 = 2;
+pub(super) const SAVES_PER_PROMISE: u64 = 2;
 
 #[derive(Clone, Debug)]
 pub(super) struct Candidate {

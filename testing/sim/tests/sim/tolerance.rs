@@ -149,6 +149,28 @@ fn at_zero_no_replica_answers_from_memory() -> TestResult {
     shard.read_nothing_stale("s0c")
 }
 
+/// A peer's answer waits for the save that is in progress and for the next. A replica that gave up sooner would raise one
+/// fence after another, and each would end the peers' election.
+#[test]
+fn a_recovery_ends_although_the_peers_saves_take_most_of_a_second() -> TestResult {
+    for (tolerance, save_ms) in
+        [0, 1].into_iter().flat_map(|tolerance| (500..1_000).step_by(100).map(move |ms| (tolerance, ms)))
+    {
+        let mut shard = Shard::tolerating(3, tolerance)?;
+        for name in ["s0a", "s0b"] {
+            shard.0.world.slow_down(node(name)?, save_ms * DELAY_US);
+        }
+        for _ in 0..50 {
+            shard.0.ask("s0a", "set y0 a")?;
+            shard.run(20)?;
+        }
+        shard.restart("s0c", true)?;
+        shard.run(8_000)?;
+        ensure(!shard.is_recovering("s0c")?, (tolerance, save_ms))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_confirmation_lets_any_majority_serve_and_the_others_rejoin() -> TestResult {
     for (replicas, tolerance) in SETTINGS.into_iter().filter(|&(_, tolerance)| tolerance > 0) {

@@ -24,6 +24,7 @@ mod waiting;
 
 use self::answers::Answers;
 use self::census::Census;
+use super::election::SAVES_PER_PROMISE;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, BootId, GroupMessage, HardState, Index, MAX_REPLICAS, NodeId, PeerState, Replicas};
@@ -93,10 +94,6 @@ impl Recovery {
         }
     }
 
-    fn has_timed_out(&self, cx: &Context) -> bool {
-        cx.now_us - self.since_us > cx.timing.quorum_us
-    }
-
     /// The peers whose answers this round still hopes for.
     fn awaited(&self, cx: &Context) -> Vec<NodeId> {
         let answered = self.answers.boot_ids();
@@ -140,7 +137,8 @@ impl Group {
     fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
         let census = self.census(recovery, cx);
         // More disks may be old than the setting allows for. A peer that is up would show it, so it gets time to answer.
-        let has_waited = recovery.awaited(cx).is_empty() || recovery.has_timed_out(cx);
+        let has_waited =
+            recovery.awaited(cx).is_empty() || cx.now_us - recovery.since_us > cx.timing.quorum_us;
         let needs_no_more = has_waited || census.is_sufficient_however_many_are_old();
         (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more)
             || self.unsafe_recovery.is_some_and(|left_out| self.have_all_joined(left_out, recovery, cx))
@@ -158,7 +156,9 @@ impl Group {
     /// Asks all peers again and again, because one that has answered may since have recovered or been confirmed.
     fn ask_peers(&mut self, cx: &mut Context) {
         let recovery = self.recovery();
-        if recovery.stage != Stage::Probe && recovery.has_timed_out(cx) {
+        if recovery.stage != Stage::Probe
+            && cx.now_us - recovery.since_us > SAVES_PER_PROMISE * cx.timing.quorum_us
+        {
             // A respondent has gone, and another peer may be back.
             recovery.start_over(cx);
         }
