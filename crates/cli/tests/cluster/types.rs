@@ -1,4 +1,4 @@
-//! Hashes, lifetimes and whole-database commands, through failovers and restarts.
+//! Collections, expiry and whole-database commands, through failovers and restarts.
 
 use std::collections::BTreeSet;
 
@@ -75,4 +75,77 @@ fn a_read_of_several_shards_may_take_most_of_its_limit_from_one() {
         |times| cluster.ask("s1b", &[format!("MGET {small} {other}{}", format!(" {large}").repeat(times))]);
     assert!(read(6) == Reply::Array([vec![text("x")], vec![text(&value); 7]].concat()));
     assert!(matches!(read(7), Reply::Error(error) if error.contains("too large")));
+}
+
+/// Sends `command` followed by the groups that `words` makes of the numbers, a few thousand at a time.
+fn add_all(cluster: &Cluster, command: &str, count: u32, words: impl Fn(u32) -> String) {
+    for first in (0..count).step_by(5_000) {
+        let words: String =
+            (first..count.min(first + 5_000)).map(|number| format!(" {}", words(number))).collect();
+        assert!(matches!(cluster.ask("s0a", &[format!("{command}{words}")]), Reply::Integer(_)));
+    }
+}
+
+#[test]
+fn every_replica_pops_the_same_random_members_and_a_resend_pops_none() {
+    let cluster = Cluster::start(1);
+    add_all(&cluster, "SADD set", 5_000, |number| format!("m{number}"));
+    let pops = ["MULTI", "ONCE draw", "SPOP set 20", "SPOP set", "EXEC"];
+    let drawn = cluster.ask("s0b", &pops);
+    cluster.ask("s0c", &["EVAL return(redis.call('SPOP','set',9)) 0"]);
+    let members = cluster.ask("s0a", &["SMEMBERS set"]);
+    assert!(matches!(&members, Reply::Array(members) if members.len() == 4_970));
+    restart_all(&cluster);
+    for id in cluster.ids() {
+        cluster.make_leader(id);
+        assert_eq!(cluster.ask(id, &pops), drawn);
+        assert!(cluster.ask(id, &["SMEMBERS set"]) == members, "{id} has other members");
+    }
+}
+
+#[test]
+fn large_collections_are_moved_and_combined_across_shards_up_to_a_limit() {
+    let cluster = Cluster::start(3);
+    let [list, renamed, huge] = [0, 1, 2].map(|shard| cluster.key(shard, "k"));
+    let [few, common] = [0, 1].map(|shard| cluster.key(shard, "z"));
+    add_all(&cluster, &format!("RPUSH {list}"), 20_000, |number| number.to_string());
+    add_all(&cluster, &format!("ZADD {huge}"), 20_000, |number| format!("{number} {number:0400}"));
+    add_all(&cluster, &format!("SADD {few}"), 10, |number| format!("{:0400}", 4_000 * number));
+    let ask = |command: String| cluster.ask("s1b", &[command]);
+    ask(format!("EXPIRE {list} 1000"));
+
+    // A resend gets the saved answer, although the source is gone by then.
+    let rename = ["MULTI", "ONCE rename", &format!("RENAME {list} {renamed}"), "EXEC"];
+    assert_eq!(cluster.ask("s2b", &rename), Reply::Array(vec![ok(), ok()]));
+    restart_all(&cluster);
+    assert_eq!(cluster.ask("s0c", &rename), Reply::Array(vec![ok(), ok()]));
+    assert_eq!(ask(format!("EXISTS {list}")), Reply::Integer(0));
+    assert_eq!(ask(format!("LINDEX {renamed} 12345")), text("12345"));
+    assert!(matches!(ask(format!("TTL {renamed}")), Reply::Integer(800..=1_000)));
+
+    // The huge set is too large to copy, but not to serve as a filter.
+    assert!(
+        matches!(ask(format!("RENAME {huge} {renamed}")), Reply::Error(error) if error.contains("copy too much"))
+    );
+    assert_eq!(ask(format!("LLEN {renamed}")), Reply::Integer(20_000));
+    assert_eq!(ask(format!("ZINTERSTORE {common} 2 {huge} {few}")), Reply::Integer(5));
+    assert_eq!(ask(format!("ZSCORE {common} {:0400}", 16_000)), text("16001"));
+}
+
+#[test]
+fn a_requirement_on_a_field_declines_its_block() {
+    let cluster = Cluster::start(1);
+    cluster.ask("s0a", &["HSET train free 1"]);
+    let book = |seat| {
+        let require_seat = format!("REQUIRE train FIELD {seat} ABSENT");
+        let commands = [
+            &require_seat,
+            "REQUIRE train FIELD free GE 1",
+            &format!("HSET train {seat} ann"),
+            "HINCRBY train free -1",
+        ];
+        cluster.ask("s0b", &[&["MULTI"], &commands[..], &["EXEC"]].concat())
+    };
+    assert_eq!(book("12"), Reply::Array(vec![ok(), ok(), Reply::Integer(1), Reply::Integer(0)]));
+    assert!(book("12").is_error("DECLINED 0") && book("13").is_error("DECLINED 1"));
 }
