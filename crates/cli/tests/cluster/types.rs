@@ -147,5 +147,7 @@ fn a_requirement_on_a_field_declines_its_block() {
         cluster.ask("s0b", &[&["MULTI"], &commands[..], &["EXEC"]].concat())
     };
     assert_eq!(book("12"), Reply::Array(vec![ok(), ok(), Reply::Integer(1), Reply::Integer(0)]));
-    assert!(book("12").is_error("DECLINED 0") && book("13").is_error("DECLINED 1"));
+    for (seat, declined) in [("12", "DECLINED 0 "), ("13", "DECLINED 1 ")] {
+        assert!(matches!(book(seat), Reply::Error(error) if error.starts_with(declined)));
+    }
 }

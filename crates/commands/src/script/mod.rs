@@ -39,6 +39,8 @@ pub struct Execution {
     is_fetching: bool,
     /// See [`Progress::stuck_at`](read_cache::Progress::stuck_at).
     stuck_at: Option<Key>,
+    /// A key of which the last answer has left records out.
+    truncated_at: Option<Key>,
     /// The last attempt went only to the shard that was stuck before it.
     was_narrowed: bool,
     /// No run has passed the quick limits.
@@ -91,6 +93,7 @@ impl Execution {
             has_guessed: false,
             is_fetching: false,
             stuck_at: None,
+            truncated_at: None,
             was_narrowed: false,
             is_quick: true,
             is_slow: false,
@@ -136,6 +139,7 @@ impl Execution {
     /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
         let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
+        self.truncated_at = snapshots.iter().find_map(|snapshot| snapshot.truncated_at.clone());
         let progress = self.read_cache.insert(snapshots);
         (self.is_fetching, self.stuck_at) = (self.has_guessed && progress.has_new_records, progress.stuck_at);
         self.conflicts += u32::from(!self.is_fetching && self.stuck_at.is_none());
@@ -199,7 +203,11 @@ impl Execution {
             let whole = |key| Some((Op::read_all(self.read_cache.better_fetched_whole(&key)?), key));
             run.fetch(run.missed_keys().into_iter().filter_map(whole));
         }
-        self.was_narrowed = self.stuck_at.take().is_some_and(|key| run.narrow_to(&key, slots));
+        // An attempt on all shards would bring less of a key that did not fit even alone, and so undo that fetch.
+        let still_missed =
+            self.truncated_at.take().filter(|key| self.was_narrowed && run.missed_keys().contains(key));
+        self.was_narrowed =
+            self.stuck_at.take().or(still_missed).is_some_and(|key| run.narrow_to(&key, slots));
         if self.was_narrowed {
             return Transaction { steps: run.steps, token: None }.into();
         }

@@ -97,3 +97,22 @@ fn lost_conflicts_are_no_error_even_if_the_script_guesses() {
         assert!(reply.starts_with("-TRYAGAIN") && rounds < most_rounds, "{reply} after {rounds} rounds");
     }
 }
+
+#[test]
+fn a_value_that_is_too_large_to_rename_is_given_up_within_a_few_rounds() {
+    let (mut memory, large) = (Memory::default(), "x".repeat(MAX_VALUE_BYTES - 1_000));
+    for number in 0..12 {
+        ask(&mut memory, &["RPUSH", "{a}list", &large]);
+        ask(&mut memory, &["ZADD", "{a}zset", "0", &format!("{number}{large}")]);
+    }
+    // A sorted set's header tells its size. A list must be fetched until that makes no progress, even from its shard alone.
+    // Runs on a background thread count as rounds here too.
+    for (key, most_rounds) in [("{a}zset", 2), ("{a}list", 10)] {
+        let mut rounds = 0;
+        let reply = ask_while(&mut memory, &["RENAME", key, "{b}"], |_| rounds += 1);
+        assert!(
+            reply.contains("copy too much") && rounds <= most_rounds,
+            "{key}: {reply} after {rounds} rounds"
+        );
+    }
+}

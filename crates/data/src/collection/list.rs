@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::bulk::payload_bytes;
 use super::open::{ArrayBuilder, OpenCollection, Result};
 use super::tree::{mirrored, ranks_between};
+use crate::limits::MAX_OUTPUT_BYTES;
 use crate::{Blob, Output, StepError, View};
 
 /// An end of a list or of a sorted set.
@@ -171,6 +172,10 @@ impl<V: View> OpenCollection<'_, '_, V> {
 
     /// An array of the elements in `ranks`, each followed by its score if that is wanted.
     pub fn range_output(&mut self, ranks: Range<u64>, reverse: bool, with_scores: bool) -> Result<Output> {
+        // A whole sorted set is larger as an output than in its table, so the header can tell that it will not fit.
+        if with_scores && ranks == (0..self.len()) && self.header.table.bytes > MAX_OUTPUT_BYTES as u64 {
+            return Err(StepError::OutputTooLarge);
+        }
         let mut array = ArrayBuilder::for_len(ranks.end - ranks.start)?;
         self.read_elements(ranks, reverse, |element, score| {
             array.push_element(element, score.filter(|_| with_scores))
