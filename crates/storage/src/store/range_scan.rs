@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use skein_data::{CURSOR_BITS_IN_SLOT, Due, Space, Walk, WalkResult};
+use skein_data::{CURSOR_BITS_IN_SLOT, Due, SLOTS, Space, Walk, WalkResult, slot_of};
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
 use super::merging_cursor::MergingCursor;
@@ -97,7 +97,13 @@ impl Reader {
         let copy = self.store.memtable.copy(space);
         let mut disk = MergingCursor::new(self.store.versions.manifest().runs(space).to_vec(), space, from)?;
 
-        let prefixed = copy.rows().map(|row| (SortPrefix::of(space, row.name), row.name, row.value));
+        // A key's slot takes a fraction of the time of its sort prefix, and rules out nearly all rows.
+        let slots: Vec<_> =
+            copy.rows().take_while(|_| space == Space::Data).map(|row| slot_of(row.name)).collect();
+        end = end.min(end_of_enough_slots(&slots, from, rows));
+        let is_near = |slot: &u16| (slot_in(from)..=slot_in(end)).contains(slot);
+        let near = copy.rows().enumerate().filter(|(at, _)| slots.get(*at).is_none_or(is_near));
+        let prefixed = near.map(|(_, row)| (SortPrefix::of(space, row.name), row.name, row.value));
         let mut memtable: Vec<_> = prefixed.filter(|(prefix, ..)| (from..end).contains(prefix)).collect();
         if memtable.len() > rows {
             let mut prefixes: Vec<_> = memtable.iter().map(|(prefix, ..)| *prefix).collect();
@@ -128,6 +134,18 @@ impl Reader {
             }
         }
     }
+}
+
+fn slot_in(prefix: SortPrefix) -> u16 {
+    (prefix.0 >> SortPrefix::BITS_IN_SLOT) as u16
+}
+
+/// The end of the first slot by which at least `rows` of `slots` have come after `from`.
+fn end_of_enough_slots(slots: &[u16], from: SortPrefix, rows: usize) -> SortPrefix {
+    // Those in the slot of `from` itself may come before it.
+    let mut later: Vec<_> = slots.iter().copied().filter(|&slot| slot > slot_in(from)).collect();
+    let last = if later.len() > rows { *later.select_nth_unstable(rows).1 } else { SLOTS - 1 };
+    SortPrefix((u64::from(last) + 1) << SortPrefix::BITS_IN_SLOT)
 }
 
 fn grain_after(prefix: SortPrefix) -> SortPrefix {
