@@ -13,7 +13,7 @@ RELEASE_BUILD = pathlib.Path(__file__).resolve().parent.parent / "target/release
 
 def add_options(parser):
     parser.add_argument("--skein", default=RELEASE_BUILD, help="the program [default: the release build]")
-    parser.add_argument("--port", default="23000", help="the first port; each node takes three")
+    parser.add_argument("--port", default="23000", help="the first port; each node takes four")
     parser.add_argument("--delivery", help="as for `skein up`")
     parser.add_argument("--under", metavar="DIR", help="where the data goes [default: the temporary folder]")
 

@@ -229,6 +229,9 @@ impl NodeInfo for Node {
 
     fn members(&self, shard: ShardId) -> Vec<Member> {
         let ports = &self.shared.ports[usize::from(shard) * REPLICAS..][..REPLICAS];
-        ports.iter().map(|&port| Member { id: port.to_string(), host: "127.0.0.1".into(), port }).collect()
+        ports
+            .iter()
+            .map(|&port| Member { id: port.to_string(), host: "127.0.0.1".into(), port, cluster_port: None })
+            .collect()
     }
 }

@@ -71,7 +71,7 @@ impl ClusterMap {
 
     async fn ask(seed: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
         let mut connection = Connection::open_as(seed, credentials).await?;
-        let reply = connection.call(&[Command::new("CLUSTER").arg("SLOTS")]).await?;
+        let reply = connection.call(&[Command::new("CLUSTER").arg("SLOTS").arg("STANDALONE")]).await?;
         Self::parse(&reply, credentials.cloned()).ok_or(Error::Unexpected(reply))
     }
 

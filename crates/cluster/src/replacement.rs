@@ -23,6 +23,7 @@ const LOT_BITS: u32 = 28;
 
 /// Rewrites the cluster.toml in `dir` with a successor for node `id`, and makes its key if the cluster is locked.
 /// The successor gets three ports of `host` from `port` up, by default the first that follow those in use there.
+/// Its port for cluster-mode clients follows all others.
 pub fn add_successor(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<NodeConfig, Error> {
     let _turn = fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir)).while_trying_to("lock", dir)?;
     let mut config = Config::load(dir.join(CONFIG_FILE))?;
@@ -30,11 +31,13 @@ pub fn add_successor(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Res
     if config.replicas() == 1 {
         return Err(Error::NoPeers(id.to_owned()));
     }
-    let in_use = config.nodes().flat_map(|(_, node)| [&node.client, &node.peer, &node.http]);
-    let last_used = in_use.filter(|address| address.host == host).map(|address| address.port).max();
-    let first = port.or(last_used.map(|last| last.saturating_add(1))).unwrap_or(old.client.port);
+    let first =
+        port.or(addresses::next_port(config.nodes().map(|(_, node)| node), host)).unwrap_or(old.client.port);
     let generation = next_generation(old.generation);
-    let successor = NodeConfig { generation, ..addresses::node(next_id(old, generation), host, first, 0)? };
+    let mut successor =
+        NodeConfig { generation, ..addresses::node(next_id(old, generation), host, first, 0)? };
+    let nodes = config.nodes().map(|(_, node)| node).chain([&successor]);
+    successor.cluster_port = old.cluster_port.and(addresses::next_port(nodes, host));
     config.shards[usize::from(place.shard)].nodes[usize::from(place.replica)] = successor.clone();
     config.validate()?;
 

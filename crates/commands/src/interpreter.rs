@@ -68,6 +68,8 @@ pub(crate) struct Interpreter {
     /// The id of the `ASYNC` unit that is being read.
     tag: Option<u64>,
     commands_before_login: usize,
+    /// See [`Plan::visible_slots`].
+    pub visible_slots: Option<(u16, u16)>,
     /// The size of the replies that the interpreter has formatted itself. The session resets it, and charges it to its
     /// budget.
     pub written_bytes: usize,
@@ -80,6 +82,7 @@ impl Interpreter {
             block: None,
             tag: None,
             commands_before_login: 0,
+            visible_slots: None,
             written_bytes: 0,
         }
     }
@@ -194,6 +197,7 @@ impl Interpreter {
             return Ok(Work::Reply(QUEUED));
         }
         let mut plan = Plan::default();
+        plan.visible_slots = self.visible_slots;
         let shape = planner(&mut plan)?;
         Ok(Work::Run(plan, ReplyFormat::Command(shape)))
     }

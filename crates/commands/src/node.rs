@@ -15,6 +15,8 @@ pub struct Member {
     pub host: String,
     /// The port of its client address.
     pub port: u16,
+    /// Its port for cluster-mode clients, if it has one. See [`Session::show_only_slots`](crate::Session::show_only_slots).
+    pub cluster_port: Option<u16>,
 }
 
 /// What a script needs of the node that runs it.

@@ -99,6 +99,10 @@ pub struct NodeConfig {
     pub id: String,
     /// Where it speaks RESP.
     pub client: Address,
+    /// A second RESP port on the same host, which the slot map gives to Redis Cluster clients. Those ask every shard for its
+    /// keys, so there `SCAN`, `KEYS` and `DBSIZE` cover only this node's shard. Without it the map gives the `client` port.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_port: Option<u16>,
     /// Where other nodes reach it.
     pub peer: Address,
     /// Where it serves status, metrics and health.
@@ -109,6 +113,18 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// The address of its [`cluster_port`](Self::cluster_port).
+    pub fn cluster_client(&self) -> Option<Address> {
+        self.cluster_port.map(|port| Address { port, ..self.client.clone() })
+    }
+
+    /// All addresses that it listens on, each with the name of its setting.
+    pub fn addresses(&self) -> impl Iterator<Item = (&'static str, Address)> {
+        let required = [("client", &self.client), ("peer", &self.peer), ("http", &self.http)];
+        let required = required.into_iter().map(|(setting, address)| (setting, address.clone()));
+        required.chain(self.cluster_client().map(|address| ("cluster_port", address)))
+    }
+
     /// The hosts by which users reach it, and which its certificate must therefore name.
     pub fn hosts(&self) -> [&str; 2] {
         [&self.client.host, &self.http.host]
@@ -232,7 +248,7 @@ impl Config {
     fn validate_names(&self) -> Result<(), ConfigError> {
         let mut ids = HashSet::new();
         let mut addresses = HashMap::new();
-        for (_, NodeConfig { id, client, peer, http, .. }) in self.nodes() {
+        for (_, node @ NodeConfig { id, .. }) in self.nodes() {
             let plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
             if !plain || !(1..=64).contains(&id.len()) {
                 return Err(ConfigError::BadId(id.clone()));
@@ -240,10 +256,10 @@ impl Config {
             if !ids.insert(id) {
                 return Err(ConfigError::RepeatedId(id.clone()));
             }
-            for (port, address) in [("client", client), ("peer", peer), ("http", http)] {
-                if let Some((first_id, first_port)) = addresses.insert(address, (id, port)) {
+            for (port, address) in node.addresses() {
+                if let Some((first_id, first_port)) = addresses.insert(address.clone(), (id, port)) {
                     return Err(ConfigError::RepeatedAddress {
-                        address: address.clone(),
+                        address,
                         first: format!("{first_id}'s `{first_port}`"),
                         second: format!("{id}'s `{port}`"),
                     });

@@ -11,7 +11,7 @@ use crate::error::Error;
 /// How a node is protected against unauthorized access.
 #[derive(Clone, Debug)]
 pub enum Security {
-    /// TLS on all three ports, with passwords for users and certificates for peers. The keys are in this folder.
+    /// TLS on all ports, with passwords for users and certificates for peers. The keys are in this folder.
     Locked(PathBuf),
     /// No authentication, so the node refuses to listen on anything but loopback.
     LoopbackOnly,

@@ -22,7 +22,7 @@ pub struct Args {
     /// Replicas per shard: 1, 3 or 5
     #[arg(long, value_name = "N", default_value_t = 3)]
     replicas: u8,
-    /// The client port of each host's first node. Each node takes the next three ports
+    /// The client port of each host's first node. Each node takes four ports from there up
     #[arg(long, default_value_t = 6379)]
     port: u16,
     /// How many of a shard's disks may be restored from old copies at once. With 0, any majority serves [default: 1]

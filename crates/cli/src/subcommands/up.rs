@@ -21,7 +21,7 @@ pub struct Args {
     /// Replicas per shard: 1, 3 or 5 [default: 3]
     #[arg(long, value_name = "N")]
     replicas: Option<u8>,
-    /// The first node's client port. Each node takes the next three ports [default: 6379]
+    /// The first node's client port. Each node takes four ports from there up [default: 6379]
     #[arg(long)]
     port: Option<u16>,
     /// A delay to add one way on every link, such as 1ms

@@ -130,7 +130,7 @@ fn of_two_successors_from_two_copies_of_the_config_one_ends() {
     let first = cluster.local.replace("s0a", None).unwrap();
     let first_config = fs::read(&path).unwrap();
     fs::write(&path, &stale_config).unwrap();
-    let port = first.config().shards[0].nodes[0].http.port + 1;
+    let port = first.config().shards[0].nodes[0].cluster_port.unwrap() + 1;
     // If it is the loser, it may have ended before this returns.
     cluster.local.replace("s0a", Some(port)).ok();
     let second = LocalCluster::open(cluster.local.dir()).unwrap().with_program(SKEIN);

@@ -11,7 +11,7 @@ const SHARDS: u16 = 6;
 /// Two in its own shard, and four in others.
 const NEIGHBOURS: u64 = 6;
 
-/// The client port that the map gives first for each shard.
+/// The port that the map gives first for each shard.
 fn leaders(node: &mut Connection) -> Vec<u16> {
     let item = |reply: &Reply, at: usize| match reply {
         Reply::Array(items) => items[at].clone(),
@@ -34,7 +34,9 @@ fn every_node_comes_to_name_a_new_leader_and_talks_only_to_its_neighbours() {
     let mut ask_until_right = || {
         eventually("every map to be right", || {
             let status = cluster.wait_until(|status| status.is_serving());
-            let real: Vec<_> = (0..SHARDS).map(|shard| status.leader(shard).unwrap().client.port).collect();
+            let real: Vec<_> = (0..SHARDS)
+                .map(|shard| status.leader(shard).unwrap().cluster_client.as_ref().unwrap().port)
+                .collect();
             connections.iter_mut().map(leaders).filter(|named| *named != real).count() == 0
         });
     };

@@ -19,6 +19,8 @@ fn a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing
     for (address, port) in [&first.client, &first.peer, &first.http].into_iter().zip(ports.first()..) {
         config = config.replace(&address.to_string(), &format!("{}:{port}", address.host));
     }
+    let setting = |port| format!("cluster_port = {port}");
+    config = config.replace(&setting(first.cluster_port.unwrap()), &setting(ports.first() + 3));
     fs::create_dir(&elsewhere).unwrap();
     fs::write(elsewhere.join("cluster.toml"), config).unwrap();
     let twin = LocalCluster::open(elsewhere).unwrap().with_program(SKEIN);

@@ -25,6 +25,7 @@ pub struct Deployment {
 
 impl Deployment {
     /// Lays out `shards` shards. A host's first node gets three ports from `port` up, and its others follow.
+    /// Their ports for cluster-mode clients come last.
     pub fn plan(hosts: Vec<Host>, shards: usize, replicas: usize, port: u16) -> Result<Self, Error> {
         if ![1, 3, 5].contains(&replicas) {
             return Err(ConfigError::ReplicaCount { shard: 0, found: replicas }.into());
@@ -40,6 +41,7 @@ impl Deployment {
             }
             laid_out.push(ShardConfig { nodes });
         }
+        addresses::add_cluster_ports(&mut laid_out);
         let config = Config::new(ClusterId(fastrand::u64(..)), laid_out);
         config.validate()?;
         Ok(Self { config, hosts })

@@ -157,7 +157,7 @@ impl LocalCluster {
 }
 
 fn check_ports(node: &NodeConfig) -> Result<(), Error> {
-    [&node.client, &node.peer, &node.http].into_iter().try_for_each(|address| {
+    node.addresses().try_for_each(|(_, address)| {
         ports::check_free(address.listen_on()).map_err(|cause| Error::PortBusy {
             node: node.id.clone(),
             address: address.clone(),

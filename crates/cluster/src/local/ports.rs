@@ -27,7 +27,7 @@ pub struct Ports {
 impl Ports {
     /// Reserves enough ports for `nodes` nodes.
     pub fn reserve(nodes: usize) -> Result<Self, Error> {
-        let count = nodes * PORTS_PER_NODE;
+        let count = nodes * (PORTS_PER_NODE + 1);
         let needed = u16::try_from(count.div_ceil(BLOCK_PORTS.into())).unwrap_or(BLOCKS);
         (0..BLOCKS.saturating_sub(needed))
             .find_map(|start| {

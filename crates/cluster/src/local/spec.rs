@@ -9,6 +9,8 @@ use skein_protocol::Order;
 use crate::{Error, addresses};
 
 const MAX_NODES: usize = 1000;
+/// A cluster that would need more ports does without those for cluster-mode clients.
+const MAX_PORTS: usize = 3000;
 
 /// A cluster of this size has the default I/O threads on any machine, so that it behaves like a real deployment.
 const FEW_SHARDS: usize = 8;
@@ -105,7 +107,11 @@ fn lay_out(shards: usize, replicas: usize, first: u16) -> Result<Vec<ShardConfig
         };
         Ok(ShardConfig { nodes: (0..replicas).map(node).collect::<Result<_, Error>>()? })
     };
-    (0..shards).map(shard).collect()
+    let mut shards = (0..shards).map(shard).collect::<Result<Vec<_>, Error>>()?;
+    if nodes * (addresses::PORTS_PER_NODE + 1) <= MAX_PORTS {
+        addresses::add_cluster_ports(&mut shards);
+    }
+    Ok(shards)
 }
 
 #[cfg(test)]
@@ -116,7 +122,12 @@ mod tests {
     fn the_largest_cluster_fits_in_three_thousand_ports() {
         let config = Spec { shards: Some(333), ..Spec::default() }.new_config().unwrap();
         assert_eq!(config.find("s0a").unwrap().1.client.port, 6379);
-        assert!(config.find("s332c").unwrap().1.http.port < 6379 + 3000);
+        assert!(
+            config
+                .nodes()
+                .flat_map(|(_, node)| node.addresses())
+                .all(|(_, address)| address.port < 6379 + 3000)
+        );
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub struct NodeReport {
     pub role: Option<Role>,
     /// Its RESP address.
     pub client: Address,
+    /// The address that the slot map gives to cluster-mode clients, if that is another.
+    pub cluster_client: Option<Address>,
     /// Its HTTP address.
     pub http: Address,
     /// Its process, if it runs in a local cluster.
@@ -209,6 +211,7 @@ impl NodeReport {
                 role => role,
             }),
             client: node.client.clone(),
+            cluster_client: node.cluster_client(),
             http: node.http.clone(),
             pid: None,
             data: None,

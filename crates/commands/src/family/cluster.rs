@@ -16,7 +16,7 @@ use crate::{Args, Member, NodeInfo};
 const CLUSTER: Subcommands = Subcommands {
     parent: "CLUSTER",
     usages: &[
-        ("cluster|slots", ""),
+        ("cluster|slots", "[STANDALONE]"),
         ("cluster|shards", ""),
         ("cluster|nodes", ""),
         ("cluster|info", ""),
@@ -29,6 +29,8 @@ const CLUSTER: Subcommands = Subcommands {
 #[derive(Clone, Copy)]
 pub(crate) enum Topology {
     Slots,
+    /// With the ordinary client ports, at which `SCAN` and the like cover all keys.
+    StandaloneSlots,
     Shards,
     Nodes,
 }
@@ -49,7 +51,13 @@ pub fn cluster(Context { node, out, .. }: &mut Context, args: Args) -> Result<()
 
 impl Topology {
     pub fn parse(command: &str, args: Args) -> Option<Self> {
-        let ("cluster", [word]) = (command, args) else { return None };
+        let word = match (command, args) {
+            ("cluster", [word]) => word,
+            ("cluster", [word, option]) if is(word, "slots") && is(option, "standalone") => {
+                return Some(Self::StandaloneSlots);
+            }
+            _ => return None,
+        };
         let queries = [("slots", Self::Slots), ("shards", Self::Shards), ("nodes", Self::Nodes)];
         queries.into_iter().find(|(name, _)| is(word, name)).map(|(_, topology)| topology)
     }
@@ -58,16 +66,29 @@ impl Topology {
         let shards = 0..node.slot_map().shards();
         let write_shard = match self {
             Self::Nodes => {
-                out.verbatim(&shards.map(|shard| node_lines(node, shard)).collect::<String>());
+                out.verbatim(
+                    &shards
+                        .map(|shard| node_lines(node, shard, &self.members(node, shard)))
+                        .collect::<String>(),
+                );
                 return;
             }
-            Self::Slots => write_slots,
+            Self::Slots | Self::StandaloneSlots => write_slots,
             Self::Shards => write_shard,
         };
         out.array(shards.len());
         for shard in shards {
-            write_shard(node.slot_map().slots(shard).into_inner(), &node.members(shard), out);
+            write_shard(node.slot_map().slots(shard).into_inner(), &self.members(node, shard), out);
         }
+    }
+
+    /// A shard's nodes, each with the `port` that this reply gives.
+    fn members(self, node: &dyn NodeInfo, shard: ShardId) -> Vec<Member> {
+        let mut members = node.members(shard);
+        if !matches!(self, Self::StandaloneSlots) {
+            members.iter_mut().for_each(|member| member.port = member.cluster_port.unwrap_or(member.port));
+        }
+        members
     }
 }
 
@@ -88,11 +109,10 @@ fn write_shard((first, last): (u16, u16), members: &[Member], out: &mut Writer) 
     }
 }
 
-fn node_lines(node: &dyn NodeInfo, shard: ShardId) -> String {
-    let members = node.members(shard);
+fn node_lines(node: &dyn NodeInfo, shard: ShardId, members: &[Member]) -> String {
     let (first, last) = node.slot_map().slots(shard).into_inner();
     let mut lines = String::new();
-    for (rank, Member { id, host, port }) in members.iter().enumerate() {
+    for (rank, Member { id, host, port, .. }) in members.iter().enumerate() {
         let myself = if id == node.id() { "myself," } else { "" };
         let (role, slots) = match rank {
             0 => ("master -".into(), format!(" {first}-{last}")),

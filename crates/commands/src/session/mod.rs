@@ -8,6 +8,7 @@ mod watches;
 mod window;
 
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 
 use skein_data::{Answer, Map, Output};
 
@@ -125,6 +126,12 @@ impl Session {
     /// A new connection that may do nothing until it has logged in, by [`NodeInfo::authenticate`].
     pub fn locked(client_id: u64) -> Self {
         Self { interpreter: Interpreter::new(client_id, Login::Awaited), ..Self::new(client_id) }
+    }
+
+    /// Has `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE` cover only these slots. A Redis Cluster client sends those to every
+    /// shard, and combines the replies.
+    pub fn show_only_slots(&mut self, slots: RangeInclusive<u16>) {
+        self.interpreter.visible_slots = Some(slots.into_inner());
     }
 
     /// Whether the client has yet to log in.

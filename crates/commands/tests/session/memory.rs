@@ -152,6 +152,7 @@ impl NodeInfo for Memory {
             id: format!("s{shard}{letter}"),
             host: "127.0.0.1".into(),
             port: 7000 + 10 * shard + offset,
+            cluster_port: (shard == 2).then_some(7100 + offset),
         };
         [('b', 1), ('a', 0)].map(member).into()
     }

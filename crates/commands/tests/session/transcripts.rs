@@ -8,6 +8,7 @@
 //! - `down SHARD`, `up SHARD`: refuse, or stop refusing, what touches a shard;
 //! - `clock NOW FLOOR`: set the shards' time, and the time from which tokens are kept;
 //! - `lock`: new connections must log in, as the name of a role and with the password `secret`;
+//! - `name: slots FIRST LAST`: the connection has come in at the port for cluster-mode clients;
 //! - `trace`: from now on, show each transaction that leaves the session;
 //! - `hold`: from now on, answer nothing until `name: release REQUEST`.
 
@@ -49,6 +50,10 @@ impl Runner for Stage {
                     wall_floor_ms: floor_ms,
                     ..TokenWindow::default()
                 }
+            }
+            "slots" => {
+                let slots = number()?.try_into()?..=number()?.try_into()?;
+                self.sessions.entry(name).or_insert_with(|| Session::new(1)).show_only_slots(slots);
             }
             "lock" => self.locked = true,
             "trace" => self.tracing = true,

@@ -1,10 +1,11 @@
 //! What sessions need from the node: logins, scripts, and local commands such as `INFO` and `CLUSTER SLOTS`.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_commands::script::{ScriptCache, ScriptHost};
-use skein_commands::{Member, NodeInfo};
+use skein_commands::{Member, NodeInfo, Session};
 use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 use skein_storage::Reader;
 use skein_trust::Keys;
@@ -24,6 +25,18 @@ pub(crate) struct SessionHost {
     pub store: Reader,
     pub scripts: ScriptCache,
     pub wide_pipelines: Arc<()>,
+}
+
+impl SessionHost {
+    /// The session for a connection that has come in at `local`.
+    pub fn open_session(&self, client_id: u64, local: Option<SocketAddr>) -> Session {
+        let mut session =
+            if self.keys.is_some() { Session::locked(client_id) } else { Session::new(client_id) };
+        if local.is_some_and(|local| Some(local.port()) == self.membership.own().cluster_port) {
+            session.show_only_slots(self.slot_map().slots(self.membership.me.shard));
+        }
+        session
+    }
 }
 
 impl ScriptHost for SessionHost {
@@ -97,6 +110,7 @@ impl NodeInfo for SessionHost {
                 id: node.id.clone(),
                 host: node.client.host.clone(),
                 port: node.client.port,
+                cluster_port: node.cluster_port,
             })
             .collect();
         let leader = self.stats.loop_stats.lock().leaders.get(usize::from(shard)).copied().unwrap_or(0);

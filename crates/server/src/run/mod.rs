@@ -77,6 +77,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
 
     ports::check_not_running(&connector).await?;
     let own = membership.own();
+    let cluster_clients = own.cluster_client().map(|address| listen("cluster_port", &address)).transpose()?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
     folder.check_place(&membership, enrollment.had_origin, &dir)?;
@@ -104,7 +105,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
     start_threads(&host, replica, disk, reader.clone(), keys.clone(), pollers, inboxes)?;
 
-    let accepting = tokio::spawn(ports::accept_clients(clients, keys, host.frontends.clone()));
+    let accepting =
+        tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
     tokio::spawn(monitor::run(observer.clone(), reader.clone(), folder, dir.quarantine()));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
     if own.generation > 0 {

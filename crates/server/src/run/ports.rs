@@ -45,10 +45,15 @@ pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpList
 
 pub(super) async fn accept_clients(
     listener: TcpListener,
+    cluster_listener: Option<TcpListener>,
     keys: Option<Arc<Keys>>,
     frontends: Arc<Frontends>,
 ) {
-    preauth::serve(listener, |tcp| admit_client(tcp, keys.clone(), frontends.clone())).await;
+    let serve = |listener| preauth::serve(listener, |tcp| admit_client(tcp, keys.clone(), frontends.clone()));
+    match cluster_listener {
+        Some(cluster_listener) => _ = tokio::join!(serve(listener), serve(cluster_listener)),
+        None => serve(listener).await,
+    }
 }
 
 async fn admit_client(tcp: TcpStream, keys: Option<Arc<Keys>>, frontends: Arc<Frontends>) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use skein_commands::script::Attempt;
-use skein_commands::{Request, RequestId, Session};
+use skein_commands::{Request, RequestId};
 use skein_data::Answer;
 use skein_protocol::{Prepared, Ticket};
 use skein_trust::Channel;
@@ -31,7 +31,7 @@ use crate::worker::{Mailbox, Token};
 const MAX_CLIENTS: usize = 10_000;
 
 /// The work that one turn does for each [`Queue`], after which its other connections wait for the next turn. Work is
-/// counted in bytes, as a [session](Session::poll_request_within) does.
+/// counted in bytes, as a [session](skein_commands::Session::poll_request_within) does.
 const TURN_BYTES: usize = 128 << 10;
 
 /// A connection that needs more work than this at once is busy.
@@ -139,11 +139,11 @@ impl Clients {
     pub fn adopt(&mut self, stream: Channel, serial: u64) {
         let key = self.clients.vacant_key();
         self.traffic.connections_opened += 1;
+        let session = self.host.open_session(serial, stream.tcp.local_addr().ok());
         let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
         if self.frontends.connections() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
         }
-        let session = if self.host.keys.is_some() { Session::locked(serial) } else { Session::new(serial) };
         let activity = self.evictor.track(session.awaits_login(), clock::monotonic_us());
         let (input_ended, polling, flushing) = (false, false, false);
         self.clients.insert(Client {
