@@ -1,6 +1,6 @@
-"""Checks of lock and rate-limiter libraries that are built on Lua scripts, unmodified. `stock-clients` runs them.
+"""Checks of lock, rate-limiter and cache libraries and of cluster-mode scans, all unmodified. `stock-clients` runs them.
 
-The programs in libraries/ take `KIND_alone KEY`, which goes through the library's calls and asserts their results, or
+The locks and limiters in libraries/ take `KIND_alone KEY`, which goes through the library's calls and asserts their results, or
 `KIND_contend KEY NUMBER`, which competes with others for ever and prints a line for each thing that happens:
 
     held FROM UNTIL    it had the lock between these monotonic times, and its lease of NUMBER ms had not run out
@@ -25,6 +25,7 @@ REQUIREMENTS = ["-r", "requirements.txt", "-r", ROOT / "examples/python/requirem
 PREPARE = {
     PYTHON: [[sys.executable, "-m", "venv", BUILT / "venv"], [PYTHON, "-m", "pip", "install", *REQUIREMENTS]],
     "node": [["npm", "ci", "--no-audit"]],
+    "java": [["mvn", "-B", "dependency:copy-dependencies"]],
 }
 # For each library: its kind, and the program that uses it.
 LIBRARIES = {
@@ -32,6 +33,9 @@ LIBRARIES = {
     "redlock": ("lock", ["node", "client.js"]),
     "limits": ("limiter", [PYTHON, "client.py"]),
     "rate-limiter-flexible": ("limiter", ["node", "client.js"]),
+    "flask-caching": ("cache", [PYTHON, "caching.py"]),
+    "redis-py-scan": ("scan", [PYTHON, "all_keys.py"]),
+    "lettuce-scan": ("scan", ["java", "-cp", "target/dependency/*", "AllKeys.java"]),
 }
 LEASE_MS, LIMIT = 2000, 50
 # How many locks, or how many windows, each contender must get through in each phase of a test.
@@ -39,9 +43,10 @@ PROGRESS = 10
 PATIENCE_S = 120
 
 
-def prepare(library):
-    for step in PREPARE[LIBRARIES[library][1][0]]:
-        run(step, FOLDER, patience_s=600)
+def prepare(libraries):
+    for runtime in {LIBRARIES[library][1][0] for library in libraries}:
+        for step in PREPARE[runtime]:
+            run(step, FOLDER, patience_s=600)
 
 
 class Contender:
@@ -133,9 +138,31 @@ def is_caught_if_the_clients_share_no_key(cluster, library):
     expect("the check found the fault", record is not None, True)
 
 
-TESTS = [
+def caches_and_clears(cluster, library):
+    run([*LIBRARIES[library][1], uuid.uuid4().hex], FOLDER, **cluster.environment)
+
+
+def sees_each_key_once_in_either_mode(cluster, library):
+    cluster.ask("FLUSHALL")
+    # Each shard has more keys than one call of SCAN returns.
+    cluster.ask("MSET", "other", "", *(word for number in range(6000) for word in [f"key:{number}", ""]))
+    counts = run([*LIBRARIES[library][1], "key:*"], FOLDER, **cluster.environment).splitlines()
+    expect("DBSIZE, keys scanned, different ones, and KEYS", counts, ["6001 6000 6000 6000"] * 2)
+
+
+CONTENTION_TESTS = [
     works_alone,
     is_exact_among_four_clients,
     is_exact_through_the_death_of_the_leader,
     is_caught_if_the_clients_share_no_key,
 ]
+TESTS = {
+    "lock": CONTENTION_TESTS,
+    "limiter": CONTENTION_TESTS,
+    "cache": [caches_and_clears],
+    "scan": [sees_each_key_once_in_either_mode],
+}
+
+
+def tests_of(library):
+    return TESTS[LIBRARIES[library][0]]
