@@ -1,11 +1,12 @@
 //! Strings as arrays of bits.
 
 use skein_data::limits::MAX_VALUE_BYTES;
-use skein_data::{BitField, BitRange, OnOverflow, Op, StringOp, parse_integer};
+use skein_data::{BitField, BitRange, Blob, OnOverflow, Op, Output, StringOp, parse_integer};
 
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, integer, is};
+use crate::procedure::Procedure;
 use crate::reply::Shape;
 
 type Planned = Result<Shape, Error>;
@@ -59,6 +60,49 @@ fn range(words: Args) -> Result<BitRange, Error> {
     };
     let index = |at: usize| words.get(at).map(|word| integer(word)).transpose();
     Ok(BitRange { start: index(0)?.unwrap_or(0), end: index(1)?, counts_bits })
+}
+
+/// `BITOP AND | OR | XOR | NOT destination key...`. Shorter strings count as padded with zeros.
+pub fn bitop(args: Args<'_>) -> Result<Procedure<'_>, Error> {
+    let (operation, destination, sources) = (args[0], args[1], &args[2..]);
+    let combine: fn(&mut Vec<u8>, &[u8]) = match &operation.to_ascii_lowercase()[..] {
+        b"and" => |result, source| {
+            result.truncate(source.len());
+            result.iter_mut().zip(source).for_each(|(byte, other)| *byte &= other);
+        },
+        b"or" => |result, source| padded_zip(result, source).for_each(|(byte, other)| *byte |= other),
+        b"xor" => |result, source| padded_zip(result, source).for_each(|(byte, other)| *byte ^= other),
+        b"not" if sources.len() == 1 => |result, _| result.iter_mut().for_each(|byte| *byte = !*byte),
+        b"not" => return Err(Error::Invalid("BITOP NOT must be called with a single source key.")),
+        _ => return Err(Error::Syntax),
+    };
+    Ok(Procedure::new(Shape::First, move |data| {
+        let mut read = |key| {
+            Ok::<_, Error>(if let Output::String(value) = data.read(key, Op::Get)? {
+                value
+            } else {
+                Blob::default()
+            })
+        };
+        let mut result = read(sources[0])?.to_vec();
+        let mut length = result.len();
+        if is(operation, "NOT") {
+            combine(&mut result, &[]);
+        }
+        for key in &sources[1..] {
+            let source = read(key)?;
+            combine(&mut result, &source);
+            length = length.max(source.len());
+        }
+        result.resize(length, 0);
+        data.write(destination, if length == 0 { Op::Delete } else { Op::Set(result.into()) })?;
+        Ok(Output::Integer(length as i64))
+    }))
+}
+
+fn padded_zip<'a>(result: &'a mut Vec<u8>, source: &'a [u8]) -> impl Iterator<Item = (&'a mut u8, &'a u8)> {
+    result.resize(result.len().max(source.len()), 0);
+    result.iter_mut().zip(source)
 }
 
 /// `BITFIELD key [GET type offset | SET type offset value | INCRBY type offset increment | OVERFLOW WRAP|SAT|FAIL]...`

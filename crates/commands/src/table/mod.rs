@@ -69,6 +69,7 @@ pub(crate) enum Keys {
     /// As many as the second argument says, after it.
     Counted,
     FirstTwo,
+    AllButFirst,
     /// As many as the first argument says, after it.
     CountedFirst,
     /// The first argument, and then as for `Counted`.
@@ -158,7 +159,7 @@ const fn control(name: &'static str, arity: i8, control: Control, summary: &'sta
 /// Commands in the groups of Redis's documentation.
 #[rustfmt::skip]
 pub(crate) static GROUPS: &[(&str, &[Command])] = {
-    use {Control::*, Keys::{All, CountedFirst, First, FirstAndCounted, FirstTwo, Pairs}, Scope::*};
+    use {Control::*, Keys::{All, AllButFirst, CountedFirst, First, FirstAndCounted, FirstTwo, Pairs}, Scope::*};
     &[
         ("string", &[
             data("get", 2, strings::get, "Returns a key's value.").reads(First),
@@ -189,6 +190,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("setbit", 4, bits::setbit, "Sets one bit and returns its old value.").writes(First),
             data("bitcount", -2, bits::bitcount, "Counts the bits that are set.").reads(First),
             data("bitpos", -3, bits::bitpos, "Finds the first bit that is set, or clear.").reads(First),
+            procedure("bitop", -4, bits::bitop, "Combines strings bit by bit, and stores the result.").writes(AllButFirst),
             data("bitfield", -2, bits::bitfield, "Reads and writes integers inside a string.").writes(First),
             data("bitfield_ro", -2, bits::bitfield_ro, "Reads integers inside a string.").reads(First),
         ]),
