@@ -31,7 +31,10 @@ PREPARE = {
 LIBRARIES = {
     "redis-py-lock": ("lock", [PYTHON, "client.py"]),
     "redlock": ("lock", ["node", "client.js"]),
-    "limits": ("limiter", [PYTHON, "client.py"]),
+    **{
+        f"limits-{strategy}": ("limiter", [PYTHON, "client.py", f"--strategy={strategy}"])
+        for strategy in ["fixed-window", "moving-window", "sliding-window-counter"]
+    },
     "rate-limiter-flexible": ("limiter", ["node", "client.js"]),
     "flask-caching": ("cache", [PYTHON, "caching.py"]),
     "redis-py-scan": ("scan", [PYTHON, "all_keys.py"]),
@@ -165,4 +168,7 @@ TESTS = {
 
 
 def tests_of(library):
+    if library in ["limits-moving-window", "limits-sliding-window-counter"]:
+        # The fixed window has the other two, which run the same program.
+        return [works_alone, is_exact_through_the_death_of_the_leader]
     return TESTS[LIBRARIES[library][0]]

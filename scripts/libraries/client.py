@@ -1,8 +1,8 @@
-"""Uses redis-py's Lock or the fixed window of `limits`. See ../stock_libraries.py for the arguments and the output."""
+"""Uses redis-py's Lock or a strategy of `limits`. See ../stock_libraries.py for the arguments and the output."""
 
+import argparse
 import os
 import random
-import sys
 import time
 
 import limits
@@ -11,7 +11,11 @@ import redis
 URL = os.environ["SKEIN_URL"]
 TROUBLE = (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError, redis.exceptions.LockError)
 db = redis.from_url(URL)
-limiter = limits.strategies.FixedWindowRateLimiter(limits.storage.storage_from_string(URL))
+parser = argparse.ArgumentParser()
+parser.add_argument("--strategy", default="fixed-window")
+options, (program, key, *numbers) = parser.parse_known_args()
+assert len(limits.strategies.STRATEGIES) == 3, "a new strategy needs an entry in stock_libraries.py"
+limiter = limits.strategies.STRATEGIES[options.strategy](limits.storage.storage_from_string(URL))
 
 
 def lock_alone(key):
@@ -67,5 +71,4 @@ def limiter_contend(key, limit):
             time.sleep(0.01)
 
 
-program, key, *numbers = sys.argv[1:]
 globals()[program](key, *map(int, numbers))

@@ -1,0 +1,143 @@
+"""Checks of the service in examples/railway, through its HTTP interface. `stock-clients` runs them."""
+
+import contextlib
+import json
+import os
+import random
+import subprocess
+import threading
+import urllib.error
+import urllib.parse
+import urllib.request
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from stock_checks import PYTHON, ROOT, Failure, expect
+
+FARE, SEATS, MONEY = 120, 6, 500
+
+
+class Service:
+    def __init__(self, url):
+        command, environment = [PYTHON, "-B", "service.py", "0"], os.environ | {"SKEIN_URL": url}
+        output = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "text": True}
+        self.process = subprocess.Popen(command, cwd=ROOT / "examples/railway", env=environment, **output)
+        self.url = self.process.stdout.readline().strip()
+
+    def close(self):
+        self.process.terminate()
+        self.process.wait()
+
+    def request(self, method, path, **query):
+        query = urllib.parse.urlencode({name: value for name, value in query.items() if value is not None})
+        try:
+            request = urllib.request.Request(f"{self.url}/{path}?{query}", method=method)
+            return json.load(urllib.request.urlopen(request, timeout=120))
+        except urllib.error.HTTPError as error:
+            if error.code != 409:
+                raise Failure(f"{path}?{query} got {error.code}: {error.read()}") from None
+            return "declined"
+
+    def post(self, path, order=None, **query):
+        return self.request("POST", path, order=order or unique(), **query)
+
+    def free_seats(self, train):
+        return self.request("GET", "free-seats", train=train)
+
+    def pages(self, rider, count):
+        after = None
+        while True:
+            page = self.request("GET", "bookings", rider=rider, after=after, count=count)
+            yield page["bookings"]
+            if not (after := page["after"]):
+                return
+
+    def seats_of(self, rider):
+        return [ticket["seat"] for page in self.pages(rider, 3) for ticket in page]
+
+    def set_up(self, riders):
+        train, riders = unique(), [unique() for _ in range(riders)]
+        self.post("trains", train=train, seats=SEATS, fare=FARE)
+        for rider in riders:
+            self.post("top-ups", rider=rider, amount=MONEY)
+        return train, riders
+
+
+def unique():
+    return uuid.uuid4().hex
+
+
+def wallet(cluster, rider):
+    return int(*cluster.ask("GET", f"wallet:{{{rider}}}"))
+
+
+def books_and_pages(cluster):
+    with contextlib.closing(Service(cluster.environment["SKEIN_URL"])) as service:
+        train, [ann, bob] = service.set_up(2)
+        book = lambda seat, rider, order=None: service.post("bookings", order, train=train, seat=seat, rider=rider)
+        ticket = book(2, ann, "first")
+        expect("the same order again", book(2, ann, "first"), ticket)
+        expect("a seat that is taken", book(2, bob), "declined")
+        book(5, ann), book(1, ann)
+        pages = service.pages(ann, 2)
+        expect("the first page", [ticket["seat"] for ticket in next(pages)], [1, 5])
+        book(6, ann)
+        expect("the other pages, after one more booking", list(pages), [[ticket]])
+        expect("a booking that Ann cannot pay", book(3, ann), "declined")
+        expect("free seats and wallet", (service.free_seats(train), wallet(cluster, ann)), ([3, 4], MONEY - 4 * FARE))
+
+
+def serves_the_waiting_list_in_order(cluster):
+    with contextlib.closing(Service(cluster.environment["SKEIN_URL"])) as service:
+        train, [ann, bob, eve, joe] = service.set_up(4)
+        for seat in range(1, SEATS + 1):
+            service.post("bookings", train=train, seat=seat, rider=[ann, bob][seat % 2])
+        places = [service.post("waiting-list", train=train, rider=rider) for rider in ["penniless", eve, joe, eve]]
+        expect("the places", places, [1, 2, 3, "declined"])
+        cancel = lambda seat, rider: service.post("cancellations", train=train, seat=seat, rider=rider)
+        expect("cancelling another's seat", cancel(1, ann), "declined")
+        cancel(2, ann)
+        expect("who gets the first seat", (service.seats_of(eve), service.seats_of(joe)), ([2], []))
+        cancel(3, bob), cancel(4, ann)
+        expect("who gets the next", (service.seats_of(joe), service.free_seats(train)), ([3], [4]))
+        expect("the wallets", [wallet(cluster, rider) for rider in [ann, eve, joe]], [MONEY - FARE] * 3)
+
+
+def keeps_its_books_through_the_death_of_the_leader(cluster):
+    nodes = cluster.status()[0]["nodes"]
+    with contextlib.ExitStack() as stack:
+        services = [stack.enter_context(contextlib.closing(Service(f"redis://{node['client']}"))) for node in nodes]
+        train, riders = services[0].set_up(6)
+        shard = cluster.status()[cluster.shard_of(f"{{{train}}}")]
+        leader = next(node["id"] for node in shard["nodes"] if node["role"] == "leader")
+        stop, changes = threading.Event(), threading.Semaphore(0)
+
+        def travel(rider):
+            while not stop.is_set():
+                service, seat = random.choice(services), {"seat": random.randint(1, SEATS)}
+                path, more = random.choice([("bookings", seat), ("cancellations", seat), ("waiting-list", {})])
+                if service.post(path, train=train, rider=rider, **more) != "declined":
+                    changes.release()
+
+        def await_changes():
+            expect("the riders make progress", all(changes.acquire(timeout=120) for _ in range(30)), True)
+
+        with ThreadPoolExecutor(len(riders)) as pool:
+            running = [pool.submit(travel, rider) for rider in riders]
+            try:
+                await_changes()
+                cluster.fault("kill", leader)
+                cluster.fault("restart", leader)
+                while changes.acquire(blocking=False):
+                    pass
+                await_changes()
+            finally:
+                stop.set()
+        for rider in running:
+            rider.result()
+        held = [services[0].seats_of(rider) for rider in riders]
+        expect("all seats", sorted(sum(held, services[0].free_seats(train))), list(range(1, SEATS + 1)))
+        expect("the wallets", [wallet(cluster, rider) for rider in riders], [MONEY - FARE * len(it) for it in held])
+
+
+TESTS = [books_and_pages, serves_the_waiting_list_in_order, keeps_its_books_through_the_death_of_the_leader]
