@@ -171,7 +171,9 @@ impl EventLoop {
         let (leads, leaders_found) = (self.replica.leads(), now_us >= self.leaders_found_us);
         if now_us >= self.publish_us || leaders_found || leads != self.handles.stats.leads.load(Relaxed) {
             self.publish_us = now_us + PUBLISH_US;
-            self.handles.stats.leads.store(leads, Relaxed);
+            if !self.handles.stats.leads.swap(leads, Relaxed) && leads {
+                tracing::debug!(target: "skein::failover", "serves");
+            }
             self.handles.disk_state.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
             let readings = LoopStats::take(
                 &self.replica,
@@ -213,6 +215,8 @@ impl EventLoop {
             match effect {
                 Effect::Send(to, message) => self.peers.run(LinkTask::Send(to, message), now_us),
                 Effect::CheckAlive { peer, asked_us } => {
+                    let timeout_us = || self.replica.status().election_timeout_us;
+                    tracing::debug!(target: "skein::failover", timeout_ms = timeout_us() / 1_000, "checks its leader");
                     let Handles { connector, replica, .. } = &self.handles;
                     connector.runtime.spawn(check_alive(
                         connector.clone(),
