@@ -31,7 +31,7 @@ const LONGEST_SILENCE: Duration = Duration::from_millis(400);
 const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(2);
 /// How long a search goes on after the last request, for the sake of the next one.
 const LINGER: Duration = Duration::from_secs(1);
-const TICK: Duration = Duration::from_millis(20);
+const TICK: Duration = Duration::from_millis(10);
 
 /// One attempt at a request.
 #[derive(Debug)]

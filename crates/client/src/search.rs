@@ -19,6 +19,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const ANY_REPLICA_AFTER: Duration = Duration::from_millis(400);
 /// After this long without an answer a replica is asked on a fresh connection.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A new leader is found half of this late, on average.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(3);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// A node's role and ballot, from `INFO`.
@@ -55,11 +57,6 @@ pub(crate) enum Goal {
 }
 
 impl Goal {
-    /// A closed connection almost always means an election, which ends quickly. Silence is often a false alarm.
-    fn shortest_pause(&self) -> Duration {
-        Duration::from_millis(if matches!(self, Self::NewerLeader { .. }) { 10 } else { 3 })
-    }
-
     fn is_met_by(&self, status: &NodeStatus, searched_for: Duration) -> bool {
         let is_acceptable = searched_for >= ANY_REPLICA_AFTER && !status.recovering;
         match *self {
@@ -127,7 +124,7 @@ async fn probe(
             kept = Some(connection);
         }
         // The pause is at most a sixteenth of the outage so far, so polling slows down during a long one.
-        sleep((began.elapsed() / 16).clamp(goal.shortest_pause(), LONGEST_PAUSE)).await;
+        sleep((began.elapsed() / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
     }
 }
 
