@@ -263,11 +263,15 @@ impl Group {
         self.trim(cx);
     }
 
-    /// Sends and saves everything that has accumulated.
-    pub fn flush(&mut self, cx: &mut Context) {
+    /// Sends and saves everything that has accumulated. Returns whether that has confirmed reads, which it does in a sole
+    /// replica.
+    pub fn flush(&mut self, cx: &mut Context) -> bool {
+        let confirmed = |group: &mut Self| group.start().map(|_| group.confirmed_read_round());
+        let before = confirmed(self);
         self.replicate(cx);
         self.assert_invariants(cx);
         self.save(cx);
+        confirmed(self) != before
     }
 
     /// Checks the state before any of it is saved or acked. A replica that stops here costs a failover, and one that went

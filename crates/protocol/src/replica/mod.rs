@@ -249,10 +249,8 @@ impl Replica {
             self.sweep(store);
             self.work(store);
         }
-        self.group.flush(&mut self.cx);
-        while !self.cx.loopback.is_empty() {
+        while self.group.flush(&mut self.cx) || !self.cx.loopback.is_empty() {
             self.work(store);
-            self.group.flush(&mut self.cx);
         }
         self.replayed = self.replayed || (self.group.known_leader().is_some() && !self.is_replaying());
 

@@ -109,3 +109,12 @@ fn a_lost_heartbeat_causes_no_election() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_sole_replica_answers_a_read_without_waiting_for_a_timer() -> TestResult {
+    let mut cluster = TestCluster::new(Settings::new(settings(1).slots, 1))?;
+    let ticket = cluster.ask("s0a", "get x0")?;
+    cluster.run(500 * MS)?;
+    let took_us = cluster.committed_after_us(ticket)?;
+    ensure(took_us == 0, took_us)
+}
