@@ -29,6 +29,8 @@ One thing is stricter: a directed test now counts only if it also passes in the 
 
 - `RefusalsOverfillLog` was first caught by seed 28,318 of the 50,000 that are tried, and `IgnorePromisedClocks` by seed 9,711. The first would have been lost by about one reshuffle in six, if that seed is typical.
   Both now have directed tests. The latest of the rest was seed 3,137.
+- A reshuffle soon moved `ThrottledReadSkipsWriters` from seed 370 to seed 25,222, so it has a directed test too. And it gave `FlushIsNotWaitedFor` a seed in which the leader loops forever within one turn,
+  which hung the run. A seed that takes a minute now counts as failed, and that mutant is caught by a transcript.
 - Our first test for `IgnorePromisedClocks` passed with the bug. With that delegate, the round that carried the proposal also carried the final clock.
 
 ## The price

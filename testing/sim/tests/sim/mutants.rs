@@ -1,7 +1,13 @@
 //! Entry points for `testing/mutants`, which runs them in a copy of the workspace with a bug switched on.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
 use crate::cluster::TestResult;
 use crate::script::Script;
+
+/// A seed takes milliseconds. The simulator cannot interrupt a replica that loops within one turn, so a timeout must.
+const ENDLESS: Duration = Duration::from_secs(60);
 
 /// Runs the seeds in `SEEDS`, such as `0..100`, in order, and stops at the first that fails.
 #[test]
@@ -9,11 +15,18 @@ use crate::script::Script;
 fn seeds_pass() -> TestResult {
     let seeds = std::env::var("SEEDS")?;
     let (from, to) = seeds.split_once("..").ok_or("SEEDS is no range")?;
-    for seed in from.parse()?..to.parse()? {
-        if let Some(violation) = skein_sim::run(seed).violation {
-            println!("first failure: seed {seed}: {:?}", violation.invariant);
-            return Err(violation.into());
-        }
+    let (seeds, (sender, runs)) = (from.parse()?..to.parse()?, mpsc::sync_channel(0));
+    let mut to_run = seeds.clone();
+    std::thread::spawn(move || to_run.try_for_each(|seed| sender.send(skein_sim::run(seed).violation).ok()));
+    for seed in seeds {
+        let failure = match runs.recv_timeout(ENDLESS) {
+            Ok(None) => continue,
+            Ok(Some(violation)) => format!("{:?}", violation.invariant),
+            Err(RecvTimeoutError::Timeout) => "an endless loop".into(),
+            Err(error) => return Err(error.into()),
+        };
+        println!("first failure: seed {seed}: {failure}");
+        return Err(failure.into());
     }
     Ok(())
 }

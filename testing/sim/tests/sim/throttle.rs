@@ -39,3 +39,24 @@ fn a_leader_has_time_to_move_a_large_request_but_not_for_ever() -> TestResult {
     }
     Ok(())
 }
+
+/// The write is acknowledged while shard 0 is still to hear shard 1's vote. The read is throttled before it looks for writers.
+#[test]
+fn a_throttled_read_waits_for_a_write_that_was_acknowledged_before_it() -> TestResult {
+    let mut settings = settings(3);
+    (settings.limits.cheap_bytes, settings.limits.expensive_bytes_per_us) = (1_000, 8);
+    let mut cluster = TestCluster::new(settings)?;
+    cluster.ask("s2a", "set x0 old, set x1 old")?;
+    cluster.run(10 * DELAY_US)?;
+    let write = cluster.ask("s2a", "set x0 new, set x1 new")?;
+    cluster.run(2 * DELAY_US)?;
+    cluster.world.hold(node("s1a")?, node("s0a")?, 100 * DELAY_US);
+    cluster.run(2 * DELAY_US)?;
+    cluster.committed_after_us(write)?;
+    // The first uses up the throttle's allowance.
+    cluster.ask("s0b", &vec!["get y0"; 200].join(", "))?;
+    let read = cluster.ask("s0b", &vec!["get x0"; 200].join(", "))?;
+    cluster.run(300 * DELAY_US)?;
+    cluster.committed_after_us(read)?;
+    Ok(cluster.world.check_history()?)
+}

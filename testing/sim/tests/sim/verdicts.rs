@@ -1,7 +1,7 @@
-//! Votes are not logged, so a new leader must arrive at its predecessor's.
+//! Verdicts. Votes are not logged, so a new leader must arrive at its predecessor's. And a stale run of a script must not commit.
 
 use skein_data::{Answer, Rejection, StepError};
-use skein_sim::world::TraceLine;
+use skein_sim::world::{Device, TraceLine};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -38,4 +38,20 @@ fn a_new_leader_repeats_a_vote_at_the_cost_limit_although_an_add_has_passed() ->
         ));
     }
     ensure(were_too_expensive.contains(&true) && were_too_expensive.contains(&false), were_too_expensive)
+}
+
+/// The script's first run is on a follower whose store lags, and sees a sorted set of the right size with the wrong member.
+#[test]
+fn a_script_is_run_again_if_only_the_elements_of_an_array_differ() -> TestResult {
+    let (mut cluster, keys) = (TestCluster::new(settings(1))?, ["z0".to_owned(), "x0".to_owned()]);
+    let run = |cluster: &mut TestCluster, delegate, source| {
+        let ticket = cluster.eval(delegate, source, &keys)?;
+        cluster.run(100 * DELAY_US)?;
+        cluster.committed_after_us(ticket)
+    };
+    run(&mut cluster, "s0a", "return redis.call('ZADD', KEYS[1], 1, 'old')")?;
+    cluster.world.stall(node("s0b")?, Device::Applier, 1_000 * DELAY_US);
+    run(&mut cluster, "s0a", "return redis.call('ZADD', KEYS[1], 0, 'new')")?;
+    run(&mut cluster, "s0b", "return redis.call('APPEND', KEYS[2], redis.call('ZRANGE', KEYS[1], 0, 0)[1])")?;
+    Ok(cluster.world.check_history()?)
 }
