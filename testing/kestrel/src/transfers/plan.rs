@@ -33,6 +33,8 @@ pub struct Plan {
     pub fault: Option<Fault>,
     /// The most connections that the clients have open together.
     pub connections: usize,
+    /// How many threads run the clients. By default they leave half of the cores to the nodes.
+    pub drivers: Option<usize>,
     /// The most requests that wait for a resend or a connection. Any more that would have to are given up.
     pub backlog: usize,
     /// For how long the clients go on after the last arrival, and for how long the audit then waits for the cluster.
@@ -120,7 +122,18 @@ impl Plan {
     /// A run without faults.
     pub fn new(workload: Workload, rate: u32, duration: Duration) -> Self {
         let (connections, backlog, drain) = (16_000, 16_000, Duration::from_secs(20));
-        Self { workload, seed: 0, rate, capacity: None, duration, fault: None, connections, backlog, drain }
+        Self {
+            workload,
+            seed: 0,
+            rate,
+            capacity: None,
+            duration,
+            fault: None,
+            connections,
+            drivers: None,
+            backlog,
+            drain,
+        }
     }
 
     pub(super) fn validate(&self, shards: usize) -> Result<(), Error> {

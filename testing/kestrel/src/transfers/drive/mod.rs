@@ -93,7 +93,7 @@ pub(super) fn drive(
     tell: ProgressSink,
 ) -> Result<Record, Error> {
     let wanted = (plan.peak_rate() / DRIVER_REQUESTS_PER_S).ceil() as usize + SPARE_DRIVERS;
-    let drivers = wanted.min(cores().div_ceil(2)).min(plan.connections);
+    let drivers = plan.drivers.unwrap_or(wanted.min(cores().div_ceil(2))).min(plan.connections).max(1);
     let counters = &Counters::default();
     let run_driver = |index| {
         // A list that had to grow would stop the driver while it was copied. Pages that stay unused cost nothing.

@@ -83,6 +83,9 @@ pub struct Options {
     /// The most connections that the clients open [default: 16000, or what the limit on open files allows]
     #[arg(long, value_name = "N")]
     connections: Option<usize>,
+    /// How many threads run the clients. Give one for each core that they have to themselves [default: at most half the cores]
+    #[arg(long, value_name = "N")]
+    drivers: Option<usize>,
     /// The most requests that wait for a resend or a connection; more are given up [default: 16000]
     #[arg(long, value_name = "N")]
     backlog: Option<usize>,
@@ -151,6 +154,7 @@ fn run_seed(args: &Args, seed: u64, target: &Target, tell: ProgressSink) -> anyh
     // Linux stops every thread that opens a socket for tens of milliseconds each time that it doubles a process's table
     // of descriptors. Asking for a high one now gets that done before the run.
     fcntl_dupfd_cloexec(std::io::stderr(), plan.connections.min(files).try_into().unwrap_or(0)).ok();
+    plan.drivers = options.drivers;
     plan.backlog = options.backlog.unwrap_or(plan.backlog);
     plan.drain = options.drain.unwrap_or(plan.drain);
     (plan.seed, plan.fault, plan.capacity) = (seed, fault, options.capacity);
