@@ -27,6 +27,7 @@ A few words come up everywhere:
 - [A backlog must drain](backlogs.md)
 - [Retry storms](retry-storms.md)
 - [One age and one deadline](deadlines.md)
+- [Crowds, conflicting scripts, and the burst after a failover](crowds-and-conflicts.md)
 - [What a transaction may cost](cost-limits.md)
 - [Short commands with long replies](replies.md)
 - [A logged verdict stands](logged-verdicts.md)

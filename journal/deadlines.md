@@ -84,3 +84,5 @@ That gave 24,000 a second through many delegates, but **2,900 through one**. A k
 - **Seed 115** takes about 2.4 s, a little over its 2.33. Its capacity now measures a quarter higher, and the old code misses at that rate too.
 - Behind a leader that is cut off, 2 to 6% of the bystanders are late (seeds 17, 26 and 73), as before.
 - A client that times out in less than 0.7 s gets late answers under overload until its node has seen it hang up, and the node forgets that after 2 s.
+
+[Crowds and conflicts](crowds-and-conflicts.md) continues this, and replaces the floor and the additive increase above.
