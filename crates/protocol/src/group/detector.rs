@@ -13,7 +13,7 @@
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Effect, GroupMessage, Mark, NodeId};
+use crate::{Effect, Mark, NodeId};
 
 /// A check opens a connection, which may be encrypted.
 const ROUND_TRIPS_PER_CHECK: u64 = 3;
@@ -108,10 +108,6 @@ impl Group {
         };
         watch.checked_us = Some(cx.monotonic_us);
         cx.mark(Mark::LeaderChecked);
-        if watch.is_idle {
-            // If the heartbeat was lost, the next one would come too late.
-            cx.send(watch.leader, GroupMessage::WakeUp);
-        }
         cx.emit(Effect::CheckAlive { peer: watch.leader, asked_us: cx.monotonic_us });
         // The timeout runs from now, not from the last heartbeat: whatever delayed this replica may have stopped the
         // leader too.

@@ -1,6 +1,6 @@
 //! An idle shard sends few messages, and still replaces a failed leader quickly once somebody needs one.
 
-use skein_protocol::Settings;
+use skein_protocol::{NodeId, Settings};
 use skein_sim::world::Topic;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
@@ -22,6 +22,11 @@ fn marks(cluster: &TestCluster, mark: &str) -> usize {
     cluster.lines.iter().filter(|line| line.text == mark).count()
 }
 
+fn heartbeats(cluster: &TestCluster, follower: NodeId) -> usize {
+    let appends = cluster.lines.iter().filter(|line| line.topic == Topic::Message("append"));
+    appends.filter(|line| line.node == follower && line.text.starts_with("from")).count()
+}
+
 /// Also with a key that has a deadline, and with a dead follower.
 #[test]
 fn an_idle_leader_sends_four_heartbeats_a_second() -> TestResult {
@@ -32,8 +37,7 @@ fn an_idle_leader_sends_four_heartbeats_a_second() -> TestResult {
     cluster.run(10_000 * MS)?;
     // A shard with deadlines logs its time once a second, and then announces the commit.
     for (follower, most) in [(node("s0b")?, 40), (node("s1b")?, 50)] {
-        let appends = cluster.lines.iter().filter(|line| line.topic == Topic::Message("append"));
-        let heartbeats = appends.filter(|line| line.node == follower).count();
+        let heartbeats = heartbeats(&cluster, follower);
         ensure((40..=most).contains(&heartbeats), (follower, heartbeats))?;
     }
     ensure(marks(&cluster, "(LeaderChecked)") == 0, "a check")
@@ -98,16 +102,22 @@ fn waking_a_shard_causes_no_election() -> TestResult {
 
 /// The heartbeat is lost on its way to both followers.
 #[test]
-fn a_lost_heartbeat_causes_no_election() -> TestResult {
+fn a_lost_heartbeat_is_soon_repeated() -> TestResult {
+    let mut losses = 0;
     for phase_ms in (0..250).step_by(5) {
         let mut cluster = idle_for(10_000 + phase_ms)?;
         for follower in ["s0b", "s0c"] {
             cluster.world.cut(node("s0a")?, node(follower)?, 5 * MS);
         }
+        cluster.run(35 * MS)?;
+        if cluster.lines.iter().any(|line| line.text.starts_with("misses from s0a: append")) {
+            losses += 1;
+            ensure(heartbeats(&cluster, node("s0b")?) == 1, phase_ms)?;
+        }
         cluster.run(1_000 * MS)?;
         ensure(marks(&cluster, "(Campaigned)") == 0, phase_ms)?;
     }
-    Ok(())
+    ensure(losses > 0, "no lost heartbeat")
 }
 
 #[test]
