@@ -164,11 +164,6 @@ impl Job {
         self.is_harmless() || self.shards().filter(|&shard| !directory.verify(shard, cx)).count() == 0
     }
 
-    /// Whether one of its shards has been silent for so long that the others would abandon it.
-    fn needs_silent_shard(&self, directory: &Directory, cx: &Context) -> bool {
-        self.shards().any(|shard| directory.silent_us(shard, cx) > cx.timing.patience_us)
-    }
-
     /// Fails with a full shard that would reject the request. If its token is on such a shard, it may have been
     /// answered before, so it becomes a read of that token instead.
     fn fit_full_shards(&mut self, directory: &Directory, cx: &Context) -> Result<(), ShardId> {
@@ -179,14 +174,6 @@ impl Job {
         let lookup = (*shard, Arc::new(Part { token: part.token.clone(), ..Part::default() }.into()));
         (self.parts, self.writes) = (smallvec![lookup], false);
         Ok(())
-    }
-
-    /// The shard whose leader has been suspected for longest.
-    fn suspected(&self, directory: &Directory, cx: &Context) -> Option<ShardId> {
-        self.shards()
-            .filter_map(|shard| Some((directory.suspected_us(shard, cx)?, shard)))
-            .max()
-            .map(|(_, shard)| shard)
     }
 }
 
@@ -318,7 +305,7 @@ impl Delegate {
         for (&sequence, attempt) in &mut self.sent {
             let id = TxnId { sequence, ..first };
             let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.timing.patience_us;
-            if is_old && attempt.job.suspected(directory, cx).is_some() {
+            if is_old && attempt.job.shards().any(|shard| directory.suspected_us(shard, cx).is_some()) {
                 attempt.stranded = true;
                 self.windows.on_ended(&attempt.job, None, cx);
             }

@@ -70,10 +70,6 @@ pub(super) struct Sample {
 }
 
 impl ShardWindow {
-    fn new(cx: &Context) -> Self {
-        Self { size: HEADROOM * cx.settings.limits.least_window, was_empty: true, ..Self::default() }
-    }
-
     fn has_room(&self) -> bool {
         self.in_flight < self.size
     }
@@ -135,7 +131,8 @@ impl ShardWindows {
 
     pub fn on_sent(&mut self, job @ Job { footprint, .. }: &Job, cx: &Context) {
         for shard in job.shards() {
-            let window = self.shards.entry(shard).or_insert_with(|| ShardWindow::new(cx));
+            let size = HEADROOM * cx.settings.limits.least_window;
+            let window = self.shards.entry(shard).or_insert(ShardWindow { size, ..Default::default() });
             window.was_empty |= window.in_flight == 0;
             window.in_flight += footprint.width;
             window.peak = window.peak.max(window.in_flight);

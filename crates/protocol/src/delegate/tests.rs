@@ -166,6 +166,20 @@ fn an_impatient_client_shortens_the_wait_of_those_before_it() {
 }
 
 #[test]
+fn a_sweep_leaves_a_patient_flood_in_its_queue_beside_an_impatient_client() {
+    let (mut rig, cold) = (Rig::new(), request("cold", Op::Delete, &[1, 2]));
+    let flood = rig.submit_many(cold.clone(), 1_000);
+    let (sent, mut sparse) = (rig.in_flight().len(), cold);
+    rig.pass(200);
+    sparse.mark_sparse(true);
+    sparse.mark_impatient();
+    rig.submit(sparse);
+    rig.delegate.sweep_queues(&rig.directory, &mut rig.cx);
+    assert!(rig.delegate.held.is_empty());
+    assert_eq!(rig.delegate.queues.len_of(&Wait::Shard(1)), flood.len() - sent + 1);
+}
+
+#[test]
 fn a_request_that_is_sent_back_keeps_its_place() {
     let mut rig = Rig::warned_of(hot_pair());
     let first = rig.submit(hot_pair());

@@ -83,9 +83,8 @@ impl Delegate {
                 self.refuse(job, wait.refusal(), cx)
             }
             Err(wait @ (Wait::Key(_) | Wait::Shard(_))) => self.queues.push(wait, job, cx),
-            Err(wait) => {
-                self.held.push(Job { was_held: job.was_held || matches!(wait, Wait::Failover(_)), ..job })
-            }
+            Err(Wait::Failover(_)) => self.held.push(Job { was_held: true, ..job }),
+            Err(_) => self.held.push(job),
         }
     }
 
@@ -112,12 +111,14 @@ impl Delegate {
         if self.incarnation.is_none() {
             return Err(Wait::Recovery);
         }
-        if let Some(shard) = job.suspected(directory, cx) {
+        let suspected = job.shards().filter_map(|shard| Some((directory.suspected_us(shard, cx)?, shard)));
+        if let Some((_, shard)) = suspected.max() {
             return Err(Wait::Failover(shard));
         }
         // A retry that went to a silent shard could not be refused until a leader gave it up.
-        let is_silent = job.refusals > 0 && job.needs_silent_shard(directory, cx);
-        if cx.now_us < job.not_before_us || is_silent || !job.may_be_sent(directory, cx) {
+        let is_silent = |shard| directory.silent_us(shard, cx) > cx.timing.patience_us;
+        let must_pause = cx.now_us < job.not_before_us || (job.refusals > 0 && job.shards().any(is_silent));
+        if must_pause || !job.may_be_sent(directory, cx) {
             return Err(Wait::Backoff);
         }
         // What a failover has held is late anyway. Sent all at once, it would make everybody else late too.
@@ -150,8 +151,8 @@ impl Delegate {
             Wait::Backoff | Wait::Refusal => false,
             Wait::Disk(_) => true,
             Wait::Bytes => self.held.len() >= most,
-            Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
             Wait::Shard(shard) => self.windows.is_narrowest(*shard, cx) && self.queues.len_of(wait) >= most,
+            Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
         }
     }
 
@@ -200,17 +201,20 @@ impl Delegate {
             let urgent = queue.older_than(urgent_us, cx).min(URGENT_PER_SWEEP);
             let count = if has_failed { queue.jobs.len() } else { due.max(urgent) };
             cx.count_steps(1 + count);
-            *len -= count;
-            for mut job in queue.jobs.drain(..count) {
+            let mut staying = Vec::new();
+            for (at, mut job) in queue.jobs.drain(..count).enumerate() {
                 // Once clients are seen to hang up, those who came before that was known have probably gone too.
                 if job.footprint.is_sparse {
                     job.deadline_us = job.deadline_us.min(job.arrived_us + allowed_us);
                 }
-                if cx.now_us - job.arrived_us > urgent_us {
+                if at < urgent {
                     job.parts.iter_mut().for_each(|(_, part)| Arc::make_mut(part).is_urgent = true);
                 }
-                self.held.push(job);
+                let leaves = has_failed || at < urgent || *wait == Wait::Refusal || job.is_overdue(cx);
+                if leaves { self.held.push(job) } else { staying.push(job) }
             }
+            *len -= count - staying.len();
+            staying.into_iter().rev().for_each(|job| queue.jobs.push_front(job));
             // Time alone may have opened its window.
             opened.push(wait.clone());
             !queue.jobs.is_empty() || cx.now_us - queue.joined_us < cx.timing.retry_us

@@ -69,7 +69,7 @@ impl StallTimeout {
 
 /// Why a request should not wait at a key.
 #[derive(Clone, Copy)]
-pub(in crate::delivery) struct Backpressure {
+pub(crate) struct Backpressure {
     row: RowId,
     /// When the transaction in doubt at the key last made progress. `None` if the key is only congested.
     stalled_since_us: Option<u64>,
@@ -94,12 +94,7 @@ impl Open {
 
 impl Scheduler {
     /// The key at which an arriving part would wait too long, if any.
-    pub(in crate::delivery) fn backpressure(
-        &self,
-        part: &PreparedPart,
-        store: &impl View,
-        cx: &Context,
-    ) -> Option<Backpressure> {
+    pub fn backpressure(&self, part: &PreparedPart, store: &impl View, cx: &Context) -> Option<Backpressure> {
         if !self.conflicts.has_backpressure() {
             return None;
         }
@@ -117,11 +112,7 @@ impl Scheduler {
         self.doubt_in_the_way(&claims, store).or_else(worst)
     }
 
-    pub(in crate::delivery) fn doubt_in_the_way(
-        &self,
-        claims: &[(RowId, Claim)],
-        store: &impl View,
-    ) -> Option<Backpressure> {
+    fn doubt_in_the_way(&self, claims: &[(RowId, Claim)], store: &impl View) -> Option<Backpressure> {
         claims.iter().find_map(|&(row, ref claim)| {
             let since_us = self.conflicts.in_doubt_since_us(row, claim, &self.overlay, store)?;
             Some(Backpressure { row, stalled_since_us: Some(since_us), refuses: true })
@@ -130,7 +121,7 @@ impl Scheduler {
 
     /// Like `doubt_in_the_way`, for reads of one shard, which may wait longer. They hold nothing elsewhere, and a read
     /// of a hot counter waits for hundreds of adds, of which one is nearly always late.
-    pub(in crate::delivery) fn doubt_before_reads(
+    pub fn doubt_before_reads(
         &self,
         claims: &[(RowId, Claim)],
         store: &impl View,
@@ -141,13 +132,7 @@ impl Scheduler {
     }
 
     /// Tells a request's delegate which of its keys is congested or in doubt.
-    pub(in crate::delivery) fn report(
-        &self,
-        id: TxnId,
-        part: &Part,
-        backpressure: Backpressure,
-        cx: &mut Context,
-    ) {
+    pub fn report(&self, id: TxnId, part: &Part, backpressure: Backpressure, cx: &mut Context) {
         let key = self.overlay.key(backpressure.row);
         let at = part.steps.iter().position(|step| step.key == *key).unwrap_or(part.steps.len()) as u32;
         let stalled_us = backpressure.stalled_since_us.map(|since_us| cx.now_us - since_us);
@@ -155,7 +140,7 @@ impl Scheduler {
     }
 
     /// Applies the three rules.
-    pub(in crate::delivery) fn shed(&mut self, store: &impl View, env: &mut Env) {
+    pub fn shed(&mut self, store: &impl View, env: &mut Env) {
         let patience_us = self.stall_timeout.us(env.cx);
         let (mut in_the_way, mut slow) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
