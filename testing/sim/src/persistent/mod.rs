@@ -205,9 +205,8 @@ impl PersistentPhase<'_> {
         let started_us = self.world.now_us();
         crashed.iter().for_each(|&node| self.world.start(node));
         if fault == PersistentFault::DamageBeforePeerDies {
-            // Until they have recovered, and have acked under a new ballot, the peer's death leaves no majority.
-            while self.victims.iter().any(|&victim| self.world.machine(victim).last_recovered_us < started_us)
-            {
+            // Until they have recovered and are members, the peer's death leaves no majority.
+            while self.victims.iter().any(|&victim| !self.has_rejoined(victim, started_us)) {
                 let is_in_time = self.world.now_us() < started_us + self.patience_us();
                 ensure!(
                     is_in_time,
@@ -221,6 +220,13 @@ impl PersistentPhase<'_> {
             self.kill_for_good();
         }
         Ok(())
+    }
+
+    /// Whether the replica has recovered since `since_us`, and the leader's ballot includes it.
+    fn has_rejoined(&self, node: NodeId, since_us: u64) -> bool {
+        let leader = self.world.leader(self.shard).and_then(|leader| self.world.status(leader));
+        self.world.machine(node).last_recovered_us >= since_us
+            && leader.is_some_and(|leader| !leader.ballot.excluded.contains(node.replica))
     }
 
     /// Makes the victims checkpoint between two writes of the same keys, and their peers after the second. The victims'
