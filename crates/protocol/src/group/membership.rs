@@ -23,7 +23,6 @@
 //! If one does fail, an operator can name the replicas that are up as the **electorate** of the next election. That breaks
 //! rule 2, so the absent members' disks are out of date on who is excluded, and count as rolled back until they rejoin.
 
-use super::lead::Leader;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, MAX_REPLICAS, Mark, NodeId, Replicas};
@@ -35,6 +34,8 @@ use crate::{Ballot, MAX_REPLICAS, Mark, NodeId, Replicas};
 pub(super) struct Silences {
     lasted_us: [u64; MAX_REPLICAS],
     counted_us: u64,
+    /// The peers that have been sent an append since they last answered. The time between heartbeats counts only for these.
+    owing: Replicas,
     /// The sender of the last append, unless this replica has led since.
     last_leader: Option<NodeId>,
 }
@@ -42,6 +43,11 @@ pub(super) struct Silences {
 impl Silences {
     pub fn end(&mut self, peer: NodeId) {
         self.lasted_us[usize::from(peer.replica)] = 0;
+        self.owing = self.owing.without(peer.replica);
+    }
+
+    pub fn on_append_sent(&mut self, peer: NodeId) {
+        self.owing = self.owing.with(peer.replica);
     }
 
     pub fn report_ms(&self) -> [u32; MAX_REPLICAS] {
@@ -50,7 +56,8 @@ impl Silences {
 
     pub fn adopt(&mut self, leader: NodeId, lasted_ms: [u32; MAX_REPLICAS], cx: &Context) {
         let lasted_us = lasted_ms.map(|lasted_ms| u64::from(lasted_ms) * 1_000);
-        *self = Self { lasted_us, counted_us: cx.now_us, last_leader: Some(leader) };
+        *self =
+            Self { lasted_us, counted_us: cx.now_us, owing: Replicas::default(), last_leader: Some(leader) };
     }
 
     /// Any message from the last leader ends its silence. Other replicas must answer an append, because they may be
@@ -61,11 +68,9 @@ impl Silences {
         }
     }
 
-    fn count(&mut self, leader: &Leader, cx: &Context) {
-        let passed_us = cx.now_us - std::mem::replace(&mut self.counted_us, cx.now_us).max(leader.elected_us);
-        cx.peers().for_each(|peer| {
-            self.lasted_us[usize::from(peer.replica)] += passed_us.min(leader.silent_us(peer, cx))
-        });
+    fn count(&mut self, elected_us: u64, cx: &Context) {
+        let passed_us = cx.now_us - std::mem::replace(&mut self.counted_us, cx.now_us).max(elected_us);
+        self.owing.iter().for_each(|peer| self.lasted_us[usize::from(peer)] += passed_us);
         self.end(cx.me);
         self.last_leader = None;
     }
@@ -105,7 +110,7 @@ impl Group {
         let Phase::Leader(leader) = &self.phase else { return };
         let (ballot, timing) = (self.hard.promised, &cx.timing);
         let (mut silent, mut answering) = (Replicas::default(), 1);
-        self.silences.count(leader, cx);
+        self.silences.count(leader.elected_us, cx);
         for peer in cx.peers().filter(|peer| ballot.includes(peer.replica)) {
             if self.silences.lasted_us[usize::from(peer.replica)] > timing.exclusion_us {
                 silent = silent.with(peer.replica);

@@ -223,6 +223,19 @@ fn a_follower_that_was_cut_off_or_paused_does_not_blame_its_leader() -> TestResu
     Ok(())
 }
 
+/// s0c cannot ack, because it waits for s0b. But it answers every heartbeat, however far apart those are.
+#[test]
+fn the_time_between_idle_heartbeats_is_no_silence() -> TestResult {
+    let mut settings = settings(1);
+    settings.timing.idle_heartbeat_us = 2 * settings.timing.exclusion_us;
+    let mut cluster = TestCluster::new(settings)?;
+    cluster.world.cut(node("s0b")?, node("s0c")?, 60_000 * DELAY_US);
+    cluster.world.crash(node("s0c")?, 0);
+    cluster.world.start(node("s0c")?);
+    cluster.run(40_000 * DELAY_US)?;
+    ensure(!has_excluded(&cluster), "an exclusion")
+}
+
 fn has_excluded(cluster: &TestCluster) -> bool {
     cluster.lines.iter().any(|line| line.text.starts_with("(Excluded"))
 }

@@ -159,6 +159,7 @@ impl Group {
 
     /// Sends a follower the latest round, with all the blocks that it has not been sent.
     pub(super) fn push(&mut self, peer: NodeId, listeners: &[NodeId], cx: &mut Context) {
+        self.silences.on_append_sent(peer);
         let leader = self.leader();
         let (round, tail) = (leader.round, leader.sent);
         let progress = &mut leader.replicas[usize::from(peer.replica)];
