@@ -102,3 +102,24 @@ If *all* disks of a shard are rolled back, only other shards can tell. Their lea
 ## What is not covered
 
 Rot in the very last save before a crash [looks like a torn write](log-on-disk.md), and so is a rollback of one save. At *r* = 0, or after the statement, it can lose a commit if the other replica that has it is away. Treating every torn write as a possible rollback would make *r* = 0 wait after the power cuts that it is meant for.
+
+## Evidence
+
+A unit test in `census.rs` compares the inequality with a search over all quorums and all choices of old disks, for every mix of answers and exclusions. It finds no missed quorum, and no wait that a quorum does not explain.
+
+`testing/sim/tests/sim/tolerance.rs` commits a write on a bare majority and cuts the power, at each of the five settings. With as many old disks as promised the write survives. With one more it is lost, at every setting. Ten new mutants each break one rule, and
+the seeds also catch the one that allows for an old disk too few. The shrinking of the respondents has no mutant of its own: epochs make a recovery notice the same restarts, as they [did for the second asking](epochs.md#evidence).
+
+Each seed now draws a tolerance, and rolls back as many disks as that allows. An operator changes the setting and confirms disks. A report of a rollback on a sound disk, or of lost commits, fails the seed. 150,000 seeds passed with the first version, and 3,000 with the real storage. So did 30,000
+from a build with mostly five replicas and about three times the faults, all of the kinds that matter here. In those, 4,029 recoveries rested on a confirmation, and 611 elections on an electorate.
+
+Every cell of the manual's table runs on real processes, and one column under audited load. All cells passed once under that load too.
+
+## What the tests found
+
+- **Slow disks made a recovery start over for ever.** A round with a fence was given one second, but an answer waits for two saves, each of which may take almost that. Every new attempt raised a new fence, which ended the peers' election. The old code had
+  the same limit. It showed when idle heartbeats shifted the timing of an older test. A round now gets as long as a candidate does.
+- **An idle leader excluded a replica that answered every heartbeat**, if that could not ack yet and the heartbeats were further apart than the time to exclude. Real timers are nowhere near that, but the simulator's are. Silence is now counted only while an append is unanswered.
+- **One storage seed killed a peer before a damaged replica had been readmitted**, and then expected the shard to serve. That is the fifth case above, in which it must wait. The scenario meant to wait for the replica to count again, and now does.
+
+I had expected to find safety bugs in the sweeps, and found none. The four that the change would have had were found while writing the proof.
