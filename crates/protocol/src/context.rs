@@ -38,6 +38,10 @@ pub(crate) struct Context {
     pub header: GroupHeader,
     /// The node is about to stop, and should not lead.
     pub leaving: bool,
+    /// A successor is about to take its place, or has. It should not lead either.
+    pub is_draining: bool,
+    /// It does not hold its place yet, and talks only to its predecessor. See `group/handover.rs`.
+    pub is_learner: bool,
     /// The store is far behind the log. If this replica were elected, the shard would wait for the store to catch up.
     pub store_lags: bool,
     /// The end of the cooldown after a complaint: until then this replica is not offered the leadership.
@@ -61,6 +65,8 @@ impl Context {
             me,
             timing: measurements.timing(&settings.timing),
             measurements,
+            is_learner: settings.starts_as_learner,
+            is_draining: false,
             settings,
             now_us: 0,
             monotonic_us: now.monotonic_us,
@@ -86,6 +92,10 @@ impl Context {
         self.now_us < self.cooldown_until_us
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.leaving || self.is_draining
+    }
+
     /// Allows the leader extra time for a request or block of megabytes, which takes a long turn of its event loop.
     pub fn note_bulk(&mut self, bytes: usize) {
         if bytes >= LARGE_BYTES {
@@ -98,9 +108,12 @@ impl Context {
         if let Message::Group(header, _) = &mut message {
             *header = GroupHeader { time: self.shard_clock.read(self.monotonic_us), ..self.header.clone() };
         }
-        if to == self.me {
+        if to == self.me && matches!(message, Message::Group(..)) {
+            // This is for its predecessor or its successor.
+            self.effects.push_back(Effect::Send(to, message));
+        } else if to == self.me {
             self.loopback.push_back(message);
-        } else {
+        } else if !self.is_learner {
             self.send_waiting(to);
             let ping = self.measurements.ping(&message, self.now_us, &self.settings.timing);
             self.effects.push_back(Effect::Send(to, message));

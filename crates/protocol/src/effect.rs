@@ -16,7 +16,7 @@ pub type Ticket = u64;
 /// order asked; everything else may take its time.
 #[derive(Clone, Debug)]
 pub enum Effect {
-    /// Send a message to another node.
+    /// Send a message to another node. One to the replica's own id is for its predecessor or its successor.
     Send(NodeId, Message),
     /// Ask a peer's process whether it runs, in a way that does not need its event loop. If it answers, however late, call
     /// [`handle_alive`](crate::Replica::handle_alive).
@@ -125,6 +125,10 @@ pub enum Event {
     DiskLoss(DiskLoss),
     /// It has found that a shard has lost committed blocks.
     LogRegression(LogRegression),
+    /// The learner is taking its predecessor's place. The host should tell the other nodes where this replica now is.
+    Promoted,
+    /// It has handed its place over. The host should stop once [`Status::has_successor`](crate::Status) is false.
+    Retired,
     /// It has won an election.
     Elected(Ballot),
     /// It has stopped leading under this ballot.

@@ -79,5 +79,5 @@ pub use replica::Replica;
 pub use save::{Receipt, Save};
 pub use settings::{Limits, Order, Settings, Timing};
 pub use shard_clock::TimeReading;
-pub use status::{DiskLoss, LogRegression, Role, Shortfall, Stall, Status, Waiting};
+pub use status::{DiskLoss, LearnerState, LogRegression, Role, Shortfall, Stall, Status, Waiting};
 pub use time::Now;

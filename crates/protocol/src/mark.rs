@@ -41,6 +41,12 @@ marks! {
     GaveWayToComplaint,
     /// A replica learned that a peer's server has been replaced.
     SuccessorMet,
+    /// A learner began to take its predecessor's place.
+    LearnerPromoted,
+    /// A server handed its place over to a learner.
+    Retired,
+    /// A promoted learner counted its predecessor's answer in its recovery.
+    RecoveredThroughPredecessor,
     /// A replica ignored a message that was from, or for, another generation.
     WrongGeneration,
     /// A replica ignored a message from a peer whose disk is empty, or belongs to another history of the shard.

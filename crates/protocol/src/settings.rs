@@ -36,6 +36,8 @@ pub struct Settings {
     pub rollback_tolerance: u8,
     /// This server's own generation. No two servers of one replica may ever have the same.
     pub generation: Generation,
+    /// Whether this server starts as a non-voting learner, which copies from the one that it is to replace.
+    pub starts_as_learner: bool,
     /// Which transactions wait for one another.
     pub order: Order,
     /// How long tokens are kept.
@@ -62,6 +64,7 @@ impl Settings {
             replicas,
             rollback_tolerance: (replicas / 2).min(1),
             generation: 0,
+            starts_as_learner: false,
             order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
             reservation_us: 100 * MS,
@@ -110,6 +113,8 @@ pub struct Timing {
     pub quorum_us: u64,
     /// A replica that does not answer its leader for this long is excluded, so that its peers can restart without it.
     pub exclusion_us: u64,
+    /// How long a promoted learner gives its predecessor to transfer leadership and drain its clients.
+    pub drain_us: u64,
     /// The retry interval of messages that a whole shard waits for, such as pre-votes.
     pub probe_us: u64,
     /// How long to wait for an answer before asking again, or suspecting the leader that was asked.
@@ -147,6 +152,7 @@ impl Default for Timing {
             election_us: 150 * MS,
             quorum_us: 1_000 * MS,
             exclusion_us: 7_000 * MS,
+            drain_us: 2_000 * MS,
             probe_us: 10 * MS,
             retry_us: 50 * MS,
             patience_us: 12 * MS,

@@ -18,6 +18,10 @@ pub struct Status {
     pub stall: Option<Stall>,
     /// Whether it has had no leader for far longer than a failover takes. It cannot tell whether it is cut off or its shard is down.
     pub is_cut_off: bool,
+    /// Whether a successor copies from it, or still needs its answers.
+    pub has_successor: bool,
+    /// Whether a successor is about to take its place, or has.
+    pub is_draining: bool,
     /// The ballot that it has promised.
     pub ballot: Ballot,
     /// The history of the shard that its disk belongs to, if any.
@@ -174,6 +178,22 @@ pub enum Waiting {
     Initialization,
     /// Its disk belongs to another history of the shard than the disks of these peers.
     Foreign(Vec<NodeId>),
+    /// It is a learner, and waits to be promoted.
+    Learner(LearnerState),
+}
+
+/// How far a learner has come with copying from its predecessor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LearnerState {
+    /// The predecessor does not answer.
+    NoAnswer,
+    /// It is copying a snapshot or the log.
+    Copying,
+    /// It has all the committed data, and keeps up.
+    CaughtUp,
+    /// It takes over as soon as the predecessor has had time to drain its clients.
+    Promoted,
 }
 
 /// Why the peers that have answered a recovering replica are not enough.
@@ -207,6 +227,13 @@ impl Waiting {
                 names(peers)
             ),
             Self::Log(peer) => format!("copying the log of {}", name(*peer)),
+            Self::Learner(state) => match state {
+                LearnerState::NoAnswer => "learner; no answer from the server that it is to replace",
+                LearnerState::Copying => "learner; copying from the server that it is to replace",
+                LearnerState::CaughtUp => "learner; caught up, and waiting for `skein replace` to promote it",
+                LearnerState::Promoted => "learner; promoted, and waiting for the old server to drain its clients",
+            }
+            .into(),
             Self::Snapshot => "copying a snapshot".into(),
             Self::Store => "replaying its log".into(),
             Self::Operator => {

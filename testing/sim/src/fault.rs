@@ -17,6 +17,8 @@ enum_with_all! {
         Replace,
         /// The node is replaced by two new servers at once, and both run.
         ReplaceTwice,
+        /// A learner copies from the node, and is then promoted, caught up or not. Either may restart meanwhile.
+        ReplaceByLearner,
         /// The node is started on a second machine, from an empty disk or an earlier copy. The first keeps running, and
         /// still gets some of the traffic.
         Duplicate,

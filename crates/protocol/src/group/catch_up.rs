@@ -34,7 +34,11 @@ impl Group {
         };
         // Keep the log until the peer has caught up. What accumulates during a long snapshot copy takes a while to
         // fetch, and if it were dropped meanwhile, the peer would need one snapshot after another.
-        if self.is_serving_snapshot(cx) || matches!(answer, GroupMessage::TooFarBehind { .. }) {
+        // A learner goes on fetching after it has caught up.
+        let is_catching_up = from != cx.me || after[0].index < self.checkpointed;
+        if (self.is_serving_snapshot(cx) && is_catching_up)
+            || matches!(answer, GroupMessage::TooFarBehind { .. })
+        {
             self.serving_snapshot_until_us = cx.now_us + 4 * cx.timing.quorum_us;
         }
         cx.send(from, answer);
@@ -135,7 +139,11 @@ impl Group {
     pub(super) fn trim(&mut self, cx: &Context) {
         let (limits, serving_snapshot) = (&cx.settings.limits, self.is_serving_snapshot(cx));
         let stretch = if serving_snapshot { 4 } else { 1 };
-        let mut unneeded = if serving_snapshot { 0 } else { self.everyone_holds.min(self.checkpointed) };
+        let mut unneeded = if serving_snapshot {
+            0
+        } else {
+            self.everyone_holds.min(self.handover.successor_holds()).min(self.checkpointed)
+        };
         // The log is dropped one checkpoint at a time.
         for (&index, spanned) in self.checkpoints.iter().zip((1..=self.checkpoints.len() as u64).rev()) {
             if self.log.bytes_after(unneeded) > stretch * limits.retained_bytes

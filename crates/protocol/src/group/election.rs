@@ -36,6 +36,7 @@ fn is_majority(peers: u8, cx: &Context) -> bool {
 impl Group {
     /// Reacts at once to a broken connection with a peer, instead of waiting for a timeout.
     pub fn on_peer_lost(&mut self, peer: NodeId, cx: &mut Context) {
+        self.on_peer_lost_in_handover(peer, cx);
         let Phase::Follower(follower) = &mut self.phase else { return };
         match self.hard.promised.owner {
             Some(leader) if leader == peer.replica => {

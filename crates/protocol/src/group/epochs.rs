@@ -38,6 +38,9 @@ impl Group {
 
     /// Merges the epochs that came with a message, and returns whether to accept the message.
     pub fn meet(&mut self, from: NodeId, theirs: Epochs, cx: &mut Context) -> bool {
+        if self.is_outside_group(cx) {
+            return false;
+        }
         if theirs == self.hard.epochs {
             return true;
         }
@@ -72,6 +75,7 @@ impl Group {
                 continue;
             }
             self.set_epochs(self.hard.epochs.with(peer, heard), cx);
+            self.handover.displaced_epochs[usize::from(peer.replica)] = self.incarnation.map(|_| known);
             if let Phase::Recovering(recovery) = &mut self.phase {
                 recovery.discard_answer_of(peer, cx);
             }

@@ -89,7 +89,7 @@ impl Group {
     /// Whether it could win an election at all.
     pub(super) fn can_campaign(&self, cx: &Context) -> bool {
         let is_voter = !self.non_voters(cx).contains(cx.me.replica);
-        is_voter && !self.awaiting_snapshot && !self.log_hangs(cx) && !cx.leaving
+        is_voter && !self.awaiting_snapshot && !self.log_hangs(cx) && !cx.is_leaving()
     }
 
     pub(super) fn fitness(&self, cx: &Context) -> Fitness {
@@ -108,7 +108,7 @@ impl Group {
     pub(super) fn gives_way_to(&self, cx: &Context) -> Option<Fitness> {
         let serves = self.start().is_some_and(|start| self.store.applied >= start) && !self.is_congested(cx);
         let patience_us = if serves { STALL_QUORUMS * cx.timing.quorum_us } else { cx.timing.quorum_us };
-        if cx.leaving || self.log_hangs(cx) {
+        if cx.is_leaving() || self.log_hangs(cx) {
             Some(Fitness::Behind)
         } else {
             // Where all stores are slow, one that has just moved a little is no better than this one.

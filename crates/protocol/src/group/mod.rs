@@ -25,6 +25,7 @@ mod election;
 mod epochs;
 mod follow;
 mod full_disks;
+mod handover;
 mod health;
 mod idle;
 mod lead;
@@ -45,6 +46,7 @@ use self::detector::CheckLateness;
 use self::election::Candidate;
 use self::follow::Follower;
 use self::full_disks::FullDisks;
+use self::handover::Handover;
 use self::health::StoreProgress;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
@@ -93,6 +95,7 @@ pub(crate) struct Group {
     silences: Silences,
     /// When it last led or followed as a member of the ballot. `None` once it has stepped down for lack of a quorum.
     had_leader_us: Option<u64>,
+    handover: Handover,
     /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
     unsafe_recovery: Option<Replicas>,
     /// An operator has stated that this process did not start from an old copy of its disk.
@@ -142,6 +145,7 @@ impl Group {
             took_over_us: None,
             silences: Silences::default(),
             had_leader_us: Some(0),
+            handover: Handover::new(cx),
             unsafe_recovery: None,
             is_confirmed: false,
             electorate: None,
@@ -151,7 +155,11 @@ impl Group {
             save_time: SaveTime::default(),
             noise: CheckLateness::default(),
         };
-        group.take_epoch_above(stored.hard.epochs.of(cx.me), cx);
+        if group.is_retired(cx) {
+            cx.report(Event::Retired);
+        } else {
+            group.take_epoch_above(stored.hard.epochs.of(cx.me), cx);
+        }
         group.adopt_checkpoint(checkpoint);
         group
     }
@@ -227,7 +235,7 @@ impl Group {
             GroupMessage::TooFarBehind { base } => self.on_too_far_behind(from, base, cx),
             GroupMessage::NeedCheckpoint(index) => self.checkpoint_needed = self.checkpoint_needed.max(index),
             GroupMessage::Append(append) => self.on_append(from, append, cx),
-            GroupMessage::Superseded => {}
+            GroupMessage::Superseded | GroupMessage::FetchAsLearner { .. } => {}
             _ if matches!(self.phase, Phase::Recovering(_)) => {}
             GroupMessage::CannotAck(ballot) => self.on_cannot_ack(from, ballot, cx),
             GroupMessage::PreVote { tail } => {
@@ -248,7 +256,9 @@ impl Group {
     /// Acts on the timers.
     pub fn tick(&mut self, cx: &mut Context) {
         self.count_leaders_silence(cx);
+        self.tick_handover(cx);
         match self.phase {
+            _ if self.is_outside_group(cx) => {}
             Phase::Recovering(_) => self.tick_recovery(cx),
             Phase::Follower(_) => self.tick_follower(cx),
             Phase::Candidate(_) => self.tick_candidate(cx),
@@ -296,6 +306,7 @@ impl Group {
     /// When [`Group::tick`] or [`Group::flush`] next has something to do.
     pub fn wake_us(&self, cx: &Context) -> u64 {
         let phase_us = match &self.phase {
+            _ if self.is_outside_group(cx) => cx.now_us + cx.timing.probe_us,
             Phase::Recovering(_) | Phase::Candidate(_) => cx.now_us + cx.timing.probe_us,
             Phase::Follower(follower) => follower.wake_us(cx),
             Phase::Leader(leader) => leader.wake_us(cx),

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::Epoch;
 use crate::{Ballot, Block, BootId, HardState, Index, MAX_REPLICAS, NodeId, Position};
 
 /// A report from a node that can reach a follower of this shard, but not its leader.
@@ -30,6 +31,13 @@ pub enum GroupMessage {
         after: [Position; 2],
         /// Set by a recovering replica, which may ask any peer and is answered with `Blocks`.
         nonce: Option<u64>,
+    },
+    /// From a learner to its predecessor, which answers as it would a recovering replica's `Fetch`.
+    FetchAsLearner {
+        /// The end of the learner's log.
+        after: Position,
+        /// The learner has been promoted, so the predecessor should transfer leadership and drain its clients.
+        drain: bool,
     },
     /// The answer to a recovering replica's `Fetch`.
     Blocks {
@@ -140,6 +148,8 @@ pub struct PeerState {
     pub trust: Trust,
     /// All this is on its disk. One whose log is slow or hangs answers from memory first.
     pub saved: bool,
+    /// The epoch that the asker's own displaced, if the sender has been running since before that.
+    pub(crate) displaced_epoch: Option<Epoch>,
 }
 
 /// How sure it is that a complete disk has forgotten nothing, from least to most.

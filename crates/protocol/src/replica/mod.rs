@@ -203,6 +203,11 @@ impl Replica {
         self.cx.leaving = true;
     }
 
+    /// Has a learner take its predecessor's place. This cannot be undone, and does nothing to any other replica.
+    pub fn promote(&mut self) {
+        self.group.promote(&self.cx);
+    }
+
     /// Tells a replica with an empty disk that its shard is new. Returns the disk's origin, unless it is copying.
     /// The caller must have seen that every log of the shard is empty, and give all its replicas the same `origin`.
     pub fn initialize(&mut self, origin: Origin) -> Option<Origin> {
@@ -329,7 +334,12 @@ impl Replica {
 
     /// A summary of the replica's state.
     pub fn status(&self) -> Status {
-        let (role, waiting) = match self.group.waiting(&self.cx) {
+        let (role, waiting) = match self
+            .group
+            .learner_state(&self.cx)
+            .map(Waiting::Learner)
+            .or_else(|| self.group.waiting(&self.cx))
+        {
             Some(waiting) => (Role::Recovering, Some(waiting)),
             None if self.scheduler.is_some() => (Role::Leader, None),
             None if self.is_replaying() => (Role::Recovering, Some(Waiting::Store)),
@@ -340,6 +350,8 @@ impl Replica {
             waiting,
             stall: self.group.stall(&self.cx),
             is_cut_off: self.group.is_cut_off(&self.cx),
+            has_successor: self.group.has_successor(),
+            is_draining: self.cx.is_draining,
             ballot: self.group.promised(),
             origin: self.group.saved().origin,
             former_origin: self.group.saved().former_origin,

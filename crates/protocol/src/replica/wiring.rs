@@ -34,6 +34,8 @@ impl Replica {
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
             // These are repeated anyway, and losing one says nothing about who leads.
             Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong(..)) => {}
+            // The link with a predecessor or a successor says nothing about who leads either.
+            Input::Unsent(peer, _) | Input::PeerLost(peer) if peer == cx.me => {}
             Input::Unsent(to, message) => {
                 self.directory.lose(to, cx);
                 if let Message::Request(Request::Part { id, .. }) = message {
@@ -61,6 +63,9 @@ impl Replica {
         let cx = &mut self.cx;
         let is_peer = from.shard == cx.me.shard;
         match message {
+            Message::Group(header, message) if from == cx.me => {
+                self.group.receive_from_counterpart(&header, message, cx)
+            }
             Message::Group(header, message) if is_peer => self.receive_from_peer(from, header, message),
             Message::DiskFull if is_peer => self.group.on_disk_full(from, cx),
             Message::Group(..) | Message::DiskFull => {}

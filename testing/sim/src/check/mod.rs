@@ -218,6 +218,8 @@ impl Checkers {
             | Event::DiskLoss(_)
             | Event::LogRegression(_)
             | Event::Superseded
+            | Event::Promoted
+            | Event::Retired
             | Event::SteppedDown(_) => Ok(()),
         }
     }

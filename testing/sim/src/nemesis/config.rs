@@ -41,7 +41,11 @@ pub(super) const USUAL_TIMERS_TICK_US: u64 = 4_000;
 pub(super) fn fit_to_real_disks(settings: &mut Settings, tick_us: u64) {
     let timing = &mut settings.timing;
     if tick_us == USUAL_TIMERS_TICK_US {
-        *timing = Timing { preferred_leader_us: timing.preferred_leader_us, ..Timing::default() };
+        *timing = Timing {
+            preferred_leader_us: timing.preferred_leader_us,
+            drain_us: timing.drain_us,
+            ..Timing::default()
+        };
     }
     // A run must be able to wait for an exclusion.
     timing.exclusion_us = timing.exclusion_us.min(7 * timing.quorum_us);
@@ -66,6 +70,7 @@ fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
         election_us,
         quorum_us: election_us + ticks(&[10, 60, 150]),
         exclusion_us: election_us + ticks(&[0, 10, 40, 10_000]),
+        drain_us: ticks(&[0, 4, 20]),
         probe_us: ticks(&[5, 10]),
         retry_us: ticks(&[6, 12, 30]),
         patience_us: ticks(&[3, 8, 30]),

@@ -32,6 +32,7 @@ impl Nemesis {
                 world.start(node);
                 self.replace(node, node, for_us, world);
             }
+            Fault::ReplaceByLearner => self.start_learner(node, leader, for_us, world),
             Fault::Duplicate => self.start_duplicate(node, leader, for_us, world),
             Fault::Stop => {
                 world.leave(node);
@@ -242,6 +243,30 @@ impl Nemesis {
             let percents = self.plan_overlap(node, for_us, world);
             world.replace(node, percents);
         }
+    }
+
+    fn start_learner(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+        if world.settings.replicas == 1 {
+            return;
+        }
+        let (node, copy_us) = (self.rng.pick(&[node, leader]), self.ticks(&[2, 20, 20, 40]));
+        world.start_learner(node);
+        self.plan(world, copy_us, Action::PromoteLearner(node, for_us));
+        if self.rng.percent(30) {
+            let after_us = self.rng.up_to(2 * copy_us + world.settings.timing.drain_us);
+            self.plan(world, after_us, Action::RestartSpare(node.shard));
+        }
+    }
+
+    /// The old server may be lost at any moment after this, so the shard must be able to spare its disk.
+    pub(super) fn promote_learner(&mut self, node: NodeId, for_us: u64, world: &mut World) {
+        if !world.has_learner(node) {
+            return;
+        } else if !self.can_spare_disk(node, world) {
+            return world.stop_predecessor(node.shard);
+        }
+        let percents = self.plan_overlap(node, for_us + world.settings.timing.drain_us, world);
+        world.promote_learner(node, percents);
     }
 
     /// The first process must have recovered. Otherwise it could prevail, and the checkers would watch the wrong disk.

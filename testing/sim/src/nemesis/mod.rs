@@ -89,6 +89,8 @@ enum Action {
     Start(NodeId),
     /// Ends the server that was last replaced in a shard.
     StopPredecessor(ShardId),
+    PromoteLearner(NodeId, u64),
+    RestartSpare(ShardId),
     BackUp,
     RestoreDisk(NodeId, Box<Disk>),
     SetDiskAside(NodeId),
@@ -294,6 +296,8 @@ impl Nemesis {
             Action::InjectDisk(fault, node) => self.inject_disk_fault(fault, node, world),
             Action::Start(node) => world.start(node),
             Action::StopPredecessor(shard) => world.stop_predecessor(shard),
+            Action::PromoteLearner(node, for_us) => self.promote_learner(node, for_us, world),
+            Action::RestartSpare(shard) => world.restart_spare(shard),
             Action::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
             Action::TakeDown(node, for_us) => self.take_down(node, for_us, world),
             Action::Confirm(shard) => self.confirm(shard, world),

@@ -151,6 +151,15 @@ const KNOWN_SEQUENCES: &[fn() -> FaultSequence] = &[
             FaultSequence::new(&[]).inject(Milestone::Proposed, Replace).ask(Milestone::Recovered, Write);
         sequence.inject(Milestone::Multicast, CutFollower).inject(Milestone::Final, CutFromFollowers)
     },
+    // A server hands its place to a learner while a peer is out of reach, and then another one is.
+    || {
+        FaultSequence::new(&[])
+            .inject(Milestone::Proposed, ReplaceByLearner)
+            .ask(Mark::LearnerPromoted, Write)
+            .inject(Mark::Retired, CutFromFollowers)
+            .ask(Mark::RecoveredThroughPredecessor, Write)
+            .inject(Milestone::Final, CutFollower)
+    },
     // Two operators replace the same server, and each successor finds a peer that believes it.
     || {
         let sequence = FaultSequence::new(&[])

@@ -48,6 +48,7 @@ impl World {
             Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, origin, beyond, .. } => {
                 self.trace(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
+                let from = self.counterpart(node, from).unwrap_or(from);
                 // What arrives is as old as the copying was long.
                 let lender = &self.machine(from).disk;
                 let offered = lender.store.clone().filter(|_| lender.log.hard.origin == origin);
@@ -65,6 +66,8 @@ impl World {
                 if event == Event::Recovered {
                     self.process(node).recovered = true;
                     self.machine_mut(node).last_recovered_us = self.now_us;
+                } else if event == Event::Promoted {
+                    self.reroute(node.shard, self.machine(node).percents_after_promotion);
                 } else if event == Event::Superseded {
                     self.schedule(self.conditions.delay_us, node, Local::Superseded);
                 } else if let Event::DiskLoss(loss) = event {

@@ -40,6 +40,10 @@ pub(crate) struct Machine {
     pub(super) rollback_tolerance: u8,
     /// Set on a spare machine, while a server that has been replaced runs there.
     pub(super) predecessor: Option<Predecessor>,
+    /// Its processes start as learners.
+    pub(super) is_learner: bool,
+    /// The traffic that its predecessor gets once it has taken over.
+    pub(super) percents_after_promotion: [u64; 2],
     /// Changes at every start and crash, and is never reused on any machine.
     pub(super) process_id: u32,
     /// The share of its last messages that the last crash took with it.
@@ -162,8 +166,13 @@ impl World {
     pub(super) fn start_replica(&mut self, node: NodeId) {
         let rollback_tolerance = self.rollback_tolerances[usize::from(node.shard)];
         self.machine_mut(node).rollback_tolerance = rollback_tolerance;
-        let generation = self.machine(node).generation;
-        let mut settings = Settings { generation, rollback_tolerance, ..self.settings.clone() };
+        let (me, &Machine { generation, is_learner, .. }) = (self.replica_on(node), self.machine(node));
+        let mut settings = Settings {
+            generation,
+            rollback_tolerance,
+            starts_as_learner: is_learner,
+            ..self.settings.clone()
+        };
         if self.has_real_storage() {
             // Servers stagger their checkpoints, so their tables differ.
             settings.limits.checkpoint_bytes -= self.rng.up_to(settings.limits.checkpoint_bytes / 2);
@@ -173,7 +182,7 @@ impl World {
         let machine = self.machine_mut(node);
         let (checkpoint, store) = machine.disk.store.clone().unzip();
         let mut replica =
-            Replica::new(node, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now);
+            Replica::new(me, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now);
         machine.operator_command.into_iter().for_each(|operator_command| operator_command.give(&mut replica));
         machine.process = Some(Box::new(Process {
             replica: Rc::new(RefCell::new(replica)),

@@ -7,6 +7,7 @@
 mod conditions;
 mod cpu;
 mod host;
+mod learner;
 mod machine;
 mod network;
 mod predecessor;
@@ -125,6 +126,7 @@ enum Input {
     Snapshot(Option<skein_protocol::Checkpoint>),
     HandOver,
     Leave,
+    Promote,
     OperatorCommand,
     ConfirmNotRestored(Option<Replicas>),
     RequestCheckpoint,

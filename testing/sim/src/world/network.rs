@@ -71,8 +71,9 @@ impl World {
     pub(super) fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
         let link = self.link_number(from, to);
         self.links[link].used = true;
+        let receiver = self.counterpart(from, to).unwrap_or(to);
         let lost = self.rng.percent(self.conditions.loss_percent);
-        if (lost || !self.can_reach(from, to)) && self.rng.percent(self.conditions.give_back_percent) {
+        if (lost || !self.can_reach(from, receiver)) && self.rng.percent(self.conditions.give_back_percent) {
             self.coverage.observe(Observation::MessageGivenBack);
             self.trace(from, Topic::Fault, || format!("gets back, for {to:?}: {}", trace::message(&message)));
             let after_us = self.rng.up_to(4 * self.conditions.delay_us);
@@ -111,7 +112,8 @@ impl World {
         let unflushed_percent = self.machine(from).unflushed_percent;
         let died_with_sender =
             self.find_process(from, process_id).is_none() && self.rng.percent(unflushed_percent);
-        let to = self.recipient(to, from.shard != to.shard);
+        let counterpart = self.find_process(from, process_id).and_then(|sender| self.counterpart(sender, to));
+        let to = counterpart.unwrap_or_else(|| self.recipient(to, from.shard != to.shard));
         if died_with_sender || !self.can_reach(from, to) {
             self.lose(from, to, &message);
             return Ok(());

@@ -56,7 +56,8 @@ impl World {
 
     pub(crate) fn stop_predecessor(&mut self, shard: ShardId) {
         self.crash(spare(shard), 0);
-        self.machine_mut(spare(shard)).predecessor = None;
+        let machine = self.machine_mut(spare(shard));
+        (machine.predecessor, machine.is_learner) = (None, false);
     }
 
     /// The replica that a machine takes itself to be.
@@ -76,6 +77,11 @@ impl World {
     /// The machine that runs the process `process_id` of `node`, unless that process has ended.
     pub(super) fn find_process(&self, node: NodeId, process_id: u32) -> Option<NodeId> {
         let moved = Some(spare(node.shard)).filter(|&spare| self.replica_on(spare) == node);
-        [node].into_iter().chain(moved).find(|&machine| self.machine(machine).process_id == process_id)
+        let promoted = self.replicas_of(node.shard).filter(|_| node == spare(node.shard));
+        [node]
+            .into_iter()
+            .chain(moved)
+            .chain(promoted)
+            .find(|&machine| self.machine(machine).process_id == process_id)
     }
 }

@@ -48,7 +48,12 @@ impl Topic {
 
     pub(super) fn of_event(event: &Event) -> Self {
         match event {
-            Event::Recovered | Event::Superseded | Event::Elected(_) | Event::SteppedDown(_) => Self::Group,
+            Event::Recovered
+            | Event::Superseded
+            | Event::Promoted
+            | Event::Retired
+            | Event::Elected(_)
+            | Event::SteppedDown(_) => Self::Group,
             _ => Self::Transaction,
         }
     }
@@ -188,6 +193,8 @@ pub(super) fn event(event: &Event) -> String {
         Event::Superseded => "is superseded".into(),
         Event::DiskLoss(loss) => loss.to_string(),
         Event::LogRegression(regression) => regression.to_string(),
+        Event::Promoted => "takes over".into(),
+        Event::Retired => "retires".into(),
         Event::Recovered => "has recovered".into(),
         Event::Elected(ballot) => format!("is elected under {ballot:?}"),
         Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),

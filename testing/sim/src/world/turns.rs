@@ -262,6 +262,7 @@ impl World {
             Input::HandOver => _ = replica.transfer_leadership(),
             Input::ConfirmNotRestored(electorate) => replica.confirm_not_restored(electorate),
             Input::Leave => replica.leave(),
+            Input::Promote => replica.promote(),
             Input::OperatorCommand => {
                 operator_command.into_iter().for_each(|operator_command| operator_command.give(replica))
             }

@@ -14,6 +14,7 @@ mod failover;
 mod fairness;
 mod five;
 mod full_disks;
+mod handover;
 mod idle;
 mod initialization;
 mod lagging_replicas;

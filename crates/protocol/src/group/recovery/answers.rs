@@ -2,24 +2,49 @@
 
 use super::census::{Census, Disk};
 use crate::context::Context;
+use crate::group::handover;
 use crate::{BootId, HardState, MAX_REPLICAS, Membership, Origin, PeerState, Position, Replicas, Trust};
 
-/// The latest answer of each peer, by its replica number.
+/// The latest answer of each peer, by its replica number. A [predecessor](handover)'s is under this replica's own.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Answers([Option<PeerState>; MAX_REPLICAS]);
+pub(super) struct Answers {
+    latest: [Option<PeerState>; MAX_REPLICAS],
+    /// This replica's number and the size of a majority, once its predecessor has answered.
+    predecessor: Option<(u8, usize)>,
+}
 
 impl Answers {
     pub fn of(&mut self, replica: u8) -> &mut Option<PeerState> {
-        &mut self.0[usize::from(replica)]
+        &mut self.latest[usize::from(replica)]
     }
 
-    pub fn all(&self) -> impl Iterator<Item = (u8, PeerState)> {
-        (0..).zip(self.0).filter_map(|(replica, answer)| Some((replica, answer?)))
+    pub fn record(&mut self, replica: u8, state: PeerState, cx: &Context) {
+        if replica == cx.me.replica {
+            self.predecessor = Some((replica, cx.settings.majority()));
+        }
+        let answer = self.of(replica);
+        let was_saved = answer.is_some_and(|earlier| earlier.saved && earlier.boot_id == state.boot_id);
+        *answer = Some(PeerState { saved: state.saved || was_saved, ..state });
+    }
+
+    /// The answers that count.
+    fn counted(&self) -> [Option<PeerState>; MAX_REPLICAS] {
+        let mut counted = self.latest;
+        if let Some((me, majority)) = self.predecessor
+            && !handover::predecessor_counts(&self.latest, me, majority)
+        {
+            counted[usize::from(me)] = None;
+        }
+        counted
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (u8, PeerState)> + use<> {
+        (0..).zip(self.counted()).filter_map(|(replica, answer)| Some((replica, answer?)))
     }
 
     /// The processes that have answered.
     pub fn boot_ids(&self) -> [Option<BootId>; MAX_REPLICAS] {
-        self.0.map(|answer| answer.map(|peer| peer.boot_id))
+        self.counted().map(|answer| answer.map(|peer| peer.boot_id))
     }
 
     /// The history that this replica belongs to. An empty disk joins the one that has the most complete disks.
@@ -48,7 +73,7 @@ impl Answers {
 
     pub fn census(&self, own: &HardState, trust: Trust, is_confirmed: bool, cx: &Context) -> Census {
         let disk = |hard: &HardState, trust| if hard.complete { Disk::Complete(trust) } else { Disk::Lost };
-        let mut disks = self.0.map(|answer| answer.map_or(Disk::Silent, |_| Disk::Lost));
+        let mut disks = self.latest.map(|answer| answer.map_or(Disk::Silent, |_| Disk::Lost));
         disks[usize::from(cx.me.replica)] = disk(own, trust);
         for (replica, peer) in self.same_origin(own) {
             disks[usize::from(replica)] = disk(&peer.hard, peer.trust);

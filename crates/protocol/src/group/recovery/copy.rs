@@ -93,6 +93,9 @@ impl Group {
             let is_excluded = census.excluded.contains(peer);
             cx.mark(if is_excluded { Mark::RecoveredWithoutExcluded } else { Mark::PeerOverlooked });
         }
+        if recovery.answers.all().any(|(replica, _)| replica == cx.me.replica) {
+            cx.mark(Mark::RecoveredThroughPredecessor);
+        }
         if self.is_confirmed && !census.covers_members(cx.settings.rollback_tolerance) {
             cx.mark(Mark::RecoveredOnConfirmation);
         }

@@ -125,6 +125,18 @@ impl Group {
         self.tick_recovery(cx);
     }
 
+    /// Starts over at once if the recovery has come to depend on `peer`.
+    pub(super) fn recover_without(&mut self, peer: NodeId, cx: &Context) {
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        let is_needed = match recovery.stage {
+            Stage::Copy(_) => recovery.answers.source(&self.hard, self.log.tail()) == Some(peer.replica),
+            _ => recovery.respondents.is_some_and(|all| all[usize::from(peer.replica)].is_some()),
+        };
+        if is_needed {
+            recovery.start_over(cx);
+        }
+    }
+
     fn recovery(&mut self) -> &mut Recovery {
         let Phase::Recovering(recovery) = &mut self.phase else { panic!("the replica is not recovering") };
         recovery
@@ -155,6 +167,7 @@ impl Group {
 
     /// Asks all peers again and again, because one that has answered may since have recovered or been confirmed.
     fn ask_peers(&mut self, cx: &mut Context) {
+        let predecessor = self.handover.predecessor(cx);
         let recovery = self.recovery();
         if recovery.stage != Stage::Probe
             && cx.now_us - recovery.since_us > SAVES_PER_PROMISE * cx.timing.quorum_us
@@ -164,7 +177,7 @@ impl Group {
         }
         if recovery.is_due(cx.timing.heartbeat_us, cx) {
             let question = GroupMessage::Recover { nonce: recovery.nonce, fence: recovery.fence() };
-            cx.peers().for_each(|peer| cx.send(peer, question.clone()));
+            cx.peers().chain(predecessor).for_each(|peer| cx.send(peer, question.clone()));
         }
     }
 
@@ -187,7 +200,8 @@ impl Group {
     pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
         self.observe(fence.unwrap_or_default(), cx);
         let (hard, tail, boot_id, trust) = (self.hard, self.log.tail(), self.boot_id, self.trust());
-        let state = PeerState { hard, tail, boot_id, trust, saved: true };
+        let displaced_epoch = self.handover.displaced_epochs[usize::from(from.replica)];
+        let state = PeerState { hard, tail, boot_id, trust, saved: true, displaced_epoch };
         let answer = |state| GroupMessage::RecoverReply { nonce, state: Box::new(state) };
         self.saving.send_after(from, answer(state));
 
@@ -210,10 +224,10 @@ impl Group {
             Some(Some(boot_id)) if boot_id != state.boot_id => return recovery.start_over(cx),
             _ => {}
         }
-        let answer = recovery.answers.of(from.replica);
-        let was_saved = answer.is_some_and(|earlier| earlier.saved && earlier.boot_id == state.boot_id);
-        *answer = Some(PeerState { saved: state.saved || was_saved, ..state });
-        if recovery.answers.origin(&self.hard) == state.hard.origin {
+        recovery.answers.record(from.replica, state, cx);
+        // A promoted learner's log is always a little behind what its replica has acked.
+        if recovery.answers.origin(&self.hard) == state.hard.origin && self.handover.predecessor(cx).is_none()
+        {
             self.check_own_disk(&state.hard, cx);
         }
     }

@@ -45,12 +45,12 @@ impl World {
         let files = self.volume(node).files.clone();
         files.set_latency(latency_us);
         files.set_fault_rates(FaultRates { uncached, ..files.fault_rates() });
-        let (replicas, storage) = (self.settings.replicas, self.storage());
+        let (me, replicas, storage) = (self.replica_on(node), self.settings.replicas, self.storage());
         let threads = storage.simulation.new_process(files);
         storage.owners.push((node, process_id));
         let (calls, (state, status, leads)) = (storage.calls.clone(), Default::default());
         let host = Arc::new(SimHost {
-            me: node,
+            me,
             process_id,
             replicas,
             started_at: Instant::now(),

@@ -284,7 +284,8 @@ impl World {
 
     /// Returns how long it takes `node` to connect to `peer`, and its end of the connection.
     fn connect(&mut self, node: NodeId, peer: NodeId, transfer: Transfer) -> (Duration, Option<Pipe>) {
-        let (from, peer) = (self.replica_on(node), self.recipient(peer, false));
+        let from = self.replica_on(node);
+        let peer = self.counterpart(node, peer).unwrap_or_else(|| self.recipient(peer, false));
         let delay = Duration::from_micros(self.conditions.delay_us);
         if self.machine(peer).process.is_none() {
             return (2 * delay, None);

@@ -1,0 +1,269 @@
+//! Replacing a server that is alive, without lowering the shard's redundancy.
+//!
+//! The new server, the **successor**, starts as a non-voting **learner**. It talks only to the server that it will replace,
+//! its **predecessor**, and copies that one's snapshot and committed blocks. No other replica hears of it, so until an
+//! operator promotes it, it can be thrown away. The two servers have the same [`NodeId`], and a [`GroupMessage`] that a
+//! replica addresses to itself goes to the other one.
+//!
+//! Once promoted, the successor lets the predecessor drain its clients, and then [recovers](super::recovery) like any replica
+//! that starts. Its higher [epoch](super::epochs) shuts the predecessor out. An ordinary recovery needs the leader's answer,
+//! so the shard would stop if the leader died just then. Instead the predecessor **retires**: it stops voting for good, saves
+//! that with the fence, and answers the recovery too. It has forgotten nothing, so it and the peers that answer can make up
+//! the majority of running replicas that a recovery needs.
+//!
+//! Its answer counts only if it is the last word of its replica. Another process may have started as that replica, from a
+//! copy of its disk, and may have acked blocks that the predecessor never saw. So only these peers count with it:
+//!
+//! - Those that heard of no epoch between the predecessor's and the successor's. An earlier such process has recovered
+//!   through one of them, and a later one is turned away by one of them.
+//! - And that are not excluded in the predecessor's log, because such a process could recover without those.
+//!
+//! If the predecessor does not answer, or does not count, the recovery is an ordinary one that has little left to copy.
+
+use super::{Group, Phase};
+use crate::context::Context;
+use crate::ids::Epoch;
+use crate::{
+    Block, Event, GroupHeader, GroupMessage, Index, LearnerState, MAX_REPLICAS, Mark, NodeId, PeerState,
+    Position,
+};
+
+/// A predecessor forgets a successor that has been silent for this many `quorum_us`.
+const SUCCESSOR_TIMEOUT_QUORUMS: u64 = 2;
+
+/// A replica's state as either side of a handover. Most replicas are neither.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Handover {
+    /// Set while this server is a learner.
+    copying: Option<Copying>,
+    /// This process was a learner, so its predecessor may answer its recovery.
+    is_promoted: bool,
+    /// Set while a successor talks to this server.
+    successor: Option<Successor>,
+    /// For each replica, the epoch that its latest one displaced. `None` unless that happened after this replica recovered.
+    pub displaced_epochs: [Option<Epoch>; MAX_REPLICAS],
+}
+
+/// A learner's progress.
+#[derive(Clone, Debug, Default)]
+struct Copying {
+    /// When the next request for blocks is due.
+    ask_us: u64,
+    /// When the predecessor last answered.
+    heard_us: Option<u64>,
+    /// When the learner last had all that the predecessor knew to be committed.
+    caught_up_us: Option<u64>,
+    /// When an operator promoted it.
+    promoted_us: Option<u64>,
+}
+
+/// A successor as its predecessor sees it.
+#[derive(Clone, Copy, Debug, Default)]
+struct Successor {
+    heard_us: u64,
+    /// The end of its log.
+    tail: Index,
+    /// It has been promoted, and will take over shortly.
+    wants_drain: bool,
+}
+
+impl Handover {
+    pub fn new(cx: &Context) -> Self {
+        Self { copying: cx.is_learner.then(Copying::default), ..Self::default() }
+    }
+
+    /// The predecessor, if it is to be asked in this replica's recovery.
+    pub fn predecessor(&self, cx: &Context) -> Option<NodeId> {
+        self.is_promoted.then_some(cx.me)
+    }
+
+    /// The log after this index must be kept for the successor.
+    pub fn successor_holds(&self) -> Index {
+        self.successor.map_or(Index::MAX, |successor| successor.tail)
+    }
+}
+
+/// Whether the predecessor's answer, which is at `me` in `answers`, counts in its successor's recovery.
+pub(super) fn predecessor_counts(answers: &[Option<PeerState>], me: u8, majority: usize) -> bool {
+    let Some(predecessor) = answers[usize::from(me)] else { return false };
+    let confirms = |replica: u8, peer: &PeerState| {
+        let is_last_process =
+            peer.displaced_epoch.is_some() && peer.displaced_epoch <= predecessor.displaced_epoch;
+        let is_member = replica == me || predecessor.tail.ballot.includes(replica);
+        peer.saved && peer.hard.origin == predecessor.hard.origin && is_last_process && is_member
+    };
+    let confirming =
+        (0..).zip(answers).filter(|(replica, answer)| answer.is_some_and(|peer| confirms(*replica, &peer)));
+    predecessor.saved && confirming.count() >= majority
+}
+
+impl Group {
+    /// Whether it has handed its place over to a successor. That is in the hard state, and so outlasts a restart.
+    pub(super) fn is_retired(&self, cx: &Context) -> bool {
+        self.hard.epochs.of(cx.me).generation > cx.settings.generation
+    }
+
+    /// Whether it neither votes nor hears its peers.
+    pub(super) fn is_outside_group(&self, cx: &Context) -> bool {
+        cx.is_learner || self.is_retired(cx)
+    }
+
+    /// Whether a successor has been heard from lately.
+    pub fn has_successor(&self) -> bool {
+        self.handover.successor.is_some()
+    }
+
+    /// `None` unless it is a learner.
+    pub fn learner_state(&self, cx: &Context) -> Option<LearnerState> {
+        let Copying { heard_us, caught_up_us, promoted_us, .. } = *self.handover.copying.as_ref()?;
+        let is_recent =
+            |at_us: Option<u64>| at_us.is_some_and(|at_us| cx.now_us - at_us <= cx.timing.quorum_us);
+        Some(match () {
+            () if promoted_us.is_some() => LearnerState::Promoted,
+            () if !is_recent(heard_us) => LearnerState::NoAnswer,
+            () if is_recent(caught_up_us) && !cx.store_lags && !self.awaiting_snapshot => {
+                LearnerState::CaughtUp
+            }
+            () => LearnerState::Copying,
+        })
+    }
+
+    /// Has a learner take its predecessor's place, after `drain_us`.
+    pub fn promote(&mut self, cx: &Context) {
+        if let Some(copying) = &mut self.handover.copying {
+            (copying.promoted_us, copying.ask_us) = (copying.promoted_us.or(Some(cx.now_us)), 0);
+        }
+    }
+
+    pub(super) fn tick_handover(&mut self, cx: &mut Context) {
+        let timeout_us = SUCCESSOR_TIMEOUT_QUORUMS * cx.timing.quorum_us;
+        self.handover.successor.take_if(|successor| cx.now_us - successor.heard_us > timeout_us);
+        cx.is_draining = self.is_retired(cx) || self.handover.successor.is_some_and(|it| it.wants_drain);
+
+        let Some(copying) = &mut self.handover.copying else { return };
+        if copying.promoted_us.is_some_and(|promoted_us| cx.now_us - promoted_us >= cx.timing.drain_us) {
+            self.take_over(cx);
+        } else if cx.now_us >= copying.ask_us {
+            copying.ask_us = cx.now_us + 2 * cx.timing.retry_us;
+            let drain = copying.promoted_us.is_some();
+            cx.send(cx.me, GroupMessage::FetchAsLearner { after: self.log.tail(), drain });
+        }
+    }
+
+    /// The point of no return: from here on the successor talks to its peers, and each that hears it ignores the predecessor.
+    fn take_over(&mut self, cx: &mut Context) {
+        (self.handover.copying, self.handover.is_promoted, cx.is_learner) = (None, true, false);
+        let Phase::Recovering(recovery) = &mut self.phase else { unreachable!("a learner does not recover") };
+        recovery.start_over(cx);
+        cx.mark(Mark::LearnerPromoted);
+        cx.report(Event::Promoted);
+    }
+
+    /// A peer that dies in the midst of a handover must cost no more than a failover, so the recovery does not wait for it.
+    pub(super) fn on_peer_lost_in_handover(&mut self, peer: NodeId, cx: &Context) {
+        if self.handover.is_promoted {
+            self.recover_without(peer, cx);
+        }
+    }
+
+    /// Takes in a message from the other server of this replica.
+    pub fn receive_from_counterpart(
+        &mut self,
+        header: &GroupHeader,
+        message: GroupMessage,
+        cx: &mut Context,
+    ) {
+        let sender = header.epochs.of(cx.me);
+        if sender.generation > cx.settings.generation {
+            if header.origin.is_none_or(|origin| Some(origin) == self.hard.origin) {
+                self.receive_from_successor(sender, message, cx);
+            }
+        } else if sender.generation < cx.settings.generation && header.origin.is_some() {
+            self.receive_from_predecessor(header, message, cx);
+        }
+    }
+
+    fn receive_from_successor(&mut self, sender: Epoch, message: GroupMessage, cx: &mut Context) {
+        if matches!(message, GroupMessage::Recover { .. })
+            && self.incarnation.is_some()
+            && !self.is_retired(cx)
+        {
+            self.retire(sender, cx);
+        }
+        // It retires for one process. Any later one must allow for what that one has acked since.
+        let is_retired = self.is_retired(cx);
+        if is_retired && (self.hard.epochs.of(cx.me) != sender || self.incarnation.is_none()) {
+            return;
+        }
+        let mut successor = Successor { heard_us: cx.now_us, ..self.handover.successor.unwrap_or_default() };
+        match message {
+            GroupMessage::FetchAsLearner { after, drain } => {
+                (successor.tail, successor.wants_drain) = (after.index, drain);
+                self.on_fetch(cx.me, [after; 2], Some(0), cx);
+            }
+            GroupMessage::Fetch { after, nonce: nonce @ Some(_) } => self.on_fetch(cx.me, after, nonce, cx),
+            GroupMessage::Recover { nonce, fence } if is_retired => self.on_recover(cx.me, nonce, fence, cx),
+            _ => return,
+        }
+        self.handover.successor = Some(successor);
+    }
+
+    /// The header keeps this process's own epoch, so nothing that it still sends can pass for the successor's.
+    fn retire(&mut self, successor: Epoch, cx: &mut Context) {
+        self.transfer_leadership(cx);
+        self.step_down(cx);
+        self.handover.displaced_epochs[usize::from(cx.me.replica)] = Some(self.hard.epochs.of(cx.me));
+        self.hard.epochs = self.hard.epochs.with(cx.me, successor);
+        cx.mark(Mark::Retired);
+        cx.report(Event::Retired);
+    }
+
+    fn receive_from_predecessor(&mut self, header: &GroupHeader, message: GroupMessage, cx: &mut Context) {
+        if let Some(origin) = header.origin.filter(|_| cx.is_learner && self.hard.origin.is_none()) {
+            self.set_origin(origin, cx);
+        }
+        if header.origin != self.hard.origin {
+            return;
+        }
+        // The origin must be on the disk before any of its data.
+        let may_copy = self.saving.saved().origin == header.origin;
+        match (&mut self.handover.copying, message) {
+            (Some(copying), _) if !may_copy => copying.ask_us = cx.now_us + cx.timing.probe_us,
+            (Some(_), GroupMessage::Blocks { after, blocks, commit, .. }) => {
+                self.copy_committed(after, blocks, commit, cx)
+            }
+            (Some(copying), GroupMessage::TooFarBehind { base }) => {
+                // Asking a peer for a snapshot would tell it of this server.
+                (copying.heard_us, self.snapshot_source) = (Some(cx.now_us), None);
+                self.on_too_far_behind(cx.me, base, cx);
+            }
+            (
+                None,
+                message @ (GroupMessage::RecoverReply { .. }
+                | GroupMessage::Blocks { .. }
+                | GroupMessage::TooFarBehind { .. }),
+            ) if self.handover.is_promoted && self.incarnation.is_none() => self.receive(cx.me, message, cx),
+            _ => {}
+        }
+    }
+
+    /// A learner keeps only committed blocks, so its log is never overwritten, however old an answer is.
+    fn copy_committed(&mut self, after: Position, mut blocks: Vec<Block>, commit: Index, cx: &mut Context) {
+        let old_tail = self.log.tail();
+        blocks.truncate(commit.saturating_sub(after.index) as usize);
+        if after == old_tail
+            && !self.is_congested(cx)
+            && let Some(matched) = self.splice(after, blocks, cx)
+        {
+            self.commit = self.commit.max(commit.min(matched));
+        }
+        let tail = self.log.tail();
+        let Some(copying) = &mut self.handover.copying else { return };
+        copying.heard_us = Some(cx.now_us);
+        if tail.index >= commit {
+            (copying.caught_up_us, copying.ask_us) = (Some(cx.now_us), cx.now_us + cx.timing.probe_us);
+        } else if tail > old_tail {
+            copying.ask_us = 0;
+        }
+    }
+}
