@@ -53,6 +53,12 @@ pub enum Error {
         "{0} is the only replica of its shard, so a successor could copy from nobody; move its data folder instead"
     )]
     NoPeers(String),
+    #[error(
+        "{node} is being replaced by {learner} already; finish that with `skein replace {node}`, or add --cancel"
+    )]
+    HasLearner { node: String, learner: String },
+    #[error("{0} is no longer a learner: another command has promoted or cancelled it")]
+    NoLearner(String),
     #[error("{node} must answer, and does not ({problem}); start it, and try again")]
     MustAnswer { node: String, problem: String },
     #[error(

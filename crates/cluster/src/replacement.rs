@@ -1,9 +1,9 @@
-//! Giving a node's place in the config to a new server.
+//! The changes to a cluster's folder that replace a server.
 //!
-//! That is all there is to a replacement. Nothing changes in the running cluster until the new server starts, and
-//! then it tells the others itself.
+//! A successor is first listed as a **learner**, which can be cancelled. **Promoting** it gives it the node's place in the
+//! config, and cannot be undone. No running node reads these files again: the successor tells the others itself.
 //!
-//! Two operators may appoint a successor at once. In one folder they take turns, and the second finds the node gone.
+//! Two operators may add a successor at once. In one folder they take turns, and the second finds the node gone.
 //! From two copies of it they make **rivals**, which is safe as long as those differ in generation: to the protocol the
 //! lower is then one more predecessor of the higher.
 
@@ -12,62 +12,125 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::time::SystemTime;
 
-use skein_config::{Config, NodeConfig};
+use hyper::Method;
+use skein_config::{Config, LearnerConfig, NodeConfig};
 use skein_protocol::Generation;
 
 use crate::error::Context;
-use crate::{Authority, CONFIG_FILE, Error, addresses, folder, issue_certificate};
+use crate::{
+    Authority, CONFIG_FILE, ClusterStatus, Error, RemoteCluster, addresses, folder, issue_certificate,
+};
 
-/// Two rivals that are appointed in the same second get the same generation once in 268 million times.
-const LOT_BITS: u32 = 28;
+/// Two rivals that are added in the same second get the same generation once in 268 million times.
+const RANDOM_BITS: u32 = 28;
 
-/// Rewrites the cluster.toml in `dir` with a successor for node `id`, and makes its key if the cluster is locked.
+/// How a successor begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// It copies from the old server, and takes its place when it is promoted.
+    AsLearner,
+    /// It takes the place as soon as it starts, and then copies from the other replicas.
+    InPlace,
+}
+
+/// Adds a successor for node `id` to the cluster.toml in `dir`, and issues its certificate if the cluster is locked.
 /// The successor gets three ports of `host` from `port` up, by default the first that follow those in use there.
 /// Its port for cluster-mode clients follows all others.
-pub fn add_successor(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<NodeConfig, Error> {
-    let _turn = fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir)).while_trying_to("lock", dir)?;
-    let mut config = Config::load(dir.join(CONFIG_FILE))?;
-    let (place, old) = config.find(id)?;
-    if config.replicas() == 1 {
-        return Err(Error::NoPeers(id.to_owned()));
-    }
-    let first =
-        port.or(addresses::next_port(config.nodes().map(|(_, node)| node), host)).unwrap_or(old.client.port);
-    let generation = next_generation(old.generation);
-    let mut successor =
-        NodeConfig { generation, ..addresses::node(next_id(old, generation), host, first, 0)? };
-    let nodes = config.nodes().map(|(_, node)| node).chain([&successor]);
-    successor.cluster_port = old.cluster_port.and(addresses::next_port(nodes, host));
-    config.shards[usize::from(place.shard)].nodes[usize::from(place.replica)] = successor.clone();
-    config.validate()?;
+pub fn add_successor(
+    dir: &Path,
+    id: &str,
+    host: &str,
+    port: Option<u16>,
+    start: Start,
+) -> Result<NodeConfig, Error> {
+    edit(dir, |config| {
+        let (place, old) = config.find(id)?;
+        if config.replicas() == 1 {
+            return Err(Error::NoPeers(id.to_owned()));
+        } else if let Some(learner) = config.learner(place) {
+            return Err(Error::HasLearner {
+                node: config.node(place).id.clone(),
+                learner: learner.id.clone(),
+            });
+        }
+        let servers = || config.servers().map(|(_, node)| node);
+        let first = port.or(addresses::next_port(servers(), host)).unwrap_or(old.client.port);
+        let generation = next_generation(old.generation);
+        let mut node =
+            NodeConfig { generation, ..addresses::node(next_id(old, generation), host, first, 0)? };
+        node.cluster_port = old.cluster_port.and(addresses::next_port(servers().chain([&node]), host));
+        match start {
+            Start::AsLearner => {
+                config.learners.push(LearnerConfig { replaces: id.to_owned(), node: node.clone() })
+            }
+            Start::InPlace => {
+                config.shards[usize::from(place.shard)].nodes[usize::from(place.replica)] = node.clone()
+            }
+        }
+        config.validate()?;
+        let authority = Authority::at(dir);
+        if authority.keys_dir().exists() {
+            issue_certificate(&authority, config, &node.id)?;
+        }
+        Ok(node)
+    })
+}
 
-    let authority = Authority::at(dir);
-    if authority.keys_dir().exists() {
-        issue_certificate(&authority, &config, &successor.id)?;
-    }
+/// Gives learner `id` its place in the cluster.toml in `dir`. The learner itself has yet to be told.
+pub fn promote_learner(dir: &Path, id: &str) -> Result<(), Error> {
+    edit(dir, |config| {
+        let LearnerConfig { replaces, node } = take_learner(config, id)?;
+        let (place, _) = config.find(&replaces)?;
+        config.shards[usize::from(place.shard)].nodes[usize::from(place.replica)] = node;
+        Ok(())
+    })
+}
+
+/// Removes learner `id` from the cluster.toml in `dir`. It can do no harm after that, because it never promotes itself.
+pub fn cancel_learner(dir: &Path, id: &str) -> Result<(), Error> {
+    edit(dir, |config| take_learner(config, id).map(drop))
+}
+
+fn take_learner(config: &mut Config, id: &str) -> Result<LearnerConfig, Error> {
+    let at = config.learners.iter().position(|learner| learner.node.id == id);
+    Ok(config.learners.remove(at.ok_or_else(|| Error::NoLearner(id.to_owned()))?))
+}
+
+/// Changes the config under the folder's lock, and keeps `nodes.txt` in step with it.
+fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, Error>) -> Result<T, Error> {
+    let _lock = fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir)).while_trying_to("lock", dir)?;
+    let mut config = Config::load(dir.join(CONFIG_FILE))?;
+    let result = change(&mut config)?;
     folder::save(&config, &dir.join(CONFIG_FILE), dir)?;
     let list = dir.join("nodes.txt");
     if let Ok(text) = fs::read_to_string(&list) {
-        let others = text.lines().filter(|line| line.split(' ').nth(1) != Some(id));
-        let text = others.fold(String::new(), |text, line| text + line + "\n")
-            + &format!("{host} {}\n", successor.id);
-        fs::write(&list, text).while_trying_to("write", &list)?;
+        let mut lines: Vec<_> =
+            config.nodes().map(|(_, node)| format!("{} {}\n", node.client.host, node.id)).collect();
+        lines.sort_by_key(|line| text.find(line).unwrap_or(usize::MAX));
+        fs::write(&list, lines.concat()).while_trying_to("write", &list)?;
     }
-    Ok(successor)
+    Ok(result)
 }
 
-/// The time, so that the later of two successors wins, and then bits that are drawn by lot.
+impl RemoteCluster {
+    /// Tells a learner that the folder has promoted it. This does nothing to a node that has taken its place already.
+    pub fn notify_promotion(&self, learner: &NodeConfig) -> Result<(), Error> {
+        self.call(learner, Method::POST, "/promote", ClusterStatus::TIMEOUT).map(drop)
+    }
+}
+
+/// The time, so that the later of two successors wins, and then random bits.
 fn next_generation(old: Generation) -> Generation {
     let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-    let lot = RandomState::new().hash_one(old) % (1 << LOT_BITS);
-    now_s.max((old >> LOT_BITS) + 1) << LOT_BITS | lot
+    let random = RandomState::new().hash_one(old) % (1 << RANDOM_BITS);
+    now_s.max((old >> RANDOM_BITS) + 1) << RANDOM_BITS | random
 }
 
 /// A successor has a name of its own, so that neither the old machine nor a rival can pass for it by being given its
 /// config.
 fn next_id(old: &NodeConfig, generation: Generation) -> String {
     let stem = old.id.rsplit_once('-').filter(|_| old.generation > 0).map_or(&*old.id, |(stem, _)| stem);
-    format!("{stem}-{:07x}", generation % (1 << LOT_BITS))
+    format!("{stem}-{:07x}", generation % (1 << RANDOM_BITS))
 }
 
 #[cfg(test)]

@@ -69,6 +69,19 @@ pub struct Config {
     pub fault_injection: bool,
     /// The shards, in the order of the slots that they own.
     pub shards: Vec<ShardConfig>,
+    /// The replacements that `skein replace` has begun and not finished.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub learners: Vec<LearnerConfig>,
+}
+
+/// A server that copies from a node in order to replace it. Until it is promoted, no other node knows of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LearnerConfig {
+    /// The id of that node.
+    pub replaces: String,
+    /// The new server.
+    pub node: NodeConfig,
 }
 
 fn default_keep_tokens() -> Duration {
@@ -158,6 +171,10 @@ pub enum ConfigError {
     RepeatedId(String),
     #[error("{address} is used by both {first} and {second}; give each its own port")]
     RepeatedAddress { address: Address, first: String, second: String },
+    #[error(
+        "learner {0} must replace a listed node of a lower generation; leave it as `skein replace` wrote it"
+    )]
+    BadLearner(String),
     #[error("`{setting}` is out of range; {advice}")]
     OutOfRange { setting: &'static str, advice: &'static str },
     #[error("the cluster has no node `{id}`; use one of the ids in its config, such as `{example}`")]
@@ -178,6 +195,7 @@ impl Config {
             one_machine: false,
             fault_injection: false,
             shards,
+            learners: Vec::new(),
         }
     }
 
@@ -201,6 +219,11 @@ impl Config {
     pub fn validate(&self) -> Result<(), ConfigError> {
         self.validate_shape()?;
         self.validate_names()?;
+        for LearnerConfig { replaces, node } in &self.learners {
+            if !self.nodes().any(|(_, old)| old.id == *replaces && old.generation < node.generation) {
+                return Err(ConfigError::BadLearner(node.id.clone()));
+            }
+        }
         let out_of_range = |setting, advice| Err(ConfigError::OutOfRange { setting, advice });
         if self.delay > Duration::from_secs(1) {
             return out_of_range("delay", "use at most 1s");
@@ -248,7 +271,7 @@ impl Config {
     fn validate_names(&self) -> Result<(), ConfigError> {
         let mut ids = HashSet::new();
         let mut addresses = HashMap::new();
-        for (_, node @ NodeConfig { id, .. }) in self.nodes() {
+        for (_, node @ NodeConfig { id, .. }) in self.servers() {
             let plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
             if !plain || !(1..=64).contains(&id.len()) {
                 return Err(ConfigError::BadId(id.clone()));
@@ -292,14 +315,30 @@ impl Config {
         })
     }
 
+    /// Every node, and then every learner with the place that it is to take.
+    pub fn servers(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
+        let learners = self.learners.iter().filter_map(|LearnerConfig { replaces, node }| {
+            Some((self.nodes().find(|(_, old)| old.id == *replaces)?.0, node))
+        });
+        self.nodes().chain(learners)
+    }
+
+    /// The learner that is to replace the node at `place`.
+    pub fn learner(&self, place: NodeId) -> Option<&NodeConfig> {
+        self.learners
+            .iter()
+            .find(|learner| learner.replaces == self.node(place).id)
+            .map(|learner| &learner.node)
+    }
+
     /// The node at `place`.
     pub fn node(&self, place: NodeId) -> &NodeConfig {
         &self.shards[usize::from(place.shard)].nodes[usize::from(place.replica)]
     }
 
-    /// The node called `id`.
+    /// The node or the learner called `id`.
     pub fn find(&self, id: &str) -> Result<(NodeId, &NodeConfig), ConfigError> {
-        self.nodes().find(|(_, node)| node.id == id).ok_or_else(|| {
+        self.servers().find(|(_, node)| node.id == id).ok_or_else(|| {
             // The id may be that of a replaced node, so suggest its successor, whose id has the same prefix.
             let stem = format!("{}-", id.rsplit_once('-').map_or(id, |(stem, _)| stem));
             let akin = self.nodes().map(|(_, node)| node).find(|node| node.id.starts_with(&stem));

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skein_config::ClusterId;
 use skein_data::ShardId;
-use skein_protocol::{DiskLoss, LogRegression, Role};
+use skein_protocol::{DiskLoss, LearnerState, LogRegression, Role};
 
 use crate::latency::LatencyHistogram;
 use crate::origin::Origin;
@@ -26,6 +26,10 @@ pub struct NodeStatus {
     pub ballot: u64,
     /// Why it is still recovering, in words for an operator.
     pub waiting: Option<String>,
+    /// How far it has come, if it is a learner.
+    pub learner: Option<LearnerState>,
+    /// Whether a learner copies from it.
+    pub has_successor: bool,
     /// Which disk operation has stalled, in words for an operator.
     pub stall: Option<String>,
     /// The history of the shard that its disk belongs to. An empty disk has none.

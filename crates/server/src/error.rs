@@ -44,6 +44,11 @@ pub enum Error {
         /// Its address.
         at: Address,
     },
+    /// It has handed its place over to a learner.
+    #[error(
+        "this server has been replaced by its learner; disable its service, and keep its data until that is a follower"
+    )]
+    Retired,
     /// Another process runs as the same node.
     #[error(
         "{id} already runs at {at}, and this process would force it out; check --id and the host, and disable this \

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_disk::{Disk, DiskState, Prefetcher};
-use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Ticket};
+use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Status, Ticket, Waiting};
 
 use crate::clock::{self, thread_cpu_us};
 use crate::error::Error;
@@ -180,6 +180,12 @@ impl EventLoop {
                 self.handles.connector.membership.config.slot_map().shards(),
                 self.peers.traffic(),
             );
+            // A promoted learner that loses its disk starts as a learner again, until a peer tells it otherwise.
+            let is_learner =
+                readings.status.as_ref().is_some_and(|it| matches!(it.waiting, Some(Waiting::Learner(_))));
+            if is_learner && !self.handles.connector.membership.is_learner() {
+                self.replica.promote();
+            }
             *self.handles.stats.loop_stats.lock() = readings;
         }
         if leaders_found {
@@ -205,6 +211,7 @@ impl EventLoop {
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
+            Mail::Promote => self.replica.promote(),
             Mail::Leave => self.replica.leave(),
         }
     }
@@ -230,6 +237,12 @@ impl EventLoop {
                 Effect::Report(Event::Superseded) => {
                     self.handles.shutdown.end(Err(Error::Superseded(membership.own().id.clone())))
                 }
+                Effect::Report(Event::Promoted) => {
+                    tracing::info!("promoted; taking over from its predecessor");
+                    membership.promote();
+                    self.handles.connector.announce(|_| true);
+                }
+                Effect::Report(Event::Retired) => self.handles.connector.end_after_handover(Error::Retired),
                 Effect::Report(Event::Elected(ballot)) => {
                     let name = |replica| membership.config_of(NodeId { replica, ..membership.me }).id;
                     let excluded = ballot.excluded.iter().map(name).reduce(|one, other| one + "," + &other);

@@ -28,7 +28,7 @@ impl DataFolder {
     pub const HERE: &str = ".";
 
     /// Makes the folder at `path` if need be, changes to it, and opens it for the node at `place`.
-    pub fn enter(path: &Path, config: &Config, place: NodeId) -> Result<(Self, DataDir), Error> {
+    pub fn enter(path: &Path, config: &Config, place: NodeId, id: &str) -> Result<(Self, DataDir), Error> {
         use skein_storage::Error::{Io, Refused};
 
         let entered = fs::create_dir_all(path).and_then(|()| {
@@ -36,7 +36,7 @@ impl DataFolder {
             env::set_current_dir(path).map(|()| absolute)
         });
         let path = entered.map_err(|source| Io { path: path.to_owned(), source })?;
-        let (cluster, id) = (config.cluster.to_string(), &config.node(place).id);
+        let cluster = config.cluster.to_string();
         match DataDir::open(Path::new(Self::HERE), &cluster, place.shard, id) {
             Ok(dir) => Ok((Self { path }, dir)),
             Err(Refused { why, .. }) => Err(Refused { path, why }.into()),

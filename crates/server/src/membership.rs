@@ -24,13 +24,15 @@ pub(crate) struct Membership {
     pub me: NodeId,
     /// As it was read at startup. It may name servers that have been replaced since.
     pub config: Config,
+    own: NodeConfig,
     current: RwLock<Arc<Config>>,
     dir: DataDir,
 }
 
 impl Membership {
-    pub fn load(me: NodeId, config: Config, dir: DataDir) -> Self {
-        let membership = Self { me, current: RwLock::new(Arc::new(config.clone())), config, dir };
+    pub fn load(me: NodeId, own: NodeConfig, config: Config, dir: DataDir) -> Self {
+        let current = RwLock::new(Arc::new(Config { learners: Vec::new(), ..config.clone() }));
+        let membership = Self { me, own, current, config, dir };
         // If the note is lost, the first peer to connect supplies the same information.
         membership.merge(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
         membership
@@ -43,7 +45,22 @@ impl Membership {
 
     /// This server's own entry.
     pub fn own(&self) -> &NodeConfig {
-        self.config.node(self.me)
+        &self.own
+    }
+
+    /// The server that this one copies from, if the config has this one as a learner.
+    pub fn predecessor(&self) -> Option<&NodeConfig> {
+        Some(self.config.node(self.me)).filter(|listed| listed.generation < self.own.generation)
+    }
+
+    /// Whether this server has yet to take its place.
+    pub fn is_learner(&self) -> bool {
+        self.config_of(self.me).generation < self.own.generation
+    }
+
+    /// Records that this server has taken its place.
+    pub fn promote(&self) {
+        self.learn(&serde_json::to_vec(&[(self.me, &self.own)]).expect("a config can be encoded"));
     }
 
     /// The server that now acts as `node`, which must be [one of this cluster's](Self::contains).
@@ -64,7 +81,7 @@ impl Membership {
     /// Fails if this server has been replaced.
     pub fn check_not_replaced(&self) -> Result<(), Error> {
         let NodeConfig { id, peer, generation, .. } = self.config_of(self.me);
-        if generation == self.own().generation { Ok(()) } else { Err(Error::Replaced { by: id, at: peer }) }
+        if generation <= self.own.generation { Ok(()) } else { Err(Error::Replaced { by: id, at: peer }) }
     }
 
     /// Merges and saves another node's [`successors`](Self::successors), and returns the entries that changed.

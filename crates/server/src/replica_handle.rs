@@ -52,6 +52,8 @@ pub(crate) enum Mail {
     /// An operator forces the shard to continue without these replicas.
     UnsafeRecover(Origin, Replicas),
     ConfirmNotRestored(Option<Replicas>),
+    /// An operator has this learner take its predecessor's place.
+    Promote,
     /// Asks for the followers' lag, and for the transactions that have waited longer than this.
     Inspect {
         patience_us: u64,

@@ -5,8 +5,10 @@ use skein_protocol::{Limits, NodeId, Settings};
 
 use crate::clock::rough_thread_cpu_us;
 use crate::config::Config;
+use crate::membership::Membership;
 
-pub(crate) fn settings(me: NodeId, config: &Config) -> Settings {
+pub(crate) fn settings(membership: &Membership) -> Settings {
+    let Membership { me, ref config, .. } = *membership;
     // The retained log and the store's unflushed writes are both held in memory.
     let (memory_bytes, usual) = (config.memory.as_u64(), Limits::default());
     let limits = Limits {
@@ -17,7 +19,8 @@ pub(crate) fn settings(me: NodeId, config: &Config) -> Settings {
     let usual = Settings::new(config.slot_map(), config.replicas() as u8);
     Settings {
         timing: if config.one_machine { usual.timing } else { usual.timing.with_own_cores() },
-        generation: config.node(me).generation,
+        generation: membership.own().generation,
+        starts_as_learner: membership.is_learner(),
         rollback_tolerance: config.rollback_tolerance(),
         order: config.delivery,
         limits,

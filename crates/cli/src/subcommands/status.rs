@@ -26,7 +26,10 @@ pub fn run(args: QueryArgs) -> anyhow::Result<()> {
     if args.json {
         return print(&serde_json::to_string_pretty(&status)?);
     }
-    let rows = status.shards.iter().flat_map(|shard| shard.nodes.iter().map(|node| row(shard, node)));
+    let rows = status
+        .shards
+        .iter()
+        .flat_map(|shard| shard.nodes.iter().chain(&shard.learners).map(|node| row(shard, node)));
     print(&format!("{}\n{}{}", table(HEADINGS, rows), warnings(&status), summary(&status)))
 }
 
@@ -73,7 +76,10 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
 
 fn note(shard: &ShardStatus, node: &NodeReport) -> String {
     let disk_loss = node.status.as_ref().and_then(|status| status.disk_loss).map(|loss| loss.to_string());
-    let problem = node.problem.iter().chain(&disk_loss).cloned().collect::<Vec<_>>().join("; ");
+    let has_successor = node.status.as_ref().is_some_and(|status| status.has_successor);
+    let successor = has_successor.then(|| "a learner copies from it".to_owned());
+    let problem =
+        node.problem.iter().chain(&disk_loss).chain(&successor).cloned().collect::<Vec<_>>().join("; ");
     let Some(leader) = shard.leader().and_then(|leader| leader.status.as_ref()) else { return problem };
     if !problem.is_empty() && leader.excluded.contains(&node.id) {
         problem + " (excluded, so its peers can restart without it)"

@@ -16,6 +16,7 @@ mod full_disks;
 mod genuine;
 mod harness;
 mod health;
+mod learners;
 mod like_redis;
 mod limits;
 mod locked;

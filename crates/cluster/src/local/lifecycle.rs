@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use skein_config::NodeConfig;
+use skein_config::{Config, NodeConfig};
 
 use super::process::create_with_folder;
 use super::{LOGS, LocalCluster, RUN, ports};
@@ -123,7 +123,9 @@ impl LocalCluster {
         let data = self.data_dir(id);
         fs::create_dir_all(&data).while_trying_to("create", &data)?;
         self.take_pause_note(id);
-        let config = Some(self.run_file(id, "toml")).filter(|old| old.exists()).unwrap_or(self.config_path());
+        let is_listed = || Config::load(self.config_path()).is_ok_and(|config| config.find(id).is_ok());
+        let old_config = Some(self.run_file(id, "toml")).filter(|old| old.exists() && !is_listed());
+        let config = old_config.unwrap_or(self.config_path());
         let mut command = Command::new(&self.program);
         command.arg("node").arg("--config").arg(config).args(["--id", id, "--data"]).arg(data);
         if self.credentials().is_some() {

@@ -11,7 +11,7 @@
 //! run/s0a.pid     locked for exactly as long as that process lives
 //! run/s0a.lock    held by whoever is starting or stopping the node, or injecting a fault
 //! keys/ …         if it is locked, what `skein init` would have written
-//! run/s0a.toml    the config as it was until the node was replaced
+//! run/s0a.toml    the config as it was before the node's replacement began
 //! ```
 
 mod fault;
@@ -27,7 +27,9 @@ use std::path::{Path, PathBuf};
 use skein_config::Config;
 
 use crate::error::Context;
-use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, folder, origin, replacement};
+use crate::{
+    CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, Start, folder, origin, replacement,
+};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
 pub use ports::Ports;
@@ -97,12 +99,18 @@ impl LocalCluster {
         dir.join(RUN).exists()
     }
 
-    /// Starts a successor for node `id` on new ports, and returns a handle that knows it. This handle goes on knowing
-    /// the old node, which is left as it is.
+    /// Starts a successor in the place of node `id`, on new ports, and returns a handle that knows it. This handle goes on
+    /// knowing the old node, which is left as it is.
     pub fn replace(&self, id: &str, port: Option<u16>) -> Result<Self, Error> {
+        self.start_successor(id, port, Start::InPlace)
+    }
+
+    /// As [`replace`](Self::replace), but the successor may also start as a learner.
+    pub fn start_successor(&self, id: &str, port: Option<u16>, start: Start) -> Result<Self, Error> {
         let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
         let before = Config::load(self.config_path())?;
-        let successor = replacement::add_successor(&self.dir, id, &before.find(id)?.1.client.host, port)?;
+        let successor =
+            replacement::add_successor(&self.dir, id, &before.find(id)?.1.client.host, port, start)?;
         folder::save(&before, &self.run_file(id, "toml"), &self.dir.join(RUN))?;
         let cluster = Self { remote: RemoteCluster::load(&self.dir)?, ..self.clone() };
         cluster.fault(Fault::Restart, &successor.id)?;
@@ -162,7 +170,9 @@ impl LocalCluster {
     /// Queries every node's status. Returns within a second, whatever is down or paused.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
         let mut status = self.remote.status(ClusterStatus::TIMEOUT)?;
-        for node in status.shards.iter_mut().flat_map(|shard| &mut shard.nodes) {
+        for node in
+            status.shards.iter_mut().flat_map(|shard| shard.nodes.iter_mut().chain(&mut shard.learners))
+        {
             node.pid = self.pid(&node.id);
             node.data = Some(self.data_dir(&node.id));
             if node.is_silent && node.pid.is_none() {

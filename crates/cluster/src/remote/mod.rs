@@ -72,9 +72,9 @@ impl RemoteCluster {
         http::call(&node.http, self.credentials.as_ref(), method, path, timeout)
     }
 
-    /// Every node's answer, in the config's order.
+    /// Every node's answer in the config's order, and then every learner's.
     fn ask_all(&self, path: &str, timeout: Duration) -> Result<Vec<Result<Bytes, Error>>, Error> {
-        let addresses = self.config.nodes().map(|(_, node)| node.http.clone()).collect();
+        let addresses = self.config.servers().map(|(_, node)| node.http.clone()).collect();
         http::call_all(addresses, self.credentials.as_ref(), Method::GET, path, timeout)
     }
 }

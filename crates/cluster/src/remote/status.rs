@@ -43,6 +43,9 @@ pub struct ShardStatus {
     pub slots: Vec<[u16; 2]>,
     /// Its replicas, in the config's order.
     pub nodes: Vec<NodeReport>,
+    /// The servers that copy from a replica in order to replace it. Only the cluster's folder knows them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub learners: Vec<NodeReport>,
 }
 
 /// One node, as seen from outside.
@@ -104,12 +107,17 @@ impl ClusterStatus {
             let slots = config.slot_map().slots(id);
             let nodes = shard.nodes.iter().zip(&mut answers);
             let nodes = nodes.map(|(node, answer)| NodeReport::new(config.cluster, node, answer)).collect();
-            let mut shard = ShardStatus { id, slots: vec![[*slots.start(), *slots.end()]], nodes };
+            let mut shard =
+                ShardStatus { id, slots: vec![[*slots.start(), *slots.end()]], nodes, learners: Vec::new() };
             shard.demote_deposed_leaders();
             shard.demote_followers_that_do_not_count();
             shard
         });
-        Self { cluster: config.cluster, shards: shards.collect() }
+        let mut shards: Vec<_> = shards.collect();
+        for ((place, learner), answer) in config.servers().skip(config.nodes().count()).zip(answers) {
+            shards[usize::from(place.shard)].learners.push(NodeReport::new(config.cluster, learner, answer));
+        }
+        Self { cluster: config.cluster, shards }
     }
 
     /// Every node, shard by shard.

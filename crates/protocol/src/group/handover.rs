@@ -24,8 +24,8 @@ use super::{Group, Phase};
 use crate::context::Context;
 use crate::ids::Epoch;
 use crate::{
-    Block, Event, GroupHeader, GroupMessage, Index, LearnerState, MAX_REPLICAS, Mark, NodeId, PeerState,
-    Position,
+    Block, Event, Generation, GroupHeader, GroupMessage, Index, LearnerState, MAX_REPLICAS, Mark, NodeId,
+    PeerState, Position,
 };
 
 /// A predecessor forgets a successor that has been silent for this many `quorum_us`.
@@ -60,6 +60,7 @@ struct Copying {
 /// A successor as its predecessor sees it.
 #[derive(Clone, Copy, Debug, Default)]
 struct Successor {
+    generation: Generation,
     heard_us: u64,
     /// The end of its log.
     tail: Index,
@@ -192,10 +193,16 @@ impl Group {
         }
         // It retires for one process. Any later one must allow for what that one has acked since.
         let is_retired = self.is_retired(cx);
-        if is_retired && (self.hard.epochs.of(cx.me) != sender || self.incarnation.is_none()) {
+        // A learner that was cancelled may still run beside a later one.
+        let is_outdated = self.handover.successor.is_some_and(|later| later.generation > sender.generation);
+        if is_outdated || is_retired && (self.hard.epochs.of(cx.me) != sender || self.incarnation.is_none()) {
             return;
         }
-        let mut successor = Successor { heard_us: cx.now_us, ..self.handover.successor.unwrap_or_default() };
+        let mut successor = Successor {
+            generation: sender.generation,
+            heard_us: cx.now_us,
+            ..self.handover.successor.unwrap_or_default()
+        };
         match message {
             GroupMessage::FetchAsLearner { after, drain } => {
                 (successor.tail, successor.wants_drain) = (after.index, drain);
@@ -232,7 +239,7 @@ impl Group {
             (Some(_), GroupMessage::Blocks { after, blocks, commit, .. }) => {
                 self.copy_committed(after, blocks, commit, cx)
             }
-            (Some(copying), GroupMessage::TooFarBehind { base }) => {
+            (Some(copying), GroupMessage::TooFarBehind { base }) if base.index > self.log.tail().index => {
                 // Asking a peer for a snapshot would tell it of this server.
                 (copying.heard_us, self.snapshot_source) = (Some(cx.now_us), None);
                 self.on_too_far_behind(cx.me, base, cx);

@@ -22,6 +22,7 @@ use crate::clock;
 use crate::monitoring::overview::Overview;
 use crate::monitoring::{Observer, stuck};
 use crate::net::connector::Partition;
+use crate::replica_handle::Mail;
 
 pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener: TcpListener) {
     let router = dashboard::routes()
@@ -37,6 +38,10 @@ pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener
         .route("/reinitialize/{origin}", post(origin::reinitialize))
         .route("/confirm-not-restored", post(origin::confirm_not_restored))
         .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))
+        .route(
+            "/promote",
+            post(async |State(node): State<Arc<Observer>>| node.event_loop.post(Mail::Promote)),
+        )
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<Overview>::default()))
         .layer(from_fn_with_state(node.clone(), probes::wait_for_replica))

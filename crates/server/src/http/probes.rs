@@ -29,6 +29,7 @@ pub(super) async fn readiness(State(node): State<Arc<Observer>>) -> (StatusCode,
         _ if node.shutdown.is_draining() => "stopping".to_owned(),
         _ if is_stalled => "its event loop is stalled".to_owned(),
         None => "starting".to_owned(),
+        Some(Status { is_draining: true, .. }) => "it is being replaced".to_owned(),
         Some(Status { stall: Some(stall), .. }) => stall.to_string(),
         Some(Status { waiting: Some(waiting), .. }) => node.membership.explain(waiting),
         Some(Status { is_cut_off: true, .. }) => {

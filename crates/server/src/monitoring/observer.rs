@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
-use skein_protocol::{Mark, NodeId, Replicas};
+use skein_protocol::{Mark, NodeId, Replicas, Waiting};
 use skein_storage::Quarantined;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -80,6 +80,8 @@ impl Observer {
         NodeStatus {
             role: replica.role,
             waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),
+            learner: if let Some(Waiting::Learner(state)) = replica.waiting { Some(state) } else { None },
+            has_successor: replica.has_successor,
             stall: replica.stall.map(|stall| stall.to_string()),
             ballot: replica.ballot.number(),
             origin: replica.origin.map(Origin),

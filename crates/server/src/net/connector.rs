@@ -23,8 +23,10 @@ use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
 use super::preauth;
 use crate::config::{ClusterId, NodeConfig};
+use crate::error::Error;
 use crate::membership::Membership;
 use crate::shutdown::Shutdown;
+use crate::stats::Stats;
 use crate::worker::Mailbox;
 
 /// Opens every connection. The last byte is the version of the wire format.
@@ -82,6 +84,7 @@ pub(crate) struct Connector {
     /// Takes the connections that carry messages.
     pub links: Mailbox<LinkTask>,
     keys: Option<Arc<Keys>>,
+    stats: Arc<Stats>,
     shutdown: Shutdown,
     partition: AtomicU8,
 }
@@ -92,10 +95,11 @@ impl Connector {
         membership: Arc<Membership>,
         keys: Option<Arc<Keys>>,
         links: Mailbox<LinkTask>,
+        stats: Arc<Stats>,
         shutdown: Shutdown,
     ) -> Self {
         let partition = AtomicU8::new(Partition::None as u8);
-        Self { membership, runtime: Handle::current(), links, keys, shutdown, partition }
+        Self { membership, runtime: Handle::current(), links, keys, stats, shutdown, partition }
     }
 
     pub fn inject(&self, partition: Partition) {
@@ -120,9 +124,15 @@ impl Connector {
         ready(self.open(to, purpose).await?)
     }
 
-    /// Connects to a peer. [`ErrorKind::PermissionDenied`] means that one of the two turned the other away.
+    /// Connects to a peer. This node's own id stands for its predecessor, except in a ping.
+    ///
+    /// [`ErrorKind::PermissionDenied`] means that one of the two turned the other away.
     pub async fn open(self: &Arc<Self>, to: NodeId, purpose: Purpose) -> io::Result<Stream> {
-        let wanted = self.membership.config_of(to);
+        let wanted = match purpose {
+            _ if to != self.membership.me => self.membership.config_of(to),
+            Purpose::Ping => self.membership.own().clone(),
+            _ => self.membership.predecessor().ok_or(ErrorKind::NotConnected)?.clone(),
+        };
         let generations = (self.membership.own().generation, wanted.generation);
         let hello = Hello {
             cluster: self.membership.config.cluster,
@@ -145,7 +155,9 @@ impl Connector {
             let successors =
                 read_frame(&mut stream).await.map(|successors| self.learn_successors(&successors));
             match why.as_slice() {
-                _ if self.membership.config_of(to).generation != wanted.generation => {
+                _ if to != self.membership.me
+                    && self.membership.config_of(to).generation != wanted.generation =>
+                {
                     Err(io::Error::other("it has been replaced"))
                 }
                 [] => successors.map(|()| stream),
@@ -176,7 +188,7 @@ impl Connector {
             return;
         }
         if let Err(replaced) = self.membership.check_not_replaced() {
-            return self.shutdown.end(Err(replaced));
+            return self.end_after_handover(replaced);
         }
         for node in changed {
             let NodeConfig { id, peer, .. } = self.membership.config_of(node);
@@ -185,6 +197,21 @@ impl Connector {
         }
         // A peer may have learned it and then lost its disk, and a successor announces itself to each node only once.
         self.announce(|other| other.shard == self.membership.me.shard);
+    }
+
+    /// Ends a server that has been replaced, once its successor no longer needs its answers.
+    pub fn end_after_handover(self: &Arc<Self>, error: Error) {
+        let connector = self.clone();
+        self.runtime.spawn(async move {
+            let Self { stats, membership, shutdown, .. } = &*connector;
+            let is_needed = || {
+                stats.loop_stats.lock().status.as_ref().is_some_and(|it| it.has_successor && it.is_draining)
+            };
+            while is_needed() {
+                tokio::time::sleep(FIRST_BACKOFF).await;
+            }
+            shutdown.end(membership.check_not_replaced().and(Err(error)));
+        });
     }
 
     /// The listener's side of [`open`](Self::open).
@@ -251,7 +278,7 @@ impl Connector {
         let others = self.membership.config.nodes().map(|(node, _)| node);
         for other in others.filter(|&other| other != self.membership.me && wanted(other)) {
             let connector = self.clone();
-            tokio::spawn(async move {
+            self.runtime.spawn(async move {
                 let mut backoff = FIRST_BACKOFF;
                 while connector.is_cut() || connector.open(other, Purpose::Ping).await.is_err() {
                     tokio::time::sleep(backoff).await;

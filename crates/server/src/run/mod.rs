@@ -28,6 +28,7 @@ use crate::replica_handle::ReplicaHandle;
 use crate::security::Security;
 use crate::settings::settings;
 use crate::shutdown::Shutdown;
+use crate::stats::Stats;
 use crate::worker::{Inbox, Poller, Spawner};
 use crate::{clock, http};
 
@@ -51,7 +52,7 @@ pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<
 async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let (me, own) = config.find(id)?;
     let keys = security.keys(me, own)?.map(Arc::new);
-    let (folder, dir) = DataFolder::enter(data, &config, me)?;
+    let (folder, dir) = DataFolder::enter(data, &config, me, id)?;
     stopping::ignore_other_signals()?;
     let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
@@ -61,16 +62,22 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         (pollers.event_loop.mailbox(), pollers.event_loop.mailbox());
     let (frontend_mailboxes, frontend_inboxes) = pollers.of_frontends().iter().map(Poller::mailbox).unzip();
     let frontends = Arc::new(Frontends::new(frontend_mailboxes, config.memory.as_u64()));
-    let membership = Arc::new(Membership::load(me, config, dir.clone()));
+    let membership = Arc::new(Membership::load(me, own.clone(), config.clone(), dir.clone()));
     let enrollment = Enrollment::load(dir.clone());
     let (shutdown, mut ended) = Shutdown::new();
-    let connector =
-        Arc::new(Connector::new(membership.clone(), keys.clone(), link_mailbox, shutdown.clone()));
+    let stats = Arc::<Stats>::default();
+    let connector = Arc::new(Connector::new(
+        membership.clone(),
+        keys.clone(),
+        link_mailbox,
+        stats.clone(),
+        shutdown.clone(),
+    ));
     let host = Arc::new(DiskHost {
         connector: connector.clone(),
         replica: Arc::new(ReplicaHandle::new(me.shard, mailbox.clone())),
         frontends,
-        stats: Arc::default(),
+        stats,
         state: Arc::default(),
         shutdown: shutdown.clone(),
     });
@@ -109,7 +116,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
     tokio::spawn(monitor::run(observer.clone(), reader.clone(), folder, dir.quarantine()));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
-    if own.generation > 0 {
+    if own.generation > 0 && !membership.is_learner() {
         connector.announce(|_| true);
     }
     tokio::spawn(stopping::on_signal(observer, signals, accepting));
@@ -139,7 +146,7 @@ async fn open(
 
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
-    let settings = settings(membership.me, &membership.config);
+    let settings = settings(membership);
     let replica = Replica::new(membership.me, settings, stored, checkpoint, nonce, clock::now());
     let path = Path::new(ForceApply::FILE);
     let force_apply = ForceApply::read(path)

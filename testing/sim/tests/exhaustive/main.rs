@@ -100,6 +100,7 @@ fn settings(reservation_us: u64) -> Settings {
         noise_half_life_us: never_us,
         election_us: never_us,
         quorum_us: never_us,
+        drain_us: 0,
         exclusion_us: u64::MAX,
         probe_us: soon_us,
         retry_us: soon_us,

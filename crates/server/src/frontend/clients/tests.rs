@@ -31,7 +31,8 @@ fn node(folder: &std::path::Path) -> Node {
     let config = Config::load(&path).unwrap();
     let dir = DataDir::open(&folder.join("data"), "c", 0, "a").unwrap();
     let store = dir.load(1 << 26, |_| ()).unwrap().reader;
-    let membership = Arc::new(Membership::load(config.find("a").unwrap().0, config, dir));
+    let (me, own) = config.find("a").unwrap();
+    let membership = Arc::new(Membership::load(me, own.clone(), config.clone(), dir));
     let host = SessionHost {
         membership,
         keys: None,

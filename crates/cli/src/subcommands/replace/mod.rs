@@ -1,0 +1,187 @@
+//! `skein replace`
+
+mod checks;
+mod progress;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use skein_cluster::{Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start};
+use skein_cluster::{add_successor, cancel_learner, promote_learner};
+
+use self::checks::{check_folder, check_peers};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+If the node is up, its successor first copies its data as a non-voting learner, and is promoted once it has caught up. Until then the
+shard keeps all of its replicas, and --cancel undoes everything. If the node is down, its successor takes its place at once.
+
+In a real deployment, run the command with --host, install the successor, and run it again without --host. It can be interrupted and
+repeated at any point.")]
+pub struct Args {
+    /// The folder that `skein init` wrote, or that of a cluster on this machine
+    #[arg(long)]
+    dir: PathBuf,
+    /// The id of the node to be replaced. It may be dead or alive
+    node: String,
+    /// The new server's name or IP address. A cluster on this machine needs none
+    #[arg(long)]
+    host: Option<String>,
+    /// Its client port; it takes the next two as well [default: the next free on that host, or the old node's]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Return once the learner has caught up, without promoting it
+    #[arg(long, conflicts_with = "now")]
+    no_promote: bool,
+    /// Cancel a replacement whose learner has not been promoted
+    #[arg(long, conflicts_with_all = ["host", "port", "no_promote", "now", "force"])]
+    cancel: bool,
+    /// Do not wait for a copy from the old server. The shard has one replica fewer until the successor has caught up
+    #[arg(long)]
+    now: bool,
+    /// Go ahead although too few of the node's peers answer from here or have their data, one is on that host, or they know newer servers
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let cluster = RemoteCluster::load(&args.dir)?;
+    let (config, status) = (&cluster.config, cluster.status(TIMEOUT)?);
+    // An interrupted command may have promoted the learner in the folder, and not have told it.
+    let stem = |id: &str| id.rsplit_once('-').map_or(id, |(stem, _)| stem).to_owned();
+    let is_named = |node: &NodeConfig| [args.node.clone(), stem(&args.node)].contains(&stem(&node.id));
+    let is_learner =
+        |place| status.node(place).status.as_ref().is_some_and(|status| status.learner.is_some());
+    if let Some((place, node)) = config.nodes().find(|(place, node)| is_named(node) && is_learner(*place)) {
+        ensure!(
+            !args.cancel,
+            "{} has been promoted, which cannot be cancelled; run the command without --cancel",
+            node.id
+        );
+        return progress::take_over(&cluster, place);
+    }
+    let (place, _) = config.find(&args.node)?;
+    match config.learner(place) {
+        Some(learner) if args.cancel => cancel(&args, learner),
+        None if args.cancel => bail!("{} has no learner, so there is nothing to cancel", args.node),
+        Some(_) if args.host.is_none() && args.port.is_none() => finish(&args, place),
+        _ => {
+            if !args.force && config.replicas() > 1 {
+                check_peers(&status, place)?;
+                check_folder(&cluster, place)?;
+            }
+            let start =
+                if status.node(place).is_active() && !args.now { Start::AsLearner } else { Start::InPlace };
+            ensure!(
+                start == Start::AsLearner || !args.no_promote,
+                "{} is down or recovering, so no learner could copy from it; leave out --no-promote",
+                args.node
+            );
+            if LocalCluster::is_in(&args.dir) {
+                begin_here(&args, place, start)
+            } else {
+                begin(&args, &cluster, place, start)
+            }
+        }
+    }
+}
+
+/// Starts the successor in a cluster on this machine, and sees the replacement through.
+fn begin_here(args: &Args, place: NodeId, start: Start) -> anyhow::Result<()> {
+    ensure!(args.host.is_none(), "this cluster runs on this machine alone; leave out --host");
+    let cluster = LocalCluster::open(&args.dir)?.start_successor(&args.node, args.port, start)?;
+    if start == Start::AsLearner {
+        return finish(args, place);
+    }
+    let NodeConfig { id, client, .. } = cluster.config().node(place);
+    say!(
+        "{id} has started at {client}, in {}'s place. `skein status` shows when it has caught up.",
+        args.node
+    );
+    Ok(())
+}
+
+/// Adds the successor to the files of a real deployment, and says how to go on.
+fn begin(args: &Args, cluster: &RemoteCluster, place: NodeId, start: Start) -> anyhow::Result<()> {
+    let hosts =
+        Host::parse_list(args.host.as_deref().unwrap_or_default()).ok().filter(|hosts| hosts.len() == 1);
+    let host = &hosts.context("give the new server's name or IP address as --host, without a port")?[0].name;
+    let mut peers = cluster.config.servers().filter(|(at, _)| at.shard == place.shard && *at != place);
+    if let Some((_, peer)) = peers.find(|(_, peer)| peer.client.host == *host && !args.force) {
+        bail!("{host} has {} of the same shard, and one failure would take both; choose another", peer.id);
+    }
+    let NodeConfig { id, .. } = add_successor(&args.dir, &args.node, host, args.port, start)?;
+    let (dir, old) = (args.dir.display(), &args.node);
+    let how = if start == Start::AsLearner {
+        format!("as a learner for {old}")
+    } else {
+        format!("in {old}'s place")
+    };
+    say!("{dir}/cluster.toml now has {id} on {host}, {how}.");
+    say!("Install {id} on {host} as any other node, from this folder, and start it with no data:");
+    say!("  systemctl enable --now skein@{id}");
+    match start {
+        Start::AsLearner => say!(
+            "It copies from {old}, which keeps serving. To wait for that and promote it:\n  skein replace --dir {dir} {old}"
+        ),
+        Start::InPlace => {
+            say!("It then tells the other nodes, which need no restart, and {old} can never rejoin.")
+        }
+    }
+    Ok(())
+}
+
+/// Waits for the learner of the node at `place`, and promotes it.
+fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
+    let cluster = RemoteCluster::load(&args.dir)?;
+    let old = &cluster.config.node(place).id;
+    let learner =
+        cluster.config.learner(place).context("another command has promoted or cancelled the learner")?;
+    if LocalCluster::is_in(&args.dir) {
+        let local = LocalCluster::open(&args.dir)?;
+        if local.pid(&learner.id).is_none() {
+            local.fault(Fault::Restart, &learner.id)?;
+        }
+    }
+    if !args.now {
+        say!(
+            "{} at {} is a learner for {old}. Until it is promoted, --cancel undoes that.",
+            learner.id,
+            learner.client
+        );
+        progress::copy(args, place, &learner.id)?;
+    } else if !args.force {
+        check_peers(&cluster.status(TIMEOUT)?, place)?;
+    }
+    if args.no_promote {
+        say!("{} has caught up. Run the command without --no-promote to promote it.", learner.id);
+        return Ok(());
+    } else if !args.force {
+        check_folder(&cluster, place)?;
+    }
+    promote_learner(&args.dir, &learner.id)?;
+    progress::take_over(&RemoteCluster::load(&args.dir)?, place)?;
+    if !LocalCluster::is_in(&args.dir) {
+        say!("Disable the service of {old}, and copy {}/cluster.toml to every server.", args.dir.display());
+    }
+    Ok(())
+}
+
+fn cancel(args: &Args, learner: &NodeConfig) -> anyhow::Result<()> {
+    let local = LocalCluster::is_in(&args.dir).then(|| LocalCluster::open(&args.dir)).transpose()?;
+    cancel_learner(&args.dir, &learner.id)?;
+    match local {
+        Some(local) => {
+            [Fault::Kill, Fault::Wipe].into_iter().try_for_each(|fault| local.fault(fault, &learner.id))?;
+            say!("Cancelled. {} has been stopped, and its data deleted.", learner.id);
+        }
+        None => say!(
+            "Cancelled. {} will never be promoted; disable its service, and delete its data and its key.",
+            learner.id
+        ),
+    }
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! Waiting for a learner, first to copy and then to take over.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use skein_cluster::{ClusterStatus, LearnerState, NodeId, NodeReport, RemoteCluster};
+
+use super::Args;
+use super::checks::check_peers;
+
+const POLL: Duration = Duration::from_millis(200);
+
+/// An unchanged state is printed again this often, with the size of the copy.
+const REPORT: Duration = Duration::from_secs(10);
+
+/// An old server that is down for longer than a restart takes is replaced as a dead one.
+const OLD_SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The command fails if the learner has been unreachable, or could neither copy nor be promoted, for this long.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Prints the successor's state, and measures for how long it has made no progress.
+struct Progress {
+    state: String,
+    printed: Instant,
+    worked: Instant,
+}
+
+impl Progress {
+    fn new() -> Self {
+        Self { state: String::new(), printed: Instant::now(), worked: Instant::now() }
+    }
+
+    fn report(&mut self, successor: &NodeReport, advice: &str) -> anyhow::Result<()> {
+        let (id, state) = (&successor.id, successor.problem.clone().unwrap_or_default());
+        if state != self.state || self.printed.elapsed() > REPORT {
+            let size = successor.status.as_ref().map_or(0, |status| status.store_bytes);
+            say!("  {id}: {state} (store: {})", ByteSize(size));
+            (self.state, self.printed) = (state, Instant::now());
+        }
+        let is_waiting = |state| matches!(state, LearnerState::NoAnswer | LearnerState::CaughtUp);
+        if successor.status.as_ref().is_some_and(|status| !status.learner.is_some_and(is_waiting)) {
+            self.worked = Instant::now();
+        }
+        ensure!(self.worked.elapsed() < LEARNER_TIMEOUT, "{id}: {}; {advice}", self.state);
+        sleep(POLL);
+        Ok(())
+    }
+}
+
+/// Returns when learner `id` may be promoted: it has caught up, or the old server has died and the shard can do without it.
+pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
+    let (mut progress, mut old_was_up) = (Progress::new(), Instant::now());
+    loop {
+        let status = RemoteCluster::load(&args.dir)?.status(ClusterStatus::TIMEOUT)?;
+        let (shard, old) = (&status.shards[usize::from(place.shard)], status.node(place));
+        let learner = shard.learners.iter().find(|learner| learner.id == id);
+        let learner = learner.with_context(|| format!("another command has promoted or cancelled {id}"))?;
+        let is_caught_up =
+            learner.status.as_ref().is_some_and(|status| status.learner == Some(LearnerState::CaughtUp));
+        if is_caught_up && old.is_active() && shard.is_serving() {
+            return Ok(());
+        } else if old.is_active() {
+            old_was_up = Instant::now();
+        } else if old_was_up.elapsed() > OLD_SERVER_TIMEOUT && learner.role.is_some() {
+            if args.no_promote {
+                bail!("{} is down, so {id} cannot copy from it", old.id);
+            } else if !args.force {
+                check_peers(&status, place)?;
+            }
+            say!("{} is down or recovering, so {id} will copy the rest from the other replicas.", old.id);
+            return Ok(());
+        }
+        progress.report(learner, "see `skein status`, and then run the command again, or add --cancel")?;
+    }
+}
+
+/// Tells the successor at `place` that it has been promoted, and returns once it is an active replica.
+pub fn take_over(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
+    let mut progress = Progress::new();
+    loop {
+        // This is repeated, because a learner that restarts forgets it. A failure shows in the status.
+        cluster.notify_promotion(cluster.config.node(place)).ok();
+        let status = cluster.status(ClusterStatus::TIMEOUT)?;
+        let successor = status.node(place);
+        if successor.is_active() {
+            say!(
+                "{} at {} has taken over. The old server exits, and can never rejoin.",
+                successor.id,
+                successor.client
+            );
+            return Ok(());
+        }
+        progress.report(
+            successor,
+            "it has been promoted, so start it with the new cluster.toml, or replace it in turn",
+        )?;
+    }
+}

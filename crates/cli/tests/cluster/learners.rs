@@ -1,0 +1,126 @@
+//! Replacing a server that is alive: its successor copies as a learner, and is promoted afterwards.
+
+use std::process::Stdio;
+
+use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, Spec, promote_learner};
+
+use crate::harness::{
+    Cluster, SKEIN, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
+};
+
+impl Cluster {
+    /// Reads the folder again, and returns the handle from before.
+    fn reopen(&mut self) -> LocalCluster {
+        let reopened = LocalCluster::open(self.local.dir()).unwrap().with_program(SKEIN);
+        std::mem::replace(&mut self.local, reopened)
+    }
+
+    /// Returns the id of a learner for node `id` that has caught up.
+    fn add_learner(&mut self, id: &str) -> String {
+        succeeds(&mut skein(self.local.dir(), &format!("replace {id} --no-promote")));
+        self.reopen();
+        self.local.config().learners[0].node.id.clone()
+    }
+
+    /// Writes far more than the log that is kept, so that a learner needs a snapshot.
+    fn fill(&self) {
+        let value = "x".repeat(20_000);
+        for batch in 0..20 {
+            let commands: Vec<_> = (0..20).map(|at| format!("SET page:{batch}:{at} {value}")).collect();
+            assert_eq!(self.ask("s0a", &commands), ok());
+        }
+    }
+}
+
+#[test]
+fn a_leader_killed_while_a_learner_copies_costs_only_a_failover() {
+    let mut cluster = Cluster::start_like(Spec { locked: true, ..Spec::default() }, 1);
+    cluster.fill();
+    let [leader, old, other] = cluster.replicas(0);
+    let learner = cluster.add_learner(&old);
+    assert!(cluster.log(&learner).contains("copied a snapshot"));
+    // With the learner held up, the shard has only the old server to make a majority with.
+    cluster.fault(Fault::Pause, &learner);
+    cluster.fault(Fault::Kill, &leader);
+    assert_eq!(cluster.ask(&other, &["SET seat ada"]), ok());
+    cluster.fault(Fault::Resume, &learner);
+
+    // The old server's answer stands in for the dead leader's, and then the successor is the majority's second half.
+    succeeds(&mut skein(cluster.local.dir(), &format!("replace {old}")));
+    let before = cluster.reopen();
+    eventually("the old server to end", || before.pid(&old).is_none());
+    assert_eq!(cluster.ask(&learner, &["GETSET seat bob"]), text("ada"));
+    assert!(!cluster.log(&learner).contains("attempt=2"), "it has copied twice");
+    before.fault(Fault::Restart, &old).ok();
+    eventually("the old server to end again", || before.pid(&old).is_none());
+    assert!(before.log_tail(&old).contains("has been replaced"), "{}", before.log_tail(&old));
+}
+
+#[test]
+fn under_load_leaders_are_killed_in_the_midst_of_handovers() {
+    let mut cluster = Cluster::start(2);
+    let load = cluster.load();
+    // The first leader dies while the old server drains, and the second just as the successor takes over.
+    for cue in ["promoted, and waiting", "taking over"] {
+        let [leader, old, _] = cluster.replicas(0);
+        let learner = cluster.add_learner(&old);
+        let command =
+            skein(cluster.local.dir(), &format!("replace {old}")).stdout(Stdio::piped()).spawn().unwrap();
+        while !(cluster.log(&learner) + &cluster.get(&learner, "/health").1).contains(cue) {}
+        cluster.fault(Fault::Kill, &leader);
+        let output = command.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", printed(&output));
+        cluster.reopen();
+        load.follow(cluster.local.config());
+        cluster.wait_until(ClusterStatus::is_serving);
+        commit_on(&load);
+        cluster.fault(Fault::Restart, &leader);
+    }
+    cluster.audit(load);
+}
+
+#[test]
+fn a_replacement_can_be_cancelled_until_the_learner_is_promoted() {
+    let mut cluster = Cluster::start(1);
+    let dir = &cluster.local.dir().to_owned();
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    fails_saying(&mut skein(dir, "replace s0b --cancel"), "nothing to cancel");
+    let learner = cluster.add_learner("s0b");
+    let status = succeeds(&mut skein(dir, "status"));
+    assert!(status.contains("learner; caught up") && status.contains("a learner copies from it"), "{status}");
+    assert_eq!(["s0b", &learner].map(|id| cluster.get(id, "/health").0), [200, 503]);
+    succeeds(&mut skein(dir, "replace s0b --cancel"));
+    assert!(cluster.reopen().pid(&learner).is_none());
+    cluster.fault(Fault::Restart, "s0b");
+    cluster.make_leader("s0b");
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
+
+    // A command that is interrupted just after its point of no return can only be finished.
+    let learner = cluster.add_learner("s0b");
+    promote_learner(dir, &learner).unwrap();
+    fails_saying(&mut skein(dir, "replace s0b --cancel"), "cannot be cancelled");
+    succeeds(&mut skein(dir, "replace s0b"));
+    cluster.reopen();
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ids()[1], learner);
+}
+
+#[test]
+fn a_learner_whose_predecessor_dies_takes_its_place_like_any_successor() {
+    let mut cluster = Cluster::start(1);
+    let [old, other, _] = cluster.replicas(0);
+    let learner = cluster.add_learner(&old);
+    cluster.fault(Fault::Kill, &old);
+    cluster.fault(Fault::Restart, &learner);
+    assert_eq!(cluster.ask(&other, &["SET seat ada"]), ok());
+    cluster.wait_until(|status| {
+        status.shards[0].learners[0]
+            .status
+            .as_ref()
+            .is_some_and(|it| it.learner == Some(LearnerState::NoAnswer))
+    });
+    succeeds(&mut skein(cluster.local.dir(), &format!("replace {old}")));
+    cluster.reopen();
+    cluster.make_leader(&learner);
+    assert_eq!(cluster.ask(&learner, &["GET seat"]), text("ada"));
+}
