@@ -1,11 +1,12 @@
 //! Replacing a server that is alive: its successor copies as a learner, and is promoted afterwards.
 
 use std::process::Stdio;
+use std::time::Instant;
 
 use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, Spec, promote_learner};
 
 use crate::harness::{
-    Cluster, SKEIN, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
+    Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
 };
 
 impl Cluster {
@@ -66,7 +67,13 @@ fn under_load_leaders_are_killed_in_the_midst_of_handovers() {
         let learner = cluster.add_learner(&old);
         let command =
             skein(cluster.local.dir(), &format!("replace {old}")).stdout(Stdio::piped()).spawn().unwrap();
-        while !(cluster.log(&learner) + &cluster.get(&learner, "/health").1).contains(cue) {}
+        // This does not sleep, because taking over lasts only a few milliseconds.
+        let began = Instant::now();
+        while !cluster.log(&learner).contains("taking over")
+            && !cluster.get(&learner, "/health").1.contains(cue)
+        {
+            assert!(began.elapsed() < TIMEOUT, "gave up waiting for {cue}");
+        }
         cluster.fault(Fault::Kill, &leader);
         let output = command.wait_with_output().unwrap();
         assert!(output.status.success(), "{}", printed(&output));
