@@ -19,6 +19,9 @@ use crate::worker::{BatchingDelay, Inbox, Mailbox, Worker};
 /// How stale `/status` and `/metrics` may be on a busy node.
 const PUBLISH_US: u64 = 5_000;
 
+/// How often a node that is not ready looks for clients to disconnect.
+const NOT_READY_US: u64 = 100_000;
+
 /// How often the store's progress is polled while the replica waits for it. The applier wakes nobody.
 const STORE_POLL_US: u64 = 500;
 
@@ -59,6 +62,8 @@ pub(crate) struct EventLoop {
     /// When the replica will know who leads each shard, if clients are waiting for that.
     leaders_found_us: u64,
     publish_us: u64,
+    /// When the frontends may next be told that the node is not ready.
+    not_ready_us: u64,
     /// When the thread's processor time was last read, and what it was.
     cpu_read: (u64, u64),
 }
@@ -99,6 +104,7 @@ impl EventLoop {
             requests,
             leaders_found_us,
             publish_us,
+            not_ready_us: 0,
             cpu_read,
         }
     }
@@ -180,17 +186,27 @@ impl EventLoop {
                 self.handles.connector.membership.config.slot_map().shards(),
                 self.peers.traffic(),
             );
-            // A promoted learner that loses its disk starts as a learner again, until a peer tells it otherwise.
-            let is_learner =
-                readings.status.as_ref().is_some_and(|it| matches!(it.waiting, Some(Waiting::Learner(_))));
-            if is_learner && !self.handles.connector.membership.is_learner() {
-                self.replica.promote();
-            }
+            readings.status.iter().for_each(|status| self.act_on(status, now_us));
             *self.handles.stats.loop_stats.lock() = readings;
         }
         if leaders_found {
             self.leaders_found_us = u64::MAX;
             self.handles.frontends.on_leaders_found();
+        }
+    }
+
+    fn act_on(&mut self, status: &Status, now_us: u64) {
+        // A node that has only just started is not cut off yet, so its clients wait out an ordinary recovery.
+        if (status.is_cut_off || status.is_draining || status.stall.is_some()) && now_us >= self.not_ready_us
+        {
+            self.not_ready_us = now_us + NOT_READY_US;
+            self.handles.frontends.on_not_ready(status.is_draining);
+        }
+        // A promoted learner that loses its disk starts as a learner again, until a peer tells it otherwise.
+        if matches!(status.waiting, Some(Waiting::Learner(_)))
+            && !self.handles.connector.membership.is_learner()
+        {
+            self.replica.promote();
         }
     }
 

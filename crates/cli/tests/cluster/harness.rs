@@ -162,6 +162,10 @@ impl Cluster {
     pub fn ask(&self, id: &str, commands: &[impl AsRef<str>]) -> Reply {
         let (mut connection, mut reply) = (self.connect(id), Reply::Null);
         eventually("an answer other than TRYAGAIN", || {
+            // A node that is not ready disconnects a client soon after it has refused it.
+            if reply.is_error("TRYAGAIN") {
+                connection = self.connect(id);
+            }
             reply = connection.pipeline(commands).unwrap().pop().unwrap();
             !reply.is_error("TRYAGAIN")
         });

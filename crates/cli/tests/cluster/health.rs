@@ -1,8 +1,11 @@
 //! What a load balancer is told about a node, and what happens to the clients of one that is not ready.
 
+use std::io::ErrorKind;
+
+use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault};
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, ok, text};
 
 #[track_caller]
 fn wait_for_health(cluster: &Cluster, id: &str, code: u16) {
@@ -42,5 +45,39 @@ fn a_shard_that_is_down_leaves_the_other_shards_nodes_ready() {
             assert!(client.call(&format!("GET {}", cluster.key(1, "seat"))).unwrap().is_error("TRYAGAIN"));
         }
         assert_eq!(cluster.get(id, "/health").0, 200);
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_disconnects_the_clients_that_it_fails_and_no_others() {
+    let cluster = Cluster::start(1);
+    for position in [0, 1] {
+        let replicas = cluster.replicas(0);
+        let (id, other) = (&replicas[position], &replicas[2]);
+        assert_eq!(cluster.ask(id, &["SET seat free"]), ok());
+        let [mut writer, mut reader, mut operator] = [(); 3].map(|()| cluster.connect(id));
+        cluster.fault(Fault::Cut, id);
+        let token = format!("order-{position}");
+        let booking = ["MULTI", &format!("ONCE {token}"), "INCR sold", "SET seat ada", "EXEC"];
+        writer.send(&booking).unwrap();
+
+        // Whatever comes before the end of the connection is no outcome, unless it is a refusal.
+        let end = loop {
+            match writer.receive() {
+                Ok(reply) => assert!(!matches!(reply, Reply::Array(_)), "{reply:?}"),
+                Err(end) => break end,
+            }
+        };
+        assert_ne!(end.kind(), ErrorKind::TimedOut);
+        eventually("the reader to be disconnected", || match reader.call("GET seat") {
+            Ok(reply) if reply.is_error("TRYAGAIN") => false,
+            Ok(reply) => panic!("{reply:?}"),
+            Err(end) => end.kind() != ErrorKind::TimedOut,
+        });
+        assert!(matches!(operator.call("INFO").unwrap(), Reply::Text(_)));
+
+        assert!(matches!(cluster.ask(other, &booking), Reply::Array(_)));
+        cluster.fault(Fault::Heal, id);
+        assert_eq!(cluster.ask(id, &["GET sold"]), text(position + 1));
     }
 }

@@ -32,6 +32,10 @@ pub(super) struct Client {
     pub polling: bool,
     pub flushing: bool,
     pub is_busy: bool,
+    /// When it last got `TRYAGAIN`.
+    pub refused_us: Option<u64>,
+    /// Set once it is to be closed because the node is not ready. That happens as soon as it is idle.
+    pub close_by_us: Option<u64>,
     pub _counted: Arc<()>,
 }
 
@@ -45,7 +49,7 @@ impl Client {
 
     pub fn is_done(&self, node_is_stopping: bool) -> bool {
         let is_idle = || self.session.is_idle() && self.delayed_input_bytes == 0 && !self.wants_to_read();
-        (self.session.is_closing() || (node_is_stopping && is_idle()))
+        (self.session.is_closing() || ((node_is_stopping || self.close_by_us.is_some()) && is_idle()))
             && self.session.output().len() + self.socket.backlog_bytes() == 0
     }
 

@@ -99,6 +99,11 @@ impl Frontends {
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Close(closing)));
     }
 
+    /// Has the frontends disconnect the clients that would be better off on another node.
+    pub fn on_not_ready(&self, is_draining: bool) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::NotReady { is_draining }));
+    }
+
     /// Asks all frontends but this one to evict the clients that hold the most memory.
     pub(super) fn on_over_budget(&self, frontend: usize) {
         let others = self.mailboxes.iter().enumerate().filter(|&(other, _)| other != frontend);

@@ -26,6 +26,10 @@ pub(crate) enum FrontendMail {
     OverBudget,
     /// The node is stopping.
     Close(Closing),
+    /// The node is not ready for clients. This is repeated for as long as that lasts.
+    NotReady {
+        is_draining: bool,
+    },
 }
 
 /// When a stopping node closes a connection.

@@ -1,6 +1,7 @@
 //! Clients' connections: bytes to and from their [`Session`]s, and the requests and answers in them.
 
 mod dropping;
+mod not_ready;
 #[cfg(test)]
 mod tests;
 
@@ -158,6 +159,8 @@ impl Clients {
             polling,
             flushing,
             is_busy: false,
+            refused_us: None,
+            close_by_us: None,
             _counted: self.frontends.connection_count.clone(),
         });
         self.poll_soon(key);
@@ -353,6 +356,11 @@ impl Clients {
             Ok(Answer::Stale(_)) => self.traffic.stale_scripts += 1,
             Ok(_) => self.traffic.answered += 1,
             Err(_) => self.traffic.refused += 1,
+        }
+        if reply.is_err()
+            && let Some(client) = self.find(id)
+        {
+            client.refused_us = Some(now_us);
         }
         self.traffic.latency.record(wait_us);
         if wait_us > TIMEOUT_US && self.find(id).is_none_or(|client| client.input_ended) {

@@ -1,0 +1,39 @@
+//! Disconnects the clients of a node that is not ready, so that they reconnect to one that is.
+//!
+//! A client is disconnected only once the node has failed it: by refusing a request, or by keeping one waiting. A node whose
+//! own shard is down can still serve the other shards' keys, and an operator's tools can always connect. To a client this
+//! is a network fault, so it resolves what was in flight with its tokens.
+
+use super::Clients;
+
+/// Every request that can be refused has been by then, so one that is older may wait for as long as the node is cut off.
+const MAX_WAIT_US: u64 = 1_000_000;
+
+/// A connection that is to be closed gets this long to become idle. Then nothing more is read from it.
+const GRACE_US: u64 = 500_000;
+
+/// An older refusal does not count against a connection.
+const REFUSAL_MEMORY_US: u64 = 500_000;
+
+impl Clients {
+    /// Called several times a second while the node is not ready. A node that is being replaced closes all connections.
+    pub fn on_not_ready(&mut self, is_draining: bool, now_us: u64) {
+        let overdue = self.tickets.iter().filter(|(_, pending)| now_us > pending.arrived_us + MAX_WAIT_US);
+        for id in overdue.map(|(_, pending)| pending.client).collect::<Vec<_>>() {
+            if self.find(id).is_some() {
+                self.clients.remove(id.0);
+            }
+        }
+        for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            let client = &mut self.clients[key];
+            if is_draining
+                || client.refused_us.is_some_and(|refused_us| now_us < refused_us + REFUSAL_MEMORY_US)
+            {
+                if now_us >= *client.close_by_us.get_or_insert(now_us + GRACE_US) {
+                    client.end_input();
+                }
+                self.poll_soon(key);
+            }
+        }
+    }
+}
