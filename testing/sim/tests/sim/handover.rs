@@ -32,9 +32,9 @@ fn kill_leader(shard: &mut Shard, replaced: NodeId) {
 
 #[test]
 fn a_leader_killed_at_any_moment_of_the_handover_costs_only_a_failover() -> TestResult {
-    for replaced in ["s0a", "s0b"] {
+    for (replaced, rollback_tolerance) in [("s0a", 1), ("s0b", 1), ("s0b", 0)] {
         for kill_after in (0..12).chain(DRAIN - 4..DRAIN + 40) {
-            let mut shard = Shard::new(3)?;
+            let mut shard = Shard::tolerating(3, rollback_tolerance)?;
             shard.write("s0c")?;
             start_learner(&mut shard, replaced)?;
             shard.0.world.promote_learner(node(replaced)?, [0, 0]);
@@ -114,7 +114,8 @@ fn a_predecessor_that_was_not_the_last_process_does_not_count() -> TestResult {
 /// Only c has heard of the successor. Were the old server to go on acking, a and it would commit a write that the others lack.
 #[test]
 fn a_predecessor_that_has_answered_acks_no_more() -> TestResult {
-    let mut shard = Shard::new(3)?;
+    // At this setting the old server could restart with a's answer alone.
+    let mut shard = Shard::tolerating(3, 0)?;
     start_learner(&mut shard, "s0b")?;
     shard.0.world.promote_learner(node("s0b")?, [0, 0]);
     shard.run(DRAIN - 20)?;
