@@ -53,6 +53,27 @@ tests:
           - { labels: '{alertname="SkeinClockSkew", node="s0a"}', value: 1 }
           - { labels: '{alertname="SkeinClockSkew", node="s1a"}', value: 1 }
 
+  - name: rollbacks fire from the first scrape, name the right node or shard, and clear by themselves
+    interval: 1m
+    input_series:
+      - { series: 'skein_disk_rolled_back{job="skein", node="s0a"}', values: 1x400 }
+      - { series: 'skein_disk_was_empty{job="skein", node="s0a"}', values: 0x400 }
+      - { series: 'skein_uptime_seconds{job="skein", node="s0a"}', values: 5+60x400 }
+      - { series: 'skein_disk_rolled_back{job="skein", node="s0b"}', values: 0x400 }
+      - { series: 'skein_disk_was_empty{job="skein", node="s0b"}', values: 1x400 }
+      - { series: 'skein_uptime_seconds{job="skein", node="s0b"}', values: 5+60x400 }
+      - { series: 'skein_log_regressed{job="skein", node="s0a", regressed_shard="3"}', values: 1x59 stale }
+      - { series: 'skein_log_regressed{job="skein", node="s1a", regressed_shard="3"}', values: 1x59 stale }
+    promql_expr_test:
+      - expr: sum by (alertname, node, regressed_shard) (ALERTS{alertstate="firing"})
+        eval_time: 0m
+        exp_samples:
+          - { labels: '{alertname="SkeinDiskRolledBack", node="s0a"}', value: 1 }
+          - { labels: '{alertname="SkeinDiskWasEmpty", node="s0b"}', value: 1 }
+          - { labels: '{alertname="SkeinShardLostCommits", regressed_shard="3"}', value: 1 }
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 390m
+
   - name: a node with everything wrong sets off every other alert
     interval: 1m
     input_series:

@@ -13,6 +13,13 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} has no leader; requests that need it are refused.
 
+      - alert: SkeinShardLostCommits
+        # The nodes that report it are those of other shards.
+        expr: max by (job, regressed_shard) (skein_log_regressed) == 1
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.regressed_shard }} has lost acknowledged commits; transactions may be half applied.
+
       - alert: SkeinShardHasNoSpare
         expr: |
           (skein_followers_acking + 1 < skein_replicas)
@@ -129,6 +136,19 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} has repaired a table that its disk had damaged."
+
+      - alert: SkeinDiskRolledBack
+        # A node finds this as it starts, often before its first scrape, so a counter would show no increase.
+        expr: skein_disk_rolled_back == 1 and skein_uptime_seconds < 6 * 3600
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} was started on an old copy of its disk."
+
+      - alert: SkeinDiskWasEmpty
+        expr: skein_disk_was_empty == 1 and skein_uptime_seconds < 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} was started on an empty disk, and has had to copy its data again."
 
       - alert: SkeinDataQuarantined
         expr: skein_quarantined_copies > 0

@@ -215,7 +215,8 @@ fn the_alerts_use_only_metrics_that_exist() {
     let names = rules
         .split(|c: char| !c.is_ascii_alphanumeric() && c != '_')
         .filter(|word| word.starts_with("skein_"));
-    for name in names {
+    // This one has no series while all is well. `rollbacks` has a test of it.
+    for name in names.filter(|&name| name != "skein_log_regressed") {
         eventually(name, || {
             cluster.local.remote().metrics(cluster.node(&leader)).unwrap().contains(&format!("\n{name}{{"))
         });

@@ -36,6 +36,11 @@ fn a_node_warns_and_counts_when_its_disk_is_old_or_empty() {
         let count = || cluster.metric(id, "skein_protocol_events_total", |labels| labels.contains(mark));
         eventually("the count", || count() == 1);
     }
+    let gauges = |id| {
+        ["skein_disk_rolled_back", "skein_disk_was_empty"].map(|name| cluster.metric(id, name, |_| true))
+    };
+    assert_eq!(["s0a", "s0b", "s0c"].map(gauges), [[0, 0], [1, 0], [0, 1]]);
+    eventually("the warning", || status_says(&cluster, "! s0b started with a disk that was rolled back"));
 }
 
 #[test]
@@ -62,6 +67,11 @@ fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() {
     assert_eq!(cluster.ask("s0a", &write), ok());
     eventually("the warning", || status_says(&cluster, "s0a saw shard 1 lose commits"));
     assert!(cluster.log("s0a").lines().any(|line| line.contains("ERROR") && line.contains("lose commits")));
+    assert_eq!(
+        cluster.metric("s0a", "skein_log_regressed", |labels| labels.contains("regressed_shard=\"1\"")),
+        1
+    );
+    assert!(cluster.metric("s0a", "skein_log_regressions_total", |_| true) > 0);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `GET /metrics`, in Prometheus's text format.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -49,7 +50,10 @@ impl Collector for Metrics {
         let LoopStats { status, marks, peers, .. } = node.stats.loop_stats.lock().clone();
         let (clients, report) = (node.frontends.traffic(), node.report.lock().clone());
         let Some(status) = status else { return Ok(()) };
-        for (name, help, value) in gauges(node, &self.1, &status, &report, &clients, &peers) {
+        for (name, help, value) in gauges(node, &self.1, &status, &report, &clients, &peers)
+            .into_iter()
+            .chain(rollback_gauges(&status))
+        {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
         }
@@ -57,7 +61,12 @@ impl Collector for Metrics {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(time_us as f64 / 1e6).encode(gauge)?;
         }
-        for (name, help, value) in counters(node, &clients, &peers) {
+        let regressions = (
+            "skein_log_regressions",
+            "Times that this node has seen a shard lose committed blocks.",
+            status.regression_count,
+        );
+        for (name, help, value) in counters(node, &clients, &peers).into_iter().chain([regressions]) {
             let counter = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(counter)?;
         }
@@ -77,6 +86,13 @@ impl Collector for Metrics {
         for Follower { id, lag_blocks, .. } in report.followers {
             let Some(blocks) = lag_blocks else { continue };
             ConstGauge::new(blocks as i64).encode(lags.encode_family(&[("follower", id)])?)?;
+        }
+
+        let help = "Set for an hour after this node has seen the named shard lose committed blocks.";
+        let mut regressed =
+            encoder.encode_descriptor("skein_log_regressed", help, None, MetricType::Gauge)?;
+        for shard in status.regressions.iter().map(|it| it.shard).collect::<BTreeSet<_>>() {
+            ConstGauge::new(1).encode(regressed.encode_family(&[("regressed_shard", shard)])?)?;
         }
 
         let received = peers.received.into_iter().map(|(kind, count)| (kind.to_owned(), count));
@@ -167,6 +183,23 @@ fn gauges(
     ]
 }
 
+fn rollback_gauges(status: &Status) -> [Sample; 3] {
+    let found = |was_empty| status.disk_loss.is_some_and(|loss| loss.was_empty == was_empty).into();
+    [
+        (
+            "skein_rollback_tolerance",
+            "How many rolled-back disks of a shard it allows for.",
+            status.rollback_tolerance.into(),
+        ),
+        ("skein_disk_rolled_back", "Whether this process started on an old copy of its disk.", found(false)),
+        (
+            "skein_disk_was_empty",
+            "Whether it started on an empty disk, after its replica had acked data.",
+            found(true),
+        ),
+    ]
+}
+
 fn times_us(node: &Observer, status: &Status, report: &MonitorReport) -> Vec<Sample<i64>> {
     let unsigned = [
         ("skein_log_sync_seconds", "The duration of a recent log sync.", node.disk.save_us.load(Relaxed)),
@@ -181,6 +214,7 @@ fn times_us(node: &Observer, status: &Status, report: &MonitorReport) -> Vec<Sam
             status.election_timeout_us,
         ),
         ("skein_oldest_stuck_seconds", "The age of the oldest stuck transaction.", report.oldest_stuck_us),
+        ("skein_uptime_seconds", "The time since this process started.", clock::monotonic_us()),
         ("skein_clock_seconds", "The Unix time by this node's clock.", clock::now().wall_us),
     ];
     let skew = (

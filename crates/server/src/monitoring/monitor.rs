@@ -26,6 +26,9 @@ const STUCK_US: u64 = 1_000_000;
 /// A follower lags beyond this, which is several seconds of a busy shard's log.
 const LAGGING_BLOCKS: u64 = 5_000;
 
+/// A node that started on a rolled-back disk warns for this long.
+const ROLLBACK_WARNING_US: u64 = 3_600_000_000;
+
 /// Slower syncs use up most of a latency budget of 50 ms.
 const SLOW_SAVE_US: u64 = 25_000;
 
@@ -135,6 +138,13 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
         Some(waiting) => note("recovering", node.membership.explain(waiting)),
         _ if report.has_leader => {}
         _ => note("no_leader", "has no leader; check its network, and that most of its shard is up".into()),
+    }
+    let loss = node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.disk_loss);
+    if let Some(loss) = loss.filter(|loss| !loss.was_empty && clock::monotonic_us() < ROLLBACK_WARNING_US) {
+        note(
+            "disk_rolled_back",
+            format!("{loss}; it copies the rest from its peers, but find out who restored it"),
+        );
     }
     if let Some(regression) =
         node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.regressions.first())

@@ -52,12 +52,13 @@ fn the_leader_stays_if_it_is_not_the_odd_one_out() -> TestResult {
 #[test]
 fn a_pause_is_not_taken_for_skew() -> TestResult {
     let mut shard = Shard::new(3)?;
-    shard.run(2_000)?;
-    for delays in 0..130 {
-        shard.run(500 + delays)?;
-        shard.0.world.pause(node("s0b")?, 3_000_000);
-        shard.run(3_005)?;
-        ensure(skews_s(&shard).iter().flatten().all(|&skew_s| skew_s == 0), (delays, skews_s(&shard)))?;
+    shard.run(200)?;
+    // The answer to this ping is on its way when the pause begins.
+    shard.0.run_until("s0a", "from s0b: Ping")?;
+    shard.0.world.pause(node("s0b")?, 3_000_000);
+    for _ in 0..3_500 {
+        shard.run(1)?;
+        ensure(skews_s(&shard).iter().flatten().all(|&skew_s| skew_s == 0), skews_s(&shard))?;
     }
     Ok(())
 }

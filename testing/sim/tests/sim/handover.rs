@@ -140,13 +140,25 @@ fn a_predecessor_that_has_answered_acks_no_more() -> TestResult {
 #[test]
 fn an_excluded_peer_does_not_confirm_a_handover() -> TestResult {
     let mut shard = Shard::new(3)?;
-    shard.connect(&["ab"])?;
-    shard.run(9_000)?;
+    let b = node("s0b")?;
     start_learner(&mut shard, "s0b")?;
-    shard.0.world.promote_learner(node("s0b")?, [0, 0]);
-    shard.run(DRAIN - 20)?;
+    shard.connect(&["ab"])?;
+    // b acks the first block of the ballot that excludes c, and never hears that this makes the exclusion final.
+    for _ in 0..10_000 {
+        if shard.0.world.status(b).is_some_and(|status| status.log_ballot.excluded.is_empty()) {
+            shard.run(1)?;
+        }
+    }
+    shard.cut("a", "b")?;
+    shard.run(10)?;
+    let knows = |name| shard.0.world.status(node(name).ok()?).map(|status| !status.excluded.is_empty());
+    ensure(
+        [knows("s0a"), knows("s0b")] == [Some(true), Some(false)],
+        "no exclusion that only a knows to be final",
+    )?;
     shard.connect(&["bc"])?;
-    shard.run(3_000)?;
+    shard.0.world.promote_learner(b, [0, 0]);
+    shard.run(DRAIN + 3_000)?;
     ensure(shard.is_recovering("s0b")?, "a recovery that no member has heard of")?;
     shard.connect(&["abc"])?;
     shard.0.run_until("s0b", "has recovered")
