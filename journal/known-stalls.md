@@ -62,6 +62,13 @@ refused for good without the rule, and commits within 4 s with it. The cluster t
 Such a node counts as dead, so a peer that restarts waits for it as for a dead one. We left that. The node has read nothing, so all that it could answer is "my disk is lost". Its peer would then trust its own disk, which
 may be an old copy, while the commits that it lacks sit intact on the hung one. That would turn a wait into a loss.
 
+## Exclusion on an idle shard
+
+The first sweep after idle shards came in failed 4 of 30,000 storage seeds (a7da3d6: 3100363, 3101622, 3123395 and 3123969). All had an idle heartbeat interval longer than `quorum_us`. A leader that a majority had
+acked slept for that whole interval. So it excluded a dead follower late. And it counted the interval as the silence of a recovering follower, which had answered but could not ack, and excluded that one just before its peer died.
+With the real timers the error is at most 250 ms of the 7 s, but exclusion should not depend on that ratio. A leader now keeps its usual interval while any member has not acked the last round. A follower that dies
+while the shard is idle is still noticed up to one idle interval late.
+
 ## A review of the last two fixes
 
 - **21decf0** fetches from the start of the leader's log, without a snapshot, if the follower holds that block. We found no fault. Each answer advances what is known to match, so the exchange

@@ -18,13 +18,15 @@ use super::preferred_leader::Probation;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ack, Block, Event, Fitness, HardState, Index, MAX_REPLICAS, Mark, Message, QuorumAck};
-use crate::{Lag, NodeId};
+use crate::{Lag, NodeId, Replicas};
 
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
     /// The index of its first block. It inherited the blocks before that.
     start: Index,
     pub elected_us: u64,
+    /// The replicas that its ballot excludes.
+    excluded: Replicas,
     /// The entries of the block that comes next.
     draft: Vec<u8>,
     /// The clock that every replica is to save with the next round.
@@ -118,6 +120,7 @@ impl Group {
         self.phase = Phase::Leader(Box::new(Leader {
             start: sent + 1,
             elected_us: cx.now_us,
+            excluded: self.hard.promised.excluded,
             draft: Vec::new(),
             clock: self.hard.clock,
             listeners: Vec::new(),

@@ -13,7 +13,7 @@
 //!
 //! | Waiting | It goes |
 //! | --- | --- |
-//! | Nobody | `heartbeat_us` after the last, or later if the shard is [idle](crate::group::idle) and a majority has acked the last |
+//! | Nobody | `heartbeat_us` after the last, or later if the shard is [idle](crate::group::idle) and every member has acked the last |
 //! | [`FULL_ROUND`], or a full block | At once |
 //! | Some, and a majority has acked all that was waited for | When the rest is over |
 //! | Some, and it has not | When the rest is over, and `pace_us` after the last |
@@ -92,10 +92,18 @@ impl Leader {
         1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
     }
 
+    /// Whether a majority has acked the last round, and so has every follower whose silence would get it excluded.
+    fn is_round_answered(&self, cx: &Context) -> bool {
+        let mut members = cx.peers().filter(|peer| !self.excluded.contains(peer.replica));
+        self.confirmed_round(cx) >= self.round
+            && (!cx.settings.excludes_replicas()
+                || members.all(|peer| self.progress(peer).round >= self.round))
+    }
+
     fn round_due_us(&self, cx: &Context) -> u64 {
         let timing = &cx.timing;
         match self.waiting {
-            0 if self.confirmed_round(cx) >= self.round => self.heartbeats.due_us,
+            0 if self.is_round_answered(cx) => self.heartbeats.due_us,
             0 => self.heartbeats.due_us.min(self.sent_us + timing.heartbeat_us),
             waiting if waiting >= FULL_ROUND => 0,
             _ if self.confirmed_round(cx) >= self.urgent_round => self.rest_until_us,
