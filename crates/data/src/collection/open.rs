@@ -5,6 +5,10 @@ use crate::layout::{FIRST_SLOT, Slots, page_key};
 use crate::limits::{ELEMENT_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
 use crate::{Blob, Collection, Key, Output, Score, StepError, Value, View};
 
+/// The work that is charged each time a page is loaded or stored, besides half the length of the key. A transaction pays for
+/// a page's size only once, but one step can use the page thousands of times, and must find it by its name each time.
+const ACCESS_WORK_BYTES: u64 = 96;
+
 pub(super) type Result<T> = std::result::Result<T, StepError>;
 
 pub(super) struct OpenCollection<'e, 'a, V> {
@@ -26,22 +30,28 @@ impl<V: View> OpenCollection<'_, '_, V> {
         StepError::PageUnknown
     }
 
+    fn charge_access(&mut self) -> Result<()> {
+        self.executor.charge(ACCESS_WORK_BYTES + self.key.name.len() as u64 / 2)
+    }
+
     pub fn load_page(&mut self, number: u32) -> Result<Value> {
+        self.charge_access()?;
         let record = self.executor.stored(&page_key(self.key, number))?;
         record.map(|record| record.value).ok_or_else(|| self.inconsistent("a page is missing"))
     }
 
-    pub fn store_page(&mut self, number: u32, value: Option<Value>) {
+    pub fn store_page(&mut self, number: u32, value: Option<Value>) -> Result<()> {
         self.changed = true;
         self.executor.written.insert(&page_key(self.key, number), value.map(Value::unversioned));
+        self.charge_access()
     }
 
     pub fn load_slot(&mut self, slot: u32) -> Result<Value> {
         self.load_page(FIRST_SLOT + slot)
     }
 
-    pub fn store_slot(&mut self, slot: u32, value: Value) {
-        self.store_page(FIRST_SLOT + slot, Some(value));
+    pub fn store_slot(&mut self, slot: u32, value: Value) -> Result<()> {
+        self.store_page(FIRST_SLOT + slot, Some(value))
     }
 
     /// Stores `value` in a slot that was not in use.
@@ -61,14 +71,13 @@ impl<V: View> OpenCollection<'_, '_, V> {
                 _ => return Err(self.inconsistent("the free list is broken")),
             },
         };
-        self.store_slot(slot, value);
-        Ok(slot)
+        self.store_slot(slot, value).map(|()| slot)
     }
 
-    pub fn free_slot(&mut self, slot: u32) {
+    pub fn free_slot(&mut self, slot: u32) -> Result<()> {
         let next = self.header.slots.first_free.replace(slot);
         self.header.slots.free += 1;
-        self.store_slot(slot, Value::FreeSlot(next));
+        self.store_slot(slot, Value::FreeSlot(next))
     }
 
     /// Empties the collection without reading or writing its pages.

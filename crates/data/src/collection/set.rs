@@ -52,8 +52,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         Ok(match op {
             SetOp::Length => Output::count(self.len()),
             SetOp::Contains(members) => {
-                let contains = |member| Ok(Output::flag(self.get_field(member)?.is_some()));
-                Output::Array(members.iter().map(contains).collect::<Result<_>>()?)
+                self.get_fields(members, |_, value| Ok(Output::flag(value.is_some())))?
             }
             SetOp::All => self.all_members()?,
             SetOp::Scan { cursor, count } => self.scan(*cursor, *count)?,

@@ -151,10 +151,9 @@ impl<V: View> OpenCollection<'_, '_, V> {
             SortedSetOp::Count(ref span) => {
                 self.ranks_of(span).map(|ranks| Output::count(ranks.end - ranks.start))?
             }
-            SortedSetOp::Scores(ref members) => {
-                let score = |member| Ok(self.score_of(member)?.map_or(Output::Nil, Output::Score));
-                Output::Array(members.iter().map(score).collect::<Result<_>>()?)
-            }
+            SortedSetOp::Scores(ref members) => self.get_fields(members, |this, value| {
+                Ok(this.decode_score(value)?.map_or(Output::Nil, Output::Score))
+            })?,
             SortedSetOp::Rank(ref member, from) => {
                 let Some(score) = self.score_of(member)? else { return Ok(Output::Nil) };
                 let rank = self.rank_of(score, member)?;
@@ -195,9 +194,13 @@ impl<V: View> OpenCollection<'_, '_, V> {
     }
 
     fn score_of(&mut self, member: &Blob) -> Result<Option<Score>> {
-        let decode = |bytes: Blob| Score::from_bytes(&bytes);
-        let found = self.get_field(member)?.map(decode);
-        found.map(|score| score.ok_or_else(|| self.inconsistent("a score is malformed"))).transpose()
+        self.get_field(member).and_then(|value| self.decode_score(value))
+    }
+
+    fn decode_score(&self, value: Option<Blob>) -> Result<Option<Score>> {
+        value
+            .map(|bytes| Score::from_bytes(&bytes).ok_or_else(|| self.inconsistent("a score is malformed")))
+            .transpose()
     }
 
     /// The rank that a member has with this score, or would have.

@@ -29,7 +29,9 @@ const SCAN_BYTES: usize = 256 << 10;
 /// The work that is charged for each field that a step draws at random, or stores as part of a whole table.
 pub(super) const FIELD_WORK_BYTES: u64 = 128;
 /// The same for each member of a step that adds or removes many. Their pages may be paid for already.
-pub(super) const CHANGE_WORK_BYTES: u64 = 512;
+pub(super) const CHANGE_WORK_BYTES: u64 = 256;
+/// The same for each member of a step that looks up many.
+const LOOKUP_WORK_BYTES: u64 = 64;
 /// Drawing one field at random takes about this many pages.
 const PAGES_PER_DRAW: u64 = 4;
 
@@ -90,12 +92,13 @@ impl<V: View> OpenCollection<'_, '_, V> {
         }
     }
 
-    fn write_page(&mut self, number: u32, page: Arc<Page>) {
+    fn write_page(&mut self, number: u32, page: Arc<Page>) -> Result<()> {
         if self.header.table.pages == 0 {
             (self.header.table.inline, self.changed) = (page, true);
         } else {
-            self.store_page(number, Some(Value::Page(page)));
+            self.store_page(number, Some(Value::Page(page)))?;
         }
+        Ok(())
     }
 
     /// The field's name and value.
@@ -126,6 +129,17 @@ impl<V: View> OpenCollection<'_, '_, V> {
         Ok(self.find_in_page(&page, cursor, name)?.map(|(_, value)| value))
     }
 
+    /// An array of what `output` makes of each of these fields' values.
+    pub fn get_fields(
+        &mut self,
+        names: &[Blob],
+        output: fn(&Self, Option<Blob>) -> Result<Output>,
+    ) -> Result<Output> {
+        self.executor.charge(LOOKUP_WORK_BYTES * names.len() as u64)?;
+        let found = names.iter().map(|name| self.get_field(name).and_then(|value| output(self, value)));
+        found.collect::<Result<_>>().map(Output::Array)
+    }
+
     /// Sets or removes a field, and returns its old value.
     pub fn put_field(&mut self, name: &Blob, value: Option<Blob>) -> Result<Option<Blob>> {
         let cursor = self.cursor_of(name);
@@ -133,7 +147,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         let mut page = self.read_page(number)?;
         let (found, old) = self.find_in_page(&page, cursor, name)?.unzip();
         match found {
-            Some(at) => self.discard_field(&page.entries[at].field),
+            Some(at) => self.discard_field(&page.entries[at].field)?,
             None if value.is_none() => return Ok(None),
             None if page.entries.len() >= MAX_PAGE_FIELDS
                 || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR =>
@@ -145,12 +159,12 @@ impl<V: View> OpenCollection<'_, '_, V> {
         let field = value.map(|value| self.make_field(name.clone(), value)).transpose()?;
         if self.header.table.pages > 0 {
             // With no other copy left, the page changes in place.
-            self.store_page(number, None);
+            self.store_page(number, None)?;
         }
         let at = found.unwrap_or_else(|| page.seek(cursor));
         let replaced = at..at + usize::from(found.is_some());
         Arc::make_mut(&mut page).splice(replaced, field.map(|field| Entry { cursor, field }));
-        self.write_page(number, page);
+        self.write_page(number, page)?;
         self.resize()?;
         Ok(old)
     }
@@ -174,7 +188,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
             if entries.len() > MAX_PAGE_FIELDS || cursors.any(|same| same.len() > MAX_FIELDS_PER_CURSOR) {
                 return Err(StepError::FieldsCollide);
             }
-            self.write_page(number, Arc::new(entries.into()));
+            self.write_page(number, Arc::new(entries.into()))?;
         }
         Ok(())
     }
@@ -191,11 +205,12 @@ impl<V: View> OpenCollection<'_, '_, V> {
         Ok(field)
     }
 
-    fn discard_field(&mut self, field: &Field) {
+    fn discard_field(&mut self, field: &Field) -> Result<()> {
         self.header.table.count_out(field);
         if let Field::Large { slot, .. } = *field {
-            self.free_slot(slot);
+            self.free_slot(slot)?;
         }
+        Ok(())
     }
 
     /// Moves toward the right number of pages, fast enough to keep up with a change in the number of fields.
@@ -204,7 +219,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         if self.header.table.pages == 0 && wanted > 1 {
             let page = std::mem::take(&mut self.header.table.inline);
             self.header.table.pages = 1;
-            self.write_page(0, page);
+            self.write_page(0, page)?;
         }
         for _ in 0..2 {
             match u64::from(self.header.table.pages) {
@@ -222,8 +237,8 @@ impl<V: View> OpenCollection<'_, '_, V> {
         let page = self.read_page(parent(new))?;
         let (kept, moved) = page.entries.split_at(page.seek(new.reverse_bits()));
         self.header.table.pages += 1;
-        self.write_page(parent(new), Arc::new(kept.to_vec().into()));
-        self.write_page(new, Arc::new(moved.to_vec().into()));
+        self.write_page(parent(new), Arc::new(kept.to_vec().into()))?;
+        self.write_page(new, Arc::new(moved.to_vec().into()))?;
         Ok(())
     }
 
@@ -232,8 +247,8 @@ impl<V: View> OpenCollection<'_, '_, V> {
         let (lower, upper) = (self.read_page(parent(last))?, self.read_page(last)?);
         if lower.entries.len() + upper.entries.len() <= MAX_PAGE_FIELDS {
             self.header.table.pages = last;
-            self.write_page(parent(last), Arc::new([&lower.entries[..], &upper.entries].concat().into()));
-            self.store_page(last, None);
+            self.write_page(parent(last), Arc::new([&lower.entries[..], &upper.entries].concat().into()))?;
+            self.store_page(last, None)?;
         }
         Ok(())
     }

@@ -10,8 +10,10 @@ use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use super::open::{OpenCollection, Result};
-use crate::layout::{Child, Item, Node, NodeEntry};
+use crate::layout::{Child, FIRST_SLOT, Item, Node, NodeEntry};
 use crate::{Blob, Score, Value, View};
 
 /// A larger node is split. A write copies one node for each level, so small nodes cost less although there are more levels.
@@ -23,8 +25,8 @@ const MAX_INLINE_BYTES: usize = 128;
 /// What its node keeps of such an element. It decides most comparisons.
 const PREFIX_BYTES: usize = 32;
 /// The work that is charged for a splice, and for each element that it inserts. The nodes may be paid for already.
-const SPLICE_WORK_BYTES: u64 = 512;
-const INSERT_WORK_BYTES: u64 = 32;
+const SPLICE_WORK_BYTES: u64 = 384;
+const INSERT_WORK_BYTES: u64 = 64;
 
 /// The ranks that Redis's inclusive indexes stand for. Negative indexes count from the end.
 pub(super) fn ranks_between(start: i64, stop: i64, len: u64) -> Range<u64> {
@@ -41,6 +43,22 @@ pub(super) fn mirrored(ranks: Range<u64>, len: u64) -> Range<u64> {
 /// The part of `ranks` that lies in a subtree of `len` elements from rank `offset` on, relative to that subtree.
 fn within(ranks: &Range<u64>, offset: u64, len: u64) -> Range<u64> {
     ranks.start.saturating_sub(offset).min(len)..ranks.end.saturating_sub(offset).min(len)
+}
+
+/// Splits a node into the fewest nodes of about equal size that fit. An empty node gives none.
+fn split(node: Node) -> Vec<Node> {
+    let (total_bytes, mut passed_bytes) = (node.size_bytes(), 0);
+    let count = total_bytes.div_ceil(MAX_NODE_BYTES);
+    if count == 1 {
+        return vec![node];
+    }
+    let mut pieces = vec![Node { height: node.height, entries: Vec::new() }; count];
+    for entry in node.entries {
+        let piece = &mut pieces[passed_bytes * count / total_bytes];
+        passed_bytes += entry.item.size_bytes();
+        piece.entries.push(entry);
+    }
+    pieces
 }
 
 impl<V: View> OpenCollection<'_, '_, V> {
@@ -104,6 +122,9 @@ impl<V: View> OpenCollection<'_, '_, V> {
         reverse: bool,
         mut visit: impl FnMut(&mut Self, u64, &Item) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
+        if ranks.is_empty() {
+            return Ok(());
+        }
         self.visit_subtree(&self.header.root.clone(), 0, &ranks, reverse, &mut visit).map(drop)
     }
 
@@ -115,17 +136,25 @@ impl<V: View> OpenCollection<'_, '_, V> {
         reverse: bool,
         visit: &mut impl FnMut(&mut Self, u64, &Item) -> Result<ControlFlow<()>>,
     ) -> Result<ControlFlow<()>> {
-        let (count, total, mut passed) = (node.entries.len(), node.len(), 0);
-        for at in (0..count).map(|at| if reverse { count - 1 - at } else { at }) {
-            let entry = &node.entries[at];
-            let rank = first_rank + if reverse { total - passed - entry.len() } else { passed };
-            passed += entry.len();
-            if within(ranks, rank, entry.len()).is_empty() {
-                continue;
+        // The entries that overlap `ranks`, each with the rank of its first element.
+        let (mut overlapping, mut rank) = (SmallVec::<[(usize, u64); 16]>::new(), first_rank);
+        for (at, entry) in node.entries.iter().enumerate() {
+            if rank >= ranks.end {
+                break;
             }
+            if rank + entry.len() > ranks.start {
+                overlapping.push((at, rank));
+            }
+            rank += entry.len();
+        }
+        if reverse {
+            overlapping.reverse();
+        }
+        self.executor
+            .charge(overlapping.iter().map(|&(at, _)| node.entries[at].item.size_bytes() as u64).sum())?;
+        for (at, rank) in overlapping {
             let flow = if node.height == 0 {
-                self.executor.charge(entry.item.size_bytes() as u64)?;
-                visit(self, rank, &entry.item)?
+                visit(self, rank, &node.entries[at].item)?
             } else {
                 let child = self.read_child(node, at)?.1;
                 self.visit_subtree(&child, rank, ranks, reverse, visit)?
@@ -156,7 +185,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         elements: impl IntoIterator<Item = (Blob, Option<Score>)>,
     ) -> Result<()> {
         self.changed = true;
-        let mut root = Node::clone(&self.header.root);
+        let mut root = Arc::unwrap_or_clone(std::mem::take(&mut self.header.root));
         if ranks.end > root.len() {
             return Err(self.inconsistent("the tree is shorter than the table"));
         }
@@ -169,7 +198,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         }
         while root.height > 0 && root.entries.len() == 1 {
             let (slot, child) = self.read_child(&root, 0)?;
-            self.free_slot(slot);
+            self.free_slot(slot)?;
             root = Arc::unwrap_or_clone(child);
         }
         self.header.root = Arc::new(if root.entries.is_empty() { Node::default() } else { root });
@@ -193,21 +222,25 @@ impl<V: View> OpenCollection<'_, '_, V> {
     ) -> Result<()> {
         if node.height == 0 {
             let removed = node.entries.splice(ranks.start as usize..ranks.end as usize, inserted);
-            removed.filter_map(|entry| entry.item.overflow).for_each(|slot| self.free_slot(slot));
-            return Ok(());
+            return removed.filter_map(|entry| entry.item.overflow).try_for_each(|slot| self.free_slot(slot));
         }
         let (mut first, mut offset) = (0, 0);
         while first + 1 < node.entries.len() && offset + node.entries[first].len() <= ranks.start {
             (first, offset) = (first + 1, offset + node.entries[first].len());
         }
         // The affected children become one node, which is then split again as needed.
-        let (mut merged, mut slots) = (Node { height: node.height - 1, entries: Vec::new() }, Vec::new());
+        let (mut merged, mut slots) = (Node::default(), Vec::new());
         let mut end = first;
         while end == first || offset < ranks.end {
             let ((slot, child), len) = (self.read_child(node, end)?, node.entries[end].len());
+            // With no other copy left, the child changes in place.
+            self.store_page(FIRST_SLOT + slot, None)?;
             let mut child = Arc::unwrap_or_clone(child);
             self.splice_subtree(&mut child, within(&ranks, offset, len), std::mem::take(&mut inserted))?;
-            merged.entries.append(&mut child.entries);
+            match end == first {
+                true => merged = child,
+                false => merged.entries.append(&mut child.entries),
+            }
             slots.push(slot);
             (end, offset) = (end + 1, offset + len);
         }
@@ -223,32 +256,19 @@ impl<V: View> OpenCollection<'_, '_, V> {
         Ok(())
     }
 
-    /// Writes `node` as the fewest nodes of equal size that fit, and returns their entries for the parent. It reuses
-    /// `slots`, and frees those that are left over.
+    /// Writes `node`, split if need be, and returns the entries for its parent. It reuses `slots`, and frees those left over.
     fn write_nodes(&mut self, node: Node, mut slots: Vec<u32>) -> Result<Vec<NodeEntry>> {
-        let (total_bytes, mut passed_bytes) = (node.size_bytes(), 0);
-        let count = total_bytes.div_ceil(MAX_NODE_BYTES);
-        let mut pieces = vec![Node { height: node.height, entries: Vec::new() }; count];
-        for entry in node.entries {
-            let piece = &mut pieces[passed_bytes * count / total_bytes];
-            passed_bytes += entry.item.size_bytes();
-            piece.entries.push(entry);
-        }
-        let mut entries = Vec::with_capacity(count);
-        for piece in pieces {
+        let mut entries = Vec::new();
+        for piece in split(node) {
             let (first, len) = (&piece.entries[0].item, piece.len());
             let item = if first.score.is_some() { first.clone() } else { Item::default() };
             let value = Value::Node(Arc::new(piece));
             let slot = match slots.pop() {
-                Some(slot) => {
-                    self.store_slot(slot, value);
-                    slot
-                }
+                Some(slot) => self.store_slot(slot, value).map(|()| slot)?,
                 None => self.allocate_slot(value)?,
             };
             entries.push(NodeEntry { item, child: Some(Child { slot, len }) });
         }
-        slots.into_iter().for_each(|slot| self.free_slot(slot));
-        self.executor.afford(0).map(|()| entries)
+        slots.into_iter().try_for_each(|slot| self.free_slot(slot)).map(|()| entries)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_STEPS};
+use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_KEY_BYTES, MAX_STEPS};
 use skein_data::{
     AddIf, Answer, Blob, Boundary, Condition, Contents, End, HashOp, Key, ListOp, MapStore, Op, Output, Part,
     RangeQuery, Rejection, Sample, Score, Search, SetOp, SortedSetOp, Space, Span, StepError, Value,
@@ -263,6 +263,22 @@ fn walking_again_over_pages_that_are_paid_for_is_charged() {
     let missing = Search::new("missing".into(), End::First, 1);
     let searches = std::iter::repeat_n(ListOp::Find(missing).into(), MAX_STEPS);
     assert_eq!(filled(ValueType::List, 10_000).error(searches), Some(StepError::TooExpensive));
+}
+
+/// Each use of a page builds and compares its name, which contains the key.
+#[test]
+fn using_pages_again_under_a_long_key_is_charged() {
+    let key = &*"k".repeat(MAX_KEY_BYTES).leak();
+    let mut database = Database::default();
+    database.run(transaction([(key, SetOp::Add((0..100).map(small).collect()).into())]));
+    let answer = database.run(transaction([(key, SetOp::Contains(vec![small(1); 100_000]).into())]));
+    assert!(matches!(answer, Answer::Rejected(Rejection::Failed { error: StepError::TooExpensive, .. })));
+}
+
+#[test]
+fn ten_thousand_members_can_be_added_at_once() {
+    let added = add((20_000..30_000).map(|number| (score(number), small(number))));
+    assert_eq!(filled(ValueType::SortedSet, 20_000).output(added), Output::Integer(10_000));
 }
 
 #[test]
