@@ -86,13 +86,12 @@ impl Settings {
     }
 }
 
-/// The timers. Wrong values cost time, never a right answer. `group/lead/rounds.rs` shows how the first four work together.
+/// The timers. Wrong values cost time, never a right answer. `group/lead/rounds.rs` shows how the first three work together.
 #[derive(Clone, Debug)]
 pub struct Timing {
-    /// While one block is still unacknowledged, a leader collects entries this long before it sends the next.
+    /// While one block is still unacknowledged, a leader collects entries this long before it sends the next. Slow
+    /// saves make it up to four times as long.
     pub pace_us: u64,
-    /// A busy leader sends blocks this often to the followers that it does not need for a majority.
-    pub standby_us: u64,
     /// The longest that a busy leader keeps a message back, to send it with another. It must be well below `retry_us`.
     pub linger_us: u64,
     /// The heartbeat interval.
@@ -140,8 +139,7 @@ pub struct Timing {
 impl Default for Timing {
     fn default() -> Self {
         Self {
-            pace_us: 4 * MS,
-            standby_us: 20 * MS,
+            pace_us: MS,
             linger_us: 30 * MS,
             heartbeat_us: 25 * MS,
             idle_after_us: 2_100 * MS,
@@ -172,11 +170,9 @@ impl Timing {
         self.refuse_us / 2
     }
 
-    /// The timers for a replica that does not share its cores with other nodes. Replication rounds then take no
-    /// processor time from others, so they are sent sooner and to every follower, and the fastest followers form the
-    /// majority. Slowness is then also specific to one machine, so moving the leadership can help.
-    pub fn with_own_cores(self) -> Self {
-        Self { standby_us: 0, pace_us: MS, starved_us: Some(MS), ..self }
+    /// The same timers, with a leader that transfers its leadership if its machine is slow.
+    pub fn avoiding_slow_leaders(self) -> Self {
+        Self { starved_us: Some(MS), ..self }
     }
 }
 

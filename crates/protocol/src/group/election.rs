@@ -38,17 +38,8 @@ impl Group {
     pub fn on_peer_lost(&mut self, peer: NodeId, cx: &mut Context) {
         self.on_peer_lost_in_handover(peer, cx);
         let Phase::Follower(follower) = &mut self.phase else { return };
-        match self.hard.promised.owner {
-            Some(leader) if leader == peer.replica => {
-                (follower.pre_vote_us, follower.sticky_until_us, follower.watch) = (cx.now_us, 0, None)
-            }
-            // A busy leader may have been sending its rounds only to the peer that is gone. Fetch them now, instead
-            // of waiting for the next batch.
-            Some(replica) if follower.has_leader() => {
-                let after = [self.log.tail(), self.log.position(self.commit)];
-                cx.send(NodeId { replica, ..cx.me }, GroupMessage::Fetch { after, nonce: None });
-            }
-            _ => {}
+        if self.hard.promised.owner == Some(peer.replica) {
+            (follower.pre_vote_us, follower.sticky_until_us, follower.watch) = (cx.now_us, 0, None)
         }
     }
 

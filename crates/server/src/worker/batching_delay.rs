@@ -18,7 +18,7 @@ const DELAYS_PER_SAVE: u64 = 3;
 const MIN_DELAY_US: u64 = 100;
 
 /// Reads do not wait for the disk, and a slow one must not slow them without bound.
-const MAX_DELAY_US: u64 = 1_000;
+const MAX_DELAY_US: u64 = 2_000;
 
 /// With fewer requests in flight, there is nothing to batch.
 const MIN_REQUESTS: usize = 4;
@@ -48,7 +48,7 @@ mod tests {
     fn the_delay_follows_the_saves_and_spares_lone_clients_and_fast_machines() {
         let delay = BatchingDelay::default();
         for (requests, save_us, delay_us) in
-            [(50, 1_500, 500), (1, 1_500, 0), (50, 900_000, 1_000), (50, 200, 0)]
+            [(50, 1_500, 500), (1, 1_500, 0), (50, 900_000, 2_000), (50, 200, 0)]
         {
             delay.update(requests, save_us);
             assert_eq!(delay.length_us(), delay_us);

@@ -57,9 +57,10 @@ fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
     let mut ticks = |choices: &[u64]| rng.pick(choices) * tick_us;
     let heartbeat_us = ticks(&[6, 12, 20]);
     let election_us = 2 * heartbeat_us + ticks(&[4, 12]);
+    // The second draw was for a timer that is gone. It stays, so that each seed keeps its other settings.
+    let (pace_us, _) = (ticks(&[0, 1, 4]) / 2, ticks(&[0, 1, 1]));
     Timing {
-        pace_us: ticks(&[0, 1, 4]) / 2,
-        standby_us: ticks(&[0, 1, 1]),
+        pace_us,
         linger_us: 4 * tick_us,
         heartbeat_us,
         idle_after_us: idle.pick(&[0, 5, 20, 10_000]) * tick_us,

@@ -90,7 +90,6 @@ fn settings(reservation_us: u64) -> Settings {
         preferred_leader_us: u64::MAX,
         starved_us: None,
         pace_us: 0,
-        standby_us: 0,
         linger_us: soon_us,
         heartbeat_us: never_us,
         idle_after_us: never_us,

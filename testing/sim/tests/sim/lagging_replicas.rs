@@ -59,7 +59,7 @@ fn one_snapshot_is_enough_though_the_other_peer_drops_the_log_meanwhile() -> Tes
 #[test]
 fn a_slow_leader_stays_while_its_snapshot_is_copied() -> TestResult {
     let mut settings = settings(1);
-    (settings.timing, settings.limits.checkpoint_bytes) = (settings.timing.with_own_cores(), 4_000);
+    (settings.timing, settings.limits.checkpoint_bytes) = (settings.timing.avoiding_slow_leaders(), 4_000);
     let (mut cluster, laggard) = (with_dead_follower(settings)?, node("s0b")?);
     write(&mut cluster, 500)?;
     cluster.world.start(laggard);

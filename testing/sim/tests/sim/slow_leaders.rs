@@ -10,7 +10,7 @@ const WRITES_PER_S: u64 = 100;
 /// whether that replica leads. Returns each second in which leadership moved, and where to.
 fn moves(for_s: u64, slowness_ms: impl Fn(u64, u8, bool) -> u64) -> TestResult<Vec<(u64, u8)>> {
     let usual = settings(1);
-    let mut cluster = TestCluster::new(Settings { timing: usual.timing.with_own_cores(), ..usual })?;
+    let mut cluster = TestCluster::new(Settings { timing: usual.timing.avoiding_slow_leaders(), ..usual })?;
     let (mut leader, mut moves) = (node("s0a")?, Vec::new());
     for at_s in 0..for_s {
         for node in cluster.world.nodes() {

@@ -45,6 +45,8 @@ pub(super) struct Leader {
     sent: Index,
     /// A round that is not full waits until then, to limit the rate of syncs.
     rest_until_us: u64,
+    /// Several waited for the last round, or somebody began to wait while it was in flight.
+    has_concurrency: bool,
     /// The last round that a request waited for.
     urgent_round: u64,
     /// If the leader's own ack is due, the listeners that get it.
@@ -67,9 +69,7 @@ struct Progress {
     unanswered_since_us: Option<u64>,
     fitness: Fitness,
     save_us: u64,
-    /// The last round that it was sent, when, and the end of the log at the time.
-    sent_round: u64,
-    sent_us: u64,
+    /// The end of the log when it was last sent a round.
     sent: Index,
 }
 
@@ -131,6 +131,7 @@ impl Group {
             sent_us: cx.now_us,
             sent,
             rest_until_us: 0,
+            has_concurrency: false,
             urgent_round: 0,
             ack_due: None,
             replicas: [Progress { sent, ..Progress::default() }; MAX_REPLICAS],

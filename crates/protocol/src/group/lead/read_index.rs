@@ -4,23 +4,20 @@
 //! Any two majorities overlap, so when a majority has answered, no election was won before the request was sent.
 //! Nothing is saved, so a read waits neither for a disk nor for the next replication round.
 //!
-//! One round serves all the reads that arrived during the last. A busy leader asks only as many followers as it
-//! needs, those that answered most recently, and asks all of them as soon as an answer is late. With `standby_us` at
-//! zero it always asks all.
+//! One round serves all the reads that arrived during the last. It is repeated if no majority answers.
 
 use crate::context::Context;
 use crate::group::{Group, Phase};
 use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId};
 
 /// With this many reads waiting, a round is sent without waiting for the last to be answered.
-const FULL_READ_ROUND: u32 = 24;
+const FULL_READ_ROUND: u32 = 128;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ReadIndex {
-    /// The last round sent, when, and whether to all followers.
+    /// The last round sent, and when.
     sent: u64,
     sent_us: u64,
-    asked_all: bool,
     /// The last round that a read waited for. Later ones are only retries.
     needed: u64,
     /// How many reads wait for the next round.
@@ -28,8 +25,6 @@ pub(super) struct ReadIndex {
     /// The last round that each replica has answered, and the last that a majority has.
     answered: [u64; MAX_REPLICAS],
     confirmed: u64,
-    /// Since when reads have waited without a majority answering any round.
-    awaited_us: u64,
 }
 
 impl ReadIndex {
@@ -37,7 +32,7 @@ impl ReadIndex {
         let timing = &cx.timing;
         match self.waiting {
             0 if self.is_settled() => u64::MAX,
-            0 if self.asked_all => self.sent_us + timing.probe_us,
+            0 => self.sent_us + timing.probe_us,
             waiting if waiting >= FULL_READ_ROUND || self.is_settled() => 0,
             _ => self.sent_us + timing.pace_us,
         }
@@ -51,39 +46,18 @@ impl ReadIndex {
         if cx.now_us < self.due_us(cx) {
             return;
         }
-        let timing = &cx.timing;
-        // After a long silence it does not know who would answer.
-        if self.is_settled() {
-            (self.asked_all, self.awaited_us) = (cx.now_us >= self.sent_us + timing.heartbeat_us, cx.now_us);
-        } else {
-            // The last round's age is not enough: full rounds may follow each other so fast that none is ever late.
-            self.asked_all = cx.now_us >= self.sent_us.min(self.awaited_us) + timing.pace_us;
-        }
         (self.sent, self.sent_us) = (self.sent + 1, cx.now_us);
         if std::mem::take(&mut self.waiting) > 0 {
             self.needed = self.sent;
         }
-        for peer in cx.peers() {
-            if self.asked_all || !self.can_spare(peer, cx) {
-                cx.send(peer, GroupMessage::ReadIndex { ballot, number: self.sent });
-            }
-        }
+        cx.peers().for_each(|peer| cx.send(peer, GroupMessage::ReadIndex { ballot, number: self.sent }));
         self.note_answer(cx.me, self.sent, cx);
-    }
-
-    fn can_spare(&self, peer: NodeId, cx: &Context) -> bool {
-        let rank = |peer: NodeId| (self.answered[usize::from(peer.replica)], peer);
-        cx.timing.standby_us > 0
-            && 1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
     }
 
     fn note_answer(&mut self, from: NodeId, number: u64, cx: &Context) {
         let answered = &mut self.answered[usize::from(from.replica)];
         *answered = number.max(*answered);
-        let confirmed = cx.majority_of(self.answered);
-        if confirmed > self.confirmed {
-            (self.confirmed, self.awaited_us) = (confirmed, cx.now_us);
-        }
+        self.confirmed = cx.majority_of(self.answered);
     }
 }
 

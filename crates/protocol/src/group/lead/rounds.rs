@@ -4,7 +4,7 @@
 //! [`catch_up`](crate::group::catch_up)), so a slow or dead one costs the leader nothing.
 //!
 //! A round costs each replica a few wake-ups and a sync, however little it carries. So under light load the leader
-//! minimizes message delays, and under heavy load packets. Three choices do that. They affect only speed: nothing is
+//! minimizes message delays, and under heavy load packets. That affects only speed: nothing is
 //! ever concluded before a majority has acked.
 //!
 //! # When a round goes
@@ -18,8 +18,11 @@
 //! | Some, and a majority has acked all that was waited for | When the rest is over |
 //! | Some, and it has not | When the rest is over, and `pace_us` after the last |
 //!
-//! The **rest** spares the disk. It follows any round for which more than one waited, and lasts [`SAVES_IN_A_REST`]
-//! saves, or twice `pace_us` if that is less.
+//! The **rest** spares the disk, and lasts [`SAVES_IN_A_REST`] saves. A single client gets none, because waiting would add
+//! nothing to its batch. `pace_us` follows the time of a save too, and so does the host's batching delay. So all batching
+//! is self-clocking: a congested disk or machine makes saves slower, which makes batches larger and lowers the load.
+//!
+//! Every round goes to every follower, so the fastest ones of the moment form the majority.
 //!
 //! # Whether it is quiet or busy
 //!
@@ -28,33 +31,19 @@
 //!
 //! | | Quiet | Busy |
 //! | --- | --- | --- |
-//! | It is sent to | Every follower | Those that have acked most, enough for a majority. The others **stand by**, and get what they missed every `standby_us`. That lets them overtake one that falters |
 //! | Listeners get | Each replica's ack | One [summary](super::summaries) from the leader, a message delay later |
 //! | Votes, and the proposal for the delegate, go | At once | With that summary where it is still to come, or else after `linger_us` |
 //! | Leaders other than the delegate | Get the acks like any listener | Get the summary once all proposals are in, unless theirs says that they are passive |
 //!
 //! The last two rows are the scheduler's doing, in `delivery/proposing.rs`.
-//!
-//! # Whose cores it runs on
-//!
-//! The host chooses once, at the start: see [`Timing::with_own_cores`](crate::Timing::with_own_cores).
-//!
-//! | | Shared cores | Its own |
-//! | --- | --- | --- |
-//! | `pace_us` | 4 ms | 1 ms |
-//! | `standby_us` | 20 ms | 0, so nobody stands by, for rounds or for the [read index](super::read_index) |
-//! | A leader on a slow machine | Stays | [Transfers its leadership](crate::group::save_time) |
-//!
-//! A loaded host also adds a batching delay between its turns. The protocol knows nothing of that, and only finds
-//! more requests waiting each time.
 
-use super::{Leader, Progress, add_listeners};
+use super::{Leader, add_listeners};
 use crate::context::Context;
 use crate::group::{Group, Phase};
 use crate::{Append, GroupMessage, NodeId, Position, QuorumAck};
 
-/// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
-pub(super) const FULL_ROUND: u32 = 32;
+/// With this many transactions, the fixed cost of a round is negligible, and it is sent at once.
+pub(super) const FULL_ROUND: u32 = 128;
 
 /// When this many wait for a round, the shard is busy enough for packets to matter more than one message delay. Its
 /// listeners then get one summary from the leader, instead of an ack from every replica.
@@ -67,29 +56,9 @@ const SLOW_ROUND_TRIP_US: u64 = 5_000;
 /// every save queues. So the time between rounds is at least this many saves.
 const SAVES_IN_A_REST: u64 = 3;
 
-pub(super) enum Round {
-    /// Every replica gets it, and acks to these listeners as well.
-    Quiet(Vec<NodeId>),
-    Busy,
-}
-
 impl Leader {
     pub fn wake_us(&self, cx: &Context) -> u64 {
-        cx.peers()
-            .map(|peer| self.batch_due_us(peer, cx))
-            .fold(self.round_due_us(cx).min(self.read_index.due_us(cx)), u64::min)
-    }
-
-    /// When a follower that stands by is next sent what it has missed.
-    fn batch_due_us(&self, peer: NodeId, cx: &Context) -> u64 {
-        let Progress { sent_round, sent_us, .. } = self.progress(peer);
-        if sent_round < self.round { sent_us + cx.timing.standby_us } else { u64::MAX }
-    }
-
-    /// Whether a majority can be made of the leader and of followers that have acked more than `peer`.
-    fn can_spare(&self, peer: NodeId, cx: &Context) -> bool {
-        let rank = |peer: NodeId| (self.progress(peer).matched, self.progress(peer).round, peer);
-        1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
+        self.round_due_us(cx).min(self.read_index.due_us(cx))
     }
 
     /// Whether a majority has acked the last round, and so has every follower whose silence would get it excluded.
@@ -102,11 +71,12 @@ impl Leader {
 
     fn round_due_us(&self, cx: &Context) -> u64 {
         let timing = &cx.timing;
+        let rest_until_us = if self.has_concurrency { self.rest_until_us } else { 0 };
         match self.waiting {
             0 if self.is_round_answered(cx) => self.heartbeats.due_us,
             0 => self.heartbeats.due_us.min(self.sent_us + timing.heartbeat_us),
             waiting if waiting >= FULL_ROUND => 0,
-            _ if self.confirmed_round(cx) >= self.urgent_round => self.rest_until_us,
+            _ if self.confirmed_round(cx) >= self.urgent_round => rest_until_us,
             _ => self.rest_until_us.max(self.sent_us + timing.pace_us),
         }
     }
@@ -117,21 +87,17 @@ impl Group {
     pub(in crate::group) fn replicate(&mut self, cx: &mut Context) {
         let Phase::Leader(leader) = &mut self.phase else { return };
         leader.read_index.send_if_due(self.hard.promised, cx);
-        let round = (cx.now_us >= leader.round_due_us(cx)).then(|| self.begin_round(cx));
-        for peer in cx.peers() {
-            let leader = self.leader();
-            match &round {
-                Some(Round::Quiet(listeners)) => self.push(peer, listeners, cx),
-                Some(Round::Busy) if !leader.can_spare(peer, cx) => self.push(peer, &[], cx),
-                _ if cx.now_us >= leader.batch_due_us(peer, cx) => self.push(peer, &[], cx),
-                _ => {}
-            }
+        leader.has_concurrency |= leader.waiting > 0 && leader.confirmed_round(cx) < leader.urgent_round;
+        if cx.now_us >= leader.round_due_us(cx) {
+            let listeners = self.begin_round(cx);
+            cx.peers().for_each(|peer| self.push(peer, &listeners, cx));
         }
     }
 
-    pub(super) fn begin_round(&mut self, cx: &mut Context) -> Round {
+    /// Returns the listeners to which the followers should send their acks.
+    pub(super) fn begin_round(&mut self, cx: &mut Context) -> Vec<NodeId> {
         self.seal();
-        let rest_us = (SAVES_IN_A_REST * cx.measurements.sync_us()).min(2 * cx.timing.pace_us);
+        let rest_us = SAVES_IN_A_REST * cx.measurements.sync_us().min(cx.timing.pace_us);
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let is_committed = self.commit == tail;
         let leader = self.leader();
@@ -146,32 +112,30 @@ impl Group {
         if waiting > 0 {
             leader.urgent_round = leader.round;
         }
-        // A single client's rounds follow each other at once, because waiting would add nothing to the batch.
-        leader.rest_until_us = if waiting > 1 { cx.now_us + rest_us } else { 0 };
+        (leader.rest_until_us, leader.has_concurrency) = (cx.now_us + rest_us, waiting > 1);
         leader.replicas[usize::from(cx.me.replica)].round = leader.round;
         leader.sent = tail;
         let (listeners, clock) = (std::mem::take(&mut leader.listeners), leader.clock);
         let own_listeners = leader.ack_due.get_or_insert_default();
-        let round = if !leader.busy {
+        let listeners = if !leader.busy {
             add_listeners(own_listeners, listeners.iter().copied());
-            Round::Quiet(listeners)
+            listeners
         } else {
             leader.owed.extend(
                 (!listeners.is_empty()).then_some((QuorumAck { ballot, index: tail, clock }, listeners)),
             );
-            Round::Busy
+            Vec::new()
         };
         self.hard.clock = self.hard.clock.max(clock);
-        round
+        listeners
     }
 
     /// Sends a follower the latest round, with all the blocks that it has not been sent.
     pub(super) fn push(&mut self, peer: NodeId, listeners: &[NodeId], cx: &mut Context) {
         self.silences.on_append_sent(peer);
         let leader = self.leader();
-        let (round, tail) = (leader.round, leader.sent);
+        let tail = leader.sent;
         let progress = &mut leader.replicas[usize::from(peer.replica)];
-        (progress.sent_round, progress.sent_us) = (round, cx.now_us);
         progress.unanswered_since_us.get_or_insert(cx.now_us);
         let mut sent = std::mem::replace(&mut progress.sent, tail).max(self.log.base().index);
         loop {
