@@ -45,6 +45,8 @@ pub struct Replica {
     leader_queries: Vec<NodeId>,
     /// Its store has caught up since the start.
     replayed: bool,
+    /// The end of its log when it first knew a leader.
+    first_tail: Option<Index>,
     sweep_us: u64,
     tidy_us: u64,
 }
@@ -90,6 +92,7 @@ impl Replica {
             leader_queue: Lanes::new(),
             leader_queries: Vec::new(),
             replayed: false,
+            first_tail: None,
             sweep_us: 0,
             tidy_us: 0,
         }
@@ -257,6 +260,8 @@ impl Replica {
         while self.group.flush(&mut self.cx) || !self.cx.loopback.is_empty() {
             self.work(store);
         }
+        self.first_tail =
+            self.first_tail.or(self.group.known_leader().map(|_| self.group.log().tail().index));
         self.replayed = self.replayed || (self.group.known_leader().is_some() && !self.is_replaying());
 
         let gossip_us = self.gossip.flush(&mut self.cx);
@@ -272,8 +277,10 @@ impl Replica {
 
     fn is_replaying(&self) -> bool {
         let log = self.group.log();
-        // With a leader, all of the log is about to be committed.
-        let goal = if self.group.known_leader().is_some() { log.tail().index } else { self.group.commit() };
+        // With a leader, the log that it started with is about to be committed. Later blocks count only once they are,
+        // because under steady load some are always in flight.
+        let first_tail = self.first_tail.filter(|_| self.group.known_leader().is_some()).unwrap_or(0);
+        let goal = self.group.commit().max(first_tail.min(log.tail().index));
         !self.replayed
             && log.bytes_between(self.apply_queue.applied(), goal) > self.cx.settings.limits.block_bytes / 4
     }
