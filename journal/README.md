@@ -62,6 +62,7 @@ A few words come up everywhere:
 ## The code
 
 - [Which threads a node has](threads.md)
+- [One way to run: fixed threads, and batching that clocks itself](one-way-to-run.md)
 - [Reading the code as a newcomer](reading-the-code.md)
 - [Plain names, with no change of behaviour](plain-names.md)
 

@@ -1,5 +1,7 @@
 # Several doors, and clients with many connections
 
+*Some or all of what this entry chose was removed later: see [One way to run](one-way-to-run.md).*
+
 **Problem.** At 90,000 bookings a second the busiest leader's one door was 75 to 80% busy. And a plain client, with one booking in flight on each
 connection, held only 19,100 a second: it costs the door a read and a write for every request, where our own client shares them among dozens.
 

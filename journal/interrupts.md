@@ -1,5 +1,7 @@
 # Bursts on the busiest shard, and the core that takes the interrupts
 
+*Some or all of what this entry chose was removed later: see [One way to run](one-way-to-run.md).*
+
 **Problem.** After the [second pass](hot-leader.md) the busiest leader's loop did a third less work, and the rate that held at 8 × 3 hardly moved: from 75,600
 offered to 85,000. At 105,000, in turn with the old code, the new had the better median (20 ms against 23 to 29) and no better a p99 (125, 166 and 51 against 245, 74 and 72). The
 tail was all in bursts of 0.2 to 2 s, at irregular times, on the busiest shard alone. They came even at 85,000.

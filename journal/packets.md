@@ -1,5 +1,7 @@
 # Packets, wake-ups and syncs
 
+*Some or all of what this entry chose was removed later: see [One way to run](one-way-to-run.md).*
+
 **Problem.** With 180 nodes on one machine, a booking cost 3,490 µs at the baseline, of which its own work is about 120. The rest
 is what a *round* costs (one batch from a leader to its followers, with their acks), however little it carries: a dozen wake-ups of 20 to 80 µs each, four packets, three syncs. And each
 transaction across shards adds packets between pairs of nodes that have nothing else to batch with.

@@ -1,5 +1,7 @@
 # Which threads a node has
 
+*Some or all of what this entry chose was removed later: see [One way to run](one-way-to-run.md).*
+
 **Problem.** The protocol is one state machine for each replica, so one thread must own it, and at the busiest leader that thread
 is the limit. It must never wait for a disk. And the 1 ms of delay that stands in for a network on one machine has to be honest, while
 tokio's timers tick in whole milliseconds.
