@@ -3,14 +3,18 @@
 **Problem.** After [one age and one deadline](deadlines.md), four things were still wrong. Figures are from `skein sim --load` unless they say otherwise.
 Reshuffling a run's random numbers moves a mean recovery by about 80 ms and changes which seeds miss, so smaller differences mean nothing.
 
-| | Before (dc6375a) | After (96c09f2) |
-| --- | --- | --- |
-| `crowd` 0 to 53: seeds with refusals | 22, 30, 34, 48, 52 | none |
-| `scripts` 0 to 7: seeds that never recover | 6 | none |
-| `transfers` 0 to 119: misses | 17, 26, 35, 73, 76, 115 | 32, 35, 76, 115 |
-| mean recovery; mean goodput | 694 ms; 113% | 668 ms; 115% |
-| `transfers` 120 to 199, on which nothing was tuned: misses | 6 | 5 |
-| `hot-key` 0 to 11 and `large` 0 to 7: misses | none | none |
+| | Before (dc6375a) | With these changes | At 908037c, with [passive leaders](passive-leaders.md) and more |
+| --- | --- | --- | --- |
+| `crowd` 0 to 53: seeds with refusals | 22, 30, 34, 48, 52 | none | none |
+| `scripts` 0 to 7: seeds that miss the recovery | 6 (908037c with the rule off) | none | none |
+| `transfers` 0 to 119: misses | 17, 26, 35, 73, 76, 115 | 32, 35, 76, 115 | 28, 35, 85, 105, 115 |
+| `transfers` 120 to 199: misses | 6 | 5 | 6 |
+| mean recovery of all 200 | 702 ms | 679 ms | 700 ms |
+| `hot-key` 0 to 11 and `large` 0 to 7: misses | none | none | none |
+| Lines of queueing code without tests; without comments and blank lines too | 2,036; 1,530 | | 2,026; 1,526 |
+
+So crowds and scripts are mended, and **the drawn transfers miss as often as before**. Seeds 28, 85 and 105 now run at a higher rate, because their capacity measures higher. The lines are counted as in
+[the last entry](deadlines.md); bcd9f09 has 2,039 and 1,560.
 
 ## A crowd was refused because windows are not fair
 
@@ -58,7 +62,7 @@ their reads and their retries are not the node's to schedule.
 
 ## Bystanders were late after the failover, not during it
 
-We guessed that attempts for the silent shard filled the windows. But in seeds 17 and 73 every late bystander arrived *after* the election, when all that had been held went out at once to leaders that were 85 to 95% busy.
+We guessed that attempts for the silent shard filled the windows. But in seeds 17 and 73 the late bystanders arrived around and *after* the election, when all that had been held went out at once to leaders that were 85 to 95% busy.
 
 | Variant | Mean share of prompt bystanders in seeds 17, 26, 73 and 90, two shuffles |
 | --- | --- |
@@ -66,8 +70,10 @@ We guessed that attempts for the silent shard filled the windows. But in seeds 1
 | **Held requests go only while no more than the recent peak is in flight** (chosen) | 99.6%, 98.5% |
 | Only below half of that peak | 99.5%, 99.4%; a steadily busy node would hold them to the limit of 350 ms |
 
-Letting new requests pass them in a window's queue did not mend 17 or 73, because the queue that matters is the leader's. Seed 26 had another cause: all its late requests named one account, which was in doubt at
-its shard although the run did not excuse it. It passes now, but nothing that we changed would prevent that. Other cut leaders still make 1 to 11% of the bystanders late (seeds 32, 130, 169, 198).
+Letting new requests pass them in a window's queue did not mend 17 or 73, because the queue that matters is the leader's. Other cut leaders still make 4 to 11% of the bystanders late (seeds 130 and 169).
+
+**Seed 140 has another cause, which is not mended.** A shard died when two delegates had just learned their outcomes, and the other leaders had not. Those keys stayed in doubt for the whole outage, though their clients had
+been answered. A leader could ask the delegate, if that kept its outcomes. Seed 26 looked the same, with all its late requests on one account. It passes now only because its random numbers have changed.
 
 ## Slow recovery
 
@@ -89,6 +95,12 @@ Always serving the newest first gained 100 ms of 1,600, and starves a crowd. Hol
 [The figures](../docs/performance.md#hot-keys-and-overload) are on the page about performance. Our first runs gave the clients four cores, of which the generator used two. At high rates those two threads
 then did nothing but reopen connections that had timed out, and goodput fell below 10% with the leaders idle. `--drivers` now sets their number.
 
+**Recovery from ten times the capacity is not mended.** We blamed the 150 ms deadline of impatient clients, which has each connection retry five times a second. But with 300 ms, 2 × 3 on three cores of a busy machine
+served 4,900, 4,100 and 6,000 a second, against 5,700, 6,800 and 6,200 in alternating runs.
+
+Scripts drained their backlog at about 720 a second on a quiet host, where the simulator has 1,400. On a noisy one it was 200 to 450, which is less than was offered. The rate of optimistic commits on a key falls with the round trip, whatever the window.
+
 ## Less code
 
 A delayed refusal had its own queue and timer. It is now one more thing that a request can wait for, and the request is sent if its shard has returned by then. A key's window and its pause are one number.
+We also tried to drop the cap on the queue of a shard's narrowest window, but a test of fairness relies on it.
