@@ -1,7 +1,7 @@
 //! Short commands with long replies. These tests count bytes and events; waits are for `skein fuzz` to judge.
 
 use skein_cluster::resp::Reply;
-use skein_cluster::{ClusterStatus, Fault};
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use crate::harness::{Cluster, eventually, ok, text};
 
@@ -107,5 +107,21 @@ fn large_replies_get_a_link_of_their_own_and_it_outlives_a_restart() {
         );
         [Fault::Kill, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s1b"));
         cluster.wait_until(ClusterStatus::is_healthy);
+    }
+}
+
+#[test]
+fn clients_are_served_with_no_io_threads_and_with_many() {
+    for io_threads in [0, 5] {
+        let cluster = Cluster::start_like(Spec { io_threads: Some(io_threads), ..Spec::default() }, 1);
+        assert_eq!(cluster.ask("s0b", &["SET key 1"]), ok());
+        let mut connections: Vec<_> = (0..7).map(|_| cluster.connect("s0b")).collect();
+        let mut ids = Vec::new();
+        for connection in &mut connections {
+            eventually("a read", || connection.call("GET key").unwrap() == text(1));
+            let id = connection.call("CLIENT ID").unwrap();
+            assert!(matches!(id, Reply::Integer(_)) && !ids.contains(&id), "{id:?} after {ids:?}");
+            ids.push(id);
+        }
     }
 }

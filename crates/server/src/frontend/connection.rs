@@ -11,11 +11,12 @@ use super::eviction::Activity;
 use super::memory::Reservation;
 use crate::net::socket::Socket;
 
-/// The most that waits between a session and its socket, in either direction. Beyond this the session's own limits
-/// take over, and stop the reading.
+/// The most bytes that are buffered between a session and its socket, in either direction. Beyond this the session's
+/// own limits apply, and stop the reading.
 pub(super) const IN_TRANSIT_BYTES: usize = 1 << 20;
 
-/// Writing out an answer counts as this many times its size. Most of it is only copied, but a scan's names are matched.
+/// Encoding an answer counts as this many times its size. Most of it is only copied, but a scan's names are matched
+/// against a pattern.
 pub(super) const ANSWER_FACTOR: usize = 4;
 
 pub(super) struct Client {
@@ -23,12 +24,12 @@ pub(super) struct Client {
     pub session: Session,
     pub activity: Activity,
     pub reservation: Reservation,
-    /// Large answers that the session has yet to be given, and their size.
+    /// Large answers that the session has not encoded yet.
     pub answers: VecDeque<(RequestId, Answer)>,
     pub answer_bytes: usize,
     pub delayed_input_bytes: usize,
     pub input_ended: bool,
-    /// Whether it stands in `to_poll`, and in `to_flush`.
+    /// Whether it is queued in `to_poll`, and in `to_flush`.
     pub polling: bool,
     pub flushing: bool,
     pub is_busy: bool,
@@ -62,7 +63,7 @@ impl Client {
         self.session.buffered_bytes() + self.answer_bytes
     }
 
-    /// Has the session write out large answers, until the budget is used up.
+    /// Lets the session encode large answers, until the budget is used up.
     pub fn write_answers(&mut self, budget_bytes: &mut isize) {
         while let Some((request_id, answer)) = self.answers.pop_front_if(|_| *budget_bytes > 0) {
             let bytes = answer.size_bytes();

@@ -108,3 +108,27 @@ fn on_slow_links_busy_leaders_commit_in_three_delays() -> TestResult {
     let wait_us = cluster.committed_after_us(ticket)?;
     ensure(wait_us <= 3 * SLOW_DELAY_US + 2 * DELAY_US, wait_us)
 }
+
+/// Sends 100 writes, one every `gap_us`, to a shard whose saves take two delays. Returns how many blocks they took, and the
+/// wait of the last.
+fn steady_writes(gap_us: u64) -> TestResult<(u64, u64)> {
+    let mut settings = settings(1);
+    settings.timing.pace_us = DELAY_US;
+    let (mut cluster, leader) = (TestCluster::new(settings)?, node("s0a")?);
+    cluster.world.nodes().for_each(|node| cluster.world.slow_down(node, 2 * DELAY_US));
+    let blocks = |cluster: &TestCluster| cluster.world.status(leader).map_or(0, |status| status.log_index);
+    let (before, mut last) = (blocks(&cluster), 0);
+    for n in 0..100 {
+        last = cluster.ask("s0a", &format!("set k{n}x0 a"))?;
+        cluster.run(gap_us)?;
+    }
+    cluster.run(20 * DELAY_US)?;
+    Ok((blocks(&cluster) - before, cluster.committed_after_us(last)?))
+}
+
+#[test]
+fn requests_that_overlap_share_rounds_and_a_single_client_gets_no_rest() -> TestResult {
+    // A round takes four delays, and a rest six.
+    let (overlapping, single) = (steady_writes(4 * DELAY_US - DELAY_US / 100)?, steady_writes(5 * DELAY_US)?);
+    ensure(overlapping.0 <= 75 && single.1 == 4 * DELAY_US, (overlapping, single))
+}

@@ -7,7 +7,7 @@ use crate::frontend::connection::Client;
 use crate::frontend::eviction::{EvictionReason, Observation};
 
 impl Clients {
-    /// Must follow whatever may have changed a connection.
+    /// Must be called after anything that may have changed a connection.
     pub(super) fn observe(&mut self, key: usize, now_us: u64) {
         let held_bytes = self.clients[key].held_bytes();
         let Client { socket, session, activity, reservation, .. } = &mut self.clients[key];
@@ -24,17 +24,17 @@ impl Clients {
         if now_us >= self.evictor.due_us() {
             let all = self.clients.iter().map(|(key, client)| (key, client.activity)).collect();
             self.evictor.round(all, now_us).into_iter().for_each(|(key, reason)| self.evict(key, reason));
-            // Another frontend may have reported the overrun before these clients were the largest.
+            // The node may still be over its budget from an earlier turn.
             self.evict_largest();
         }
-        // One look in a turn is enough to find that the largest holders are elsewhere.
+        // Once a turn has found that the largest clients are on other frontends, it does not search again.
         if std::mem::take(&mut self.is_over_budget) && !self.needs_other_frontends {
             self.evict_largest();
             self.needs_other_frontends = self.frontends.memory.is_over_budget();
         }
     }
 
-    /// If clients hold too much, drops those of this frontend that are among the node's largest holders, until there is room.
+    /// If the node is over its budget, evicts this frontend's share of the largest clients until there is room.
     pub fn evict_largest(&mut self) {
         if !self.frontends.memory.is_over_budget() {
             return;
@@ -50,7 +50,7 @@ impl Clients {
         }
     }
 
-    /// Whether it has found, since the last call, that clients hold too much and that only other frontends can change that.
+    /// Whether it has found, since the last call, that only other frontends can bring the node back under its budget.
     pub fn take_needs_other_frontends(&mut self) -> bool {
         std::mem::take(&mut self.needs_other_frontends)
     }

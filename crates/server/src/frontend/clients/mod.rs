@@ -1,4 +1,4 @@
-//! Clients' connections: bytes to and from their [`Session`]s, and the requests and answers in them.
+//! One frontend's connections. It moves bytes between their sockets and sessions, and tracks their requests.
 
 mod dropping;
 mod not_ready;
@@ -38,18 +38,18 @@ const TURN_BYTES: usize = 128 << 10;
 /// A connection that needs more work than this at once is busy.
 const QUIET_BYTES: usize = 16 << 10;
 
-/// An answer up to this size is written out as it comes. Larger ones wait for their connection's share of a turn.
+/// An answer up to this size is encoded when it arrives. Larger ones wait for their connection's share of a turn.
 const SMALL_ANSWER_BYTES: usize = 1 << 10;
 
-/// The most replies with the cluster's map that are written in one turn.
+/// The most replies with the slot map that are encoded in one turn.
 const TURN_MAPS: usize = 64;
 
-/// With more connections than this, less is read from each at a time, for it may lie unparsed until their next turn.
-/// From a quiet one very little is, since all of them may turn out to be busy at once.
+/// With more connections than this, each read is smaller, because its bytes may stay unparsed until the connection's
+/// next turn. Reads from quiet connections are smallest, since all of them may turn out to be busy at once.
 const CROWD: usize = 256;
 
-/// A client that has hung up on a request which waited this long is taken to have timed out, and others are expected to
-/// for this long.
+/// If a client disconnects from a request that has waited this long, it is assumed to have timed out. Other clients are
+/// then expected to time out too, for `TIMEOUT_MEMORY_US`.
 const TIMEOUT_US: u64 = 200_000;
 const TIMEOUT_MEMORY_US: u64 = 2_000_000;
 
@@ -71,21 +71,22 @@ pub(super) struct Clients {
     event_loop: Mailbox<Mail>,
     registry: mio::Registry,
     clients: Slab<Client>,
-    /// The requests that the replica has, by its ticket, and when each came.
+    /// The requests in flight, by ticket.
     tickets: Slab<Pending>,
-    /// Those that may have input to read or requests to make, quiet and busy; and those that may have output.
+    /// The connections that may have input or requests, for each [`Queue`].
     to_poll: [VecDeque<usize>; 2],
     to_flush: Vec<usize>,
     /// Empty input is the end of the stream.
     delayed_input: DelayLine<(ClientId, Vec<u8>)>,
     delayed_output: DelayLine<(ClientId, Vec<u8>)>,
-    /// Requests for the map. The first `ready_maps` can be answered, and the rest share the survey that is under way.
+    /// Requests for the slot map. The first `ready_maps` can be answered, and the rest wait for the leaders to be
+    /// found.
     map_requests: VecDeque<(ClientId, RequestId)>,
     ready_maps: usize,
     /// Until then clients are expected to time out.
     impatient_until_us: u64,
     evictor: Evictor,
-    /// A client has grown while all together hold too much; and this frontend has none of those that hold the most.
+    /// A client has grown while the node is over its memory budget for clients.
     is_over_budget: bool,
     needs_other_frontends: bool,
     closing: Option<Closing>,
@@ -97,7 +98,7 @@ struct Pending {
     client: ClientId,
     request_id: RequestId,
     arrived_us: u64,
-    /// Kept so that its memory is freed by the thread that took it, and not by the event loop.
+    /// Kept so that its memory is freed by the thread that allocated it, and not by the event loop.
     _transaction: Option<Prepared>,
 }
 
@@ -321,7 +322,7 @@ impl Clients {
         }
     }
 
-    /// Marks a request as sparse if it is all that its client waits for, and little, and as impatient if clients time out.
+    /// Marks a request as sparse if it is a quiet client's only one, and as impatient if clients have been timing out.
     pub fn classify(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) {
         if now_us < self.impatient_until_us {
             request.mark_impatient();
@@ -383,7 +384,7 @@ impl Clients {
         self.flush_soon(id.0);
     }
 
-    /// Writes what has gathered, and returns when there is next something to do.
+    /// Writes the pending output, and returns when it next has work.
     pub fn flush(&mut self, now_us: u64) -> u64 {
         while let Some((id, bytes)) = self.delayed_output.pop(now_us) {
             let Some(client) = self.find(id) else { continue };
