@@ -69,6 +69,15 @@ acked slept for that whole interval. So it excluded a dead follower late. And it
 With the real timers the error is at most 250 ms of the 7 s, but exclusion should not depend on that ratio. A leader now keeps its usual interval while any member has not acked the last round. A follower that dies
 while the shard is idle is still noticed up to one idle interval late.
 
+## Two mistakes of the checkers
+
+The next sweep (42c47bc) failed 1 of 20,000 plain seeds and 1 of 36,000 storage seeds. In both the system was right.
+
+- **Storage seed 3224420.** The checker of stable verdicts certified every part at timestamp zero. In a batch, one member overwrote a key, the next added to it, and a third compared its version with that of a counter which
+  had never been overwritten. At timestamp zero the two are equal. The checker now uses the transaction's own timestamp, as leaders and replicas do.
+- **Seed 22018062.** A node had been started on two machines. The first restarted, and reported that its disk was behind what its peers had seen that replica save. That is true, but the checker allowed the report only for a disk that
+  it had swapped. It now also allows it on the two machines of a duplicate.
+
 ## A review of the last two fixes
 
 - **21decf0** fetches from the start of the leader's log, without a snapshot, if the follower holds that block. We found no fault. Each answer advances what is known to match, so the exchange

@@ -21,8 +21,15 @@ impl Verdicts {
         Self { slots: settings.slots, budget: settings.limits.budget(u64::MAX) }
     }
 
-    fn certify(&self, part: &Part, window: TokenWindow, store: &impl View) -> skein_data::Verdict {
-        let applied = skein_data::run_within(self.budget, part, window, Timestamp::default(), store);
+    /// `timestamp` goes into the versions that a batch's members write, which its later members may compare.
+    fn certify(
+        &self,
+        part: &Part,
+        window: TokenWindow,
+        timestamp: Timestamp,
+        store: &impl View,
+    ) -> skein_data::Verdict {
+        let applied = skein_data::run_within(self.budget, part, window, timestamp, store);
         applied.expect("a part with the full allowance has a verdict").verdict
     }
 
@@ -30,7 +37,7 @@ impl Verdicts {
     pub fn apply(&self, node: NodeId, delivery: &Delivery, store: &impl View) -> CheckResult<Vec<Write>> {
         let Delivery { id, proposed, decision, .. } = delivery;
         let (part, voted) = (proposed.part.unpack(), proposed.own_verdict(decision));
-        let found = self.certify(&part, proposed.window, store);
+        let found = self.certify(&part, proposed.window, decision.timestamp, store);
         // A vote on a read of several shards may give only the sizes of its outputs.
         let withheld = match &found {
             skein_data::Verdict::Yes(outputs) if part.is_cross_shard_read => {
@@ -57,8 +64,10 @@ impl Verdicts {
     ) -> Option<Vec<skein_data::Verdict>> {
         let parts =
             (self.budget.limit_bytes < MAX_COST_BYTES).then(|| transaction.clone().split(&self.slots))?;
-        let verdicts: Vec<_> =
-            parts.iter().map(|(_, part)| self.certify(part, TokenWindow::default(), data)).collect();
+        let verdicts: Vec<_> = parts
+            .iter()
+            .map(|(_, part)| self.certify(part, TokenWindow::default(), Timestamp::default(), data))
+            .collect();
         let is_too_expensive = |verdict: &_| {
             matches!(
                 verdict,

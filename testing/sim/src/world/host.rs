@@ -72,7 +72,7 @@ impl World {
                     self.schedule(self.conditions.delay_us, node, Local::Superseded);
                 } else if let Event::DiskLoss(loss) = event {
                     ensure!(
-                        self.machine(node).suspect,
+                        self.machine(node).suspect || self.machine(node).has_duplicate,
                         Invariant::Durability,
                         "{node:?} has a sound disk, yet {loss}"
                     );

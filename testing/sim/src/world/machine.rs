@@ -32,6 +32,8 @@ pub(crate) struct Machine {
     /// The disk may lack something that the replica has acked or promised. That ends with the first save after it
     /// has recovered.
     pub suspect: bool,
+    /// Another machine has run as the same replica, so the peers may have seen that replica save more than this disk has.
+    pub(super) has_duplicate: bool,
     pub wall_offset_us: i64,
     /// The operator repeats this at every start, until the disk has its origin.
     pub(super) operator_command: Option<OperatorCommand>,

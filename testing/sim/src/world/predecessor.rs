@@ -18,12 +18,19 @@ pub(super) fn spare(shard: ShardId) -> NodeId {
 impl World {
     /// Gives `node` a new machine, which is yet to be started. The old one runs on if it ran.
     pub fn replace(&mut self, node: NodeId, percents: [u64; 2]) {
-        self.duplicate(node, percents);
+        self.move_to_spare(node, percents);
         self.machine_mut(node).generation += 1;
     }
 
     /// The same, but the new machine has the same generation, as if the node were started on a second host by mistake.
     pub fn duplicate(&mut self, node: NodeId, percents: [u64; 2]) {
+        self.move_to_spare(node, percents);
+        for machine in [node, spare(node.shard)] {
+            self.machine_mut(machine).has_duplicate = true;
+        }
+    }
+
+    fn move_to_spare(&mut self, node: NodeId, percents: [u64; 2]) {
         self.stop_predecessor(node.shard);
         self.trace(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
         if self.machine(node).process.is_none() && self.has_real_storage() {
