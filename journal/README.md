@@ -124,4 +124,5 @@ A few words come up everywhere:
 - [Who gets in](who-gets-in.md)
 - [TLS on threads that have no runtime](tls.md)
 - [Seeing what a cluster does](seeing-it.md)
+- [Ready, alive, and on time](readiness.md)
 - [Restarting without being noticed](restarting.md)

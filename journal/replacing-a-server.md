@@ -1,5 +1,7 @@
 # Replacing a server
 
+(A server that is alive is now [replaced by a learner](learners.md).)
+
 **The problem.** A dead server must be replaced by one at a new address while the rest run on. Recovery already copes
 with a replica that comes back with an empty disk, so the obvious way is to give the new server the old one's place and
 change an address. But recovery's argument takes the former process to be dead, and a server that was only cut off is

@@ -8,10 +8,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use skein_config::Config;
 use skein_protocol::NodeId;
 use skein_storage::DataDir;
 
-use crate::config::Config;
 use crate::error::Error;
 use crate::membership::Membership;
 

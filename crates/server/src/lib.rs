@@ -41,8 +41,6 @@ mod shutdown;
 mod stats;
 mod worker;
 
-use skein_config as config;
-
 pub use error::Error;
 pub use run::run;
 pub use security::Security;

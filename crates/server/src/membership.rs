@@ -11,10 +11,10 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use skein_config::{Config, NodeConfig};
 use skein_protocol::{NodeId, Waiting};
 use skein_storage::DataDir;
 
-use crate::config::{Config, NodeConfig};
 use crate::error::Error;
 
 /// The name of the note in the data folder that lists the replacements.

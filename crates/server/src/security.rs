@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
+use skein_config::NodeConfig;
 use skein_protocol::NodeId;
 use skein_trust::Keys;
 
-use crate::config::NodeConfig;
 use crate::error::Error;
 
 /// How a node is protected against unauthorized access.

@@ -1,10 +1,10 @@
 //! From the config to the timers and bounds of this node's replica.
 
 use skein_commands::script::rerun_by;
+use skein_config::Config;
 use skein_protocol::{Limits, NodeId, Settings};
 
 use crate::clock::rough_thread_cpu_us;
-use crate::config::Config;
 use crate::membership::Membership;
 
 pub(crate) fn settings(membership: &Membership) -> Settings {

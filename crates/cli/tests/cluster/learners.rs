@@ -1,9 +1,12 @@
 //! Replacing a server that is alive: its successor copies as a learner, and is promoted afterwards.
 
-use std::process::Stdio;
+use std::fs;
+use std::process::{Child, Command, Stdio};
 use std::time::Instant;
 
-use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, Spec, promote_learner};
+use skein_cluster::{
+    ClusterStatus, Config, Fault, LearnerState, LocalCluster, RemoteCluster, Spec, promote_learner,
+};
 
 use crate::harness::{
     Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
@@ -130,4 +133,49 @@ fn a_learner_whose_predecessor_dies_takes_its_place_like_any_successor() {
     cluster.reopen();
     cluster.make_leader(&learner);
     assert_eq!(cluster.ask(&learner, &["GET seat"]), text("ada"));
+}
+
+/// A node that is started by hand, and killed when this is dropped.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+#[test]
+fn a_deployment_is_given_a_learner_in_two_steps_and_that_outlives_its_disk() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let [prod, installed, data] =
+        ["prod", "installed.toml", "data"].map(|name| cluster.scratch.path().join(name));
+    fs::create_dir(&prod).unwrap();
+    fs::copy(cluster.local.config_path(), prod.join("cluster.toml")).unwrap();
+
+    assert!(succeeds(&mut skein(&prod, "replace s0b --host 127.0.0.2")).contains("as a learner for s0b"));
+    fails_saying(&mut skein(&prod, "replace s0b --host 127.0.0.3"), "is being replaced by");
+    fs::copy(prod.join("cluster.toml"), &installed).unwrap();
+    let id = &Config::load(&installed).unwrap().learners[0].node.id;
+    let start = || {
+        let mut node = Command::new(SKEIN);
+        node.args(["node", "--id", id, "--config"]).arg(&installed).arg("--data").arg(&data);
+        Process(node.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let mut successor = start();
+    succeeds(&mut skein(&prod, "replace s0b"));
+    eventually("the old server to end", || cluster.local.pid("s0b").is_none());
+
+    // Its own config still has it as a learner. First its folder knows better, and then only its peers do.
+    let deployment = RemoteCluster::load(&prod).unwrap();
+    for is_wiped in [false, true] {
+        drop(successor);
+        if is_wiped {
+            fs::remove_dir_all(&data).unwrap();
+        }
+        successor = start();
+        eventually("it to rejoin", || deployment.status(ClusterStatus::TIMEOUT).unwrap().is_healthy());
+    }
+    cluster.fault(Fault::Kill, "s0a");
+    assert_eq!(cluster.ask("s0c", &["GETSET seat bob"]), text("ada"));
 }

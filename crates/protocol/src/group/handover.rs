@@ -38,6 +38,8 @@ pub(super) struct Handover {
     copying: Option<Copying>,
     /// This process was a learner, so its predecessor may answer its recovery.
     is_promoted: bool,
+    /// When its recovery starts over, once, unless it has finished.
+    retry_us: Option<u64>,
     /// Set while a successor talks to this server.
     successor: Option<Successor>,
     /// For each replica, the epoch that its latest one displaced. `None` unless that happened after this replica recovered.
@@ -141,6 +143,14 @@ impl Group {
         self.handover.successor.take_if(|successor| cx.now_us - successor.heard_us > timeout_us);
         cx.is_draining = self.is_retired(cx) || self.handover.successor.is_some_and(|it| it.wants_drain);
 
+        // A peer that has answered may have fallen silent, and the shard must not wait for the recovery's long timeout.
+        if self.handover.retry_us.take_if(|retry_us| cx.now_us >= *retry_us).is_some()
+            && !self.awaiting_snapshot
+            && let Phase::Recovering(recovery) = &mut self.phase
+        {
+            recovery.start_over(cx);
+        }
+
         let Some(copying) = &mut self.handover.copying else { return };
         if copying.promoted_us.is_some_and(|promoted_us| cx.now_us - promoted_us >= cx.timing.drain_us) {
             self.take_over(cx);
@@ -156,6 +166,7 @@ impl Group {
         (self.handover.copying, self.handover.is_promoted, cx.is_learner) = (None, true, false);
         let Phase::Recovering(recovery) = &mut self.phase else { unreachable!("a learner does not recover") };
         recovery.start_over(cx);
+        self.handover.retry_us = Some(cx.now_us + cx.timing.election_us);
         cx.mark(Mark::LearnerPromoted);
         cx.report(Event::Promoted);
     }

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use skein_config::{ClusterId, NodeConfig};
 use skein_protocol::{Generation, NodeId};
 use skein_trust::{Channel, Keys, PeerIdentity, Port, Stream};
 use socket2::{SockRef, TcpKeepalive};
@@ -22,7 +23,6 @@ use tokio::time::timeout;
 use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
 use super::preauth;
-use crate::config::{ClusterId, NodeConfig};
 use crate::error::Error;
 use crate::membership::Membership;
 use crate::shutdown::Shutdown;

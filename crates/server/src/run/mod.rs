@@ -6,6 +6,7 @@ mod stopping;
 use std::path::Path;
 use std::sync::Arc;
 
+use skein_config::Config;
 use skein_disk::{Disk, ForceApply, Host};
 use skein_protocol::Replica;
 use skein_storage::{DataDir, Loaded, Reader};
@@ -13,7 +14,6 @@ use skein_trust::Keys;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::ports::listen;
-use crate::config::Config;
 use crate::disk_host::DiskHost;
 use crate::error::Error;
 use crate::event_loop::{self, EventLoop, Inboxes};

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use skein_config::Address;
 use skein_disk::Transfer;
 use skein_storage::Reader;
 use skein_trust::{Channel, Keys, Port};
@@ -11,7 +12,6 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
-use crate::config::Address;
 use crate::disk_host::DiskHost;
 use crate::error::Error;
 use crate::frontend::Frontends;

@@ -18,20 +18,30 @@ fn start_learner(shard: &mut Shard, name: &str) -> TestResult {
     ensure(waiting == Some(Waiting::Learner(LearnerState::CaughtUp)), waiting)
 }
 
-/// Kills whichever server leads, as `kill -9` does. The successor of `replaced` is spared.
-fn kill_leader(shard: &mut Shard, replaced: NodeId) {
+/// Kills whichever server leads, except the successor of `replaced`. If it dies silently, no connection breaks.
+fn kill_leader(shard: &mut Shard, replaced: NodeId, is_silent: bool) {
     let world = &mut shard.0.world;
     let old_server_leads = world.status(SPARE).is_some_and(|status| status.role == Role::Leader);
     let other = NodeId { replica: replaced.replica ^ 1, ..replaced };
     let leader = world.leader(0).filter(|&leader| leader != replaced).unwrap_or(other);
     world.crash(if old_server_leads { SPARE } else { leader }, 100);
-    for peer in world.nodes().chain([SPARE]).filter(|&peer| peer != leader).collect::<Vec<_>>() {
+    for peer in world.nodes().chain([SPARE]).filter(|&peer| peer != leader && !is_silent).collect::<Vec<_>>()
+    {
         world.hint_lost(peer, if old_server_leads { replaced } else { leader }, DELAY_US);
     }
 }
 
 #[test]
 fn a_leader_killed_at_any_moment_of_the_handover_costs_only_a_failover() -> TestResult {
+    kill_leader_at_every_moment(false)
+}
+
+#[test]
+fn so_does_one_that_falls_silent() -> TestResult {
+    kill_leader_at_every_moment(true)
+}
+
+fn kill_leader_at_every_moment(is_silent: bool) -> TestResult {
     for (replaced, rollback_tolerance) in [("s0a", 1), ("s0b", 1), ("s0b", 0)] {
         for kill_after in (0..12).chain(DRAIN - 4..DRAIN + 40) {
             let mut shard = Shard::tolerating(3, rollback_tolerance)?;
@@ -39,7 +49,7 @@ fn a_leader_killed_at_any_moment_of_the_handover_costs_only_a_failover() -> Test
             start_learner(&mut shard, replaced)?;
             shard.0.world.promote_learner(node(replaced)?, [0, 0]);
             shard.run(kill_after)?;
-            kill_leader(&mut shard, node(replaced)?);
+            kill_leader(&mut shard, node(replaced)?, is_silent);
             // One write at the time of the kill, and one once the successor has to stand in for the dead leader.
             for wait in [0, DRAIN] {
                 shard.run(wait)?;

@@ -2,11 +2,11 @@
 
 use std::net::{TcpListener, TcpStream};
 
+use skein_config::Config;
 use skein_data::{Answer, Output};
 use skein_storage::DataDir;
 
 use super::*;
-use crate::config::Config;
 use crate::membership::Membership;
 use crate::replica_handle::ReplicaHandle;
 use crate::worker::Poller;
