@@ -54,7 +54,8 @@ One shard of three with a store of 800 MB on a memory file system, 1,000 booking
 | In place (`--now`, the former behaviour) | 4.01 s, which was the rest of the copy |
 | With a learner, which was also promoted while the leader was down | 0.03 s |
 
-SWEEP
+60,000 fresh seeds passed. They had 3,667 promotions among their other faults, and in 1,222 recoveries the predecessor's answer counted. So did 2,000 with the real log and store. One more test kills the leader
+at each of 56 moments of a handover, with and without broken connections, and a write must commit within 400 message delays.
 
 ## What it does not do
 
