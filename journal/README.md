@@ -90,6 +90,7 @@ A few words come up everywhere:
 - [Parsing requests: a crate, or our own](resp-parser.md)
 - [Pipelined commands](pipelined-commands.md)
 - [Hashes](hashes.md)
+- [Lists, sets and sorted sets](collections.md)
 - [Expiry](expiry.md)
 - [A shard's time without the wall clock](shard-time.md)
 - [Commands on all keys](all-keys.md)
