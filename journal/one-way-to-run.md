@@ -106,6 +106,38 @@ old one did. Three changes within the frontend were enough instead:
 A bystander can now wait behind one request of megabytes on its thread, so the typical wait in a flood is longer. The two builds also differ in
 other work of the same day, so I do not credit this change with the sixth seed.
 
+## Stock clients
+
+**The 1,000 µs for each booking at 60 × 3 is not the client's doing.** At the same 333 bookings a second for each shard (12 × 3, on a shared
+machine), a booking took 1,133 µs with one request on each connection and 1,124 with our own client. At that rate nothing shares a round or a
+packet, so a booking pays for 12 to 19 context switches, against 3 or 4 at 80,000 a second.
+
+| 60 × 3 at 20,000 a second, one request on each connection, with a paused leader | Committed | p99 | CPU | A sync, ms |
+| --- | --- | --- | --- | --- |
+| Followers stand by | 19,000 each time | 61, 143, 53 | 989, 1,001, 1,003 | 6.1, 5.1, 3.8 |
+| They do not | the same | 77, 101, 276 | 1,135, 1,133, 1,147 | 6.9, 6.4, 7.1 |
+| And a delay of half a save up to 2 ms, from two requests on | the same | 79, 68, 86 | 987, 992, 1,037 | 6.1, 5.7, 7.4 |
+
+None of these nine runs collapsed, and none kept the bound. I did not run the old server this way, so **I have not found why it collapsed**.
+The servers use 20 of the 32 cores here and the disk is saturated, so any extra load may be enough; that is a guess.
+
+The disk was slower at 20,000 a second than at 70,000, which pointed to a flaw in the rest. It followed only a round for which several had
+waited, to spare a single client. But rounds without a rest carry one request each, and so never earn one. Now a request that arrives while a
+round is in flight also starts the rest. In the simulator, 100 such requests took 100 rounds, and now take at most 75. On a loaded machine two
+pairs of runs could not tell the difference (1,810 and 1,308 µs against the old server's 1,695 and 1,481).
+
+At 8 × 3, with `io_threads = 4`, stock clients committed 96,000 a second at a p99 of 73, 50 and 164, for 190 µs each. Our own committed 120,000
+at a p99 of 56, 629 and 78. That is four fifths at a similar tail, but neither held the bound. The difference is in the frontends: 75 µs against 28.
+
+## What is not reached
+
+- **150,000 a second at 8 × 3.** Offered 156,000, the cluster committed 135,000 to 141,000 at 132 to 137 µs each, and refused the rest. With
+  scripts it committed 129,000 and 133,000 of 150,000, at 154 µs. The limit is the busiest leader's event loop. In its profile only `memmove`
+  (15%, callers not found) is above 5%, and all system calls together are 5%.
+- **100,000 a second at 60 × 3.** With scripts and standing by it committed 96,000 at 258 µs, at a median of 34 to 46 ms.
+- **The final constants were not measured together** on a quiet machine. They combine the last two rows of the table on standing by, except
+  that the delay stays a third of a save, and add the change to the rest.
+
 ## Tried for nothing
 
 - **Delaying TCP's own acks** (`TCP_QUICKACK` off before each read): 363, 368 and 384 µs against 390, 366, 368 and 370.
