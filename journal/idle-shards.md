@@ -10,13 +10,15 @@ The aim is 3 cores and 5 GB, without a slower failover for the first request.
 | Thread | Before | Why | After |
 | --- | --- | --- | --- |
 | Event loop | 6,200 µs, 122 wake-ups | 40 heartbeats, their acks, pings, and a timer for the added delay of each | 940 µs, 19 |
-| Main | 970 µs, 25 | Each of three ports had a timer of 250 ms, to notice a pause of the process | 9 wake-ups |
+| Main | 970 µs, 25 | Each of three ports had a timer of 250 ms, to notice a pause of the process | 335 µs, 9 |
 | Space monitor | 509 µs, 10 | It asked the file system for free space every 100 ms | 30 µs, 0.5 |
 | Log writer | 174 µs, 4 | One save a second, which finds a hung disk | the same |
 | Quarantine | 125 µs, 5 | It looked for a new origin every 200 ms | 15 µs, 0.5 |
 | Five others | 157 µs, 4 | | the same |
 
 A wake-up of a cold thread costs about 50 µs in this virtual machine, whatever it does. So the work was to count wake-ups.
+
+999 idle nodes now take **1.55 cores and 3.98 GB** (one run on 32 quiet cores; the main thread's figure above is from that run). On a machine at a load of 60 each wake-up cost twice as much.
 
 ## Heartbeats
 
@@ -52,3 +54,33 @@ The reserve had two jobs in one number: the free space at which a node counts as
 So a node that fills its own disk behaves as before, and so does one with more than 5 MiB of data. What is given up: if another program fills the disk of a nearly empty node, just as a burst of several megabytes arrives, that burst waits for room.
 
 A fixed margin of 4 MiB would have been simpler. But it comes to 5.0 GB with the log's segments, and it is too little for a busy node.
+
+## 999 nodes under load: not solved
+
+2,000 bookings a second for 20 s, a leader killed, and every node asked for the slot map once a second. One run each on 32 quiet cores, with clean audits and every booking answered:
+
+| A shard is idle after | p50, ms | p99, ms | Cores: event loops, log writers, main threads | Commits again, ms |
+| --- | --- | --- | --- | --- |
+| 2.1 s, as built | 851 | 5,325 | 18.9, 3.3, 2.9 | 141 |
+| 0.1 s | 15 | 338; 39 to 85 in each second after the second | 15.7, 2.7, 2.5 | 140 |
+
+Neither held. At this rate a shard is needed several times a second, so it never becomes idle, and the machine is saturated. Heartbeats are the smaller part: the shorter time saves three cores, and would slow the failover of every lightly loaded shard.
+I did not profile the rest. Two leads: the nodes had received three million messages of the kind `group`, which I take to be the recovery questions of nodes that wait to be initialized (each wakes every 10 to 20 ms, enough to overwhelm a machine that is
+already busy); and leaders sent 14,000 status queries for about 12,000 bookings across shards.
+
+## A third interval, for busy shards
+
+With 100,000 bookings a second on 8 × 3, a failover after a pause went as follows.
+
+| Step | ms |
+| --- | --- |
+| Silence, until the followers check the leader's process | 35 |
+| The check times out | 23 |
+| Pre-vote and election | 9 |
+| The first block commits, and the store catches up | 10 |
+| The client finds the leader, reads, and commits | 17 |
+
+The first and the last row follow from the timers and the total; the others are from `SKEIN_LOG=info,skein::failover=debug`. The client now polls for a new leader every 3 ms instead of 10.
+
+A busy leader sends a round every few milliseconds, so I let it announce an interval of 10 ms. The shard then committed again 77 ms after a pause, 78 after a kill and 93 after a cut, against 94 after a pause without it (one run each, and none held
+that rate). Ten minutes at 85,000 a second had no election. But the run with the pause had a second election that I could not explain, and on a noisy machine it made five times as many checks. **It was not kept.**

@@ -58,3 +58,18 @@ p99 over 50 ms, against 79. The two runs were over two hours apart, so some of t
 - **A file that a snapshot still reads is not dead**, and one with a second link is never written over.
 - **Each table has a salt in its checksums.** Tables of like rows have their blocks at the same offsets. Had a disk lost a write, the
   dead table's block would have passed for the new one's, and old values been served. This made the format 3.
+
+## The stall near 520 s
+
+One run of ten minutes had refused bookings from 523.9 to 526.7 s, and the store was the suspect. Flushes, compactions, write stalls and slow applies are now logged at debug level, and the run was made twice more with each thread's time sampled every second.
+**That stall did not come again, so it is not explained.** The runs do show this:
+
+- **It is unlikely to be a flush or a compaction as such.** The busiest shard flushes 24 MB every 1.6 s, in 0.4 s. Each of its replicas compacts about 900 MB every 100 to 150 s, in 16 to 25 s. No write stall reached 40 ms. The leader's fourth
+  compaction does end at 521 and 524 s in the two runs, but nothing happened then, nor at the end of the other three.
+- **The busiest leader's event loop has little room.** It takes about three quarters of a core throughout. In the second run that shard alone had bursts with a p99 of 0.5 to 1 s, at 108, 146 and 497 s, while its leader was not compacting. In the worst the loop
+  reached 97% of a core, its time in the kernel rose from 13% to 40%, and one turn took 50 ms. That has the shape of the old stall. What the kernel was doing is not known. The second run had the [short interval](idle-shards.md#a-third-interval-for-busy-shards) that was not kept.
+- **A follower's applier gets slower as the store ages:** from 39% of a core to 82% in the first run, and from 36% to between 65% and 95% in the second. That fits the old run's lag in applying. In a profile of the store alone, the part that grew most was the first
+  touch of each run's hash index. Every compaction adds a run without a filter, up to 16 of them, and every lookup visits them all. **At 25,000 bookings a second on one shard, the applier may not keep up much beyond ten minutes.** A smaller `GROWTH_WITH_FILTERS` would
+  bound that, for more bytes written. It was not tried.
+
+The first run lost 230,241 bookings between 89 and 120 s, while the host withheld 8 to 10 of the 32 cores and the leader's low-priority client threads took up to 116 ms a turn. Those threads no longer have a low priority.
