@@ -84,3 +84,15 @@ The next sweep (42c47bc) failed 1 of 20,000 plain seeds and 1 of 36,000 storage 
   ends, and a recovering replica still takes only a more recent log. But its test was a single seed, which would pass for any reason at any later commit. A directed test replaces it, for a follower and for a recovering replica.
 - **27bba85** reports a skipped part when its entry commits. That is right: a leader can hear of its successor's vote only after a majority has left its ballot, so its own entry can never commit.
   Every replica now logs the line, and again when it replays the entry after a restart. The manual now says so.
+
+## The sweeps
+
+| Commit | Plain seeds | Failed | Storage seeds | Failed |
+| --- | --- | --- | --- | --- |
+| The first three fixes | | | 2000000..2050000 | 0 |
+| 96cac73 | 20000000..20150000 | 0 | 3000000..3040000 | 0 |
+| a7da3d6 | 21000000..21100000 | 0 | 3100000..3130000 | 4, idle shards |
+| 42c47bc | 22000000..22020000 | 1, the checker | 3200000..3236000 | 1, the checker |
+| 2a0141c | 23000000..23100000 | 0 | 3300000..3324000 | 0 |
+
+The stalls at the top of this page each took about 200,000 storage seeds to show, so these sweeps say little about them. The directed tests do.
