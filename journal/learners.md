@@ -57,7 +57,18 @@ One shard of three with a store of 800 MB on a memory file system, 1,000 booking
 60,000 fresh seeds passed. They had 3,667 promotions among their other faults, and in 1,222 recoveries the predecessor's answer counted. So did 2,000 with the real log and store. One more test kills the leader
 at each of 56 moments of a handover, with and without broken connections, and a write must commit within 400 message delays.
 
+## All at once
+
+A later check moved a whole shard to new machines with three commands in parallel. In three runs of four the shard stopped for good, with 0, 1 and 5 ms of added delay; a fourth, without delay, got through. All three old servers had retired, so each
+successor had one answer that counted, and needed two. No wrong answer was given, but only an unsafe recovery was left. Two at once went through in all three runs.
+
+The command had checked the peers when it added the learner, and not when it promoted it. Now it holds a lock for the shard, in the folder, from a second check until the successor is active. The check refuses while a peer has yet to
+catch up, which covers a command that was interrupted, or has a learner that the folder does not list.
+
+The same check found that `/promote` went to an address and named nobody. A cancelled learner that still ran there took the place, after the operator had been told to delete its data. The request now carries the id.
+
 ## What it does not do
 
+- The protocol itself does not keep all of a shard's servers from retiring together. Three copies of a folder that each list all the learners can still do it.
 - The learner copies only from the old server. If that cannot serve a snapshot, `--now` falls back to the former way.
 - The random seeds have one spare machine for each shard, so a learner beside a node that runs twice is covered only by the directed test.

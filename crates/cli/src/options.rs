@@ -1,7 +1,7 @@
 //! The options that several subcommands share.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -26,7 +26,8 @@ impl TargetArgs {
     /// `timeout` bounds the wait for the node named by `--connect`.
     pub fn find(&self, timeout: Duration) -> anyhow::Result<Target> {
         Ok(match (&self.dir, &self.connect) {
-            (Some(dir), _) => Target::Local(LocalCluster::open(dir)?),
+            (Some(dir), _) if LocalCluster::is_in(dir) => Target::Local(LocalCluster::open(dir)?),
+            (Some(dir), _) => Target::Remote(RemoteCluster::load(dir)?),
             (None, Some(address)) => {
                 let credentials = self.credentials.as_ref().map(Credentials::load).transpose()?;
                 Target::Remote(RemoteCluster::discover(address, credentials, timeout)?)
@@ -43,6 +44,17 @@ pub struct QueryArgs {
     /// Print everything, as JSON
     #[arg(long)]
     pub json: bool,
+}
+
+/// Opens a cluster that runs on this machine. The folder of a real deployment is refused.
+pub fn open_local(dir: &Path) -> anyhow::Result<LocalCluster> {
+    let cluster = LocalCluster::open(dir)?;
+    anyhow::ensure!(
+        LocalCluster::is_in(dir),
+        "the nodes of {} run on other machines; start and stop them there, as with `systemctl`",
+        dir.display()
+    );
+    Ok(cluster)
 }
 
 pub fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {

@@ -115,7 +115,8 @@ fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, Error>) -> 
 impl RemoteCluster {
     /// Tells a learner that the folder has promoted it. This does nothing to a node that has taken its place already.
     pub fn notify_promotion(&self, learner: &NodeConfig) -> Result<(), Error> {
-        self.call(learner, Method::POST, "/promote", ClusterStatus::TIMEOUT).map(drop)
+        self.call(learner, Method::POST, &format!("/promote/{}", learner.id), ClusterStatus::TIMEOUT)
+            .map(drop)
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use skein_cluster::{LocalCluster, stop_when_orphaned};
+use skein_cluster::stop_when_orphaned;
+
+use crate::options::open_local;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,7 +17,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = LocalCluster::open(&args.dir)?;
+    let cluster = open_local(&args.dir)?;
     if args.when_orphaned {
         return Ok(stop_when_orphaned(&cluster)?);
     }

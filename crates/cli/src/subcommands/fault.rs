@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use skein_cluster::{Fault, LocalCluster};
+use skein_cluster::Fault;
+
+use crate::options::open_local;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,5 +18,5 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    Ok(LocalCluster::open(args.dir)?.fault(args.action, &args.node)?)
+    Ok(open_local(&args.dir)?.fault(args.action, &args.node)?)
 }

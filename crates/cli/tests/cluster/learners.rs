@@ -1,8 +1,9 @@
 //! Replacing a server that is alive: its successor copies as a learner, and is promoted afterwards.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use skein_cluster::{
     ClusterStatus, Config, Fault, LearnerState, LocalCluster, RemoteCluster, Spec, promote_learner,
@@ -23,7 +24,15 @@ impl Cluster {
     fn add_learner(&mut self, id: &str) -> String {
         succeeds(&mut skein(self.local.dir(), &format!("replace {id} --no-promote")));
         self.reopen();
-        self.local.config().learners[0].node.id.clone()
+        self.local.config().learners.last().unwrap().node.id.clone()
+    }
+
+    /// Returns a new folder with the config as it is now, like that of a real deployment.
+    fn copy_config(&self, name: &str) -> PathBuf {
+        let dir = self.scratch.path().join(name);
+        fs::create_dir(&dir).unwrap();
+        fs::copy(self.local.config_path(), dir.join("cluster.toml")).unwrap();
+        dir
     }
 
     /// Writes far more than the log that is kept, so that a learner needs a snapshot.
@@ -115,6 +124,77 @@ fn a_replacement_can_be_cancelled_until_the_learner_is_promoted() {
     assert_eq!(cluster.ids()[1], learner);
 }
 
+/// If all three old servers retired together, no successor would find a majority to recover from.
+#[test]
+fn all_servers_of_a_shard_that_are_replaced_at_once_take_turns() {
+    let mut cluster =
+        Cluster::start_like(Spec { delay: Some(Duration::from_millis(20)), ..Spec::default() }, 1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let ids = ["s0a", "s0b", "s0c"];
+    let learners = ids.map(|id| cluster.add_learner(id));
+    let replace = |id| skein(cluster.local.dir(), &format!("replace {id}")).stdout(Stdio::piped()).spawn();
+    for command in ids.map(replace) {
+        let output = command.unwrap().wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", printed(&output));
+    }
+    cluster.reopen();
+    assert_eq!(cluster.ids(), learners);
+    assert_eq!(cluster.ask(&learners[0], &["GETSET seat bob"]), text("ada"));
+}
+
+#[test]
+fn an_interrupted_promotion_must_be_finished_first_and_can_be_repeated() {
+    let mut cluster = Cluster::start(1);
+    let dir = &cluster.local.dir().to_owned();
+    let [first, _] = ["s0a", "s0b"].map(|id| cluster.add_learner(id));
+    promote_learner(dir, &first).unwrap();
+    fails_saying(&mut skein(dir, "replace s0b"), &format!("{first} has yet to catch up"));
+    cluster.fault(Fault::Kill, &first);
+    fails_saying(&mut skein(dir, "replace s0a --cancel"), "cannot be cancelled");
+    cluster.fault(Fault::Restart, &first);
+    for id in ["s0a", "s0a", "s0b"] {
+        assert!(succeeds(&mut skein(dir, &format!("replace {id}"))).contains("has taken over"));
+    }
+}
+
+#[test]
+fn an_outdated_folder_cannot_cancel_a_learner_that_has_taken_over() {
+    let mut cluster = Cluster::start(1);
+    let learner = cluster.add_learner("s0b");
+    let outdated = cluster.copy_config("outdated");
+    succeeds(&mut skein(cluster.local.dir(), "replace s0b"));
+    cluster.reopen();
+    fails_saying(&mut skein(&outdated, "replace s0b --cancel"), "cannot be cancelled");
+    cluster.fault(Fault::Kill, &learner);
+    fails_saying(&mut skein(&outdated, "replace s0b --cancel"), "cannot be cancelled");
+}
+
+#[test]
+fn a_learner_is_not_promoted_while_a_peer_has_one_from_another_folder() {
+    let mut cluster = Cluster::start(1);
+    cluster.add_learner("s0a");
+    let other = cluster.copy_config("other");
+    cluster.add_learner("s0b");
+    fails_saying(&mut skein(&other, "replace s0a"), "s0b has a learner that this folder does not list");
+}
+
+#[test]
+fn a_cancelled_learner_is_not_promoted_in_place_of_another_at_its_address() {
+    let mut cluster = Cluster::start(1);
+    let cancelled = cluster.add_learner("s0b");
+    let (prod, address) = (cluster.copy_config("prod"), &cluster.node(&cancelled).client);
+    succeeds(&mut skein(&prod, "replace s0b --cancel"));
+    succeeds(&mut skein(
+        &prod,
+        &format!("replace s0b --host {} --port {} --force", address.host, address.port),
+    ));
+    let deployment = RemoteCluster::load(&prod).unwrap();
+    let refusal = deployment.notify_promotion(&deployment.config.learners[0].node).unwrap_err();
+    assert!(refusal.to_string().contains(&cancelled), "{refusal}");
+    let status = cluster.local.status().unwrap();
+    assert_ne!(status.shards[0].learners[0].status.as_ref().unwrap().learner, Some(LearnerState::Promoted));
+}
+
 #[test]
 fn a_learner_whose_predecessor_dies_takes_its_place_like_any_successor() {
     let mut cluster = Cluster::start(1);
@@ -148,10 +228,8 @@ impl Drop for Process {
 fn a_deployment_is_given_a_learner_in_two_steps_and_that_outlives_its_disk() {
     let cluster = Cluster::start(1);
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
-    let [prod, installed, data] =
-        ["prod", "installed.toml", "data"].map(|name| cluster.scratch.path().join(name));
-    fs::create_dir(&prod).unwrap();
-    fs::copy(cluster.local.config_path(), prod.join("cluster.toml")).unwrap();
+    let prod = cluster.copy_config("prod");
+    let [installed, data] = ["installed.toml", "data"].map(|name| cluster.scratch.path().join(name));
 
     assert!(succeeds(&mut skein(&prod, "replace s0b --host 127.0.0.2")).contains("as a learner for s0b"));
     fails_saying(&mut skein(&prod, "replace s0b --host 127.0.0.3"), "is being replaced by");

@@ -9,7 +9,7 @@ use skein_cluster::{ClusterStatus, Config, Fault, LocalCluster, NodeConfig, Remo
 use tempfile::TempDir;
 
 use crate::harness::{
-    Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, skein, succeeds, text,
+    Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
 };
 
 /// Replaces node `id`, and returns the handle that still knows it.
@@ -98,6 +98,11 @@ fn a_deployment_gets_a_successor_with_a_key_of_its_own() {
     let (hosts, dir) = (scratch.path().join("hosts"), scratch.path().join("out"));
     fs::write(&hosts, "127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
     succeeds(Command::new(SKEIN).args(["init", "--port", "1", "--hosts"]).arg(hosts).arg("--out").arg(&dir));
+    // Starting a node in this folder would make it pass for a cluster on this machine from then on.
+    assert!(!printed(&skein(&dir, "status").output().unwrap()).contains("skein fault"));
+    for command in ["fault restart s0b", "down"] {
+        fails_saying(&mut skein(&dir, command), "on other machines");
+    }
     fails_saying(&mut skein(&dir, "replace s0b --host 127.0.0.5"), "--force");
     fails_saying(&mut skein(&dir, "replace s0b --force"), "--host");
 
@@ -215,11 +220,11 @@ fn the_alerts_use_only_metrics_that_exist() {
     let names = rules
         .split(|c: char| !c.is_ascii_alphanumeric() && c != '_')
         .filter(|word| word.starts_with("skein_"));
-    // This one has no series while all is well. `rollbacks` has a test of it.
-    for name in names.filter(|&name| name != "skein_log_regressed") {
-        eventually(name, || {
-            cluster.local.remote().metrics(cluster.node(&leader)).unwrap().contains(&format!("\n{name}{{"))
-        });
+    for name in names {
+        // This one has no series while all is well, only its type. `rollbacks` has a test of the series.
+        let line =
+            if name == "skein_log_regressed" { format!("\n# TYPE {name} ") } else { format!("\n{name}{{") };
+        eventually(name, || cluster.local.remote().metrics(cluster.node(&leader)).unwrap().contains(&line));
     }
 }
 

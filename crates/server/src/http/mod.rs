@@ -38,10 +38,7 @@ pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener
         .route("/reinitialize/{origin}", post(origin::reinitialize))
         .route("/confirm-not-restored", post(origin::confirm_not_restored))
         .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))
-        .route(
-            "/promote",
-            post(async |State(node): State<Arc<Observer>>| node.event_loop.post(Mail::Promote)),
-        )
+        .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<Overview>::default()))
         .layer(from_fn_with_state(node.clone(), probes::wait_for_replica))
@@ -51,6 +48,16 @@ pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener
 
 async fn hot_keys(State(node): State<Arc<Observer>>) -> impl IntoResponse {
     Json(node.stats.key_samples.hottest(clock::monotonic_us()))
+}
+
+/// The request names its learner, because one that was cancelled may still run at the address of the next.
+async fn promote(State(node): State<Arc<Observer>>, Path(id): Path<String>) -> impl IntoResponse {
+    let own = &node.membership.own().id;
+    if id != *own {
+        return (StatusCode::CONFLICT, format!("this is {own}, not {id}\n"));
+    }
+    node.event_loop.post(Mail::Promote);
+    (StatusCode::OK, "ok\n".to_owned())
 }
 
 async fn fault(State(node): State<Arc<Observer>>, Path(fault): Path<String>) -> impl IntoResponse {

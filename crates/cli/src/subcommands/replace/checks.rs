@@ -1,19 +1,69 @@
-//! The checks that `skein replace --force` skips.
+//! The checks that `skein replace` makes before each step. `--force` skips them.
 
-use anyhow::ensure;
-use skein_cluster::{ClusterStatus, NodeConfig, NodeId, RemoteCluster};
+use anyhow::{bail, ensure};
+use skein_cluster::{ClusterStatus, Config, LearnerState, NodeConfig, NodeId, NodeReport, RemoteCluster};
 
 use super::TIMEOUT;
 
+/// How far the server has come, if it answers and is a learner.
+pub fn learner_state(server: &NodeReport) -> Option<LearnerState> {
+    server.status.as_ref()?.learner
+}
+
+/// The config as another running node has it: a peer of `place` if one answers, and otherwise a node of any shard.
+fn running_config(cluster: &RemoteCluster, status: &ClusterStatus, place: NodeId) -> Option<Config> {
+    let mut nodes: Vec<_> =
+        cluster.config.nodes().filter(|&(at, _)| at != place && status.node(at).role.is_some()).collect();
+    nodes.sort_by_key(|(at, _)| at.shard != place.shard);
+    let ask = |node: &NodeConfig| RemoteCluster::discover(&node.client, cluster.credentials.clone(), TIMEOUT);
+    let told = nodes.into_iter().find_map(|(_, node)| ask(node).ok())?.config;
+    Some(told).filter(|told| told.cluster == cluster.config.cluster)
+}
+
+/// Fails if learner `id` of the node at `place` has been promoted from another copy of the folder.
+pub fn check_not_promoted(
+    cluster: &RemoteCluster,
+    status: &ClusterStatus,
+    place: NodeId,
+    id: &str,
+) -> anyhow::Result<()> {
+    let mut learners = status.shards[usize::from(place.shard)].learners.iter();
+    let says_so = learners
+        .any(|it| it.id == id && (it.is_active() || learner_state(it) == Some(LearnerState::Promoted)));
+    ensure!(
+        !says_so && running_config(cluster, status, place).is_none_or(|told| told.node(place).id != id),
+        "{id} has been promoted from another copy of this folder, which cannot be cancelled; get the folder from whoever did that"
+    );
+    Ok(())
+}
+
+/// Fails if another server of the shard may be leaving too. A learner recovers from its predecessor and from peers that have
+/// their data.
+pub fn check_other_successors(status: &ClusterStatus, config: &Config, place: NodeId) -> anyhow::Result<()> {
+    let peers = || config.nodes().map(|(at, _)| at).filter(|at| at.shard == place.shard && *at != place);
+    let behind: Vec<_> = peers().map(|at| status.node(at)).filter(|peer| peer.has_lost_disk()).collect();
+    if let Some(peer) = behind.first().filter(|_| behind.len() >= config.replicas() / 2) {
+        bail!(
+            "{} has yet to catch up ({}), and the shard cannot spare another server; run the command again afterwards",
+            peer.id,
+            peer.problem.as_deref().unwrap_or("recovering"),
+        );
+    }
+    for peer in peers().filter(|&at| config.learner(at).is_none()).map(|at| status.node(at)) {
+        ensure!(
+            !peer.status.as_ref().is_some_and(|status| status.has_successor),
+            "{} has a learner that this folder does not list; use the folder that does, or stop that learner if it was cancelled",
+            peer.id,
+        );
+    }
+    Ok(())
+}
+
 /// Fails if the folder is out of date: somebody may have replaced a node of this shard from another copy of it.
-pub fn check_folder(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
-    let shard = || cluster.config.nodes().filter(|(at, _)| at.shard == place.shard);
-    let ask =
-        |peer: &NodeConfig| RemoteCluster::discover(&peer.client, cluster.credentials.clone(), TIMEOUT).ok();
-    let told = shard().filter(|(at, _)| *at != place).find_map(|(_, peer)| ask(peer));
-    let Some(told) = told.filter(|told| told.config.cluster == cluster.config.cluster) else { return Ok(()) };
-    for (at, listed) in shard() {
-        let NodeConfig { id, client, generation, .. } = told.config.node(at);
+pub fn check_folder(cluster: &RemoteCluster, status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> {
+    let Some(told) = running_config(cluster, status, place) else { return Ok(()) };
+    for (at, listed) in cluster.config.nodes().filter(|(at, _)| at.shard == place.shard) {
+        let NodeConfig { id, client, generation, .. } = told.node(at);
         ensure!(
             *generation <= listed.generation,
             "{} has already been replaced by {id} at {client}, which this folder does not know; \

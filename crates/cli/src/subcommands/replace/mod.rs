@@ -3,14 +3,15 @@
 mod checks;
 mod progress;
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use skein_cluster::{Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start};
 use skein_cluster::{add_successor, cancel_learner, promote_learner};
 
-use self::checks::{check_folder, check_peers};
+use self::checks::{check_folder, check_not_promoted, check_other_successors, check_peers, learner_state};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -30,7 +31,7 @@ pub struct Args {
     /// The new server's name or IP address. A cluster on this machine needs none
     #[arg(long)]
     host: Option<String>,
-    /// Its client port; it takes the next two as well [default: the next free on that host, or the old node's]
+    /// Its client port; it takes the next two as well, and a later one for cluster-mode clients [default: the next free on that host, or the old node's]
     #[arg(long)]
     port: Option<u16>,
     /// Return once the learner has caught up, without promoting it
@@ -50,57 +51,86 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = RemoteCluster::load(&args.dir)?;
     let (config, status) = (&cluster.config, cluster.status(TIMEOUT)?);
-    // An interrupted command may have promoted the learner in the folder, and not have told it.
+    let names_server = args.host.is_some() || args.port.is_some();
+    // An earlier run may have promoted the learner in the folder, whether or not it got as far as telling it.
     let stem = |id: &str| id.rsplit_once('-').map_or(id, |(stem, _)| stem).to_owned();
     let is_named = |node: &NodeConfig| [args.node.clone(), stem(&args.node)].contains(&stem(&node.id));
-    let is_learner =
-        |place| status.node(place).status.as_ref().is_some_and(|status| status.learner.is_some());
-    if let Some((place, node)) = config.nodes().find(|(place, node)| is_named(node) && is_learner(*place)) {
+    let is_repeated = config.find(&args.node).is_err() && !names_server;
+    let is_promoted = |place, node: &NodeConfig| {
+        (is_repeated && stem(&node.id) == args.node) || learner_state(status.node(place)).is_some()
+    };
+    if let Some((place, node)) =
+        config.nodes().find(|&(place, node)| is_named(node) && is_promoted(place, node))
+    {
         ensure!(
             !args.cancel,
             "{} has been promoted, which cannot be cancelled; run the command without --cancel",
             node.id
         );
-        return progress::take_over(&cluster, place);
+        let _turn = take_turn(&args.dir, place)?;
+        return take_over(&args, place);
     }
     let (place, _) = config.find(&args.node)?;
     match config.learner(place) {
-        Some(learner) if args.cancel => cancel(&args, learner),
-        None if args.cancel => bail!("{} has no learner, so there is nothing to cancel", args.node),
-        Some(_) if args.host.is_none() && args.port.is_none() => finish(&args, place),
-        _ => {
-            if !args.force && config.replicas() > 1 {
-                check_peers(&status, place)?;
-                check_folder(&cluster, place)?;
-            }
-            let start =
-                if status.node(place).is_active() && !args.now { Start::AsLearner } else { Start::InPlace };
-            ensure!(
-                start == Start::AsLearner || !args.no_promote,
-                "{} is down or recovering, so no learner could copy from it; leave out --no-promote",
-                args.node
-            );
-            if LocalCluster::is_in(&args.dir) {
-                begin_here(&args, place, start)
-            } else {
-                begin(&args, &cluster, place, start)
-            }
+        Some(learner) if args.cancel => {
+            check_not_promoted(&cluster, &status, place, &learner.id)?;
+            cancel(&args, learner)
         }
+        None if args.cancel => bail!("{} has no learner, so there is nothing to cancel", args.node),
+        Some(_) if !names_server => finish(&args, place),
+        _ => match add(&args, place)? {
+            Start::AsLearner if LocalCluster::is_in(&args.dir) => finish(&args, place),
+            _ => Ok(()),
+        },
     }
 }
 
-/// Starts the successor in a cluster on this machine, and sees the replacement through.
+/// Waits until no other command is taking a server out of the shard, and keeps the others waiting until the file is dropped.
+/// Each checks that the shard can do without one server. If all went at once, no successor could recover.
+fn take_turn(dir: &Path, place: NodeId) -> anyhow::Result<File> {
+    let path = dir.join(format!(".replace-{}.lock", place.shard));
+    let file = File::create(&path).with_context(|| format!("cannot write {}", path.display()))?;
+    if file.try_lock().is_err() {
+        say!("Waiting for another `skein replace` in shard {}.", place.shard);
+        file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+    }
+    Ok(file)
+}
+
+/// Adds a successor for the node at `place`, and returns how it begins.
+fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
+    let _turn = take_turn(&args.dir, place)?;
+    let cluster = RemoteCluster::load(&args.dir)?;
+    let status = cluster.status(TIMEOUT)?;
+    if !args.force && cluster.config.replicas() > 1 {
+        check_folder(&cluster, &status, place)?;
+        check_peers(&status, place)?;
+    }
+    let start = if status.node(place).is_active() && !args.now { Start::AsLearner } else { Start::InPlace };
+    ensure!(
+        start == Start::AsLearner || !args.no_promote,
+        "{} is down or recovering, so no learner could copy from it; leave out --no-promote",
+        args.node
+    );
+    if LocalCluster::is_in(&args.dir) {
+        begin_here(args, place, start)?;
+    } else {
+        begin(args, &cluster, place, start)?;
+    }
+    Ok(start)
+}
+
+/// Starts the successor in a cluster on this machine.
 fn begin_here(args: &Args, place: NodeId, start: Start) -> anyhow::Result<()> {
     ensure!(args.host.is_none(), "this cluster runs on this machine alone; leave out --host");
     let cluster = LocalCluster::open(&args.dir)?.start_successor(&args.node, args.port, start)?;
-    if start == Start::AsLearner {
-        return finish(args, place);
+    if start == Start::InPlace {
+        let NodeConfig { id, client, .. } = cluster.config().node(place);
+        say!(
+            "{id} has started at {client}, in {}'s place. `skein status` shows when it has caught up.",
+            args.node
+        );
     }
-    let NodeConfig { id, client, .. } = cluster.config().node(place);
-    say!(
-        "{id} has started at {client}, in {}'s place. `skein status` shows when it has caught up.",
-        args.node
-    );
     Ok(())
 }
 
@@ -153,19 +183,33 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
             learner.client
         );
         progress::copy(args, place, &learner.id)?;
-    } else if !args.force {
-        check_peers(&cluster.status(TIMEOUT)?, place)?;
     }
     if args.no_promote {
         say!("{} has caught up. Run the command without --no-promote to promote it.", learner.id);
         return Ok(());
-    } else if !args.force {
-        check_folder(&cluster, place)?;
+    }
+    let _turn = take_turn(&args.dir, place)?;
+    let cluster = RemoteCluster::load(&args.dir)?;
+    if !args.force && cluster.config.learner(place).is_some() {
+        let status = cluster.status(TIMEOUT)?;
+        check_folder(&cluster, &status, place)?;
+        check_other_successors(&status, &cluster.config, place)?;
+        if args.now || !status.node(place).is_active() {
+            check_peers(&status, place)?;
+        }
     }
     promote_learner(&args.dir, &learner.id)?;
+    take_over(args, place)
+}
+
+/// Sees a successor that the folder has promoted into its place.
+fn take_over(args: &Args, place: NodeId) -> anyhow::Result<()> {
     progress::take_over(&RemoteCluster::load(&args.dir)?, place)?;
     if !LocalCluster::is_in(&args.dir) {
-        say!("Disable the service of {old}, and copy {}/cluster.toml to every server.", args.dir.display());
+        say!(
+            "Disable the old server's service, and copy {}/cluster.toml to every server.",
+            args.dir.display()
+        );
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use skein_cluster::{ClusterStatus, LearnerState, NodeId, NodeReport, RemoteCluster};
 
 use super::Args;
-use super::checks::check_peers;
+use super::checks::{check_peers, learner_state};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -58,9 +58,11 @@ pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
         let (shard, old) = (&status.shards[usize::from(place.shard)], status.node(place));
         let learner = shard.learners.iter().find(|learner| learner.id == id);
         let learner = learner.with_context(|| format!("another command has promoted or cancelled {id}"))?;
-        let is_caught_up =
-            learner.status.as_ref().is_some_and(|status| status.learner == Some(LearnerState::CaughtUp));
-        if is_caught_up && old.is_active() && shard.is_serving() {
+        let is_caught_up = learner_state(learner) == Some(LearnerState::CaughtUp);
+        // The folder no longer lists a server whose learner it has promoted, and that may still be the leader. The caller's
+        // checks deal with that case.
+        let may_hide_leader = !args.force && shard.nodes.iter().any(|node| learner_state(node).is_some());
+        if is_caught_up && old.is_active() && (shard.is_serving() || may_hide_leader) {
             return Ok(());
         } else if old.is_active() {
             old_was_up = Instant::now();
@@ -73,7 +75,11 @@ pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
             say!("{} is down or recovering, so {id} will copy the rest from the other replicas.", old.id);
             return Ok(());
         }
-        progress.report(learner, "see `skein status`, and then run the command again, or add --cancel")?;
+        let cause = if shard.is_serving() { "" } else { "that must wait until the shard serves, so " };
+        progress.report(
+            learner,
+            &format!("{cause}see `skein status`, and then run the command again, or add --cancel"),
+        )?;
     }
 }
 
