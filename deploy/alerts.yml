@@ -14,7 +14,7 @@ groups:
           summary: Shard {{ $labels.shard }} has no leader; requests that need it are refused.
 
       - alert: SkeinShardLostCommits
-        # The nodes that report it are those of other shards.
+        # A shard cannot detect this itself. Other shards' nodes do, so `regressed_shard` names the damaged one, and `shard` the reporter's.
         expr: max by (job, regressed_shard) (skein_log_regressed) == 1
         labels: { severity: page }
         annotations:

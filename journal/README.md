@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. An
-entry describes things as they stood when it was written. [The design](../docs/design.md) describes them as they are.
+entry describes things as they stood when it was written. [The design](../docs/design.md) describes them as they are, and [a table](#old-and-new-names) translates the older entries' words.
 
 A few words come up everywhere:
 
@@ -127,3 +127,56 @@ A few words come up everywhere:
 - [Seeing what a cluster does](seeing-it.md)
 - [Ready, alive, and on time](readiness.md)
 - [Restarting without being noticed](restarting.md)
+
+## Old and new names
+
+Older entries use words that the code and the documents [no longer do](plain-names.md).
+
+| In the journal | Now |
+| --- | --- |
+| door | frontend |
+| lobby | pre-auth queue; in a replica, the leader queue |
+| parcel | frame |
+| errand | link task |
+| nap | batching delay |
+| roster | membership |
+| saver, warmer | log writer, prefetcher |
+| layout, catalog, facts | manifest, version set, table metadata |
+| merge, `ABSENT`, frozen rows (storage) | compaction, tombstone, immutable memtable |
+| crowding, swamped | compaction backlog, write stall or full log |
+| sound, stray (file) | intact, orphan |
+| timetable, reaper | expiry index, active expiry |
+| stamp | timestamp |
+| canvass | pre-vote |
+| poll | read index |
+| loyal (follower) | sticky |
+| abdication, hand over, heir | leadership transfer, transferee |
+| homing | preferred leader |
+| shunned | in cooldown |
+| succession, life | epochs, boot id |
+| witness (of a recovery), kin | respondent, peer of the same origin |
+| whole (disk) | complete |
+| lend, lender | serve a snapshot, snapshot peer |
+| doubt (a leader) | suspect |
+| vouch, `skein vouch` | unsafe recovery, `skein unsafe-recover` |
+| `skein certify` | `skein issue-cert` |
+| chase | status query |
+| ledger | transaction table |
+| place, holder, line (of a key) | lock, owner, lock list |
+| swing, reach | escrow bounds, escrow totals |
+| exposed writer | voted writer |
+| party (of reads) | read batch |
+| sequel | continuation |
+| hitch, hindrance, obstacle | retry reason, wait reason, backpressure |
+| complaint (of a hot key) | congestion warning |
+| room, ration | quotas, output quota |
+| patience | timeout |
+| insight, concern | monitoring, warning |
+| seclude | `cut-cross-shard` |
+| storm, calm | nemesis, liveness phase |
+| plot, cue, strike | fault sequence, trigger, inject |
+| joint run | storage run (`skein sim --storage`) |
+| the one machine | the reference model |
+| planted bug | mutant |
+| judge, record | checker, history |
+| lane, books, doubts (benchmark) | driver, final state, unanswered requests |

@@ -35,3 +35,18 @@ A rename did break at least two tests, each of which looked for an old name insi
 
 The compiler is pinned, so that a new release's lints cannot fail CI. `cargo deny` checks licences, sources and bans in `.ci/run`. Security advisories need a database from the network, so only
 the hosted workflow asks for them. That workflow has never run, because the project has no host yet.
+
+## What still stopped a newcomer
+
+Somebody who knew databases and had not seen the code did three tasks from the repository alone. All three succeeded.
+
+| Task | What stopped them | Now |
+| --- | --- | --- |
+| Find where the final timestamp is chosen | The design's step 5 did not say who chooses it, and `Learner::conclude` had no comment | Both say so |
+| | *Learner* is both Paxos's role and a non-voting server, and the glossary had only the first | It has both. The clash in the code remains |
+| | *Block*, *round* and *member* each have two meanings or more | The glossary names the others |
+| | `held` and `sides` | Comments; the names remain |
+| Add `STRREV key` (three files, and it worked in scripts too) | "The plan" and "the shape of the reply" were not explained. The steps led to a new `Op`, and so to a new disk format, where a new `Shape` was enough | Explained in step 1 |
+| | "The table", "arity", "transcript", "charge for its work", "paging and prefetching follow" | Reworded |
+| Follow `SkeinShardLostCommits` to its code | The alert says *lost commits*, and the metric and the code say *regression* | The manual names the metric |
+| | "The nodes that report it are those of other shards", "an index of zero names no block", "compares notes" | Reworded |

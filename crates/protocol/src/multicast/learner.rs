@@ -47,7 +47,7 @@ struct ShardAcks {
 /// The evidence received so far about one transaction.
 #[derive(Clone, Debug, Default)]
 struct TxnEvidence {
-    /// One for each destination heard from, in shard order.
+    /// One for each destination shard that has sent evidence, in shard order.
     sides: SmallVec<[ShardEvidence; 2]>,
     /// The number of destinations, once any proposal has said it.
     destinations: usize,
@@ -121,6 +121,7 @@ impl Learner {
         self.learned.pop_front()
     }
 
+    /// The log position and clock that a majority of `shard` is known to have saved.
     pub fn held(&self, shard: ShardId) -> QuorumAck {
         self.shards[usize::from(shard)].quorum.held()
     }
@@ -200,6 +201,8 @@ impl Learner {
         }
     }
 
+    /// Makes the largest proposal the final timestamp, once a majority of every destination has acked its shard's proposal
+    /// and a clock at least that high. Then decides the outcome, if every destination has voted for that timestamp.
     fn conclude(&mut self, id: TxnId, cx: &mut Context) {
         let Some(txn) = self.transactions.get_mut(&id).filter(|txn| !txn.is_waiting) else { return };
         let Some(timestamp) = txn.timestamp() else { return };

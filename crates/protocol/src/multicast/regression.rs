@@ -32,7 +32,8 @@ impl LogWatch {
         self.committed[usize::from(shard)] = Position { ballot: held.ballot, index: held.index };
     }
 
-    /// Checks a block that the leader of its ballot has written. An index of zero names no block.
+    /// Reports a regression if a later leader has written `block` at an index that was already committed. Index zero means
+    /// that the log is empty.
     pub fn check(&mut self, shard: ShardId, block: Position, cx: &mut Context) {
         let committed = &mut self.committed[usize::from(shard)];
         if block.ballot > committed.ballot && (1..=committed.index).contains(&block.index) {
