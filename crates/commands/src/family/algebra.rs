@@ -16,6 +16,8 @@ use crate::reply::Shape;
 
 /// Members and their scores. A plain set's members have the score 1.
 type Members = Vec<(Blob, f64)>;
+/// The same, by member.
+type Scores = BTreeMap<Blob, f64>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Operation {
@@ -73,13 +75,14 @@ impl Input<'_> {
         })
     }
 
-    /// The score that each of `members` has here, if any.
-    fn look_up(&self, members: &Members, data: &mut Access) -> Result<Vec<Option<f64>>, Error> {
+    /// The members that this input has in common with `members`, with the scores that they have here. The work is in
+    /// proportion to what is read, and so to the cost.
+    fn look_up(&self, members: &Scores, data: &mut Access) -> Result<Members, Error> {
         if self.size_hint <= members.len() as u64 {
-            let all: BTreeMap<_, _> = self.read_all(data)?.into_iter().collect();
-            return Ok(members.iter().map(|(member, _)| all.get(member).copied()).collect());
+            let all = self.read_all(data)?.into_iter();
+            return Ok(all.filter(|(member, _)| members.contains_key(member)).collect());
         }
-        let names = members.iter().map(|(member, _)| member.clone()).collect();
+        let names = members.keys().cloned().collect();
         let found = match self.value_type {
             ValueType::Set => data.read(self.key, SetOp::Contains(names)),
             _ => data.read(self.key, SortedSetOp::Scores(names)),
@@ -89,7 +92,7 @@ impl Input<'_> {
             Some(Output::Integer(1)) => Some(1.0),
             _ => None,
         };
-        Ok((0..members.len()).map(score).collect())
+        Ok(members.keys().enumerate().filter_map(|(at, member)| Some((member.clone(), score(at)?))).collect())
     }
 }
 
@@ -151,7 +154,7 @@ impl<'a> Query<'a> {
         self.keys.iter().enumerate().map(input).collect()
     }
 
-    fn members(&self, data: &mut Access) -> Result<Members, Error> {
+    fn members(&self, data: &mut Access) -> Result<Scores, Error> {
         let mut inputs = self.inputs(data)?;
         if self.operation != Operation::Difference {
             // Redis combines the scores in this order too, which can change how their sum is rounded.
@@ -168,17 +171,18 @@ impl<'a> Query<'a> {
                         .or_insert(score);
                 }
             }
-            return Ok(union.into_iter().collect());
+            return Ok(union);
         }
-        let mut members = inputs[0].read_all(data)?;
-        members.iter_mut().for_each(|(_, score)| *score = or_zero(inputs[0].weight * *score));
+        let weighted = |(member, score): (Blob, f64)| (member, or_zero(inputs[0].weight * score));
+        let mut members: Scores = inputs[0].read_all(data)?.into_iter().map(weighted).collect();
         for input in &inputs[1..] {
-            let mut found = input.look_up(&members, data)?.into_iter();
-            members.retain_mut(|(_, total)| {
-                let score = found.next().flatten();
-                *total = score.map_or(*total, |score| (self.aggregate)(*total, input.weight * score));
-                score.is_some() == (self.operation == Operation::Intersection)
-            });
+            let common = input.look_up(&members, data)?.into_iter();
+            if self.operation == Operation::Difference {
+                common.for_each(|(member, _)| _ = members.remove(&member));
+            } else {
+                let total = |member: &Blob, score| (self.aggregate)(members[member], input.weight * score);
+                members = common.map(|(member, score)| (member.clone(), total(&member, score))).collect();
+            }
         }
         Ok(members)
     }
