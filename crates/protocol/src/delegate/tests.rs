@@ -221,6 +221,45 @@ fn requests_that_have_waited_long_bypass_a_keys_window_a_few_at_a_time() {
 }
 
 #[test]
+fn a_request_is_urgent_on_all_its_shards_by_half_of_its_time_counting_the_wait_for_admission() {
+    let mut rig = Rig::warned_of(hot_pair());
+    let first = rig.submit_many(hot_pair(), 2);
+    let waiting = rig.submit(Prepared { waited_us: 200 * MS, ..hot_pair() });
+    let urgency = |rig: &Rig, ticket| -> Vec<bool> {
+        let parts = &rig.delegate.sent[&rig.id(ticket).sequence].job.parts;
+        parts.iter().map(|(_, part)| part.is_urgent).collect()
+    };
+    rig.pass(50);
+    assert_eq!(rig.in_flight(), first);
+    rig.pass(rig.deadline_ms() / 2 - 250);
+    assert_eq!([first[0], waiting].map(|ticket| urgency(&rig, ticket)), [[false; 2], [true; 2]]);
+}
+
+#[test]
+fn the_wait_for_admission_and_the_wait_for_a_hot_key_share_one_deadline() {
+    // With queues at many keys, nothing bypasses a window.
+    let (mut rig, hot) = (Rig::new(), |key: u32| request(&format!("hot{key}:"), Op::Delete, &[0, 1]));
+    for key in 0..6 {
+        let ticket = rig.submit(hot(key));
+        rig.complain(ticket, None);
+        rig.commit(ticket);
+        rig.submit_many(hot(key), 2);
+    }
+    let queued = rig.submit(Prepared { waited_us: 500 * MS, ..hot(0) });
+    let fresh: Vec<_> = (0..6).map(|key| (rig.submit(hot(key)), Refusal::Blocked)).collect();
+    rig.pass(rig.deadline_ms() - 501);
+    assert_eq!(rig.refusals(), []);
+    rig.pass(3);
+    assert_eq!(rig.refusals(), [(queued, Refusal::Blocked)]);
+    rig.pass(497);
+    assert_eq!(rig.refusals(), []);
+    rig.pass(3);
+    let mut refusals = rig.refusals();
+    refusals.sort_by_key(|(ticket, _)| *ticket);
+    assert_eq!((refusals, rig.delegate.requests()), (fresh, 12));
+}
+
+#[test]
 fn nothing_bypasses_the_window_of_an_overloaded_key() {
     let mut rig = Rig::warned_of(hot_pair());
     for _ in 0..rig.deadline_ms() + 10 {
