@@ -91,6 +91,11 @@ impl Prepared {
         self.script_run = run;
     }
 
+    /// Whether it comes from a run of scripts.
+    pub fn is_script(&self) -> bool {
+        self.script_run.is_some()
+    }
+
     /// Whether it is marked as sparse.
     pub fn is_sparse(&self) -> bool {
         self.is_sparse

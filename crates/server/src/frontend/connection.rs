@@ -15,6 +15,9 @@ use crate::net::socket::Socket;
 /// own limits apply, and stop the reading.
 pub(super) const IN_TRANSIT_BYTES: usize = 1 << 20;
 
+/// A connection that needs more work than this at once is busy.
+pub(super) const QUIET_BYTES: usize = 16 << 10;
+
 /// Encoding an answer counts as this many times its size. Most of it is only copied, but a scan's names are matched
 /// against a pattern.
 pub(super) const ANSWER_FACTOR: usize = 4;
@@ -61,6 +64,11 @@ impl Client {
 
     pub fn held_bytes(&self) -> usize {
         self.session.buffered_bytes() + self.answer_bytes
+    }
+
+    /// Whether it has unread input, or holds more requests and replies than a quiet connection does.
+    pub fn has_backlog(&self) -> bool {
+        self.socket.readable || self.held_bytes() >= QUIET_BYTES
     }
 
     /// Lets the session encode large answers, until the budget is used up.

@@ -16,7 +16,7 @@ use skein_protocol::{Prepared, Ticket};
 use skein_trust::Channel;
 use slab::Slab;
 
-use super::connection::{Client, IN_TRANSIT_BYTES};
+use super::connection::{Client, IN_TRANSIT_BYTES, QUIET_BYTES};
 use super::eviction::Evictor;
 use super::frontends::{self, Frontends};
 use super::mail::{Closing, Completion, Reply};
@@ -34,9 +34,6 @@ const MAX_CLIENTS: usize = 10_000;
 /// The work that one turn does for each [`Queue`], after which its other connections wait for the next turn. Work is
 /// counted in bytes, as a [session](skein_commands::Session::poll_request_within) does.
 const TURN_BYTES: usize = 128 << 10;
-
-/// A connection that needs more work than this at once is busy.
-const QUIET_BYTES: usize = 16 << 10;
 
 /// An answer up to this size is encoded when it arrives. Larger ones wait for their connection's share of a turn.
 const SMALL_ANSWER_BYTES: usize = 1 << 10;
@@ -265,7 +262,7 @@ impl Clients {
         self.poll(key, now_us, &mut budget_bytes, requests);
         let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);
         let client = &mut self.clients[key];
-        client.is_busy = client.socket.readable || work_bytes.max(client.held_bytes()) >= QUIET_BYTES;
+        client.is_busy = client.has_backlog() || work_bytes >= QUIET_BYTES;
         if budget_bytes <= 0 {
             self.poll_soon(key);
         }
@@ -328,8 +325,12 @@ impl Clients {
             request.mark_impatient();
         }
         let id = self.tickets[frontends::split_ticket(ticket).1].client;
-        if let Some(client) = self.find(id).filter(|client| !client.is_busy && client.session.requests() == 1)
-        {
+        let Some(client) = self.find(id).filter(|client| client.session.requests() == 1) else { return };
+        // A script's work is partly measured by the clock, so even one line of Lua can make its connection busy for a turn.
+        // That is no flood: the work is done, and the replica gets only the steps.
+        let is_small_script =
+            request.is_script() && request.size_bytes() < QUIET_BYTES && !client.has_backlog();
+        if !client.is_busy || is_small_script {
             request.mark_sparse(!client.session.has_queued_commands());
         }
     }

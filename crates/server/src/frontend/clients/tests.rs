@@ -75,6 +75,30 @@ fn a_flood_queues_apart_after_its_first_turn() {
 }
 
 #[test]
+fn a_lone_small_script_is_sparse_however_long_it_has_run() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let script =
+        |body: &str| format!("EVAL \"for i = 1, 5000 do end redis.call('SET', 'key', {body})\" 0\r\n");
+    let cases = [
+        (script("1"), true),
+        (script("string.rep('x', 20000)"), false),
+        (script("1") + &"GET key\r\n".repeat(500), false),
+    ];
+    for (input, is_sparse) in cases {
+        let mut frontend = node.clients(0, &poll);
+        let _stream = connect(&mut frontend, &input);
+        frontend.clients[0].socket.readable = false;
+        let mut turns = std::iter::repeat_with(|| receive(&mut frontend, 1).pop()).take(100);
+        let (ticket, attempt) = turns.find_map(|request| request).unwrap();
+        let mut request = Prepared::new(attempt.transaction, &node.host.membership.config.slot_map());
+        request.set_script_run(attempt.script_run);
+        frontend.classify(ticket, &mut request, 1);
+        assert_eq!((frontend.clients[0].is_busy, request.is_sparse()), (true, is_sparse), "{input:.80}");
+    }
+}
+
+#[test]
 fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
     const SCANS: usize = 20;
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
