@@ -43,6 +43,7 @@ The simulator draws both new timers for each seed, and shards become idle about 
 - **Followers stayed one block behind for good** (ten seeds of 30,000). A leader logs a little by itself, and each idle heartbeat carried a new block with the commit index of the last. A round with an uncommitted block is now never an idle one.
 - **A replica whose cut had healed waited 250 ms for its readmission.** A pre-vote now wakes the shard.
 - **A preferred leader that stalls now and then was given the lead back**, because its stalls fell between heartbeats. A shard is not idle while that replica is on probation.
+- **A hung disk was reported late** (storage seed 437), because only a heartbeat woke a follower to probe it. The probe now has its own timer, one more wake-up a second than in the figures above.
 - **The least round trip was remembered for too long**, as pings ride on heartbeats. Its periods are now 4 s instead of 5.
 
 A test on real processes failed too: a token ran twice. Its followers had been sent `SIGSTOP`, but that takes effect only when the main thread gets a core. With three busy loops on its core, a node answered 66 of 100 `PING`s that were sent after the signal. The transaction

@@ -311,7 +311,7 @@ impl Group {
             Phase::Follower(follower) => follower.wake_us(cx),
             Phase::Leader(leader) => leader.wake_us(cx),
         };
-        phase_us.min(self.full_disks.wake_us())
+        phase_us.min(self.full_disks.wake_us()).min(self.probe_due_us(cx))
     }
 
     /// Records a ballot of this shard. If it is higher than the promised one, all work under the promised one ends.

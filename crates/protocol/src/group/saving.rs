@@ -75,6 +75,12 @@ impl Saving {
 }
 
 impl Group {
+    /// When the disk is next probed. The heartbeats of an idle shard may come too seldom to wake the replica for that.
+    pub(super) fn probe_due_us(&self, cx: &Context) -> u64 {
+        let is_probed = self.saving.busy_since_us.is_none() && !self.full_disks.own;
+        if is_probed { self.saving.idle_since_us + cx.timing.quorum_us } else { u64::MAX }
+    }
+
     /// Starts the next save, unless one is under way.
     pub(super) fn save(&mut self, cx: &mut Context) {
         if self.saving.busy_since_us.is_some() {
