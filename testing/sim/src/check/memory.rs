@@ -1,14 +1,21 @@
 //! Logs and queues stay within their limits whatever happens.
 
+use skein_data::{Op, Transaction};
 use skein_protocol::{NodeId, Settings, Status};
 
+use super::history::Call;
 use super::{CheckResult, Invariant, ensure};
 
-/// The most that one request adds to a log in the simulator's workloads.
+/// The most that one request adds to a log in the simulator's workloads, but see [`excess_bytes`].
 const REQUEST_BYTES: u64 = 600;
 
 /// Holds at all times.
-pub(crate) fn check_bounds(node: NodeId, status: &Status, settings: &Settings) -> CheckResult {
+pub(crate) fn check_bounds(
+    node: NodeId,
+    status: &Status,
+    settings: &Settings,
+    calls: &[Call],
+) -> CheckResult {
     let limits = &settings.limits;
     // What is kept for a peer, what the store has yet to save, and what the majority has yet to take; and each
     // transaction that was admitted by then may still log its end.
@@ -17,7 +24,22 @@ pub(crate) fn check_bounds(node: NodeId, status: &Status, settings: &Settings) -
         + (3 * limits.backlog_bytes + limits.block_bytes)
         + (limits.open as u64 + 4) * REQUEST_BYTES;
     let Status { log_bytes, requests, .. } = *status;
-    ensure!(log_bytes <= most_bytes, Invariant::BoundedMemory, "{node:?} keeps {log_bytes} bytes of log");
+    let fits = log_bytes <= most_bytes || log_bytes <= most_bytes + excess_bytes(calls, limits.open + 4);
+    ensure!(fits, Invariant::BoundedMemory, "{node:?} keeps {log_bytes} bytes of log");
     ensure!(requests <= limits.requests, Invariant::BoundedMemory, "{node:?} works on {requests} requests");
     Ok(())
+}
+
+/// A batch, or a request on a collection, can be many times [`REQUEST_BYTES`]. Returns by how much the `count` largest
+/// of those that have really been sent exceed it.
+fn excess_bytes(calls: &[Call], count: usize) -> u64 {
+    let may_be_large = |request: &&Transaction| {
+        request.is_batch() || request.steps.iter().any(|step| matches!(step.op, Op::Collection(_)))
+    };
+    let size = |request: &Transaction| {
+        request.steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum::<usize>()
+    };
+    let mut sizes = Vec::from_iter(calls.iter().map(|call| &call.transaction).filter(may_be_large).map(size));
+    sizes.sort_unstable();
+    sizes.iter().rev().take(count).map(|&bytes| (bytes as u64).saturating_sub(REQUEST_BYTES)).sum()
 }

@@ -92,7 +92,7 @@ impl World {
         let status = process.replica.borrow().status();
         assert!(!std::mem::replace(&mut process.awaits_receipt, true), "two saves are under way");
         process.save = Some((save, process.recovered));
-        check::memory::check_bounds(node, &status, &self.settings)
+        check::memory::check_bounds(node, &status, &self.settings, &self.checkers.history.calls)
     }
 
     fn give_store(&mut self, node: NodeId, job: StoreJob) {
