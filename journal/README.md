@@ -89,6 +89,8 @@ A few words come up everywhere:
 - [RESP as the door](resp-as-the-door.md)
 - [Parsing requests: a crate, or our own](resp-parser.md)
 - [Pipelined commands](pipelined-commands.md)
+- [Pipelined blocks, and long pipelines](pipelined-blocks.md)
+- [Ranges, bits and floats](strings-and-floats.md)
 - [Hashes](hashes.md)
 - [Lists, sets and sorted sets](collections.md)
 - [Expiry](expiry.md)

@@ -54,3 +54,26 @@ without rivals never more than two for each `MSETNX`, because the first wrong gu
 that create and delete the keys can make it wrong again and again; the request is then refused after 0.7 s, like any other
 that is blocked. A property test compares guessing on three shards with knowing on one, and the comparison with Redis now has
 such blocks.
+
+## Later: `KEYS`, faster scans, and cluster-mode clients
+
+**`SCAN` took 12.5 s for a million keys.** With 1 ms links a call is 6 ms of delays: to the node, to the leader, and to a majority. So 1,000 calls cannot take
+under 6 s. Fetching the next page ahead would break the promise that a call shows all that was acknowledged before it. `COUNT` is a hint, so a call now
+returns four times as many. The rest was the memtable, for each of whose rows every call computed three hashes. It now computes the slot first, which rules out nearly all.
+[Pipelined blocks](pipelined-blocks.md#measurements) has the figures.
+
+**A `{tag}` narrows a scan only if no wildcard comes before it.** `*{a}` also matches `{b}{a}`, which lives in the slot of `b`.
+
+**`KEYS` pages in the session.** I first meant the delegate to walk to the end, as for `DBSIZE`. But then thousands of `ASYNC` requests could each gather 8 MiB that no budget
+counts, for clients that have left. In the session it is the connection's memory. It is refused in scripts, where it would have to lock all keys to be true. That
+costs us `reset()` in `limits`. Serving it from a scan would make a script such as "take the lock if no `lock:*` exists" wrong, without a word.
+
+**Cluster-mode clients saw each key once for each shard**: 18,000 for 6,000 keys on three shards, in redis-py and in Lettuce.
+
+| Option | Verdict |
+| --- | --- |
+| Take a connection that has sent `CLUSTER SLOTS` for a cluster client's | They ask on one connection, and scan on others. |
+| Take all connections from that address for such | Wrong for any other program on that host. |
+| One master returns everything, and the others nothing | Wrong for ordinary clients of the others. |
+| A setting for each user | It needs a login, and a change to the application. |
+| **The slot map names a second port** | Chosen. Only a client that follows the map gets there. The price is a port to open. The Rust client follows the map but wants all keys, so it asks for `CLUSTER SLOTS STANDALONE`. |

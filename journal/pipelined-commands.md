@@ -50,6 +50,8 @@ pipelines of 256 commands on keys spread over all shards. "One at a time" is the
 
 ## What is not merged
 
+Blocks have since come to [share transactions too](pipelined-blocks.md).
+
 - `MULTI` blocks, `MSETNX` and `OUTCOME`: each can be rejected in a way that is its own answer, and a
   transaction has one token. A client that wants many blocks in flight uses `ASYNC`.
 - `WATCH` after a write. My first version merged it like any read, but versions are read from before the

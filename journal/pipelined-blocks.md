@@ -1,0 +1,58 @@
+# Pipelined blocks, and long pipelines
+
+This continues [Pipelined commands](pipelined-commands.md).
+
+## The problem
+
+A connection ran one `MULTI` block in each round. ioredis and Lettuce put a whole application on one connection, so they got 260
+transactions a second: 1,000 blocks took 3.9 s. A million pipelined `INCR`s took 20 s in rounds of 256, long enough for go-redis to time out
+and send them all again. Each block must keep its own outcome, and no other client may see a later one without an earlier one.
+
+## Options for blocks
+
+| Option | Verdict |
+| --- | --- |
+| Run blocks on different keys concurrently, and put the replies in order | Not built. Another client could see the second without the first, and a first that is retried after a failover would commit last. It could only have been a setting. |
+| Chain them: each votes once its predecessor is decided | Not built. That is still a message delay for each block. |
+| Merge them as plain commands are merged | **Chosen for blocks without conditions and tokens.** It does not do for bookings: a transaction has one token, `REQUIRE` would miss the earlier blocks' writes, and each decline would cost two more rounds. |
+| **A batch: one multicast, with a verdict for each member** | **Chosen for the rest.** It is atomic, so order and failover need no new argument. The protocol changed in three lines. |
+
+The difficulty in a batch is that a shard knows only its own verdicts. Booking 1 sells a seat on shard A, and shard B declines it. A
+has meanwhile refused that seat to booking 2.
+
+| Option | Verdict |
+| --- | --- |
+| Batch only blocks that share no written key | Not built. All bookings of a train add to one counter. |
+| A second round of votes | Not built. A chain of *n* dependent blocks may need *n*. |
+| **Assume that earlier members commit, and report who has read whose writes** | Chosen. All nodes end the batch before the first member that has read a rejected write, and the session sends the rest again. The first member has read nobody's, so a dependency never stops all progress. |
+
+The worst case is a pipeline in which each block is declined by one shard and read by the next on another. It takes one round for each
+block, as before. The window then shrinks to four times what got through, so each step is sent under five times, and not 128.
+
+## What went wrong on the way
+
+- **Escrow takes a test to see the counter as it was before its own transaction's adds.** In a batch a test also sees the adds of earlier members. I
+  found that by reading `escrow.rs`, and such a key is now locked for writing. The mutant without that rule survived 50,000 seeds,
+  because nearly every batch also read the counter and so locked it anyway. With batches of only adds and tests, seed 4,698 catches it.
+- **A member must not read a version.** All members write under one timestamp, so the verdict would depend on it. The session never puts
+  `WATCH` in a batch, but my first workload did, and seed 21 failed. The rule is now stated where batches are made.
+- **The simulator's bound on a log assumed 600 bytes for a request.** Batches of 10 KB broke it in 2 of 40,000 seeds. It now adds the excess of the
+  batches and collection commands that were really sent, and is unchanged for runs without those.
+
+The simulator's reference model knows nothing of batches: it runs the answered members one at a time, with nothing in between. On real processes,
+[a test](../crates/cli/tests/cluster/pipelines.rs) pipelines dependent blocks while leaders are killed and paused, and every concurrent read must show a prefix of those that committed.
+
+## Long pipelines
+
+Only a larger transaction helps, since there can be one at a time. But 8,192 waiting commands take megabytes, and a node drops the connections that hold
+the most when all hold too much: a hundred bulk loaders that work today would have been dropped. So a window starts at 256, doubles while all goes well, and
+only four connections of a node may grow at once. More than four are fast enough together.
+
+## Measurements
+
+MEASUREMENTS
+
+## What is still slow
+
+A block with a script takes a round of its own. Its steps come from a run on guessed data, so in a batch every member would first be stale. Fetching for all
+members at once is possible, and not built.
