@@ -50,7 +50,17 @@ only four connections of a node may grow at once. More than four are fast enough
 
 ## Measurements
 
-MEASUREMENTS
+`scripts/one-connection`: 8 × 3 with 1 ms links, beside a Redis that syncs every write. These are single runs on a 32-core machine at load 57, with the
+data in memory. "Before" is from an idle machine. The other client sends one `INCR` at a time, and waits 6.0 ms (median) and 8.7 ms (p99) when nothing else runs.
+
+| On one connection | Before | Now | Aim | Redis | The other client, median and p99 |
+| --- | --- | --- | --- | --- | --- |
+| A million `INCR`s | 20 s | 5.4 s | 3 s | 2.3 s | 9.3 ms, 18.8 ms |
+| `SCAN` of a million keys | 12.5 s | 6.1 s; 4.9 s with the filter by slot, at load 97 | 5 s | 1.0 s | 6.0 ms, 10.3 ms |
+| 1,000 blocks | 3.9 s | 0.053 s | 0.2 s | 0.007 s | too short to tell |
+| 1,000 bookings with `ONCE` and `REQUIRE`, a tenth declined | | 0.060 s | | | too short to tell |
+
+The first row misses its aim on that machine, and the other client does notice it. It has not been measured on a quiet one.
 
 ## What is still slow
 
