@@ -44,23 +44,27 @@ The simulator's reference model knows nothing of batches: it runs the answered m
 
 ## Long pipelines
 
-Only a larger transaction helps, since there can be one at a time. But 8,192 waiting commands take megabytes, and a node drops the connections that hold
+Only a larger transaction helps, since there can be one at a time. But 16,384 waiting commands take megabytes, and a node drops the connections that hold
 the most when all hold too much: a hundred bulk loaders that work today would have been dropped. So a window starts at 256, doubles while all goes well, and
 only four connections of a node may grow at once. More than four are fast enough together.
 
 ## Measurements
 
-`scripts/one-connection`: 8 × 3 with 1 ms links, beside a Redis that syncs every write. These are single runs on a 32-core machine at load 57, with the
-data in memory. "Before" is from an idle machine. The other client sends one `INCR` at a time, and waits 6.0 ms (median) and 8.7 ms (p99) when nothing else runs.
+`scripts/one-connection` on a quiet machine with 32 cores: 8 × 3 with 1 ms links, beside a Redis without delay that syncs every write. Medians of three runs, or six
+for the rows that the window does not affect. "Before" was measured earlier, with other clients. The other client sends one `INCR` at a time; with nothing else
+running it waits 6.2 ms (median) and 6.9 ms (p99).
 
 | On one connection | Before | Now | Aim | Redis | The other client, median and p99 |
 | --- | --- | --- | --- | --- | --- |
-| A million `INCR`s | 20 s | 5.4 s | 3 s | 2.3 s | 9.3 ms, 18.8 ms |
-| `SCAN` of a million keys | 12.5 s | 6.1 s; 4.9 s with the filter by slot, at load 97 | 5 s | 1.0 s | 6.0 ms, 10.3 ms |
-| 1,000 blocks | 3.9 s | 0.053 s | 0.2 s | 0.007 s | too short to tell |
-| 1,000 bookings with `ONCE` and `REQUIRE`, a tenth declined | | 0.060 s | | | too short to tell |
+| A million `INCR`s, window 8,192 | 20 s | **2.8 s** (2.6 to 2.8) | 3 s | 2.4 s | 10.1 ms, 18.7 ms |
+| The same, window 4,096 | | 3.6 s (3.5 to 3.7) | | | 8.7 ms, 14.3 ms |
+| `SCAN` of a million keys, `COUNT 1000` | 12.5 s | **5.0 s** (4.7 to 5.3) | 5 s | 0.9 s | 6.3 ms, 8.3 ms |
+| The same, under 20,000 `SET`s a second | | 5.4 s | | | 6.4 ms, 8.8 ms |
+| 1,000 blocks | 3.9 s | **0.044 s** | 0.2 s | 0.006 s | 6.8 ms, of a few requests |
+| 1,000 bookings with `ONCE` and `REQUIRE`, a tenth declined | | 0.046 s | | | 6.8 ms, of a few requests |
 
-The first row misses its aim on that machine, and the other client does notice it. It has not been measured on a quiet one.
+I had estimated 2.5 s for a window of 4,096, and was wrong, so it is 8,192. **The other client does notice the first row**: it is never refused, but waits
+4 ms longer (on Redis, 2 ms), and at worst 23 ms. A leader handles its thousand steps in one piece. A smaller window trades that against speed, and does not remove it.
 
 ## What is still slow
 

@@ -27,7 +27,7 @@ pub const MAX_PENDING_BYTES: usize = 32 << 20;
 /// The most pipelined commands and blocks that share one transaction, unless the pipeline is wide.
 pub const MAX_MERGED_COMMANDS: usize = 256;
 /// The same for a **wide** pipeline: a long one, whose transactions have been going well.
-pub const MAX_WINDOW_UNITS: usize = 4 << 10;
+pub const MAX_WINDOW_UNITS: usize = 8 << 10;
 /// How many connections of a node may have a wide pipeline at once. Each can hold a few megabytes of waiting commands.
 pub const MAX_WIDE_PIPELINES: usize = 4;
 /// The most keys and values in a transaction that combines blocks, or that comes from a wide pipeline.

@@ -88,7 +88,7 @@ fn work_of(memory: &mut Memory, pipeline: &str) -> (u64, usize) {
 #[test]
 fn only_a_few_pipelines_of_a_node_become_wide() {
     let (mut memory, pipeline) = (Memory::default(), "INCR a\n".repeat(25_600));
-    assert_eq!(work_of(&mut memory, &pipeline).0, 12);
+    assert_eq!(work_of(&mut memory, &pipeline).0, 11);
     let _others = vec![memory.wide_pipelines.clone(); MAX_WIDE_PIPELINES];
     assert_eq!(work_of(&mut memory, &pipeline).0, 100);
 }
