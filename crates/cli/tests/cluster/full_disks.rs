@@ -181,6 +181,28 @@ fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
     shard.delete_and_refill(end);
 }
 
+#[test]
+fn a_list_that_has_filled_the_disks_can_be_read_and_deleting_it_frees_them() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let push = |number| shard.ask_once("s0b", &[format!("RPUSH list {}", value(number))]);
+    assert_eq!(shard.ask_once("s0a", &["SADD set a b"]), Reply::Integer(2));
+    let len = (0..10_000).find(|&number| is_full(&push(number))).expect("the disks never fill");
+    shard.write_until_full(0);
+    for command in ["LPOP list", "LMOVE list other LEFT LEFT", "RENAME set other", "SUNIONSTORE other set"] {
+        assert!(is_full(&shard.ask_once("s0c", &[command])), "{command}");
+    }
+    assert!(shard.ask_once("s0c", &["LINDEX list -1"]) == text(value(len - 1)));
+    assert_eq!(shard.ask_once("s0c", &["SINTERCARD 2 set set"]), Reply::Integer(2));
+    // A block that is refused must not take along the one that shares its batch.
+    let blocks =
+        ["MULTI", "ONCE new", "SADD set c", "EXEC", "MULTI", "REQUIRE list EXISTS", "DEL list", "EXEC"];
+    assert_eq!(shard.ask_once("s0c", &blocks), Reply::Array(vec![ok(), Reply::Integer(1)]));
+    for number in 0..len / 2 {
+        eventually("room", || push(number) == Reply::Integer(number as i64 + 1));
+    }
+    assert_eq!(shard.ask_once("s0a", &["SCARD set"]), Reply::Integer(2));
+}
+
 /// Leaves `s0c` dead, and so far behind that it needs a snapshot, for which it has no room beside its own store.
 /// Returns the first key that is missing.
 fn leave_a_full_replica_behind(shard: &Shard) -> usize {
