@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use skein_config::{Config, NodeConfig};
 use skein_protocol::{NodeId, Waiting};
 use skein_storage::DataDir;
@@ -27,14 +27,16 @@ pub(crate) struct Membership {
     own: NodeConfig,
     current: RwLock<Arc<Config>>,
     dir: DataDir,
+    /// Held while the note is written, so that an older list cannot overwrite a newer one.
+    saving: Mutex<()>,
 }
 
 impl Membership {
     pub fn load(me: NodeId, own: NodeConfig, config: Config, dir: DataDir) -> Self {
         let current = RwLock::new(Arc::new(Config { learners: Vec::new(), ..config.clone() }));
-        let membership = Self { me, own, current, config, dir };
+        let membership = Self { me, own, current, config, dir, saving: Mutex::default() };
         // If the note is lost, the first peer to connect supplies the same information.
-        membership.merge(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
+        membership.learn(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
         membership
     }
 
@@ -61,6 +63,7 @@ impl Membership {
     /// Records that this server has taken its place.
     pub fn promote(&self) {
         self.learn(&serde_json::to_vec(&[(self.me, &self.own)]).expect("a config can be encoded"));
+        self.save();
     }
 
     /// The server that now acts as `node`, which must be [one of this cluster's](Self::contains).
@@ -84,17 +87,14 @@ impl Membership {
         if generation <= self.own.generation { Ok(()) } else { Err(Error::Replaced { by: id, at: peer }) }
     }
 
-    /// Merges and saves another node's [`successors`](Self::successors), and returns the entries that changed.
-    pub fn learn(&self, successors: &[u8]) -> Vec<NodeId> {
-        let changed = self.merge(successors);
-        if !changed.is_empty()
-            && let Err(error) = self.dir.keep_note(NOTE, &self.successors())
-        {
+    /// Saves the replacements that it knows of. Blocks for as long as the disk hangs.
+    pub fn save(&self) {
+        let _saving = self.saving.lock();
+        if let Err(error) = self.dir.keep_note(NOTE, &self.successors()) {
             tracing::warn!(
                 "cannot save that a server was replaced, and will learn it again after a restart: {error}"
             );
         }
-        changed
     }
 
     /// The entries of all replacement servers, as JSON.
@@ -104,7 +104,8 @@ impl Membership {
         serde_json::to_string(&successors).expect("a config can be encoded")
     }
 
-    fn merge(&self, successors: &[u8]) -> Vec<NodeId> {
+    /// Merges another node's [`successors`](Self::successors) in memory, and returns the entries that changed.
+    pub fn learn(&self, successors: &[u8]) -> Vec<NodeId> {
         if successors.is_empty() {
             return Vec::new();
         }

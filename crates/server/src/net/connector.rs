@@ -38,6 +38,9 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(600);
 /// partition much sooner than TCP's own retransmissions would.
 const UNACKED_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A server that has been replaced waits this long for its disk to save that, before it ends.
+const LAST_SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -187,8 +190,16 @@ impl Connector {
         if changed.is_empty() {
             return;
         }
+        // The runtime has one thread, and a node whose disk hangs must still answer its peers and its operator.
+        let connector = self.clone();
+        let saved = self.runtime.spawn_blocking(move || connector.membership.save());
         if let Err(replaced) = self.membership.check_not_replaced() {
-            return self.end_after_handover(replaced);
+            let connector = self.clone();
+            self.runtime.spawn(async move {
+                timeout(LAST_SAVE_TIMEOUT, saved).await.ok();
+                connector.end_after_handover(replaced);
+            });
+            return;
         }
         for node in changed {
             let NodeConfig { id, peer, .. } = self.membership.config_of(node);
