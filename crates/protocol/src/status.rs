@@ -188,6 +188,8 @@ pub enum Waiting {
 pub enum LearnerState {
     /// The predecessor does not answer.
     NoAnswer,
+    /// Its disk is full or hangs, so it could not do the predecessor's work.
+    BadDisk,
     /// It is copying a snapshot or the log.
     Copying,
     /// It has all the committed data, and keeps up.
@@ -229,6 +231,7 @@ impl Waiting {
             Self::Log(peer) => format!("copying the log of {}", name(*peer)),
             Self::Learner(state) => match state {
                 LearnerState::NoAnswer => "learner; no answer from the server that it is to replace",
+                LearnerState::BadDisk => "learner; its disk is full or hangs, so it is not promoted",
                 LearnerState::Copying => "learner; copying from the server that it is to replace",
                 LearnerState::CaughtUp => "learner; caught up, and waiting for `skein replace` to promote it",
                 LearnerState::Promoted => "learner; promoted, and waiting for the old server to drain its clients",

@@ -2,14 +2,15 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use skein_cluster::resp::Reply;
-use skein_cluster::{ClusterStatus, Fault, Spec};
+use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, NodeReport, Spec};
 
 use crate::disks::{ARCHIVE_KEYS, archive_value, check_archive};
-use crate::harness::{Cluster, eventually, ok, preloading, text};
+use crate::harness::{Cluster, eventually, ok, preloading, skein, succeeds, text};
 use crate::quarantine::{Damage, archive, archive_on};
 
 /// One shard whose disks can be made to hang.
@@ -102,6 +103,46 @@ fn a_healthy_replica_can_restart_as_soon_as_a_peers_disk_hangs() {
     let load = cluster.load();
     drop(hang);
     cluster.audit(load);
+}
+
+/// Runs `skein replace`, whose new node gets a disk that can hang too, and reads the folder again.
+fn replace(cluster: &mut Cluster, words: &str) {
+    let program = cluster.scratch.path().join("skein");
+    let command = skein(cluster.local.dir(), &format!("replace {words}"));
+    succeeds(Command::new(&program).args(command.get_args()));
+    cluster.local = LocalCluster::open(cluster.local.dir()).unwrap().with_program(program);
+}
+
+/// The successor needs the hung node's answer, and that node has a note about the successor to save.
+#[test]
+fn a_dead_server_can_be_replaced_while_a_peers_disk_hangs() {
+    let mut cluster = start();
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let [leader, hung, dead] = cluster.replicas(0);
+    cluster.fault(Fault::Kill, &dead);
+    let _hang = Hang::new(&cluster, &hung, "");
+    replace(&mut cluster, &dead);
+    let is_successor = |node: &NodeReport| node.id.starts_with(&dead);
+    cluster.wait_until(|status| status.shards[0].nodes.iter().any(|it| is_successor(it) && it.is_active()));
+    cluster.wait_until(ClusterStatus::is_serving);
+    assert_eq!(cluster.ask(&leader, &["GETSET seat bob"]), text("ada"));
+    cluster.wait_until_stalled(&hung, "its log has stalled");
+}
+
+/// `skein replace` promotes a learner that has caught up, and the old server then never rejoins.
+#[test]
+fn a_learner_whose_disk_hangs_has_not_caught_up() {
+    let mut cluster = start();
+    replace(&mut cluster, "s0b --no-promote");
+    let id = &cluster.local.config().learners[0].node.id;
+    let state = |status: &ClusterStatus| status.shards[0].learners[0].status.as_ref()?.learner;
+    let hang = Hang::new(&cluster, id, "log-writer");
+    let has_stalled = |status: &ClusterStatus| {
+        status.shards[0].learners[0].problem.as_ref().is_some_and(|problem| problem.contains("has stalled"))
+    };
+    assert_ne!(state(&cluster.wait_until(has_stalled)), Some(LearnerState::CaughtUp));
+    drop(hang);
+    cluster.wait_until(|status| state(status) == Some(LearnerState::CaughtUp));
 }
 
 #[test]

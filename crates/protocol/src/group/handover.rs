@@ -123,6 +123,10 @@ impl Group {
             |at_us: Option<u64>| at_us.is_some_and(|at_us| cx.now_us - at_us <= cx.timing.quorum_us);
         Some(match () {
             () if promoted_us.is_some() => LearnerState::Promoted,
+            // It copies into memory, and so keeps up for a while with a disk that saves nothing.
+            () if self.log_hangs(cx) || self.stall(cx).is_some() || self.full_disks.own => {
+                LearnerState::BadDisk
+            }
             () if !is_recent(heard_us) => LearnerState::NoAnswer,
             () if is_recent(caught_up_us) && !cx.store_lags && !self.awaiting_snapshot => {
                 LearnerState::CaughtUp

@@ -1,6 +1,7 @@
 //! A planned replacement: the successor copies as a learner, and takes its predecessor's place afterwards.
 
 use skein_protocol::{LearnerState, NodeId, Role, Waiting};
+use skein_sim::world::Device;
 
 use crate::cluster::{DELAY_US, TestResult, ensure, node};
 use crate::shard::Shard;
@@ -172,4 +173,19 @@ fn an_excluded_peer_does_not_confirm_a_handover() -> TestResult {
     ensure(shard.is_recovering("s0b")?, "a recovery that no member has heard of")?;
     shard.connect(&["abc"])?;
     shard.0.run_until("s0b", "has recovered")
+}
+
+/// It has all the data in memory, but would be of no use in its predecessor's place.
+#[test]
+fn a_learner_whose_log_hangs_has_not_caught_up() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    start_learner(&mut shard, "s0b")?;
+    shard.0.world.stall(SPARE, Device::Log, 5_000 * DELAY_US);
+    shard.write("s0a")?;
+    for expected in [LearnerState::BadDisk, LearnerState::CaughtUp] {
+        shard.run(3_000)?;
+        let waiting = shard.0.world.status(SPARE).and_then(|status| status.waiting);
+        ensure(waiting == Some(Waiting::Learner(expected)), waiting)?;
+    }
+    Ok(())
 }

@@ -40,7 +40,8 @@ impl Progress {
             say!("  {id}: {state} (store: {})", ByteSize(size));
             (self.state, self.printed) = (state, Instant::now());
         }
-        let is_waiting = |state| matches!(state, LearnerState::NoAnswer | LearnerState::CaughtUp);
+        let is_waiting =
+            |state| matches!(state, LearnerState::NoAnswer | LearnerState::BadDisk | LearnerState::CaughtUp);
         if successor.status.as_ref().is_some_and(|status| !status.learner.is_some_and(is_waiting)) {
             self.worked = Instant::now();
         }
@@ -58,6 +59,7 @@ pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
         let (shard, old) = (&status.shards[usize::from(place.shard)], status.node(place));
         let learner = shard.learners.iter().find(|learner| learner.id == id);
         let learner = learner.with_context(|| format!("another command has promoted or cancelled {id}"))?;
+        let is_fit = learner.role.is_some() && learner_state(learner) != Some(LearnerState::BadDisk);
         let is_caught_up = learner_state(learner) == Some(LearnerState::CaughtUp);
         // The folder no longer lists a server whose learner it has promoted, and that may still be the leader. The caller's
         // checks deal with that case.
@@ -66,7 +68,7 @@ pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
             return Ok(());
         } else if old.is_active() {
             old_was_up = Instant::now();
-        } else if old_was_up.elapsed() > OLD_SERVER_TIMEOUT && learner.role.is_some() {
+        } else if old_was_up.elapsed() > OLD_SERVER_TIMEOUT && is_fit {
             if args.no_promote {
                 bail!("{} is down, so {id} cannot copy from it", old.id);
             } else if !args.force {
