@@ -33,6 +33,8 @@ impl PersistentPhase<'_> {
             let hung_us = self.hung_us.filter(|_| self.victims.contains(peer)).map(|at_us| at_us + quorum_us);
             let silent_since_us = spoke_us.min(hung_us.unwrap_or(u64::MAX));
             let was_too_soon = match self.killed_since_recovery_us(node) {
+                // Where no disk may be old, nobody is excluded.
+                Some(_) if rollback_tolerance == 0 => true,
                 Some(killed_us) => {
                     silent_since_us.max(self.serving_since_us) + self.exclusion_us() > killed_us
                 }
@@ -41,11 +43,13 @@ impl PersistentPhase<'_> {
                         && spoke_us + quorum_us > machine.last_exit_us
                 }
             };
-            // Where no disk may be old, nobody is excluded, and only a lost disk or a lost majority is a reason to wait.
-            let has_reason =
-                if rollback_tolerance == 0 { shortfall != Shortfall::Confirmation } else { was_too_soon };
-            self.counts_as_down(*peer) && has_reason
+            self.counts_as_down(*peer) && was_too_soon
         };
+        // Where no disk may be old, a majority of sound replicas never waits, whatever the replica gives as its reason.
+        let sound = self.world.replicas_of(self.shard).filter(|&peer| self.is_sound(peer));
+        if rollback_tolerance == 0 && (shortfall == Shortfall::Confirmation || !self.is_minority(sound)) {
+            return false;
+        }
         let runs = |peer: &NodeId| {
             !self.is_silent(*peer) && self.world.status(*peer).is_some_and(|status| status.waiting.is_none())
         };
