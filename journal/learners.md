@@ -45,6 +45,15 @@ peer that it depends on breaks. That left a leader that falls silent, which the 
 The old server's clients would lose their requests in flight the moment that its peers drop its links. So the successor first waits 2 s, in which P transfers leadership, fails `/health` and closes connections between requests. A fixed time needs no
 answer from P, and a load balancer needs about that long anyway. P stops draining by itself if the learner falls silent.
 
+## Bad disks
+
+A review with hung disks on real processes found two faults, which the simulator could not see, because neither the command nor the handshake runs there.
+
+- **A learner whose log hung was promoted.** It copies into memory, so it reported that it had caught up. The old server retired for good, and the next failure stopped the shard. A learner whose disk is full or hangs now says so instead,
+  and the command waits. A disk that fails in the last seconds before the takeover still costs the replica, as it would a moment after.
+- **A replacement froze every node whose disk hung.** Each node saved its note of the successor inside the handshake, on the one thread that also accepts connections and serves the status. A dead server's successor needs the hung peer's answer from memory,
+  and never got it. The note is now saved on another thread. It was never needed for safety, and a lost one is learned again.
+
 ## Measured
 
 One shard of three with a store of 800 MB on a memory file system, 1,000 bookings a second, a debug build, on a 32-core machine at a load of about 60. The leader was killed 1.2 s after the command began, during the snapshot, and stayed down for 12 s. One run each, and both audits were clean.
