@@ -74,6 +74,9 @@ successor had one answer that counted, and needed two. No wrong answer was given
 The command had checked the peers when it added the learner, and not when it promoted it. Now it holds a lock for the shard, in the folder, from a second check until the successor is active. The check refuses while a peer has yet to
 catch up, which covers a command that was interrupted, or has a learner that the folder does not list.
 
+With that lock the third successor still hung in two runs of three, "waiting for s0a and s0b to answer". It had been installed before they were replaced, and nobody tells a learner anything, so it dialled two servers that had exited. Only a node of another
+shard, or a restart with the new config, could have told it. A learner now repeats the handshake with its predecessor twice a second, which carries the replacements.
+
 The same check found that `/promote` went to an address and named nobody. A cancelled learner that still ran there took the place, after the operator had been told to delete its data. The request now carries the id.
 
 ## What it does not do

@@ -143,6 +143,24 @@ fn all_servers_of_a_shard_that_are_replaced_at_once_take_turns() {
 }
 
 #[test]
+fn a_learner_finds_peers_that_were_replaced_while_it_copied() {
+    let mut cluster = Cluster::start(1);
+    let learner = cluster.add_learner("s0c");
+    for id in ["s0a", "s0b"] {
+        succeeds(&mut skein(cluster.local.dir(), &format!("replace {id}")));
+        let before = cluster.reopen();
+        eventually("the old server to end", || before.pid(id).is_none());
+    }
+    eventually("the learner to hear of both", || {
+        let config = cluster.get(&learner, "/config").1;
+        cluster.ids()[..2].iter().all(|id| config.contains(id))
+    });
+    succeeds(&mut skein(cluster.local.dir(), "replace s0c"));
+    cluster.reopen();
+    cluster.wait_until(ClusterStatus::is_healthy);
+}
+
+#[test]
 fn an_interrupted_promotion_must_be_finished_first_and_can_be_repeated() {
     let mut cluster = Cluster::start(1);
     let dir = &cluster.local.dir().to_owned();

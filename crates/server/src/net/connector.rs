@@ -41,6 +41,9 @@ const UNACKED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server that has been replaced waits this long for its disk to save that, before it ends.
 const LAST_SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How often a learner asks its predecessor for replacements. That is several times while the predecessor drains.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -281,6 +284,24 @@ impl Connector {
             Ok((hello, stream))
         } else {
             Err(io::Error::new(ErrorKind::PermissionDenied, why))
+        }
+    }
+
+    /// Called once the node listens. A successor announces itself, unless it is still a learner.
+    pub fn join(self: &Arc<Self>) {
+        if self.membership.is_learner() {
+            self.runtime.spawn(self.clone().follow_predecessor());
+        } else if self.membership.own().generation > 0 {
+            self.announce(|_| true);
+        }
+    }
+
+    /// Keeps a learner's membership up to date. Nobody else knows of it, so it would miss the replacement of its future peers.
+    async fn follow_predecessor(self: Arc<Self>) {
+        while self.membership.is_learner() {
+            // Only the handshake matters. A ping to its own id would reach this server itself.
+            self.open(self.membership.me, Purpose::Status).await.ok();
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
         }
     }
 

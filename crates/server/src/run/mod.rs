@@ -116,9 +116,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
     tokio::spawn(monitor::run(observer.clone(), reader.clone(), folder, dir.quarantine()));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
-    if own.generation > 0 && !membership.is_learner() {
-        connector.announce(|_| true);
-    }
+    connector.join();
     tokio::spawn(stopping::on_signal(observer, signals, accepting));
     let result = ended.recv().await.unwrap_or(Ok(()));
     if result.as_ref().is_err_and(Error::is_damage) {
