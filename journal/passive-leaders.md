@@ -73,3 +73,20 @@ It would also make a hot key's reads wait for its whole queue. The rule now is n
 I had feared for the bystanders, whose reads can now wait behind a fare that waits for a stuck booking. They did no worse. At 3 ms the gain is in slack: near 1% of restarts, the p99 jumps to that of a booking made twice.
 
 Two other ways were not built. The decline could carry the new fare, so that the client need not read again, but that changes the job. And a delegate could decline without asking the other shards, which saves two hops of twenty.
+
+A cost that the simulator's load seed 140 may be showing: when a whole shard dies, the outcomes that its leader had not yet passed on stay in doubt until it is back. That is up to 30 ms of
+its transactions, where it was one message delay. I did not establish that this is that seed's cause.
+
+## The result
+
+[The runs](../docs/performance.md#the-target-on-180-servers) were on a second cluster of the same shape, with 16 generators. On one seed and without an archive, the cross-shard p99 went from 81.5 to 52.7, and half as many bookings began again.
+But bcd9f09's other run had 59.5, and the new code's nine range from 45 to 91. So whole runs do not show the gain beyond the noise; the slices above are the evidence for it. A booking takes 8% more CPU than at bcd9f09, and 15% more beside the archive.
+
+What makes the tail now:
+
+- **Starved machines, and often a generator's.** In the second sliced run, a quarter of the slow bookings came from the one generator that had lost 1.5 of its 4 cores, and another quarter from the busiest shard. In the later runs the only standard one that held
+  was the one whose worst generator lost least.
+- **Transfers of leadership,** two or three a second, each of which stops a shard for 11 to 30 ms. I suspected the return to the preferred leader, but their number stayed high after its wait had doubled several times. I did not try other thresholds, because whole runs could not have told them apart.
+- **Bursts that I did not trace.** The last three runs each had seconds that were far slower than the rest, up to a p99 of 169 ms over 5 s. They came late, with the most data on the disks, so compaction is a suspect beside the hosts.
+
+The busiest leader's machine is two thirds busy, half of it in the network's tunnel. Ten hops leave little slack on such machines; a script makes six.
