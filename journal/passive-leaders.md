@@ -84,9 +84,9 @@ But bcd9f09's other run had 59.5, and the new code's nine range from 45 to 91. S
 
 What makes the tail now:
 
-- **Starved machines, and often a generator's.** In the second sliced run, a quarter of the slow bookings came from the one generator that had lost 1.5 of its 4 cores, and another quarter from the busiest shard. In the later runs the only standard one that held
+- **Starved machines, and often a generator's.** In the second sliced run, nearly a quarter of the slow bookings came from the one generator that had lost 1.5 of its 4 cores, and as many from the busiest shard. In the later runs the only standard one that held
   was the one whose worst generator lost least.
 - **Transfers of leadership,** two or three a second, each of which stops a shard for 11 to 30 ms. I suspected the return to the preferred leader, but their number stayed high after its wait had doubled several times. I did not try other thresholds, because whole runs could not have told them apart.
-- **Bursts that I did not trace.** The last three runs each had seconds that were far slower than the rest, up to a p99 of 169 ms over 5 s. They came late, with the most data on the disks, so compaction is a suspect beside the hosts.
+- **Bursts that I did not trace.** The last three runs each had seconds that were far slower than the rest, in one with a p99 of 169 ms over 5 s. They came late, with the most data on the disks, so compaction is a suspect beside the hosts.
 
 The busiest leader's machine is two thirds busy, half of it in the network's tunnel. Ten hops leave little slack on such machines; a script makes six.
