@@ -56,8 +56,11 @@ Four things would have been wrong had we only changed the count.
 
 ## Changing the setting
 
-Nothing on a disk or in a message depends on it. Each replica uses its own value, for its own recovery, and for whether it excludes peers while it leads. Excluding and readmitting are safe whoever does them.
+Each replica uses its own value, for its own recovery, and for whether it excludes peers while it leads. Excluding and readmitting are safe whoever does them.
 So any mix of values is safe, and a shard tolerates the smallest that any of its replicas was started with. There is nothing to refuse but a value above the minority.
+
+That argument had a hole, which a review found by reading. At 1 a replica whose log hangs promises a fence from memory. If it then restarts at 0, its disk is behind and nobody allows for that. With a replaced server still running,
+a commit could be lost. So the disk now records that its replica may answer from memory, and a recovery that meets such a disk, not yet recovered, uses a tolerance of 1. The test shows that wait; the loss itself was not reproduced.
 
 One leftover: an exclusion from before a change to 0 is lifted by the next leader, which the old members must still elect.
 

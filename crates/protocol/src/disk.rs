@@ -14,6 +14,8 @@ pub struct HardState {
     pub clock: u64,
     /// False from the moment the disk is found empty until the replica has caught up with its peers.
     pub complete: bool,
+    /// The replica last recovered with a rollback tolerance above 0, so it may have promised fences that it never saved.
+    pub answers_from_memory: bool,
     /// The latest known process of each replica. Messages from earlier ones are ignored.
     pub epochs: Epochs,
     /// The history of the shard that this disk belongs to. `None` until it is initialized, or starts to copy a peer.

@@ -364,7 +364,7 @@ impl Replica {
             former_origin: self.group.saved().former_origin,
             complete: self.group.saved().complete,
             excluded: self.group.saved().membership.excluded(),
-            rollback_tolerance: self.cx.settings.rollback_tolerance,
+            rollback_tolerance: self.group.rollback_tolerance(&self.cx),
             disk_loss: self.group.disk_loss(),
             regressions: self.learner.logs.recent(&self.cx),
             regression_count: self.learner.logs.count(),

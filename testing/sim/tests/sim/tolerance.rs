@@ -329,3 +329,22 @@ fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() -> TestRes
     let error = cluster.run(100 * DELAY_US).err().ok_or("no report")?.to_string();
     ensure(error.contains("s0a saw shard 1 lose commits"), error)
 }
+
+/// At 1 a replica whose log hangs promises fences from memory, so its disk may be behind what it has promised.
+#[test]
+fn the_first_recovery_after_a_change_to_zero_still_allows_for_an_old_disk() -> TestResult {
+    let mut shard = Shard::tolerating(3, 1)?;
+    shard.write("s0a")?;
+    shard.0.world.set_rollback_tolerance(0, 0);
+    for serves in [false, true] {
+        NAMES[..3].iter().try_for_each(|name| shard.kill(name))?;
+        NAMES[..2].iter().try_for_each(|name| shard.restart(name, false))?;
+        shard.run(3_000)?;
+        let waiting = shard.status("s0a")?.waiting;
+        ensure(waiting.is_none() == serves, waiting)?;
+        shard.restart("s0c", false)?;
+        shard.run(3_000)?;
+        shard.read_the_write("s0a")?;
+    }
+    Ok(())
+}

@@ -27,7 +27,7 @@ impl Group {
         let is_stuck = cx.now_us - recovery.since_us > 2 * cx.timing.quorum_us && !self.awaiting_snapshot;
         match recovery.answers.source(&self.hard, self.log.tail()) {
             None if !self.awaiting_snapshot => {
-                self.become_complete();
+                self.become_complete(cx);
                 // It takes no part until a crash would leave its disk complete, or an election would prove nothing.
                 if self.saving.saved().complete {
                     self.finish_recovery(fence.round, cx);
@@ -74,7 +74,7 @@ impl Group {
     }
 
     /// Takes the largest ballot and clock among the answers, and what they know of the members, now that it has the log.
-    pub(super) fn become_complete(&mut self) {
+    pub(super) fn become_complete(&mut self, cx: &Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
         let own = self.hard;
         self.hard.membership = recovery.answers.membership(&own);
@@ -84,6 +84,7 @@ impl Group {
         }
         self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
         self.hard.complete = true;
+        self.hard.answers_from_memory = cx.settings.rollback_tolerance > 0;
     }
 
     pub(super) fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {

@@ -27,7 +27,9 @@ use self::census::Census;
 use super::election::SAVES_PER_PROMISE;
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ballot, BootId, GroupMessage, HardState, Index, MAX_REPLICAS, NodeId, PeerState, Replicas};
+use crate::{
+    Ballot, BootId, GroupMessage, HardState, Index, MAX_REPLICAS, NodeId, PeerState, Replicas, Trust,
+};
 
 /// The wall clock raises a fence no higher than this round, which leaves enough for years of elections.
 const HIGHEST_FLOOR: u32 = u32::MAX - (1 << 28);
@@ -146,13 +148,24 @@ impl Group {
         recovery.answers.census(&self.hard, self.trust(), self.is_confirmed, cx)
     }
 
+    /// The tolerance in force. After a change to 0 it stays 1 for a recovery that meets a disk which may lack a fence.
+    pub fn rollback_tolerance(&self, cx: &Context) -> u8 {
+        let Phase::Recovering(recovery) = &self.phase else { return cx.settings.rollback_tolerance };
+        let may_lack_fence = self.hard.answers_from_memory
+            || recovery
+                .answers
+                .all()
+                .any(|(_, peer)| peer.hard.answers_from_memory && peer.trust < Trust::Recovered);
+        cx.settings.rollback_tolerance.max(may_lack_fence.into())
+    }
+
     fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
         let census = self.census(recovery, cx);
         // More disks may be old than the setting allows for. A peer that is up would show it, so it gets time to answer.
         let has_waited =
             recovery.awaited(cx).is_empty() || cx.now_us - recovery.since_us > cx.timing.quorum_us;
         let needs_no_more = has_waited || census.is_sufficient_however_many_are_old();
-        (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more)
+        (census.is_sufficient(self.rollback_tolerance(cx)) && needs_no_more)
             || self.unsafe_recovery.is_some_and(|left_out| self.have_all_joined(left_out, recovery, cx))
     }
 
@@ -207,8 +220,11 @@ impl Group {
 
         // A replica whose log is slow, hangs or has no room also answers from memory. If it then crashes, its disk lacks
         // the fence and so counts as rolled back, which the shard must be able to tolerate.
-        if cx.settings.rollback_tolerance > 0 && self.saving.wait_us(cx) > cx.timing.quorum_us / 4 {
-            let on_disk = self.saving.saved();
+        // The disk must say so, in case the next process has a tolerance of 0.
+        let on_disk = self.saving.saved();
+        let is_tolerated =
+            cx.settings.rollback_tolerance > 0 && (on_disk.answers_from_memory || !on_disk.complete);
+        if is_tolerated && self.saving.wait_us(cx) > cx.timing.quorum_us / 4 {
             let complete = hard.complete && on_disk.complete && on_disk.origin == hard.origin;
             cx.send(from, answer(PeerState { hard: HardState { complete, ..hard }, saved: false, ..state }));
         }

@@ -21,7 +21,7 @@ impl Group {
 
     /// Why the answers to the first round are not enough.
     fn obstacle(&self, recovery: &Recovery, cx: &Context) -> Waiting {
-        let (census, tolerance) = (self.census(recovery, cx), cx.settings.rollback_tolerance);
+        let (census, tolerance) = (self.census(recovery, cx), self.rollback_tolerance(cx));
         let silent_members = census.silent().without_all(census.excluded);
         let peers = silent_members.iter().map(|replica| NodeId { replica, ..cx.me }).collect();
         let is_foreign =
