@@ -3,10 +3,10 @@
 **Problem.** After [one age and one deadline](deadlines.md), four things were still wrong. Figures are from `skein sim --load` unless they say otherwise.
 Reshuffling a run's random numbers moves a mean recovery by about 80 ms and changes which seeds miss, so smaller differences mean nothing.
 
-| | Before (dc6375a) | With these changes | At 908037c, with [passive leaders](passive-leaders.md) and more |
+| | Before (dc6375a) | With these changes | At 33f7008, with [passive leaders](passive-leaders.md) and more |
 | --- | --- | --- | --- |
 | `crowd` 0 to 53: seeds with refusals | 22, 30, 34, 48, 52 | none | none |
-| `scripts` 0 to 7: seeds that miss the recovery | 6 (908037c with the rule off) | none | none |
+| `scripts` 0 to 7: seeds that miss the recovery | 6 (33f7008 with the rule off) | none | none |
 | `transfers` 0 to 119: misses | 17, 26, 35, 73, 76, 115 | 32, 35, 76, 115 | 28, 35, 85, 105, 115 |
 | `transfers` 120 to 199: misses | 6 | 5 | 6 |
 | mean recovery of all 200 | 702 ms | 679 ms | 700 ms |

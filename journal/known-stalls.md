@@ -64,14 +64,14 @@ may be an old copy, while the commits that it lacks sit intact on the hung one. 
 
 ## Exclusion on an idle shard
 
-The first sweep after idle shards came in failed 4 of 30,000 storage seeds (a7da3d6: 3100363, 3101622, 3123395 and 3123969). All had an idle heartbeat interval longer than `quorum_us`. A leader that a majority had
+The first sweep after idle shards came in failed 4 of 30,000 storage seeds (960fb83: 3100363, 3101622, 3123395 and 3123969). All had an idle heartbeat interval longer than `quorum_us`. A leader that a majority had
 acked slept for that whole interval. So it excluded a dead follower late. And it counted the interval as the silence of a recovering follower, which had answered but could not ack, and excluded that one just before its peer died.
 With the real timers the error is at most 250 ms of the 7 s, but exclusion should not depend on that ratio. A leader now keeps its usual interval while any member has not acked the last round. A follower that dies
 while the shard is idle is still noticed up to one idle interval late.
 
 ## Two mistakes of the checkers
 
-The next sweep (42c47bc) failed 1 of 20,000 plain seeds and 1 of 36,000 storage seeds. In both the system was right.
+The next sweep (00e4aaa) failed 1 of 20,000 plain seeds and 1 of 36,000 storage seeds. In both the system was right.
 
 - **Storage seed 3224420.** The checker of stable verdicts certified every part at timestamp zero. In a batch, one member overwrote a key, the next added to it, and a third compared its version with that of a counter which
   had never been overwritten. At timestamp zero the two are equal. The checker now uses the transaction's own timestamp, as leaders and replicas do.
@@ -91,8 +91,8 @@ The next sweep (42c47bc) failed 1 of 20,000 plain seeds and 1 of 36,000 storage 
 | --- | --- | --- | --- | --- |
 | The first three fixes | | | 2000000..2050000 | 0 |
 | 96cac73 | 20000000..20150000 | 0 | 3000000..3040000 | 0 |
-| a7da3d6 | 21000000..21100000 | 0 | 3100000..3130000 | 4, idle shards |
-| 42c47bc | 22000000..22020000 | 1, the checker | 3200000..3236000 | 1, the checker |
-| 2a0141c | 23000000..23100000 | 0 | 3300000..3324000 | 0 |
+| 960fb83 | 21000000..21100000 | 0 | 3100000..3130000 | 4, idle shards |
+| 00e4aaa | 22000000..22020000 | 1, the checker | 3200000..3236000 | 1, the checker |
+| 7030228 | 23000000..23100000 | 0 | 3300000..3324000 | 0 |
 
 The stalls at the top of this page each took about 200,000 storage seeds to show, so these sweeps say little about them. The directed tests do.
