@@ -126,3 +126,7 @@ used no list, set or sorted set, so I cannot tell from them what the new command
 - `RENAME`, `COPY` and the unions read at most 8 MiB.
 - The heaviest transactions take about 6 ns for each byte of cost, where the throttle assumes 2.
 - The store's key space for ordered elements, `Space::Element`, has no user.
+
+## The main job
+
+Before the collections and batches (a3edf01) and after (8d32d75), in turn at 100,000 a second on 8 × 3: 189, 174 and 170 µs for a booking against 172, 165 and 164, with a cross-shard p99 of 52, 48 and 42 ms against 71, 44 and 44. So no loss shows.

@@ -25,7 +25,7 @@ the transfers never fired when I left them on, but a test on a busy laptop must 
 
 Unless it says otherwise, on a quiet virtual machine with 32 cores (AMD) and one disk, with 1 ms of delay. Runs are of 5 s on a fresh cluster,
 and the variants took turns. So the p99 includes the start, when links are still being opened, and none of these runs is a result for the
-benchmark. Waits are in ms, and CPU is the servers' µs for each booking. The variants were switches in the environment, on side branches.
+benchmark. Waits are in ms, and CPU is the servers' µs for each booking. The variants were switches in the environment (ab5babe, 89a796d).
 
 ## Threads
 
@@ -141,3 +141,11 @@ at a p99 of 56, 629 and 78. That is four fifths at a similar tail, but neither h
 ## Tried for nothing
 
 - **Delaying TCP's own acks** (`TCP_QUICKACK` off before each read): 363, 368 and 384 µs against 390, 366, 368 and 370.
+
+## Afterwards
+
+The final constants were [measured later](../docs/performance.md#one-machine-after-the-move-to-fixed-threads). 60 × 3 gained, and 8 × 3 lost: at 110,000 a second its tail doubled. I first blamed the batching, but a full round of 32, a delay of an eighth of a save, and four I/O threads moved the median by
+2 ms at most and did nothing for the tail. Keeping the cluster off the core with the disk's interrupts removed it, in three pairs of three. So avoiding interrupts did pay on such a machine, and well below the peak. It stays removed, because it has shown no gain on separate machines, and `taskset` or
+systemd's `CPUAffinity` does the same. The median's extra 4 ms is only partly explained.
+
+The timed fuzzer ran for 200 s on each of nine machines with eight cores. Nothing crashed, but in 32 of 170 rounds a bystander waited over 250 ms (815 at worst), and five had an election. The old server was not run on such machines.

@@ -50,3 +50,7 @@ Somebody who knew databases and had not seen the code did three tasks from the r
 | | "The table", "arity", "transcript", "charge for its work", "paging and prefetching follow" | Reworded |
 | Follow `SkeinShardLostCommits` to its code | The alert says *lost commits*, and the metric and the code say *regression* | The manual names the metric |
 | | "The nodes that report it are those of other shards", "an index of zero names no block", "compares notes" | Reworded |
+
+## Speed
+
+dc6375a against a3edf01, the last commit of the renaming, in turn at 100,000 a second on 8 × 3: 191, 169 and 164 µs for a booking against 174, 168 and 166, with a cross-shard p99 of 55, 44 and 38 ms against 160, 40 and 37. The host withheld much CPU from the first pair.

@@ -104,6 +104,10 @@ If *all* disks of a shard are rolled back, only other shards can tell. Their lea
 
 ## What is not covered
 
+**A true statement can lose a commit. This is a defect, and is not mended.** An independent check found it on real processes, in two runs of two. Cut off A, hang B's disk, and replace A at once. B promises the successor's fence and epoch from memory.
+C and the successor commit a write. Kill B, C and the successor, restart B with its old config, and reconnect the old A. B's disk is no copy, but it is behind what B promised, and the command makes it count as verified. A and B then serve without the write, and nothing reports it.
+`answers_from_memory` cannot decide this, because every disk at tolerance 1 has it. The cure is probably that a promise from memory never counts for a new server, at the price of a replacement waiting for a hung disk. Until then the manual says to stop the old server first.
+
 Rot in the very last save before a crash [looks like a torn write](log-on-disk.md), and so is a rollback of one save. At *r* = 0, or after the statement, it can lose a commit if the other replica that has it is away. Treating every torn write as a possible rollback would make *r* = 0 wait after the power cuts that it is meant for.
 
 ## Evidence
@@ -126,3 +130,5 @@ Every cell of the manual's table runs on real processes, and one column under au
 - **One storage seed killed a peer before a damaged replica had been readmitted**, and then expected the shard to serve. That is the fifth case above, in which it must wait. The scenario meant to wait for the replica to count again, and now does.
 
 I had expected to find safety bugs in the sweeps, and found none. The four that the change would have had were found while writing the proof.
+
+On the final code, a million fresh plain seeds and 200,000 with real storage passed. On six machines, twelve true power losses under 8,000 bookings a second, all six at once among them, left the audit clean; that was just before `answers_from_memory`.

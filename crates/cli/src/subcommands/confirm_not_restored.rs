@@ -17,7 +17,8 @@ const WAIT: Duration = Duration::from_secs(10);
 pub struct Args {
     #[command(flatten)]
     target: TargetArgs,
-    /// The shards of whose running nodes you know that none was started on a snapshot, backup or other copy of its disk
+    /// The shards of whose running nodes you know that none was started on a snapshot, backup or other copy of its disk.
+    /// First make sure that none of them has been replaced, or was also started elsewhere: commits could be lost
     #[arg(required_unless_present = "all", value_name = "SHARD")]
     shards: Vec<ShardId>,
     /// State it for every shard that does not serve
