@@ -84,4 +84,4 @@ With 100,000 bookings a second on 8 × 3, a failover after a pause went as follo
 The first and the last row follow from the timers and the total; the others are from `SKEIN_LOG=info,skein::failover=debug`. The client now polls for a new leader every 3 ms instead of 10.
 
 A busy leader sends a round every few milliseconds, so I let it announce an interval of 10 ms. The shard then committed again 77 ms after a pause, 78 after a kill and 93 after a cut, against 94 after a pause without it (one run each, and none held
-that rate). Ten minutes at 85,000 a second had no election. But the run with the pause had a second election that I could not explain, and on a noisy machine it made five times as many checks. **It was not kept.**
+that rate). Ten minutes at 85,000 a second had no election. But the run with the pause had a second election that I could not explain, and on a noisy machine it made five times as many checks. **It was not kept** (1eaa053).
