@@ -136,6 +136,8 @@ struct Carrier {
 impl Carrier {
     async fn run(mut self, mut arrivals: mpsc::Receiver<Pending>) {
         let mut batch = Vec::new();
+ skein_data::xp::start();
+ let mut next = Instant::now();
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -154,8 +156,13 @@ impl Carrier {
                 }
                 found = if_some(self.search.as_mut()) => self.relink(found),
                 _ = ticks.tick(), if busy => self.tick(Instant::now()),
+                _ = tokio::time::sleep_until(next.into()), if !self.unsent.is_empty() && self.link.as_ref().is_some_and(Link::has_room) => {}
             }
-            self.send_unsent();
+            let now = Instant::now();
+            if now >= next && !self.unsent.is_empty() {
+                next = now + Duration::from_micros(skein_data::xp::get(skein_data::xp::CTICK));
+                self.send_unsent();
+            }
         }
     }
 

@@ -23,6 +23,7 @@ pub mod limits;
 mod map;
 mod op;
 pub mod planted;
+pub mod xp;
 mod record;
 mod rights;
 pub mod script;

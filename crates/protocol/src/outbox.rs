@@ -25,7 +25,7 @@ impl Outbox {
     }
 
     pub fn put(&mut self, to: NodeId, message: Message, due_us: u64) {
-        self.waiting.entry(to).or_insert(Bundle { due_us, messages: Vec::new() }).messages.push(message);
+        let b = self.waiting.entry(to).or_insert(Bundle { due_us, messages: Vec::new() }); b.due_us = b.due_us.min(due_us); b.messages.push(message);
     }
 
     /// What waits for `to`, the oldest first.

@@ -113,6 +113,6 @@ pub(crate) fn lower_priority() {
         use rustix::process::{getpid, getpriority_process, setpriority_process};
 
         // Relative to the main thread, for this one may have inherited a lowered priority.
-        let _ = getpriority_process(Some(getpid())).and_then(|nice| setpriority_process(None, nice + 10));
+        let _ = getpriority_process(Some(getpid())).and_then(|nice| setpriority_process(None, nice));
     }
 }

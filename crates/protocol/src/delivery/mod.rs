@@ -123,6 +123,7 @@ struct Open {
     reserved: u64,
     /// The other leaders are not to be told that the majority holds it before their own proposals are in.
     withholds_summary: bool,
+ lazy: bool,
     place: PlaceId,
     /// An earlier leader proposed it, and may have voted on it.
     inherited: bool,

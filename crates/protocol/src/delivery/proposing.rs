@@ -81,7 +81,7 @@ impl Open {
             program: None,
             index,
             reserved: 0,
-            withholds_summary: false,
+            withholds_summary: false, lazy: false,
             place,
             inherited: false,
             stamp: None,
@@ -271,6 +271,14 @@ impl Scheduler {
     fn propose(&mut self, id: TxnId, mut open: Open, env: &mut Env) {
         let proposed = &open.proposed;
         let audience = env.audience(id, &proposed.destinations);
+        if skein_data::xp::get(skein_data::xp::LAZY) > 0 && !open.inherited && proposed.destinations.len() > 1 && env.group.is_busy() && env.directory.leader(id.delegate.shard) == id.delegate {
+            open.lazy = true;
+            let only: SmallVec<[NodeId; 1]> = (id.delegate != env.cx.me).then_some(id.delegate).into_iter().collect();
+            open.reserved = env.reserve(proposed.stamp, &only);
+            env.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| to == id.delegate);
+            self.open.insert(id, open);
+            return;
+        }
         // The others' proposals come to a delegate with their summaries, and so usually after its own is ready.
         open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
         open.reserved = env.reserve(proposed.stamp, if open.withholds_summary { &[] } else { &audience });

@@ -36,6 +36,11 @@ impl Scheduler {
         };
         self.conflicts.wake(open.place);
         if let Learned::Outcome(outcome) = learned {
+            if id.delegate == env.cx.me && (open.lazy || skein_data::xp::get(skein_data::xp::LAZY) > 0) {
+                for to in env.audience(id, &open.proposed.destinations) {
+                    env.cx.outbox.put(to, Evidence::Outcome(id, outcome.clone()).into(), env.cx.now_us + skein_data::xp::or(skein_data::xp::LAZY, 1));
+                }
+            }
             open.outcome = Some(outcome.clone());
         }
         if let Learned::Outcome(Outcome::Decided(decision)) = learned
@@ -145,7 +150,8 @@ impl Scheduler {
         self.throttle.charge(open.part.run_bytes(&run), env.cx);
         let verdict;
         (verdict, open.withheld) = withhold(&open.part, run.verdict, env.cx);
-        let audience = env.audience(id, &open.proposed.destinations);
+        let mut audience = env.audience(id, &open.proposed.destinations);
+        if open.lazy { audience.retain(|to| *to == id.delegate); }
         self.throttle.charge((verdict.size_bytes() * audience.len()) as u64, env.cx);
         let spans_origins = open.proposed.origin != env.cx.origin();
         let vote = Vote { id, ballot: self.ballot, stamp, verdict, spans_origins };

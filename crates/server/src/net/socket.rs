@@ -88,6 +88,7 @@ impl Socket {
             Err(error) if error.kind() == ErrorKind::WouldBlock => (start, false),
             Err(error) => return Err(error),
         };
+        if end > start && skein_data::xp::get(skein_data::xp::QACK) > 0 { let _ = socket2::SockRef::from(&self.stream).set_tcp_quickack(false); }
         // A short read has emptied the socket, which saves the call that would only say so.
         let more = end == buffer.len() || (self.hung_up && end > start);
         let mut count = end;

@@ -24,6 +24,7 @@ pub(crate) struct Nap {
 impl Nap {
     /// On a machine with more nodes than cores, what one node spares shortens the waits at all the others.
     pub fn new(is_crowded: bool) -> Self {
+        skein_data::xp::start();
         let (least_requests, longest_us) = if is_crowded { (4, 600) } else { (8, 300) };
         Self { least_requests, longest_us, length_us: 0.into() }
     }
@@ -37,6 +38,6 @@ impl Nap {
 
     /// 0 while none pays.
     pub fn length_us(&self) -> u64 {
-        self.length_us.load(Relaxed)
+        match self.length_us.load(Relaxed) { 0 => 0, x => skein_data::xp::or(skein_data::xp::NAP, x) }
     }
 }

@@ -162,6 +162,38 @@ impl Report {
         let mut by_end: Vec<_> = record.last_attempts().map(|(train, last)| (train as u32, *last)).collect();
         by_end.sort_unstable_by_key(|(_, last)| last.ended_us);
         let (plan, bookings) = (&railway.plan, Bookings { railway, by_end: &by_end });
+        {
+            use skein_data::xp::*;
+            let (v, t0) = (variants(), START_MS.load(std::sync::atomic::Ordering::Relaxed));
+            let mut slices: std::collections::BTreeMap<u64, Vec<(u32, u32, u32, u32, bool)>> = Default::default();
+            for row in bookings.rows().filter(|r| r.crosses_shards()) {
+                let (a, ms) = (row.last, t0 + u64::from(row.last.booking.due_us) / 1000);
+                if (100..SLICE - 70).contains(&(ms % SLICE)) && a.read_us != u32::MAX { slices.entry(ms / SLICE).or_default().push((a.wait_us(), a.read_us.wrapping_sub(a.began_us), a.ended_us.wrapping_sub(a.read_us), a.began_us - a.booking.due_us, a.round > 0)); }
+            }
+            let q = |mut x: Vec<u32>, p: f64| { x.sort_unstable(); x.get((x.len() as f64 * p) as usize).map_or(0.0, |x| *x as f64 / 1e3) };
+            println!("XP t0 {t0}");
+            let mut by: std::collections::BTreeMap<(u32, u16), [Vec<u32>; 3]> = Default::default();
+            for row in bookings.rows().filter(|r| r.last.read_us != u32::MAX) {
+                let (a, home) = (row.last, railway.trains[row.train].shard);
+                let e = by.entry((a.booking.due_us / 2_000_000, home)).or_default();
+                e[0].push(a.read_us.wrapping_sub(a.began_us));
+                if row.crosses_shards() { e[1].push(a.wait_us()); }
+                for s in railway.shards_touched(row.train, &a.booking).filter(|s| *s != home) { by.entry((a.booking.due_us / 2_000_000, s)).or_default()[2].push(a.wait_us()); }
+            }
+            for ((t, s), [r, h, o]) in by {
+                let slow = |x: &[u32]| x.iter().filter(|x| **x > 50_000).count();
+                println!("SH {t} {s} {} {} {} {} {} {} {} {}", q(r.clone(), 0.5), q(r, 0.99), q(h.clone(), 0.5), h.len(), slow(&h), q(o.clone(), 0.5), o.len(), slow(&o));
+            }
+            for (i, name) in v.iter().enumerate() {
+                let mine: Vec<_> = slices.iter().filter(|(s, _)| index(**s * SLICE, v.len()) == i).map(|(_, x)| x).collect();
+                let all: Vec<_> = mine.iter().flat_map(|x| x.iter().copied()).collect();
+                let col = |f: fn(&(u32, u32, u32, u32, bool)) -> u32, p| q(all.iter().map(f).collect(), p);
+                let typical = q(mine.iter().map(|x| (q(x.iter().map(|r| r.0).collect(), 0.99) * 1e3) as u32).collect(), 0.5);
+                let p99 = col(|r| r.0, 0.99);
+                let again = all.iter().filter(|r| r.4 && r.0 as f64 >= p99 * 1e3).count() as f64 * 1e4 / all.len().max(1) as f64;
+                println!("XP {:5.1} {:5.1} {p99:5.1} typ {typical:5.1} read {:4.1}/{:4.1} txn {:4.1}/{:4.1} late {:.1} again {again:2.0}% {name}", col(|r| r.0, 0.5), col(|r| r.0, 0.9), col(|r| r.1, 0.5), col(|r| r.1, 0.99), col(|r| r.2, 0.5), col(|r| r.2, 0.99), col(|r| r.3, 0.5));
+            }
+        }
         let mut events: Vec<_> = observed.events.into_iter().map(|event| event.pinned(bookings)).collect();
         events.extend(plan.surge().map(Event::surge));
         events.sort_by_key(|event| event.at_us);

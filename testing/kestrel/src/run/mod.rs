@@ -48,6 +48,7 @@ pub fn bench(target: &Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> R
     crew.start_together()?;
 
     let clock = Clock::starting_soon();
+ skein_data::xp::START_MS.store(skein_data::xp::wall_ms() + 1000, std::sync::atomic::Ordering::Relaxed);
     let (record, observed, events) = thread::scope(|scope| {
         let observed = leads.then(|| scope.spawn(|| monitor::watch(cluster, plan, clock)));
         let injector = injector.filter(|_| leads);

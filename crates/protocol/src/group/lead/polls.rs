@@ -40,8 +40,10 @@ impl Polls {
         match self.waiting {
             0 if self.is_settled() => u64::MAX,
             0 if self.asked_all => self.sent_us + timing.probe_us,
-            waiting if waiting >= FULL_POLL || self.is_settled() => 0,
-            _ => self.sent_us + timing.pace_us,
+            0 if skein_data::xp::get(skein_data::xp::PONE) > 0 => self.sent_us + skein_data::xp::get(skein_data::xp::PONE),
+ waiting if waiting >= FULL_POLL => 0,
+ _ if self.is_settled() => self.sent_us + skein_data::xp::get(skein_data::xp::PPACE),
+ _ => self.sent_us + skein_data::xp::or(skein_data::xp::PPACE, timing.pace_us).max(skein_data::xp::or(skein_data::xp::PACE, timing.pace_us)),
         }
     }
 
@@ -59,7 +61,7 @@ impl Polls {
             (self.asked_all, self.awaited_us) = (cx.now_us >= self.sent_us + timing.heartbeat_us, cx.now_us);
         } else {
             // Not by the last poll's age alone: full polls may follow each other so fast that it is never late.
-            self.asked_all = cx.now_us >= self.sent_us.min(self.awaited_us) + timing.pace_us;
+            self.asked_all = cx.now_us >= self.sent_us.min(self.awaited_us) + skein_data::xp::or(skein_data::xp::PONE, timing.pace_us);
         }
         (self.sent, self.sent_us) = (self.sent + 1, cx.now_us);
         if std::mem::take(&mut self.waiting) > 0 {
@@ -75,7 +77,7 @@ impl Polls {
 
     fn can_spare(&self, peer: NodeId, cx: &Context) -> bool {
         let rank = |peer: NodeId| (self.answered[usize::from(peer.replica)], peer);
-        cx.timing.standby_us > 0
+        (cx.timing.standby_us > 0 || skein_data::xp::get(skein_data::xp::PONE) > 0)
             && 1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
     }
 

@@ -83,7 +83,7 @@ impl Leader {
     /// When a follower that stands by is next sent what it has missed.
     fn batch_due_us(&self, peer: NodeId, cx: &Context) -> u64 {
         let Progress { sent_round, sent_us, .. } = self.progress(peer);
-        if sent_round < self.round { sent_us + cx.timing.standby_us } else { u64::MAX }
+        if sent_round < self.round { sent_us + skein_data::xp::or(skein_data::xp::STANDBY, cx.timing.standby_us) } else { u64::MAX }
     }
 
     /// Whether a majority can be made of the leader and of followers that have acked more than `peer`.
@@ -96,9 +96,9 @@ impl Leader {
         let timing = &cx.timing;
         match self.waiting {
             0 => self.sent_us + timing.heartbeat_us,
-            waiting if waiting >= FULL_ROUND => 0,
+            waiting if waiting as u64 >= skein_data::xp::or(skein_data::xp::FULL, FULL_ROUND as u64) => 0,
             _ if self.confirmed_round(cx) >= self.urgent_round => self.rest_until_us,
-            _ => self.rest_until_us.max(self.sent_us + timing.pace_us),
+            _ => self.rest_until_us.max(self.sent_us + skein_data::xp::or(skein_data::xp::PACE, timing.pace_us)),
         }
     }
 }
@@ -122,7 +122,7 @@ impl Group {
 
     pub(super) fn begin_round(&mut self, cx: &Context) -> Round {
         self.seal();
-        let rest_us = (SAVES_IN_A_REST * cx.measurements.sync_us()).min(2 * cx.timing.pace_us);
+        let rest_us = skein_data::xp::or(skein_data::xp::REST, (SAVES_IN_A_REST * cx.measurements.sync_us()).min(2 * cx.timing.pace_us));
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let leader = self.leader();
         leader.round += 1;
