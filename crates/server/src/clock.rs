@@ -1,27 +1,19 @@
 //! The machine's clocks.
 
 use std::cell::Cell;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use skein_protocol::Now;
 
-#[derive(Clone, Copy)]
-pub(crate) struct Clock {
-    origin: Instant,
+/// Microseconds since the process first asked.
+pub(crate) fn monotonic_us() -> u64 {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    ORIGIN.elapsed().as_micros() as u64
 }
 
-impl Clock {
-    pub fn new() -> Self {
-        Self { origin: Instant::now() }
-    }
-
-    pub fn monotonic_us(&self) -> u64 {
-        self.origin.elapsed().as_micros() as u64
-    }
-
-    pub fn now(&self) -> Now {
-        Now { monotonic_us: self.monotonic_us(), wall_us: unix_us() }
-    }
+pub(crate) fn now() -> Now {
+    Now { monotonic_us: monotonic_us(), wall_us: unix_us() }
 }
 
 pub(crate) fn unix_us() -> u64 {

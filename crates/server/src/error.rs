@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use crate::{Address, ConfigError};
+use crate::config::{Address, ConfigError};
 
 /// Why a node could not start, or could not go on.
 #[derive(Debug, thiserror::Error)]

@@ -1,21 +1,20 @@
 //! The thread that owns the replica, and the first [frontend](crate::frontend).
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_disk::Disk;
+use skein_disk::{Disk, DiskState};
 use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Ticket};
 
-use crate::clock::thread_cpu_us;
-use crate::frontend::Frontend;
-use crate::mail::Mail;
-use crate::mailbox::Inbox;
-use crate::monitoring::LoopStats;
-use crate::net::handshake::{self, Purpose};
+use crate::clock::{self, thread_cpu_us};
+use crate::error::Error;
+use crate::frontend::{Frontend, Frontends};
+use crate::net::connector::{Connector, Purpose};
 use crate::net::{LinkTask, Links, PeerEvent};
-use crate::node::Node;
-use crate::turns::{Poller, Worker};
+use crate::replica_handle::{Mail, ReplicaHandle};
+use crate::shutdown::Shutdown;
+use crate::stats::{LoopStats, Stats};
+use crate::worker::{Inbox, Mailbox, Worker};
 
 /// How stale `/status` and `/metrics` may be on a busy node.
 const PUBLISH_US: u64 = 5_000;
@@ -29,8 +28,18 @@ const CPU_READ_US: u64 = 10_000;
 /// How many stuck transactions are described to an operator.
 const MAX_STUCK: usize = 20;
 
+/// What the event loop uses of the rest of the node.
+pub(crate) struct Handles {
+    pub replica: Arc<ReplicaHandle>,
+    pub frontends: Arc<Frontends>,
+    pub connector: Arc<Connector>,
+    pub stats: Arc<Stats>,
+    pub disk_state: Arc<DiskState>,
+    pub shutdown: Shutdown,
+}
+
 pub(crate) struct EventLoop {
-    node: Arc<Node>,
+    handles: Handles,
     replica: Replica,
     disk: Disk,
     links: Links,
@@ -56,47 +65,44 @@ impl Worker for EventLoop {
     }
 
     fn has_mail(&self) -> bool {
-        self.inbox.has_mail() || self.frontend.has_mail()
+        self.inbox.has_mail() || self.links.has_mail() || self.frontend.has_mail()
     }
 }
 
 impl EventLoop {
-    pub fn start(
-        node: &Arc<Node>,
+    pub fn new(
+        handles: Handles,
         replica: Replica,
         disk: Disk,
-        poller: Poller,
+        links: Links,
+        frontend: Frontend,
         inbox: Inbox<Mail>,
-    ) -> io::Result<()> {
-        let prefetcher = disk.start_prefetcher()?;
-        let links = Links::new(node.clone(), prefetcher.clone(), poller.registry()?)?;
-        let frontend = node.frontends.first_frontend(node, &prefetcher, &poller)?;
-        let (leaders_found_us, publish_us) = (u64::MAX, 0);
-        let event_loop = Self {
-            node: node.clone(),
+    ) -> Self {
+        let (requests, leaders_found_us, publish_us) = (Vec::new(), u64::MAX, 0);
+        Self {
+            handles,
             replica,
             disk,
             links,
             frontend,
             inbox,
-            requests: Vec::new(),
-            cpu_read: (0, 0),
+            requests,
             leaders_found_us,
             publish_us,
-        };
-        poller.spawn("event-loop".into(), node.clone(), event_loop)
+            cpu_read: (0, 0),
+        }
     }
 
     /// Gives the replica its input, lets it work, and carries out its effects. Returns when to do so again.
     fn drive_replica(&mut self, events: &mio::Events) -> u64 {
-        let now_us = self.node.clock.monotonic_us();
+        let now_us = clock::monotonic_us();
         for mail in self.inbox.take() {
-            self.open(mail, now_us);
+            self.open(mail);
         }
         self.replica.handle_applied(self.disk.applied());
         self.hear_peers(events);
         let requests = &mut self.requests;
-        self.node.admission.lock().take(
+        self.handles.replica.admission.lock().take(
             now_us,
             |shard| self.replica.is_saturated(shard),
             |ticket, request| requests.push((ticket, request)),
@@ -104,10 +110,10 @@ impl EventLoop {
         requests.drain(..).for_each(|(ticket, request)| self.replica.handle_request(ticket, request));
 
         self.report_busy_time();
-        let replica_us = self.replica.advance(self.node.clock.now(), &self.disk);
+        let replica_us = self.replica.advance(clock::now(), &self.disk);
         self.carry_out_effects(now_us);
 
-        let now_us = self.node.clock.monotonic_us();
+        let now_us = clock::monotonic_us();
         let peers_us = self.links.flush(self.frontend.load_percent(), now_us);
         self.publish(now_us);
         let mut store_us = u64::MAX;
@@ -116,16 +122,16 @@ impl EventLoop {
             store_us = now_us + STORE_POLL_US;
         }
         let is_saturated = |shard| self.replica.is_saturated(shard);
-        let expired = self.node.admission.lock().expire(is_saturated, now_us);
-        self.node
+        let expired = self.handles.replica.admission.lock().expire(is_saturated, now_us);
+        self.handles
             .frontends
             .answer(expired.into_iter().map(|ticket| (ticket, Err(Refusal::Overloaded))).collect());
-        let more_requests = self.node.admission.lock().has_more(is_saturated);
+        let more_requests = self.handles.replica.admission.lock().has_more(is_saturated);
         if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.leaders_found_us) }
     }
 
     fn report_busy_time(&mut self) {
-        let now_us = self.node.clock.monotonic_us();
+        let now_us = clock::monotonic_us();
         if now_us >= self.cpu_read.0 + CPU_READ_US {
             let cpu_us = thread_cpu_us();
             self.replica.handle_busy(cpu_us - self.cpu_read.1);
@@ -144,29 +150,30 @@ impl EventLoop {
 
     fn publish(&mut self, now_us: u64) {
         let (leads, leaders_found) = (self.replica.leads(), now_us >= self.leaders_found_us);
-        if now_us >= self.publish_us || leaders_found || leads != self.node.leads.load(Relaxed) {
+        if now_us >= self.publish_us || leaders_found || leads != self.handles.stats.leads.load(Relaxed) {
             self.publish_us = now_us + PUBLISH_US;
-            self.node.leads.store(leads, Relaxed);
-            self.node.disk.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
-            let readings =
-                LoopStats::take(&self.replica, self.node.config.slot_map().shards(), self.links.traffic());
-            *self.node.monitoring.loop_stats.lock() = readings;
+            self.handles.stats.leads.store(leads, Relaxed);
+            self.handles.disk_state.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
+            let readings = LoopStats::take(
+                &self.replica,
+                self.handles.connector.membership.config.slot_map().shards(),
+                self.links.traffic(),
+            );
+            *self.handles.stats.loop_stats.lock() = readings;
         }
         if leaders_found {
             self.leaders_found_us = u64::MAX;
-            self.node.frontends.on_leaders_found();
+            self.handles.frontends.on_leaders_found();
         }
     }
 
-    fn open(&mut self, mail: Mail, now_us: u64) {
+    fn open(&mut self, mail: Mail) {
         match mail {
             Mail::Disk(event) => event.deliver(&mut self.replica),
             Mail::FindLeaders => {
-                self.leaders_found_us =
-                    self.leaders_found_us.min(self.replica.survey_leaders(self.node.clock.now()))
+                self.leaders_found_us = self.leaders_found_us.min(self.replica.survey_leaders(clock::now()))
             }
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
-            Mail::Links(task) => self.links.run(task, now_us),
             Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
             Mail::UnsafeRecover(origin, left_out) => self.replica.unsafe_recover(origin, left_out),
             Mail::Inspect { patience_us, reply } => {
@@ -178,20 +185,26 @@ impl EventLoop {
     }
 
     fn carry_out_effects(&mut self, now_us: u64) {
-        let mut replies = Vec::new();
+        let (membership, mut replies) = (&self.handles.connector.membership, Vec::new());
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send(to, message) => self.links.run(LinkTask::Send(to, message), now_us),
                 Effect::CheckAlive { peer, asked_us } => {
-                    self.node.runtime.spawn(check_alive(self.node.clone(), peer, asked_us));
+                    let Handles { connector, replica, .. } = &self.handles;
+                    connector.runtime.spawn(check_alive(
+                        connector.clone(),
+                        replica.mailbox.clone(),
+                        peer,
+                        asked_us,
+                    ));
                 }
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
                 Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
                 Effect::Report(Event::Superseded) => {
-                    self.node.end(Err(crate::Error::Superseded(self.node.own().id.clone())))
+                    self.handles.shutdown.end(Err(Error::Superseded(membership.own().id.clone())))
                 }
                 Effect::Report(Event::Elected(ballot)) => {
-                    let name = |replica| self.node.config_of(NodeId { replica, ..self.node.me }).id;
+                    let name = |replica| membership.config_of(NodeId { replica, ..membership.me }).id;
                     let excluded = ballot.excluded.iter().map(name).reduce(|one, other| one + "," + &other);
                     tracing::info!(ballot = ballot.number(), excluded, "elected")
                 }
@@ -207,14 +220,14 @@ impl EventLoop {
             }
         }
         if !replies.is_empty() {
-            self.node.frontends.answer(replies);
+            self.handles.frontends.answer(replies);
         }
     }
 }
 
 /// A greeting is answered by the peer's main thread, however busy its event loop is.
-async fn check_alive(node: Arc<Node>, peer: NodeId, asked_us: u64) {
-    if handshake::open(&node, peer, Purpose::Ping).await.is_ok() && !node.is_cut() {
-        node.mailbox.post(Mail::Alive { asked_us });
+async fn check_alive(connector: Arc<Connector>, event_loop: Mailbox<Mail>, peer: NodeId, asked_us: u64) {
+    if connector.open(peer, Purpose::Ping).await.is_ok() && !connector.is_cut() {
+        event_loop.post(Mail::Alive { asked_us });
     }
 }

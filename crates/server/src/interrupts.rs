@@ -4,11 +4,10 @@
 //! its speed. The scheduler counts it as a whole one, and even draws the event loop there: the interrupt wakes the log writer,
 //! and the log writer wakes the loop. A busy loop then never sleeps again, so it stays, and its line grows.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use crate::mail::Mail;
-use crate::node::Node;
+use crate::replica_handle::Mail;
+use crate::worker::Mailbox;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 
@@ -19,15 +18,12 @@ const MIN_INTERRUPTS: u64 = 1_000;
 const SHARE: u64 = 4;
 
 /// Tells the event loop whenever the cores to avoid change. Ends at once where that cannot be found out.
-pub(crate) async fn watch(node: Arc<Node>) {
-    if !node.machine.has_spare_cores {
-        return;
-    }
+pub(crate) async fn watch(event_loop: Mailbox<Mail>) {
     let (mut before, mut avoided) = (Vec::new(), Vec::new());
     while let Ok(table) = std::fs::read_to_string("/proc/interrupts") {
         let counts = count(&table);
         if let Some(cores) = most_interrupted(&before, &counts).filter(|cores| *cores != avoided) {
-            node.mailbox.post(Mail::AvoidCores(cores.clone()));
+            event_loop.post(Mail::AvoidCores(cores.clone()));
             avoided = cores;
         }
         before = counts;

@@ -1,41 +1,57 @@
-//! One Skein node: the protocol's [`Replica`](skein_protocol::Replica), given sockets, disks and clocks.
+//! One Skein node: the protocol's [`Replica`](skein_protocol::Replica), connected to sockets, disks and clocks.
 //!
 //! ```text
-//!  clients ◀──▶ frontends ◀─┐                       ┌─▶ log writer (skein_disk)    the log: one durable write at a time
-//!                       ├──▶ event_loop ────────┤
-//!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ applier (skein_disk)  the store: deliveries and checkpoints
-//!
-//!  the calling thread: run (listening, signals), net::handshake (dialling), http, monitoring
+//!  clients ◀──▶ frontend ◀─┐                     ┌─▶ log writer (skein_disk)   one durable write at a time
+//!                          ├──▶ event_loop ──────┤
+//!  peers ◀────▶ net ◀──────┘  (owns the replica) └─▶ applier (skein_disk)      the store and its checkpoints
 //! ```
 //!
-//! The event loop is the only thread that touches the replica. It takes all the input there is, lets the replica
-//! work once, and then writes once to each socket that has something to say. So batches grow by themselves with
-//! the load, and cost nothing when the node is idle. Whatever can block is done by other threads, which report
-//! back by `mail`. What they all share is the `node`. The first frontend shares the loop's thread, and
-//! further frontends take `turns` as that does. So does the thread to which a loop near its limit lends its `net::links`.
+//! The event loop is the only thread that touches the replica. In each **turn** it takes all available input, advances
+//! the replica once, and writes once to each socket that has output. So batches grow with the load, and cost nothing
+//! when the node is idle. Other threads do whatever can block, and report back through mailboxes.
+//!
+//! There is no shared node object. `run` creates the parts and gives each one the handles that it uses. A module imports
+//! only from the rows below its own:
+//!
+//! | Modules | Purpose |
+//! | --- | --- |
+//! | `run` | Startup, listening and shutdown, on the main thread |
+//! | `http` | The operator's port |
+//! | `monitoring`, `event_loop`, `disk_host` | Monitoring; the replica's thread; what the disk threads call |
+//! | `frontend`, `settings` | Client connections; the replica's timers and limits |
+//! | `net`, `replica_handle` | Sockets and peer links; how other threads reach the replica |
+//! | `worker`, `stats`, `membership`, `folder`, `security` | Polling threads; published counters; who is in the cluster |
+//! | `shutdown`, `error`, `config`, `clock` | Basics |
 
 mod clock;
 mod config;
+mod disk_host;
 mod error;
 mod event_loop;
+mod folder;
 mod frontend;
 mod http;
 mod interrupts;
-mod mail;
-mod mailbox;
+mod machine;
+mod membership;
 mod monitoring;
 mod net;
-mod node;
+mod replica_handle;
 mod run;
-mod turns;
+mod security;
+mod settings;
+mod shutdown;
+mod stats;
+mod worker;
 
-pub use config::{Address, ClusterId, Config, ConfigError, NodeConfig, Security, ShardConfig};
+pub use config::{Address, ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
 pub use error::Error;
-pub use http::origin::Origin;
-pub use monitoring::hot_keys::HotKey;
-pub use monitoring::latency::LatencyHistogram;
+pub use monitoring::origin::Origin;
 pub use monitoring::status::{Follower, NodeStatus, Recent};
 pub use monitoring::stuck::StuckTransaction;
 pub use run::run;
+pub use security::Security;
 pub use skein_protocol::Order;
 pub use skein_protocol::{Generation, NodeId, Role};
+pub use stats::hot_keys::HotKey;
+pub use stats::latency::LatencyHistogram;

@@ -16,7 +16,6 @@
 mod address;
 mod cluster_id;
 mod generation;
-mod security;
 #[cfg(test)]
 mod tests;
 
@@ -32,7 +31,6 @@ use skein_protocol::{Generation, NodeId, Order};
 
 pub use address::Address;
 pub use cluster_id::ClusterId;
-pub use security::Security;
 
 /// Everything that the nodes of a cluster must agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

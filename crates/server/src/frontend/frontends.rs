@@ -6,17 +6,16 @@ use std::thread;
 
 use parking_lot::Mutex;
 use skein_commands::SlowScript;
-use skein_disk::Prefetcher;
 use skein_protocol::{Refusal, Ticket};
 use skein_trust::Channel;
 
 use super::balance::FLOOD_FRONTEND;
+use super::mail::{Closing, Completion, FrontendMail, Reply};
 use super::memory::ClientMemory;
+use super::session_host::SessionHost;
 use super::slow_scripts::SlowScripts;
-use super::{ClientTraffic, Closing, Completion, Frontend, FrontendMail, Reply};
-use crate::mailbox::Mailbox;
-use crate::node::Node;
-use crate::turns::Poller;
+use crate::stats::ClientTraffic;
+use crate::worker::Mailbox;
 
 /// More could not be fed by one event loop.
 const MAX_FRONTENDS: usize = 9;
@@ -75,26 +74,15 @@ impl Frontends {
         }
     }
 
-    /// Makes the frontend that shares the event loop's thread. It must be made before anything else is called.
-    pub fn first_frontend(
+    /// Calls `start` unless the frontend with this number runs already. Frontend 0 must be opened before anything else.
+    pub(super) fn open(
         &self,
-        node: &Arc<Node>,
-        prefetcher: &Prefetcher,
-        poller: &Poller,
-    ) -> io::Result<Frontend> {
-        let (mailbox, inbox) = poller.mailbox();
-        self.handles[0].mailbox.get_or_init(|| mailbox);
-        Ok(Frontend::new(0, node.clone(), prefetcher.clone(), poller.registry()?, inbox))
-    }
-
-    /// Starts a thread for the frontend with this number, unless it runs already.
-    pub(super) fn open(&self, number: usize, node: &Arc<Node>, prefetcher: &Prefetcher) -> io::Result<()> {
+        number: usize,
+        start: impl FnOnce() -> io::Result<Mailbox<FrontendMail>>,
+    ) -> io::Result<()> {
         let _alone = self.opening.lock();
         if self.handles[number].mailbox.get().is_none() {
-            let poller = Poller::new()?;
-            let (mailbox, inbox) = poller.mailbox();
-            let frontend = Frontend::new(number, node.clone(), prefetcher.clone(), poller.registry()?, inbox);
-            poller.spawn(format!("frontend-{number}"), node.clone(), frontend)?;
+            let mailbox = start()?;
             self.handles[number].mailbox.get_or_init(|| mailbox);
         }
         Ok(())
@@ -115,14 +103,19 @@ impl Frontends {
     }
 
     /// Has a slow script run on another thread, and given back to the frontend that it came through.
-    pub(super) fn run_slow(&self, ticket: Ticket, script: Box<SlowScript>, node: &Arc<Node>) {
-        let owner = node.clone();
+    pub(super) fn run_slow(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        script: Box<SlowScript>,
+        host: &Arc<SessionHost>,
+    ) {
+        let frontends = self.clone();
         let done = move |script: Option<_>| {
             let completion =
                 script.map_or(Completion::Reply(Err(Refusal::Overloaded)), Completion::SlowScriptRan);
-            owner.frontends.post(split_ticket(ticket).0, FrontendMail::SlowScript(ticket, completion));
+            frontends.post(split_ticket(ticket).0, FrontendMail::SlowScript(ticket, completion));
         };
-        self.slow_scripts.run(script, node.clone(), Box::new(done));
+        self.slow_scripts.run(script, host.clone(), Box::new(done));
     }
 
     /// The node's readings now show what the shards said about their leaders.

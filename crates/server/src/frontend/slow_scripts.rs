@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use skein_commands::SlowScript;
 use skein_commands::script::ScriptHost;
 
-use crate::turns::lower_priority;
+use crate::worker::lower_priority;
 
 /// Each may hold a script's whole memory limit, and several copies of its reply. So there is one for this much of the node's
 /// memory, within bounds.

@@ -19,7 +19,6 @@ use skein_trust::{Keys, Port};
 use tokio::net::TcpListener;
 
 use crate::net::preauth::{self, LOGIN_TIMEOUT};
-use crate::node::Node;
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
@@ -27,12 +26,12 @@ const NOT_TLS: &[u8] =
     b"HTTP/1.0 400 Bad Request\r\n\r\nthis node is locked; use https and a user's credentials\n";
 
 /// Serves `router`. Every request has to show its password anew, so a connection never leaves the pre-auth queue.
-pub(super) async fn serve(node: Arc<Node>, listener: TcpListener, router: Router) {
-    let service = TowerToHyperService::new(router.layer(from_fn_with_state(node.clone(), admit)));
+pub(super) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router: Router) {
+    let service = TowerToHyperService::new(router.layer(from_fn_with_state(keys.clone(), admit)));
     let attend = move |tcp| {
-        let (node, service) = (node.clone(), service.clone());
+        let (keys, service) = (keys.clone(), service.clone());
         async move {
-            let stream = preauth::secure(&node, Port::Users, tcp, NOT_TLS).await.ok()?;
+            let stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await.ok()?;
             let mut server = http1::Builder::new();
             server.timer(TokioTimer::new()).header_read_timeout(LOGIN_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
             server.serve_connection(TokioIo::new(stream), service).await.ok()
@@ -41,9 +40,9 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener, router: Router
     preauth::serve(listener, attend).await;
 }
 
-async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Next) -> Response {
     let (headers, changes) = (request.headers(), !request.method().is_safe());
-    match node.keys.as_ref().map_or(Some(Rights::Admin), |keys| authenticate(keys, headers)) {
+    match keys.as_ref().map_or(Some(Rights::Admin), |keys| authenticate(keys, headers)) {
         None => {
             let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Skein\"")];
             (StatusCode::UNAUTHORIZED, challenge, "give the name and password of a user\n").into_response()

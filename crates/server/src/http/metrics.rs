@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -13,40 +14,41 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use skein_protocol::Status;
+use skein_protocol::{Role, Status};
 
-use super::Shared;
-use crate::frontend::ClientTraffic;
-use crate::monitoring::LoopStats;
-use crate::monitoring::monitor::MonitorReport;
-use crate::net::PeerTraffic;
-use crate::node::Node;
-use crate::{Follower, Role};
+use crate::monitoring::overview::Overview;
+use crate::monitoring::status::Follower;
+use crate::monitoring::{MonitorReport, Observer};
+use crate::stats::{ClientTraffic, LoopStats, PeerTraffic};
 
-pub(super) async fn serve(State(node): Shared) -> impl IntoResponse {
-    let labels = [("shard", node.me.shard.to_string()), ("node", node.own().id.clone())];
+pub(super) async fn serve(
+    State(node): State<Arc<Observer>>,
+    Extension(overview): Extension<Arc<Overview>>,
+) -> impl IntoResponse {
+    let labels =
+        [("shard", node.membership.me.shard.to_string()), ("node", node.membership.own().id.clone())];
     let labels = labels.into_iter().map(|(name, value)| (name.into(), value.into()));
     let (mut registry, mut text) = (Registry::with_labels(labels), String::new());
-    registry.register_collector(Box::new(Metrics(node)));
+    registry.register_collector(Box::new(Metrics(node, overview)));
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 
-struct Metrics(Arc<Node>);
+struct Metrics(Arc<Observer>, Arc<Overview>);
 
 impl fmt::Debug for Metrics {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Metrics").field(&self.0.me).finish()
+        f.debug_tuple("Metrics").field(&self.0.membership.me).finish()
     }
 }
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let node = &self.0;
-        let LoopStats { status, marks, peers, .. } = node.monitoring.loop_stats.lock().clone();
-        let (clients, report) = (node.frontends.traffic(), node.monitoring.report.lock().clone());
+        let LoopStats { status, marks, peers, .. } = node.stats.loop_stats.lock().clone();
+        let (clients, report) = (node.frontends.traffic(), node.report.lock().clone());
         let Some(status) = status else { return Ok(()) };
-        for (name, help, value) in gauges(node, &status, &report, &clients, &peers) {
+        for (name, help, value) in gauges(node, &self.1, &status, &report, &clients, &peers) {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
         }
@@ -101,7 +103,8 @@ impl Collector for Metrics {
 type Sample = (&'static str, &'static str, u64);
 
 fn gauges(
-    node: &Node,
+    node: &Observer,
+    overview: &Overview,
     status: &Status,
     report: &MonitorReport,
     clients: &ClientTraffic,
@@ -121,9 +124,13 @@ fn gauges(
         (
             "skein_dashboard_polling",
             "Whether it asks all nodes how they are, for a dashboard.",
-            node.monitoring.overview.is_watched().into(),
+            overview.is_watched().into(),
         ),
-        ("skein_replicas", "How many replicas each shard should have.", node.config.replicas() as u64),
+        (
+            "skein_replicas",
+            "How many replicas each shard should have.",
+            node.membership.config.replicas() as u64,
+        ),
         ("skein_followers_acking", "The followers that ack to this leader, and could take over.", acking),
         ("skein_log_index", "The last block of the log.", status.log_index),
         ("skein_applied_index", "The last block applied to the store.", status.applied_index),
@@ -151,7 +158,7 @@ fn gauges(
     ]
 }
 
-fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sample> {
+fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sample> {
     let applied = node.disk.transactions_applied.load(Relaxed);
     vec![
         ("skein_requests_answered", "Requests that got an answer.", clients.answered),

@@ -10,12 +10,13 @@ use skein_protocol::{Inspection, Stall};
 use skein_storage::{Quarantine, Quarantined, Reader};
 use tokio::time::{sleep, timeout};
 
+use super::observer::{MonitorReport, Observer};
+use super::status::{Follower, Recent};
 use super::stuck;
 use super::warnings::{LogEvent, Warning, WarningTracker};
-use crate::frontend::ClientTraffic;
-use crate::node::Node;
-use crate::run::DataFolder;
-use crate::{Follower, Recent};
+use crate::clock;
+use crate::folder::DataFolder;
+use crate::stats::ClientTraffic;
 
 const ROUND: Duration = Duration::from_millis(500);
 
@@ -32,27 +33,8 @@ const SLOW_SAVE_US: u64 = 25_000;
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 const LEAST_FREE_SHARE_OF_STORE: u64 = 4;
 
-/// What the last round found.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct MonitorReport {
-    pub recent: Recent,
-    pub followers: Vec<Follower>,
-    pub has_leader: bool,
-    /// The event loop has not answered for a whole round. What only it knows is then out of date.
-    pub stalled: bool,
-    /// That has lasted, so it is more than a long turn.
-    pub stays_stalled: bool,
-    pub stuck_count: u64,
-    pub oldest_stuck_us: u64,
-    pub store_bytes: u64,
-    pub disk_free_bytes: u64,
-    pub quarantined: Vec<Quarantined>,
-    pub damaged_tables: u64,
-    pub warnings: Vec<String>,
-}
-
 struct Monitor {
-    node: Arc<Node>,
+    node: Arc<Observer>,
     reader: Reader,
     folder: DataFolder,
     quarantine: Quarantine,
@@ -61,13 +43,13 @@ struct Monitor {
     last: (ClientTraffic, u64, u64),
 }
 
-pub(crate) async fn run(node: Arc<Node>, reader: Reader, folder: DataFolder, quarantine: Quarantine) {
-    let last = (ClientTraffic::default(), 0, node.clock.monotonic_us());
+pub(crate) async fn run(node: Arc<Observer>, reader: Reader, folder: DataFolder, quarantine: Quarantine) {
+    let last = (ClientTraffic::default(), 0, clock::monotonic_us());
     let mut monitor =
         Monitor { node: node.clone(), reader, folder, quarantine, warnings: WarningTracker::default(), last };
     let mut inspection = Inspection::default();
     loop {
-        let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.round_trip_us());
+        let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.stats.round_trip_us());
         inspection = loop {
             match timeout(ROUND, &mut answer).await {
                 Ok(Ok(inspection)) => break inspection,
@@ -83,7 +65,7 @@ pub(crate) async fn run(node: Arc<Node>, reader: Reader, folder: DataFolder, qua
 impl Monitor {
     fn round(&mut self, inspection: &Inspection, stalled: bool) {
         let follower = |lag: &skein_protocol::Lag| Follower {
-            id: self.node.config_of(lag.node).id,
+            id: self.node.membership.config_of(lag.node).id,
             lag_blocks: lag.blocks,
             silent_us: lag.silent_us,
             is_unfit: lag.is_unfit,
@@ -105,7 +87,7 @@ impl Monitor {
         report.quarantined.iter_mut().for_each(|copy| copy.path = self.folder.full_path(&copy.path));
         let mut present = of_shard(&self.node, &report);
         present.extend(of_machine(&self.node, &self.folder, &report));
-        let (lasting, events) = self.warnings.update(present, self.node.clock.monotonic_us());
+        let (lasting, events) = self.warnings.update(present, clock::monotonic_us());
         for event in events {
             match event {
                 LogEvent::Raised(warning, text) => tracing::warn!(warning, "{text}"),
@@ -114,11 +96,20 @@ impl Monitor {
         }
         report.stays_stalled = lasting.iter().any(|warning| warning.kind == "stalled");
         report.warnings = lasting.into_iter().map(|warning| warning.text).collect();
-        *self.node.monitoring.report.lock() = report;
+        self.publish_lag(&report.followers);
+        *self.node.report.lock() = report;
+    }
+
+    fn publish_lag(&self, followers: &[Follower]) {
+        // A follower that has acked nothing to this leader may lack the whole log.
+        let whole_log =
+            self.node.stats.loop_stats.lock().status.as_ref().map_or(0, |status| status.commit_index);
+        let lags = followers.iter().filter(|it| it.is_acking()).map(|it| it.lag_blocks.unwrap_or(whole_log));
+        self.node.stats.follower_lag_blocks.store(lags.max().unwrap_or(0), Relaxed);
     }
 
     fn recent(&mut self) -> Recent {
-        let (traffic, now_us) = (self.node.frontends.traffic(), self.node.clock.monotonic_us());
+        let (traffic, now_us) = (self.node.frontends.traffic(), clock::monotonic_us());
         let applied = self.node.disk.transactions_applied.load(Relaxed);
         let (earlier, applied_earlier, then_us) =
             std::mem::replace(&mut self.last, (traffic.clone(), applied, now_us));
@@ -137,11 +128,11 @@ fn free_bytes(folder: &Path) -> u64 {
     rustix::fs::statvfs(folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-fn of_shard(node: &Node, report: &MonitorReport) -> Vec<Warning> {
+fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     let mut warnings = Vec::new();
     let mut note = |kind, text| warnings.push(Warning { kind, text });
-    match node.monitoring.loop_stats.lock().status.as_ref().and_then(|status| status.waiting.as_ref()) {
-        Some(waiting) => note("recovering", node.explain(waiting)),
+    match node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.waiting.as_ref()) {
+        Some(waiting) => note("recovering", node.membership.explain(waiting)),
         _ if report.has_leader => {}
         _ => note("no_leader", "hears no leader; check its network, and that most of its shard is up".into()),
     }
@@ -173,13 +164,13 @@ fn of_shard(node: &Node, report: &MonitorReport) -> Vec<Warning> {
     warnings
 }
 
-fn of_machine(node: &Node, folder: &DataFolder, report: &MonitorReport) -> Vec<Warning> {
+fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> Vec<Warning> {
     let mut warnings = Vec::new();
     let mut note = |kind, text| warnings.push(Warning { kind, text });
     if report.stalled {
         note("stalled", "its event loop stands still; check the machine's disk, memory and load".into());
     }
-    if let Some(stall) = node.monitoring.loop_stats.lock().status.as_ref().and_then(|status| status.stall) {
+    if let Some(stall) = node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.stall) {
         note(if stall == Stall::Log { "log_stalled" } else { "store_stalled" }, stall.to_string());
     }
     if folder.is_displaced() {

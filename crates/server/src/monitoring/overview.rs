@@ -15,10 +15,11 @@ use skein_trust::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::net::handshake::{self, Purpose};
+use super::observer::Observer;
+use super::status::NodeStatus;
+use crate::net::connector::Purpose;
 use crate::net::length_prefix;
-use crate::node::Node;
-use crate::{LatencyHistogram, NodeStatus};
+use crate::stats::latency::LatencyHistogram;
 
 const INTERVAL: Duration = Duration::from_millis(400);
 
@@ -50,34 +51,34 @@ impl Overview {
     }
 }
 
-pub(crate) async fn look(node: &Arc<Node>) -> Value {
+pub(crate) async fn look(node: &Arc<Observer>, overview: &Arc<Overview>) -> Value {
     let began = Instant::now();
-    keep_asking(node);
+    keep_asking(node, overview);
     let is_awaited = |heard: &LastHeard| matches!(heard, LastHeard::Awaited);
-    while began.elapsed() < TIMEOUT && node.monitoring.overview.0.lock().last_heard.values().any(is_awaited) {
+    while began.elapsed() < TIMEOUT && overview.0.lock().last_heard.values().any(is_awaited) {
         sleep(Duration::from_millis(10)).await;
     }
-    describe(node)
+    describe(node, overview)
 }
 
-fn keep_asking(node: &Arc<Node>) {
-    let mut watch = node.monitoring.overview.0.lock();
+fn keep_asking(node: &Arc<Observer>, overview: &Arc<Overview>) {
+    let mut watch = overview.0.lock();
     watch.looked = Some(Instant::now());
-    for other in node.config.nodes().map(|(place, _)| place) {
+    for other in node.membership.config.nodes().map(|(place, _)| place) {
         watch.last_heard.entry(other).or_insert_with(|| {
-            tokio::spawn(follow(node.clone(), other));
+            tokio::spawn(follow(node.clone(), overview.clone(), other));
             LastHeard::Awaited
         });
     }
 }
 
-async fn follow(node: Arc<Node>, other: NodeId) {
+async fn follow(node: Arc<Observer>, overview: Arc<Overview>, other: NodeId) {
     let mut connection = None;
     loop {
         let answer = timeout(TIMEOUT, ask(&node, other, &mut connection)).await;
         let heard = answer.ok().and_then(Result::ok).map_or(LastHeard::Down, |it| LastHeard::Up(it.into()));
         {
-            let mut watch = node.monitoring.overview.0.lock();
+            let mut watch = overview.0.lock();
             if watch.looked.is_none_or(|looked| looked.elapsed() > LINGER) {
                 return drop(watch.last_heard.remove(&other));
             }
@@ -89,20 +90,20 @@ async fn follow(node: Arc<Node>, other: NodeId) {
 
 /// The connection is kept only if the node that should be at its end has answered.
 pub(crate) async fn ask(
-    node: &Arc<Node>,
+    node: &Arc<Observer>,
     other: NodeId,
     kept: &mut Option<Stream>,
 ) -> io::Result<NodeStatus> {
-    if other == node.me {
-        return Ok(super::status::of(node));
+    if other == node.membership.me {
+        return Ok(node.status());
     }
     let mut stream = match kept.take() {
         Some(stream) => stream,
-        None => handshake::open(node, other, Purpose::Status).await?,
+        None => node.connector.open(other, Purpose::Status).await?,
     };
     length_prefix::send(&mut stream, &[0]).await?;
     let status: NodeStatus = serde_json::from_slice(&length_prefix::read_frame(&mut stream).await?)?;
-    if status.id != node.config_of(other).id {
+    if status.id != node.membership.config_of(other).id {
         return Err(io::Error::other("it has been replaced"));
     }
     *kept = Some(stream);
@@ -110,16 +111,16 @@ pub(crate) async fn ask(
 }
 
 /// The other end: answers each byte with this node's status.
-pub(crate) async fn answer(node: Arc<Node>, mut stream: Stream) -> io::Result<()> {
+pub(crate) async fn answer(node: Arc<Observer>, mut stream: Stream) -> io::Result<()> {
     loop {
         timeout(2 * LINGER, stream.read_u8()).await??;
-        let frame = length_prefix::frame(&serde_json::to_vec(&super::status::of(&node))?);
+        let frame = length_prefix::frame(&serde_json::to_vec(&node.status())?);
         timeout(2 * LINGER, length_prefix::send(&mut stream, &frame)).await??;
     }
 }
 
-fn describe(node: &Node) -> Value {
-    let (config, watch) = (node.membership.config(), node.monitoring.overview.0.lock());
+fn describe(node: &Observer, overview: &Overview) -> Value {
+    let (config, watch) = (node.membership.current(), overview.0.lock());
     let status_of = |shard, replica| match watch.last_heard.get(&NodeId { shard, replica }) {
         Some(LastHeard::Up(status)) => Some(status),
         _ => None,
@@ -137,7 +138,7 @@ fn describe(node: &Node) -> Value {
     });
     json!({
         "cluster": config.cluster,
-        "viewer": node.own().id,
+        "viewer": node.membership.own().id,
         "latency": quantiles((0..config.shards.len() as u16).map(latency_of).sum()),
         "shards": shards.collect::<Vec<_>>(),
     })

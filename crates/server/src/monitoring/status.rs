@@ -1,14 +1,12 @@
 //! What a node says about itself at `GET /status`.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
-use skein_protocol::{Mark, NodeId, Role};
-use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
+use skein_protocol::Role;
 
-use crate::node::Node;
-use crate::{ClusterId, LatencyHistogram, Origin};
+use super::origin::Origin;
+use crate::config::ClusterId;
+use crate::stats::latency::LatencyHistogram;
 
 /// One node's view of itself. Missing fields take their defaults, so that tools and nodes of different
 /// versions understand each other.
@@ -120,70 +118,5 @@ impl Follower {
     /// Whether it has been heard from lately.
     pub fn is_acking(&self) -> bool {
         self.silent_us < 500_000
-    }
-}
-
-/// The node as it is now.
-pub(crate) fn of(node: &Node) -> NodeStatus {
-    let report = node.monitoring.report.lock().clone();
-    let status = NodeStatus {
-        store_bytes: report.store_bytes,
-        disk_free_bytes: report.disk_free_bytes,
-        quarantined: report.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
-        damaged_tables: report.damaged_tables,
-        repaired_tables: node.disk.repair.repaired_tables.load(Relaxed),
-        recent: report.recent,
-        followers: report.followers,
-        warnings: report.warnings,
-        cluster: node.config.cluster,
-        id: node.own().id.clone(),
-        shard: node.me.shard,
-        enrolled: node.enrollment.is_enrolled(),
-        was_initialized: node.enrollment.had_origin,
-        save_us: node.disk.save_us.load(Relaxed),
-        ..machine()
-    };
-    let loop_stats = node.monitoring.loop_stats.lock();
-    let Some(replica) = &loop_stats.status else { return status };
-    NodeStatus {
-        role: replica.role,
-        waiting: replica.waiting.as_ref().map(|waiting| node.explain(waiting)),
-        stall: replica.stall.map(|stall| stall.to_string()),
-        ballot: replica.ballot.number(),
-        origin: replica.origin.map(Origin),
-        former_origin: replica.former_origin.map(Origin),
-        was_initialized: status.was_initialized || replica.origin.is_some(),
-        complete: replica.complete,
-        excluded: replica
-            .excluded
-            .iter()
-            .map(|replica| node.config_of(NodeId { replica, ..node.me }).id)
-            .collect(),
-        log_ballot: replica.log_ballot.number(),
-        log_index: replica.log_index,
-        applied_index: replica.applied_index,
-        open_transactions: replica.open_transactions as u64,
-        elections: loop_stats.marks[Mark::Campaigned as usize].1,
-        handovers: [Mark::ReturnedLead, Mark::Starved]
-            .map(|mark| loop_stats.marks[mark as usize].1)
-            .iter()
-            .sum(),
-        ..status
-    }
-}
-
-/// A status with only what the operating system knows.
-fn machine() -> NodeStatus {
-    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    let (mut system, pid) = (System::new(), sysinfo::Pid::from_u32(std::process::id()));
-    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
-    let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
-    NodeStatus {
-        cpu_us: cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000,
-        rss_bytes: system.process(pid).map_or(0, sysinfo::Process::memory),
-        cores: std::thread::available_parallelism().map_or(0, |cores| cores.get() as u64),
-        memory_bytes: system.total_memory(),
-        ..NodeStatus::default()
     }
 }

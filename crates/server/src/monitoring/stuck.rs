@@ -5,8 +5,9 @@ use skein_data::ShardId;
 use skein_protocol::Inspection;
 use tokio::sync::oneshot;
 
-use crate::mail::Mail;
-use crate::node::Node;
+use super::observer::Observer;
+use crate::replica_handle::Mail;
+use crate::stats::hot_keys;
 
 /// A transaction is listed once it has waited this long.
 const LISTED_US: u64 = 100_000;
@@ -29,21 +30,21 @@ pub struct StuckTransaction {
 }
 
 /// Has the event loop look for transactions that have waited for over `patience_us`.
-pub(super) fn inspect(node: &Node, patience_us: u64) -> oneshot::Receiver<Inspection> {
+pub(super) fn inspect(node: &Observer, patience_us: u64) -> oneshot::Receiver<Inspection> {
     let (reply, inspection) = oneshot::channel();
-    node.mailbox.post(Mail::Inspect { patience_us, reply });
+    node.event_loop.post(Mail::Inspect { patience_us, reply });
     inspection
 }
 
 /// The oldest, oldest first.
-pub(crate) async fn list(node: &Node) -> Vec<StuckTransaction> {
-    let inspection = inspect(node, LISTED_US + 5 * node.round_trip_us()).await.unwrap_or_default();
+pub(crate) async fn list(node: &Observer) -> Vec<StuckTransaction> {
+    let inspection = inspect(node, LISTED_US + 5 * node.stats.round_trip_us()).await.unwrap_or_default();
     let listed = inspection.stuck.into_iter().map(|stuck| StuckTransaction {
         id: format!("{:?}", stuck.id),
         age_us: stuck.age_us,
         shards: stuck.shards.to_vec(),
         silent: stuck.silent,
-        key: stuck.key.as_ref().map(super::hot_keys::show),
+        key: stuck.key.as_ref().map(hot_keys::show),
         awaits: stuck.wait_reason.to_string(),
     });
     listed.collect()

@@ -3,8 +3,7 @@
 //! Nothing else in a node may read that setting. Timers follow the round trips that are measured, as they must on a real network.
 
 use std::collections::VecDeque;
-
-use crate::Config;
+use std::time::Duration;
 
 /// Holds each item for a fixed time.
 pub(crate) struct DelayLine<T> {
@@ -13,8 +12,8 @@ pub(crate) struct DelayLine<T> {
 }
 
 impl<T> DelayLine<T> {
-    pub fn new(config: &Config) -> Self {
-        Self { delay_us: config.delay.as_micros() as u64, items: VecDeque::new() }
+    pub fn new(delay: Duration) -> Self {
+        Self { delay_us: delay.as_micros() as u64, items: VecDeque::new() }
     }
 
     pub fn is_off(&self) -> bool {

@@ -1,41 +1,15 @@
-//! The node's sockets.
+//! Sockets, and the links to other nodes.
 
+pub(crate) mod connector;
 pub(crate) mod delay;
 mod frame;
-pub(crate) mod handshake;
 pub(crate) mod length_prefix;
+mod link_task;
 mod links;
 mod peers;
 pub(crate) mod preauth;
 pub(crate) mod socket;
 
+pub(crate) use link_task::LinkTask;
 pub(crate) use links::Links;
-pub(crate) use peers::{LinkTask, PeerEvent, PeerTraffic};
-
-/// What an event of a poller is about.
-#[derive(Clone, Copy)]
-pub(crate) enum Token {
-    Mailbox,
-    Peer(usize),
-    Client(usize),
-}
-
-impl From<Token> for mio::Token {
-    fn from(token: Token) -> Self {
-        Self(match token {
-            Token::Mailbox => 0,
-            Token::Peer(key) => 2 * key + 1,
-            Token::Client(key) => 2 * key + 2,
-        })
-    }
-}
-
-impl From<mio::Token> for Token {
-    fn from(mio::Token(number): mio::Token) -> Self {
-        match number {
-            0 => Self::Mailbox,
-            _ if number % 2 == 1 => Self::Peer(number / 2),
-            _ => Self::Client(number / 2 - 1),
-        }
-    }
-}
+pub(crate) use peers::PeerEvent;

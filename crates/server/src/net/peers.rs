@@ -7,7 +7,6 @@
 //! not wait behind them. It is dialled when the first is sent. While it is not up they take the first, and its failure
 //! says nothing about the peer.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -16,13 +15,14 @@ use skein_protocol::{Message, NodeId};
 use skein_trust::Channel;
 use slab::Slab;
 
-use super::Token;
+use super::connector::{Connector, Purpose};
 use super::delay::DelayLine;
 use super::frame::{Deframer, Framer};
-use super::handshake::{self, Purpose};
+use super::link_task::LinkTask;
 use super::socket::{READ_BYTES, Socket};
-use crate::mail::Mail;
-use crate::node::Node;
+use crate::clock;
+use crate::stats::PeerTraffic;
+use crate::worker::Token;
 
 /// The most that waits for one peer.
 const BACKLOG_BYTES: usize = 32 << 20;
@@ -46,7 +46,7 @@ const TURN_READING_US: u64 = 5_000;
 const REDIAL_US: u64 = 20_000;
 
 pub(crate) struct Peers {
-    node: Arc<Node>,
+    connector: Arc<Connector>,
     registry: mio::Registry,
     links: Map<NodeId, Link>,
     bulk_links: Map<NodeId, BulkLink>,
@@ -67,18 +67,6 @@ pub(crate) enum PeerEvent {
     /// A message for it never left.
     Unsent(Message),
     Lost,
-}
-
-/// Something for the links to do.
-pub(crate) enum LinkTask {
-    Send(NodeId, Message),
-    /// Connections are rare, and boxed so that the tasks in between stay small.
-    Accepted(NodeId, Box<Channel>),
-    Dialled(NodeId, Option<Box<Channel>>),
-    BulkAccepted(NodeId, Box<Channel>),
-    BulkDialled(NodeId, Option<Box<Channel>>),
-    /// Another server has taken this place, so connections with it are to the wrong one.
-    Replaced(NodeId),
 }
 
 enum Link {
@@ -106,23 +94,11 @@ struct Connection {
     deframer: Deframer,
 }
 
-/// Counts since the start.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct PeerTraffic {
-    pub received: BTreeMap<&'static str, u64>,
-    pub received_from_other_shards: u64,
-    pub frames_sent: u64,
-    pub bytes_sent: u64,
-    pub dropped: u64,
-    pub connections_opened: u64,
-    pub connections: usize,
-}
-
 impl Peers {
-    pub fn new(node: Arc<Node>, registry: mio::Registry) -> Self {
+    pub fn new(connector: Arc<Connector>, registry: mio::Registry) -> Self {
         Self {
-            delayed: DelayLine::new(&node.config),
-            node,
+            delayed: DelayLine::new(connector.membership.config.delay),
+            connector,
             registry,
             links: Map::default(),
             bulk_links: Map::default(),
@@ -220,7 +196,7 @@ impl Peers {
         // If both sides dialled, both settle on the lower one's connection. Otherwise the newest is the best.
         if let Some(&Link::Up(old)) = self.links.get(&peer)
             && self.connections[old].dialled != dialled
-            && dialled != (self.node.me < peer)
+            && dialled != (self.connector.membership.me < peer)
         {
             return;
         }
@@ -231,7 +207,7 @@ impl Peers {
     }
 
     fn send(&mut self, to: NodeId, message: Message, now_us: u64) {
-        if self.node.is_cut_from(to) || !self.node.knows(to) {
+        if self.connector.is_cut_from(to) || !self.connector.membership.contains(to) {
             return;
         }
         match self.links.get_mut(&to) {
@@ -254,7 +230,12 @@ impl Peers {
             Some(Link::Down { redial_us }) if now_us < *redial_us => self.unsent.push((to, message)),
             Some(Link::Down { .. }) | None => {
                 self.links.insert(to, Link::Dialling(vec![message]));
-                self.node.runtime.spawn(dial(self.node.clone(), to, Purpose::Messages, LinkTask::Dialled));
+                self.connector.runtime.spawn(dial(
+                    self.connector.clone(),
+                    to,
+                    Purpose::Messages,
+                    LinkTask::Dialled,
+                ));
             }
         }
     }
@@ -266,7 +247,12 @@ impl Peers {
             BulkLink::Up(key) => return Some(key),
             BulkLink::Down { redial_us } if now_us >= redial_us => {
                 *link = BulkLink::Dialling;
-                self.node.runtime.spawn(dial(self.node.clone(), peer, Purpose::Bulk, LinkTask::BulkDialled));
+                self.connector.runtime.spawn(dial(
+                    self.connector.clone(),
+                    peer,
+                    Purpose::Bulk,
+                    LinkTask::BulkDialled,
+                ));
             }
             BulkLink::Down { .. } | BulkLink::Dialling => {}
         }
@@ -282,7 +268,7 @@ impl Peers {
             let Some(Connection { peer, socket, deframer, .. }) = self.connections.get_mut(key) else {
                 continue;
             };
-            let cut = self.node.is_cut_from(*peer);
+            let cut = self.connector.is_cut_from(*peer);
             let (mut result, mut has_message) = (Ok(()), false);
             let mut link_began_us = None;
             for _ in 0..READS_PER_FRAME {
@@ -292,7 +278,7 @@ impl Peers {
                         if !cut {
                             *self.traffic.received.entry(message.kind()).or_default() += 1;
                             self.traffic.received_from_other_shards +=
-                                u64::from(peer.shard != self.node.me.shard);
+                                u64::from(peer.shard != self.connector.membership.me.shard);
                             tell(*peer, PeerEvent::Message(message));
                         }
                     })
@@ -300,7 +286,7 @@ impl Peers {
                 if result.is_err() || !socket.readable {
                     break;
                 }
-                let now_us = self.node.clock.monotonic_us();
+                let now_us = clock::monotonic_us();
                 let [turn_us, link_us] = [&mut began_us, &mut link_began_us]
                     .map(|began_us| now_us - *began_us.get_or_insert(now_us));
                 if (has_message && link_us >= LINK_READING_US) || turn_us - link_us >= TURN_READING_US {
@@ -316,7 +302,7 @@ impl Peers {
         self.unsent.drain(..).for_each(|(to, message)| tell(to, PeerEvent::Unsent(message)));
         self.lost
             .drain(..)
-            .filter(|&peer| !self.node.is_cut_from(peer))
+            .filter(|&peer| !self.connector.is_cut_from(peer))
             .for_each(|peer| tell(peer, PeerEvent::Lost));
     }
 
@@ -350,7 +336,7 @@ impl Peers {
     fn close(&mut self, key: usize, error: &io::Error) {
         let peer = self.connections.remove(key).peer;
         if error.kind() == io::ErrorKind::InvalidData {
-            tracing::warn!(peer = self.node.config_of(peer).id, "dropped a link: {error}");
+            tracing::warn!(peer = self.connector.membership.config_of(peer).id, "dropped a link: {error}");
         }
         if matches!(self.links.get(&peer), Some(&Link::Up(used)) if used == key) {
             self.links.remove(&peer);
@@ -362,19 +348,19 @@ impl Peers {
 }
 
 async fn dial(
-    node: Arc<Node>,
+    connector: Arc<Connector>,
     peer: NodeId,
     purpose: Purpose,
     done: fn(NodeId, Option<Box<Channel>>) -> LinkTask,
 ) {
-    let result = handshake::dial(&node, peer, purpose).await;
+    let result = connector.dial(peer, purpose).await;
     if let Err(error) = &result
         && error.kind() == io::ErrorKind::PermissionDenied
     {
-        let config = node.config_of(peer);
+        let config = connector.membership.config_of(peer);
         tracing::warn!(peer = config.id, address = %config.peer, "was turned away: {error}");
         // Asking again soon would only fill the log.
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
-    node.mailbox.post(Mail::Links(done(peer, result.ok().map(Box::new))));
+    connector.links.post(done(peer, result.ok().map(Box::new)));
 }

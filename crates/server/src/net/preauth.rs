@@ -1,6 +1,6 @@
 //! Where connections wait until it is known whose they are.
 //!
-//! Anybody can open a connection and then say nothing. So a pre-auth queue has few identities, and when they are all taken the
+//! Anybody can open a connection and then say nothing. So a pre-auth queue has few slots, and when they are all taken the
 //! guest who has sat longest is shown out. Turning newcomers away instead would let idle strangers shut the port.
 
 use std::collections::VecDeque;
@@ -9,13 +9,11 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use skein_trust::{Port, Stream};
+use skein_trust::{Keys, Port, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
-
-use crate::node::Node;
 
 /// How long a connection has for each step towards showing whose it is: the TLS handshake, then the password.
 pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -87,12 +85,12 @@ async fn accept(listener: &TcpListener) -> TcpStream {
 /// Encrypts the connection if the node is locked. A caller that does not speak TLS gets `rejection`, which is to say so
 /// in a way that it can show to a person.
 pub(crate) async fn secure(
-    node: &Node,
+    keys: Option<&Keys>,
     port: Port,
     mut tcp: TcpStream,
     rejection: &[u8],
 ) -> io::Result<Stream> {
-    let Some(keys) = &node.keys else { return Ok(Stream::Left(tcp)) };
+    let Some(keys) = keys else { return Ok(Stream::Left(tcp)) };
     let handshake = async {
         let mut first = [0];
         tcp.peek(&mut first).await?;

@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use mio::Interest;
 use skein_trust::{Channel, TlsSession};
 
-use super::Token;
+use crate::worker::Token;
 
 /// The most that is read from one socket in one turn, so that none can starve the others.
 pub(crate) const READ_BYTES: usize = 256 << 10;

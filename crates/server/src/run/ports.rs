@@ -6,26 +6,27 @@ use std::time::Duration;
 
 use skein_disk::Transfer;
 use skein_storage::Reader;
-use skein_trust::{Channel, Port};
+use skein_trust::{Channel, Keys, Port};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
-use crate::mail::Mail;
-use crate::monitoring::overview;
-use crate::net::LinkTask;
-use crate::net::handshake::{HANDSHAKE_TIMEOUT, Purpose, greet, is_replaced, open, ready};
-use crate::net::preauth;
-use crate::node::Node;
-use crate::{Address, Error};
+use crate::config::Address;
+use crate::disk_host::DiskHost;
+use crate::error::Error;
+use crate::frontend::Frontends;
+use crate::monitoring::{Observer, overview};
+use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
+use crate::net::{LinkTask, preauth};
 
 /// Fails if another process answers as this node at its peer address, which this one must not be listening on yet.
 ///
 /// A node listens on every interface, so it also starts on the wrong host. To its peers it is then the same node with an empty
 /// disk. That is safe, but they would shut out the first process, which is the one that clients can reach.
-pub(super) async fn check_not_running(node: &Arc<Node>) -> Result<(), Error> {
-    match open(node, node.me, Purpose::Ping).await {
-        Ok(_) => Err(Error::AlreadyRuns { id: node.own().id.clone(), at: node.own().peer.clone() }),
+pub(super) async fn check_not_running(connector: &Arc<Connector>) -> Result<(), Error> {
+    let (me, own) = (connector.membership.me, connector.membership.own());
+    match connector.open(me, Purpose::Ping).await {
+        Ok(_) => Err(Error::AlreadyRuns { id: own.id.clone(), at: own.peer.clone() }),
         Err(_) => Ok(()),
     }
 }
@@ -42,41 +43,51 @@ pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpList
     bind().map_err(|cause| Error::Listen { setting, address, cause })
 }
 
-pub(super) async fn accept_clients(node: Arc<Node>, listener: TcpListener) {
-    preauth::serve(listener, |tcp| admit_client(node.clone(), tcp)).await;
+pub(super) async fn accept_clients(
+    listener: TcpListener,
+    keys: Option<Arc<Keys>>,
+    frontends: Arc<Frontends>,
+) {
+    preauth::serve(listener, |tcp| admit_client(tcp, keys.clone(), frontends.clone())).await;
 }
 
-async fn admit_client(node: Arc<Node>, tcp: TcpStream) -> io::Result<()> {
+async fn admit_client(tcp: TcpStream, keys: Option<Arc<Keys>>, frontends: Arc<Frontends>) -> io::Result<()> {
     const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
-    let stream = preauth::secure(&node, Port::Users, tcp, NOT_TLS).await?;
-    node.frontends.admit(Channel::detach(stream)?);
+    let stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await?;
+    frontends.admit(Channel::detach(stream)?);
     Ok(())
 }
 
-pub(super) async fn accept_peers(node: Arc<Node>, listener: TcpListener, reader: Reader) {
-    preauth::serve(listener, |tcp| admit_peer(node.clone(), reader.clone(), tcp)).await;
+pub(super) async fn accept_peers(
+    listener: TcpListener,
+    disk: Arc<DiskHost>,
+    reader: Reader,
+    observer: Arc<Observer>,
+) {
+    preauth::serve(listener, |tcp| admit_peer(tcp, disk.clone(), reader.clone(), observer.clone())).await;
 }
 
-async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
+async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observer: Arc<Observer>) {
+    let connector = &disk.connector;
     let admit = async {
-        let (hello, stream) = greet(&node, tcp).await?;
+        let (hello, stream) = connector.greet(tcp).await?;
         let serve = |transfer, stream| {
-            let stream = node.clone().blocking_stream(ready(stream)?)?;
-            skein_disk::serve(node.clone(), reader, hello.from, transfer, stream)
+            let stream = disk.blocking_stream(ready(stream)?)?;
+            skein_disk::serve(disk.clone(), reader, hello.from, transfer, stream)
         };
         match hello.purpose {
             // The news may have come while the answer was being sent.
-            _ if is_replaced(&node, &hello) => {}
+            _ if connector.is_replaced(&hello) => {}
             Purpose::Messages => {
-                node.mailbox.post(Mail::Links(LinkTask::Accepted(hello.from, Box::new(ready(stream)?))))
+                connector.links.post(LinkTask::Accepted(hello.from, Box::new(ready(stream)?)))
             }
             Purpose::Bulk => {
-                node.mailbox.post(Mail::Links(LinkTask::BulkAccepted(hello.from, Box::new(ready(stream)?))))
+                connector.links.post(LinkTask::BulkAccepted(hello.from, Box::new(ready(stream)?)))
             }
             Purpose::Snapshot(origin) => serve(Transfer::Snapshot(origin), stream)?,
             Purpose::Repair(origin) => serve(Transfer::Repair(origin), stream)?,
-            Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
+            Purpose::Status => drop(tokio::spawn(overview::answer(observer, stream))),
             Purpose::Ping => {}
         }
         io::Result::Ok(())

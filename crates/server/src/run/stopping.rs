@@ -13,8 +13,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::frontend::Closing;
-use crate::mail::Mail;
-use crate::node::Node;
+use crate::monitoring::Observer;
+use crate::replica_handle::Mail;
 
 /// How long a leader stays on after handing over, besides four round trips. It votes for its transferee, and Skein's own
 /// client notices within half of this that it no longer leads.
@@ -24,10 +24,10 @@ const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
 /// Waits for a signal, and then ends the node. `accepting` is the task that lets clients in.
-pub(super) async fn on_signal(node: Arc<Node>, mut signals: [Signal; 2], accepting: JoinHandle<()>) {
+pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], accepting: JoinHandle<()>) {
     signalled(&mut signals).await;
     wind_down(&node, accepting).await;
-    node.end(Ok(()));
+    node.shutdown.end(Ok(()));
 }
 
 pub(super) async fn signalled([terminate, interrupt]: &mut [Signal; 2]) {
@@ -57,13 +57,13 @@ pub(super) fn ignore_other_signals() -> std::io::Result<()> {
 }
 
 /// Returns when the process may end.
-async fn wind_down(node: &Node, accepting: JoinHandle<()>) {
+async fn wind_down(node: &Observer, accepting: JoinHandle<()>) {
     tracing::info!("stopping");
-    node.stopping.store(true, Relaxed);
-    let leads = node.leads.load(Relaxed);
-    node.mailbox.post(Mail::Leave);
-    if leads && node.config.replicas() > 1 {
-        sleep(HANDOVER + Duration::from_micros(4 * node.round_trip_us())).await;
+    node.shutdown.begin_draining();
+    let leads = node.stats.leads.load(Relaxed);
+    node.event_loop.post(Mail::Leave);
+    if leads && node.membership.config.replicas() > 1 {
+        sleep(HANDOVER + Duration::from_micros(4 * node.stats.round_trip_us())).await;
     }
     // Not sooner, for until now clients may have had no chance to hear that another leads.
     accepting.abort();

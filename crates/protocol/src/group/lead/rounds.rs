@@ -45,7 +45,7 @@
 //! | `standby_us` | 20 ms | 0, so nobody stands by, for rounds or for [polls](super::read_index) |
 //! | A leader on a slow machine | Stays | [Gives way](crate::group::save_time) |
 //!
-//! A loaded host also naps between its turns (the server's `node/batching_delay.rs`). The protocol knows nothing of that, and only
+//! A loaded host also naps between its turns (the server's `worker/batching_delay.rs`). The protocol knows nothing of that, and only
 //! finds more waiting each time.
 
 use super::{Leader, Progress, add_listeners};

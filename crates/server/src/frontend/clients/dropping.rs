@@ -2,7 +2,8 @@
 
 use std::cmp::Reverse;
 
-use super::{Client, Clients};
+use super::Clients;
+use crate::frontend::connection::Client;
 use crate::frontend::eviction::{EvictionReason, Observation};
 
 impl Clients {
@@ -29,20 +30,20 @@ impl Clients {
         // One look in a turn is enough to find that the largest holders are elsewhere.
         if std::mem::take(&mut self.is_over_budget) && !self.needs_other_frontends {
             self.evict_largest();
-            self.needs_other_frontends = self.node.frontends.memory.is_over_budget();
+            self.needs_other_frontends = self.frontends.memory.is_over_budget();
         }
     }
 
     /// If clients hold too much, drops those of this frontend that are among the node's largest holders, until there is room.
     pub fn evict_largest(&mut self) {
-        if !self.node.frontends.memory.is_over_budget() {
+        if !self.frontends.memory.is_over_budget() {
             return;
         }
         let holders = self.clients.iter().map(|(key, client)| (Reverse(client.reservation.bytes()), key));
         let mut holders: Vec<_> = holders.collect();
         holders.sort_unstable();
         for (_, key) in holders {
-            if self.node.frontends.memory.has_room() || !self.clients[key].reservation.is_among_largest() {
+            if self.frontends.memory.has_room() || !self.clients[key].reservation.is_among_largest() {
                 break;
             }
             self.evict(key, EvictionReason::OverMemory);

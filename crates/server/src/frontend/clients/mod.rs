@@ -12,26 +12,23 @@ use std::sync::Arc;
 use skein_commands::script::Attempt;
 use skein_commands::{Request, RequestId, Session};
 use skein_data::Answer;
-use skein_protocol::{Prepared, Refusal, Ticket};
+use skein_protocol::{Prepared, Ticket};
 use skein_trust::Channel;
 use slab::Slab;
 
-pub(super) use self::moving::{Forwarded, Mover};
-use super::eviction::{Activity, Evictor};
-use super::frontends::{self, Report};
-use super::memory::Reservation;
-use super::{ClientTraffic, Closing, Completion, Reply};
-use crate::mail::Mail;
-use crate::net::Token;
+use super::connection::{ANSWER_FACTOR, Client, IN_TRANSIT_BYTES};
+use super::eviction::Evictor;
+use super::frontends::{self, Frontends, Report};
+use super::mail::{Closing, Completion, Forwarded, Reply};
+use super::session_host::SessionHost;
+use crate::clock;
 use crate::net::delay::DelayLine;
 use crate::net::socket::{READ_BYTES, Socket};
-use crate::node::Node;
+use crate::replica_handle::Mail;
+use crate::stats::ClientTraffic;
+use crate::worker::{Mailbox, Token};
 
 const MAX_CLIENTS: usize = 10_000;
-
-/// The most that waits between a session and its socket, in either direction. Beyond this the session's own limits
-/// take over, and stop the reading.
-const IN_TRANSIT_BYTES: usize = 1 << 20;
 
 /// Once this much work has been done for one of the two queues, its other connections wait for the next turn: the event
 /// loop may share the thread. Work is counted in bytes, as a [session](Session::poll_request_within) does.
@@ -44,9 +41,6 @@ const BUSY_BYTES: usize = 512 << 10;
 
 /// An answer up to this size is written out as it comes. Larger ones wait for their connection's share of a turn.
 const SMALL_ANSWER_BYTES: usize = 1 << 10;
-
-/// Writing out an answer counts as this many times its size. Most of it is only copied, but a scan's names are matched.
-const ANSWER_FACTOR: usize = 4;
 
 /// The most replies with the cluster's map that are written in one turn.
 const TURN_MAPS: usize = 64;
@@ -65,7 +59,9 @@ type ClientId = (usize, u64);
 
 pub(super) struct Clients {
     frontend: usize,
-    node: Arc<Node>,
+    host: Arc<SessionHost>,
+    frontends: Arc<Frontends>,
+    event_loop: Mailbox<Mail>,
     registry: mio::Registry,
     clients: Slab<Client>,
     /// The requests that the replica has, by its ticket, and when each came.
@@ -111,74 +107,24 @@ enum Destination {
     Moved { frontend: usize, serial: u64 },
 }
 
-struct Client {
-    socket: Socket,
-    session: Session,
-    activity: Activity,
-    reservation: Reservation,
-    /// Large answers that the session has yet to be given, and their size.
-    answers: VecDeque<(RequestId, Answer)>,
-    answer_bytes: usize,
-    delayed_input_bytes: usize,
-    input_ended: bool,
-    /// Whether it stands in `to_poll`, and in `to_flush`.
-    polling: bool,
-    flushing: bool,
-    is_busy: bool,
-    recent_work: u64,
-    /// By the frontend that it came from.
-    owed_replies: usize,
-    _seat: Arc<()>,
-}
-
-impl Client {
-    fn wants_to_read(&self) -> bool {
-        self.socket.readable
-            && !self.input_ended
-            && self.session.wants_input()
-            && self.delayed_input_bytes < IN_TRANSIT_BYTES
-    }
-
-    fn is_done(&self, node_is_stopping: bool) -> bool {
-        let is_idle = || self.session.is_idle() && self.delayed_input_bytes == 0 && !self.wants_to_read();
-        (self.session.is_closing() || (node_is_stopping && is_idle()))
-            && self.session.output().len() + self.socket.backlog_bytes() == 0
-    }
-
-    fn end_input(&mut self) {
-        self.input_ended = true;
-        self.session.end_input();
-    }
-
-    fn held_bytes(&self) -> usize {
-        self.session.buffered_bytes() + self.answer_bytes
-    }
-
-    /// Has the session write out large answers, until the budget is used up.
-    fn write_answers(&mut self, budget_bytes: &mut isize) {
-        while let Some((request_id, answer)) = self.answers.pop_front_if(|_| *budget_bytes > 0) {
-            let bytes = answer.size_bytes();
-            self.answer_bytes -= bytes;
-            *budget_bytes -= (ANSWER_FACTOR * bytes) as isize;
-            self.session.complete(request_id, Ok::<_, Refusal>(answer));
-        }
-    }
-
-    fn take_input(&mut self, bytes: &[u8]) {
-        if bytes.is_empty() { self.session.end_input() } else { self.session.receive(bytes) }
-    }
-}
-
 impl Clients {
-    pub fn new(frontend: usize, node: Arc<Node>, registry: mio::Registry) -> Self {
+    pub fn new(
+        frontend: usize,
+        host: Arc<SessionHost>,
+        frontends: Arc<Frontends>,
+        event_loop: Mailbox<Mail>,
+        registry: mio::Registry,
+    ) -> Self {
         Self {
-            delayed_input: DelayLine::new(&node.config),
-            delayed_output: DelayLine::new(&node.config),
+            delayed_input: DelayLine::new(host.membership.config.delay),
+            delayed_output: DelayLine::new(host.membership.config.delay),
             evictor: Evictor::default(),
             is_over_budget: false,
             needs_other_frontends: false,
             frontend,
-            node,
+            host,
+            frontends,
+            event_loop,
             registry,
             clients: Slab::new(),
             tickets: Slab::new(),
@@ -207,17 +153,17 @@ impl Clients {
         self.traffic.connections_opened += 1;
         let serial = self.traffic.connections_opened;
         let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
-        if self.node.frontends.connections() >= MAX_CLIENTS {
+        if self.frontends.connections() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
         }
-        let session = if self.node.keys.is_some() { Session::locked(serial) } else { Session::new(serial) };
-        let activity = self.evictor.track(session.awaits_login(), self.node.clock.monotonic_us());
+        let session = if self.host.keys.is_some() { Session::locked(serial) } else { Session::new(serial) };
+        let activity = self.evictor.track(session.awaits_login(), clock::monotonic_us());
         let (input_ended, polling, flushing) = (false, false, false);
         self.clients.insert(Client {
             socket,
             session,
             activity,
-            reservation: self.node.frontends.memory.open(),
+            reservation: self.frontends.memory.open(),
             answers: VecDeque::new(),
             answer_bytes: 0,
             delayed_input_bytes: 0,
@@ -227,7 +173,7 @@ impl Clients {
             is_busy: false,
             recent_work: 0,
             owed_replies: 0,
-            _seat: self.node.frontends.seat(),
+            _seat: self.frontends.seat(),
         });
         self.poll_soon(key);
     }
@@ -267,7 +213,7 @@ impl Clients {
 
     fn request_map(&mut self, id: ClientId, request_id: RequestId) {
         if self.map_requests.len() == self.ready_maps {
-            self.node.mailbox.post(Mail::FindLeaders);
+            self.event_loop.post(Mail::FindLeaders);
         }
         self.map_requests.push_back((id, request_id));
     }
@@ -280,11 +226,11 @@ impl Clients {
         for _ in 0..self.ready_maps.min(TURN_MAPS) {
             let (id, request_id) =
                 self.map_requests.pop_front().expect("those that were surveyed are still listed");
-            let node = self.node.clone();
+            let host = self.host.clone();
             self.ready_maps -= 1;
             if let Some(client) = self.find(id) {
                 let before = client.session.output().len();
-                client.session.leaders_found(request_id, &*node);
+                client.session.leaders_found(request_id, &*host);
                 client.recent_work +=
                     (ANSWER_FACTOR * client.session.output().len().saturating_sub(before)) as u64;
                 self.poll_soon(id.0);
@@ -355,7 +301,7 @@ impl Clients {
     fn read(&mut self, key: usize, now_us: u64) -> io::Result<usize> {
         let client = &mut self.clients[key];
         let read_bytes = match client.is_busy {
-            _ if self.node.frontends.connections() <= CROWD => READ_BYTES,
+            _ if self.frontends.connections() <= CROWD => READ_BYTES,
             true => READ_BYTES / 4,
             false => QUIET_BYTES / 8,
         };
@@ -385,7 +331,7 @@ impl Clients {
     ) {
         let id = (key, self.clients[key].socket.serial);
         while let Some((request_id, request)) =
-            self.clients[key].session.poll_request_within(&*self.node, budget_bytes)
+            self.clients[key].session.poll_request_within(&*self.host, budget_bytes)
         {
             let mut ticket = || {
                 let destination = Destination::Here(id);
@@ -394,7 +340,7 @@ impl Clients {
             };
             match request {
                 Request::Run(attempt) => requests.push((ticket(), attempt)),
-                Request::RunSlow(script) => self.node.frontends.run_slow(ticket(), script, &self.node),
+                Request::RunSlow(script) => self.frontends.run_slow(ticket(), script, &self.host),
                 Request::FindLeaders => self.request_map(id, request_id),
             }
         }

@@ -6,27 +6,11 @@
 
 use std::collections::HashMap;
 
-use skein_commands::RequestId;
-
-use super::{Client, ClientId, Clients, Destination, QUIET_BYTES};
-use crate::frontend::{Closing, Completion, balance};
-use crate::net::Token;
-
-/// A connection between two frontends.
-pub(in crate::frontend) struct Mover {
-    client: Client,
-    delayed_input: Vec<Vec<u8>>,
-    delayed_output: Vec<Vec<u8>>,
-    /// Its requests for the map, which the next frontend starts again.
-    map_requests: Vec<RequestId>,
-}
-
-/// A reply that follows its connection.
-pub(in crate::frontend) struct Forwarded {
-    pub(super) serial: u64,
-    pub(super) request_id: RequestId,
-    pub(super) completion: Completion,
-}
+use super::{ClientId, Clients, Destination, QUIET_BYTES};
+use crate::frontend::balance;
+use crate::frontend::connection::Client;
+use crate::frontend::mail::{Closing, Forwarded, Mover};
+use crate::worker::Token;
 
 impl Clients {
     fn free_to_go(&self) -> impl Iterator<Item = (usize, &Client)> {

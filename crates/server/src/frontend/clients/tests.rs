@@ -8,21 +8,38 @@ use skein_data::{Answer, Output};
 use skein_storage::DataDir;
 
 use super::*;
-use crate::Config;
-use crate::turns::Poller;
+use crate::config::Config;
+use crate::membership::Membership;
+use crate::worker::Poller;
 
 /// One is sent in each turn. The socket has room for all of their replies.
 const COMMANDS: usize = 500;
 
-fn node(folder: &std::path::Path, delay: &str) -> Arc<Node> {
+/// What the frontends of one node share.
+struct Node {
+    host: Arc<SessionHost>,
+    frontends: Arc<Frontends>,
+}
+
+impl Node {
+    fn clients(&self, frontend: usize, poll: &mio::Poll) -> Clients {
+        let (mailbox, registry) = (Poller::new().unwrap().mailbox().0, poll.registry().try_clone().unwrap());
+        Clients::new(frontend, self.host.clone(), self.frontends.clone(), mailbox, registry)
+    }
+}
+
+fn node(folder: &std::path::Path, delay: &str) -> Node {
     let nodes = "nodes = [{ id = 'a', client = 'a:1', peer = 'a:2', http = 'a:3' }]";
     let path = folder.join("cluster.toml");
     std::fs::write(&path, format!("cluster = '9f2c41d07be35a68'\ndelay = '{delay}'\n[[shards]]\n{nodes}"))
         .unwrap();
     let config = Config::load(&path).unwrap();
     let dir = DataDir::open(&folder.join("data"), "c", 0, "a").unwrap();
-    let (place, mailbox) = (config.find("a").unwrap().0, Poller::new().unwrap().mailbox().0);
-    Arc::new(Node::new(config, place, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0))
+    let store = dir.load(1 << 26, |_| ()).unwrap().reader;
+    let membership = Arc::new(Membership::load(config.find("a").unwrap().0, config, dir));
+    let host =
+        SessionHost { membership, keys: None, stats: Arc::default(), store, scripts: Default::default() };
+    Node { host: Arc::new(host), frontends: Arc::new(Frontends::new(0)) }
 }
 
 /// A new connection from which `frontend` has read `input` already.
@@ -36,14 +53,13 @@ fn connect(frontend: &mut Clients, input: &str) -> TcpStream {
     stream
 }
 
-#[tokio::test]
-async fn a_connection_that_keeps_moving_gets_each_reply_once() {
+#[test]
+fn a_connection_that_keeps_moving_gets_each_reply_once() {
     for delay in ["0ms", "1ms"] {
         let folder = tempfile::tempdir().unwrap();
         let node = node(folder.path(), delay);
         let mut polls = [(); 2].map(|()| mio::Poll::new().unwrap());
-        let mut frontends =
-            [0, 1].map(|at| Clients::new(at, node.clone(), polls[at].registry().try_clone().unwrap()));
+        let mut frontends = [0, 1].map(|at| node.clients(at, &polls[at]));
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let tcp = listener.accept().unwrap().0;
@@ -102,10 +118,10 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
     }
 }
 
-#[tokio::test]
-async fn a_flood_is_noticed_in_its_first_turn_and_only_its_connections_are_picked() {
+#[test]
+fn a_flood_is_noticed_in_its_first_turn_and_only_its_connections_are_picked() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
-    let mut frontend = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
+    let mut frontend = node(folder.path(), "0ms").clients(0, &poll);
     let flood = format!("HDEL {}{}\r\n", "k".repeat(1_000), " f".repeat(2_000));
     let mut streams = Vec::new();
     for (now_us, input, is_flood) in [(1, "GET key\r\n", false), (2, &flood, true)] {
@@ -117,11 +133,11 @@ async fn a_flood_is_noticed_in_its_first_turn_and_only_its_connections_are_picke
     assert!(!frontend.is_flooded_since(3));
 }
 
-#[tokio::test]
-async fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
+#[test]
+fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
     const SCANS: usize = 20;
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
-    let mut frontend = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
+    let mut frontend = node(folder.path(), "0ms").clients(0, &poll);
     let scans = "ASYNC 1\r\nHSCAN hash 0 MATCH *y\r\n".repeat(SCANS);
     let _streams = [&scans, "GET key\r\n"].map(|input| connect(&mut frontend, input));
     let requests = frontend.receive(1);
@@ -141,12 +157,11 @@ async fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_th
     }
 }
 
-#[tokio::test]
-async fn the_frontend_whose_client_overruns_the_budget_acts_without_waiting_for_the_others() {
+#[test]
+fn the_frontend_whose_client_overruns_the_budget_acts_without_waiting_for_the_others() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
     let node = node(folder.path(), "0ms");
-    let [mut idle, mut active, mut modest] =
-        [0, 1, 2].map(|at| Clients::new(at, node.clone(), poll.registry().try_clone().unwrap()));
+    let [mut idle, mut active, mut modest] = [0, 1, 2].map(|at| node.clients(at, &poll));
     let mut streams = Vec::new();
     // Each client sends this many megabytes of a request, and never the rest.
     let word = format!("$1000000\r\n{}\r\n", "x".repeat(1_000_000));
@@ -169,12 +184,11 @@ async fn the_frontend_whose_client_overruns_the_budget_acts_without_waiting_for_
     assert!(node.frontends.memory.has_room());
 }
 
-#[tokio::test]
-async fn a_connection_that_waits_for_the_map_can_move_and_is_answered_by_its_next_frontend() {
+#[test]
+fn a_connection_that_waits_for_the_map_can_move_and_is_answered_by_its_next_frontend() {
     let (folder, polls) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| mio::Poll::new().unwrap()));
     let node = node(folder.path(), "0ms");
-    let [mut old, mut new] =
-        [0, 1].map(|at| Clients::new(at, node.clone(), polls[at].registry().try_clone().unwrap()));
+    let [mut old, mut new] = [0, 1].map(|at| node.clients(at, &polls[at]));
     let _stream = connect(&mut old, &"ASYNC 1\r\nCLUSTER SLOTS\r\n".repeat(3));
     old.receive(1);
     old.on_leaders_found();

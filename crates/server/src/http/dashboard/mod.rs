@@ -5,11 +5,10 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 
-use super::Shared;
-use crate::monitoring::overview;
-use crate::node::Node;
+use crate::monitoring::Observer;
+use crate::monitoring::overview::{self, Overview};
 
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -19,11 +18,17 @@ const FILES: [(&str, &str, &str); 3] = [
     ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("page.js")),
 ];
 
-pub(super) fn routes() -> Router<Arc<Node>> {
-    let data =
-        Router::new().route("/overview", get(async |State(node): Shared| Json(overview::look(&node).await)));
+pub(super) fn routes() -> Router<Arc<Observer>> {
+    let data = Router::new().route("/overview", get(look));
     FILES.into_iter().fold(data, |router, (path, kind, text)| {
         let headers = [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
         router.route(path, get(async move || (headers, text)))
     })
+}
+
+async fn look(
+    State(node): State<Arc<Observer>>,
+    Extension(overview): Extension<Arc<Overview>>,
+) -> Json<serde_json::Value> {
+    Json(overview::look(&node, &overview).await)
 }

@@ -14,10 +14,12 @@ use parking_lot::Mutex;
 use skein_disk::Prefetcher;
 use skein_protocol::NodeId;
 
-use super::peers::{LinkTask, PeerEvent, PeerTraffic, Peers};
-use crate::mailbox::{Inbox, Mailbox};
-use crate::node::Node;
-use crate::turns::{Poller, Worker};
+use super::connector::Connector;
+use super::link_task::LinkTask;
+use super::peers::{PeerEvent, Peers};
+use crate::clock;
+use crate::stats::PeerTraffic;
+use crate::worker::{Inbox, Mailbox, Poller, Spawner, Worker};
 
 /// The loop's loads at which the links are lent and taken back: further apart than the difference that they make.
 const LEND_PERCENT: u64 = 85;
@@ -32,7 +34,11 @@ const MAX_TASKS: usize = 1 << 16;
 
 /// The links, as the event loop sees them.
 pub(crate) struct Links {
-    node: Arc<Node>,
+    /// `None` if the machine has no core to spare for a link thread.
+    spawner: Option<Spawner>,
+    /// Wakes the event loop, and brings it new connections.
+    mailbox: Mailbox<LinkTask>,
+    inbox: Inbox<LinkTask>,
     prefetcher: Prefetcher,
     registry: mio::Registry,
     /// `None` while they are lent.
@@ -64,13 +70,27 @@ struct Exchange {
 }
 
 impl Links {
-    pub fn new(node: Arc<Node>, prefetcher: Prefetcher, registry: mio::Registry) -> io::Result<Self> {
-        let peers = Some(Peers::new(node.clone(), registry.try_clone()?));
-        Ok(Self { node, prefetcher, registry, peers, thread: None, tasks: Vec::new() })
+    pub fn new(
+        connector: Arc<Connector>,
+        inbox: Inbox<LinkTask>,
+        prefetcher: Prefetcher,
+        spawner: Option<Spawner>,
+        registry: mio::Registry,
+    ) -> io::Result<Self> {
+        let mailbox = connector.links.clone();
+        let peers = Some(Peers::new(connector, registry.try_clone()?));
+        Ok(Self { spawner, mailbox, inbox, prefetcher, registry, peers, thread: None, tasks: Vec::new() })
+    }
+
+    pub fn has_mail(&self) -> bool {
+        self.inbox.has_mail()
     }
 
     /// Tells of all that has happened on the links.
     pub fn receive(&mut self, events: &mio::Events, mut tell: impl FnMut(NodeId, PeerEvent)) {
+        for task in self.inbox.take() {
+            self.run(task, clock::monotonic_us());
+        }
         if let Some(Handle { shared, .. }) = &self.thread {
             let news = std::mem::take(&mut shared.exchange.lock().news);
             news.into_iter().flatten().for_each(|(peer, news)| tell(peer, news));
@@ -96,8 +116,8 @@ impl Links {
                 self.take_back(now_us);
             }
         } else if load_percent > LEND_PERCENT
-            && self.node.machine.has_spare_cores
-            && let Err(error) = self.lend()
+            && let Some(spawner) = self.spawner.clone()
+            && let Err(error) = self.lend(&spawner)
         {
             tracing::debug!(%error, "cannot start a thread for the links");
         }
@@ -128,10 +148,10 @@ impl Links {
         undone
     }
 
-    fn lend(&mut self) -> io::Result<()> {
+    fn lend(&mut self, spawner: &Spawner) -> io::Result<()> {
         let thread = match self.thread.take() {
             Some(thread) => thread,
-            None => LinkThread::start(&self.node, &self.prefetcher)?,
+            None => LinkThread::start(spawner, &self.mailbox, &self.prefetcher)?,
         };
         let Handle { shared, notifier, registry } = self.thread.insert(thread);
         let registry = registry.try_clone()?;
@@ -173,19 +193,27 @@ fn prefetched(
 }
 
 struct LinkThread {
-    node: Arc<Node>,
+    event_loop: Mailbox<LinkTask>,
     prefetcher: Prefetcher,
     shared: Arc<Shared>,
     inbox: Inbox<()>,
 }
 
 impl LinkThread {
-    fn start(node: &Arc<Node>, prefetcher: &Prefetcher) -> io::Result<Handle> {
+    fn start(
+        spawner: &Spawner,
+        event_loop: &Mailbox<LinkTask>,
+        prefetcher: &Prefetcher,
+    ) -> io::Result<Handle> {
         let (poller, shared) = (Poller::new()?, Arc::<Shared>::default());
         let ((notifier, inbox), registry) = (poller.mailbox(), poller.registry()?);
-        let worker =
-            Self { node: node.clone(), prefetcher: prefetcher.clone(), shared: shared.clone(), inbox };
-        poller.spawn("links".into(), node.clone(), worker)?;
+        let worker = Self {
+            event_loop: event_loop.clone(),
+            prefetcher: prefetcher.clone(),
+            shared: shared.clone(),
+            inbox,
+        };
+        spawner.spawn("links".into(), poller, worker)?;
         Ok(Handle { shared, notifier, registry })
     }
 }
@@ -201,7 +229,7 @@ impl Worker for LinkThread {
         let (tasks, is_blocked) =
             (std::mem::take(&mut exchange.tasks), exchange.news.len() >= MAX_UNTAKEN_TURNS);
         drop(exchange);
-        let now_us = self.node.clock.monotonic_us();
+        let now_us = clock::monotonic_us();
         tasks.into_iter().for_each(|task| peers.run(task, now_us));
         // Reading can take long, and heartbeats must not wait for it.
         peers.flush(now_us);
@@ -216,9 +244,9 @@ impl Worker for LinkThread {
             exchange.news.push(news);
             exchange.traffic = traffic;
             drop(exchange);
-            self.node.mailbox.notify();
+            self.event_loop.notify();
         }
-        let now_us = self.node.clock.monotonic_us();
+        let now_us = clock::monotonic_us();
         let wake_us = peers.flush(now_us);
         if is_blocked { wake_us.max(now_us + BLOCKED_US) } else { wake_us }
     }

@@ -9,7 +9,13 @@ use skein_storage::{DataDir, Loaded};
 use skein_trust::Channel;
 
 use super::*;
-use crate::Config;
+use crate::config::Config;
+use crate::disk_host::DiskHost;
+use crate::frontend::Frontends;
+use crate::membership::Membership;
+use crate::replica_handle::ReplicaHandle;
+use crate::shutdown::Shutdown;
+use crate::worker::BatchingDelay;
 
 const MESSAGES: u32 = 5_000;
 
@@ -27,16 +33,25 @@ fn links(folder: &std::path::Path, delay: &str, poll: &mio::Poll) -> Links {
     .unwrap();
     let (config, dir) =
         (Config::load(&path).unwrap(), DataDir::open(&folder.join("data"), "c", 0, "a").unwrap());
-    let (me, mailbox) = (config.find("a").unwrap().0, Poller::new().unwrap().mailbox().0);
-    let mut node = Node::new(config, me, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0);
-    node.machine.has_spare_cores = true;
-    let (node, Loaded { log, reader, writer, .. }) = (Arc::new(node), dir.load(1 << 26, |_| ()).unwrap());
-    let prefetcher =
-        Disk::start(&(node.clone() as _), &dir, log, reader, writer, dir.reserve(0), Default::default())
-            .unwrap()
-            .start_prefetcher()
-            .unwrap();
-    Links::new(node, prefetcher, poll.registry().try_clone().unwrap()).unwrap()
+    let (me, poller, shutdown) = (config.find("a").unwrap().0, Poller::new().unwrap(), Shutdown::new().0);
+    let (membership, (mailbox, inbox)) =
+        (Arc::new(Membership::load(me, config, dir.clone())), poller.mailbox());
+    let connector = Arc::new(Connector::new(membership, None, mailbox, shutdown.clone()));
+    let host = Arc::new(DiskHost {
+        connector: connector.clone(),
+        replica: Arc::new(ReplicaHandle::new(0, poller.mailbox().0)),
+        frontends: Arc::new(Frontends::new(0)),
+        stats: Arc::default(),
+        state: Arc::default(),
+        shutdown: shutdown.clone(),
+    });
+    let spawner = Spawner { batching_delay: Arc::new(BatchingDelay::new(false)), shutdown };
+    let Loaded { log, reader, writer, .. } = dir.load(1 << 26, |_| ()).unwrap();
+    let prefetcher = Disk::start(&(host as _), &dir, log, reader, writer, dir.reserve(0), Default::default())
+        .unwrap()
+        .start_prefetcher()
+        .unwrap();
+    Links::new(connector, inbox, prefetcher, Some(spawner), poll.registry().try_clone().unwrap()).unwrap()
 }
 
 fn echo() -> Box<Channel> {
@@ -53,7 +68,7 @@ async fn no_message_is_lost_or_overtaken_when_the_links_change_hands() {
     for delay in ["0ms", "1ms"] {
         let (folder, mut poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
         let (mut links, peer) = (links(folder.path(), delay, &poll), NodeId { shard: 1, replica: 0 });
-        let (clock, began) = (links.node.clock, Instant::now());
+        let began = Instant::now();
         let message = |round| Message::Leading(Ballot { round, ..Ballot::default() }, Default::default());
         links.run(LinkTask::Accepted(peer, echo()), 0);
 
@@ -66,9 +81,9 @@ async fn no_message_is_lost_or_overtaken_when_the_links_change_hands() {
             if heard == MESSAGES {
                 break;
             } else if turn < MESSAGES {
-                links.run(LinkTask::Send(peer, message(turn)), clock.monotonic_us());
+                links.run(LinkTask::Send(peer, message(turn)), clock::monotonic_us());
             }
-            links.flush(if turn % 37 < 20 { 100 } else { 0 }, clock.monotonic_us());
+            links.flush(if turn % 37 < 20 { 100 } else { 0 }, clock::monotonic_us());
             turns_lent += u32::from(links.peers.is_none());
             poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
             assert!(began.elapsed() < Duration::from_secs(120), "message {heard} never came back");

@@ -8,10 +8,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use skein_protocol::NodeId;
 use skein_storage::DataDir;
 
-use crate::node::Node;
-use crate::{Config, Error, NodeId};
+use crate::config::Config;
+use crate::error::Error;
+use crate::membership::Membership;
 
 /// The note that says where in the cluster the folder has served.
 const PLACE_NOTE: &str = "place";
@@ -56,13 +58,15 @@ impl DataFolder {
     /// Fails if the folder has served under a config of another shape. The number of shards decides which keys it has, and
     /// the log knows replicas by their positions, so its data would be misread. Peers only compare their configs, which
     /// does not help if all have the same wrong one.
-    pub fn check_place(&self, node: &Node, dir: &DataDir) -> Result<(), Error> {
-        let (shards, replicas) = (node.config.shards.len(), node.config.replicas());
-        let place =
-            format!("number {} in a shard of {replicas}, with {shards} shards in all", node.me.replica + 1);
+    pub fn check_place(&self, membership: &Membership, had_origin: bool, dir: &DataDir) -> Result<(), Error> {
+        let (shards, replicas) = (membership.config.shards.len(), membership.config.replicas());
+        let place = format!(
+            "number {} in a shard of {replicas}, with {shards} shards in all",
+            membership.me.replica + 1
+        );
         match dir.note(PLACE_NOTE) {
             Some(noted) if noted == place => Ok(()),
-            Some(noted) if node.enrollment.had_origin => {
+            Some(noted) if had_origin => {
                 let why = format!(
                     "it has served as {noted}, and the config has this node as {place}; shards and replicas cannot be \
                      added, removed or reordered, so put back the cluster.toml that it ran with"

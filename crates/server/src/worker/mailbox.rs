@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 
-use crate::net::Token;
+use super::token::Token;
 
 /// The senders' end.
 pub(crate) struct Mailbox<M> {
@@ -43,6 +43,12 @@ impl Parker {
         let woken = sleep(has_mail());
         self.asleep.store(false, SeqCst);
         woken
+    }
+}
+
+impl<M> Clone for Mailbox<M> {
+    fn clone(&self) -> Self {
+        Self { sender: self.sender.clone(), notifier: self.notifier.clone() }
     }
 }
 

@@ -66,7 +66,7 @@ fn shortened(key: &Key) -> &[u8] {
 }
 
 /// A key's name as it is shown to an operator.
-pub(super) fn show(key: &Key) -> String {
+pub(crate) fn show(key: &Key) -> String {
     shortened(key).escape_ascii().to_string()
 }
 

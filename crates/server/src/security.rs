@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 
+use skein_protocol::NodeId;
 use skein_trust::{Keys, PeerIdentity};
 
-use crate::{Error, NodeConfig, NodeId};
+use crate::config::NodeConfig;
+use crate::error::Error;
 
 /// What keeps strangers out of a node.
 #[derive(Clone, Debug)]

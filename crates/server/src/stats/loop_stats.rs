@@ -1,9 +1,8 @@
 //! What the event loop publishes about itself.
 
-use skein_protocol::{Mark, Replica, Status};
+use skein_protocol::{Mark, Replica, Role, Status};
 
-use crate::Role;
-use crate::net::PeerTraffic;
+use super::traffic::PeerTraffic;
 
 /// A copy of the event loop's numbers, so that reading them never waits for it.
 #[derive(Clone, Debug, Default)]

@@ -1,4 +1,4 @@
-//! How long a node's threads rest between their [turns](crate::turns).
+//! How long a node's threads rest between their [turns](super).
 //!
 //! A wake-up costs as much as several transactions, and more in a virtual machine. So a node with many requests under
 //! way takes a short **nap** after each turn, deaf to input, and then serves all that has gathered. A nap is a small

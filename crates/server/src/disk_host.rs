@@ -8,46 +8,59 @@ use skein_disk::{DiskState, Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 use skein_protocol::{NodeId, Prepared, Refusal, Status, Ticket};
 use skein_trust::Channel;
 
-use super::Node;
-use crate::mail::Mail;
-use crate::net::handshake::{self, Purpose};
+use crate::clock;
+use crate::error::Error;
+use crate::frontend::Frontends;
+use crate::net::connector::{Connector, Purpose};
+use crate::replica_handle::{Mail, ReplicaHandle};
+use crate::shutdown::Shutdown;
+use crate::stats::Stats;
 
-impl Host for Node {
+pub(crate) struct DiskHost {
+    pub connector: Arc<Connector>,
+    pub replica: Arc<ReplicaHandle>,
+    pub frontends: Arc<Frontends>,
+    pub stats: Arc<Stats>,
+    pub state: Arc<DiskState>,
+    pub shutdown: Shutdown,
+}
+
+impl Host for DiskHost {
     fn me(&self) -> NodeId {
-        self.me
+        self.connector.membership.me
     }
 
     fn replicas(&self) -> u8 {
-        self.config.replicas() as u8
+        self.connector.membership.config.replicas() as u8
     }
 
     fn name_of(&self, peer: NodeId) -> String {
-        self.config_of(peer).id
+        self.connector.membership.config_of(peer).id
     }
 
     fn now_us(&self) -> u64 {
-        self.clock.monotonic_us()
+        clock::monotonic_us()
     }
 
     fn state(&self) -> &DiskState {
-        &self.disk
+        &self.state
     }
 
     fn status(&self) -> Option<Status> {
-        self.monitoring.loop_stats.lock().status.clone()
+        self.stats.loop_stats.lock().status.clone()
     }
 
     fn leads(&self) -> bool {
-        self.leads.load(Relaxed)
+        self.stats.leads.load(Relaxed)
     }
 
     fn post(&self, event: Event) {
-        self.mailbox.post(Mail::Disk(event));
+        self.replica.mailbox.post(Mail::Disk(event));
     }
 
     fn admit(&self, requests: Vec<(Ticket, Prepared)>) {
-        self.admission.lock().push(requests, self.clock.monotonic_us());
-        self.mailbox.notify();
+        self.replica.admission.lock().push(requests, clock::monotonic_us());
+        self.replica.mailbox.notify();
     }
 
     fn refuse(&self, ticket: Ticket, refusal: Refusal) {
@@ -55,11 +68,11 @@ impl Host for Node {
     }
 
     fn end(&self, error: skein_storage::Error) {
-        Node::end(self, Err(error.into()));
+        self.shutdown.end(Err(error.into()));
     }
 
     fn end_at_mismatch(&self, description: String) {
-        Node::end(self, Err(crate::Error::VerdictMismatch(description)));
+        self.shutdown.end(Err(Error::VerdictMismatch(description)));
     }
 
     fn dial(self: Arc<Self>, peer: NodeId, transfer: Transfer) -> io::Result<Box<dyn Stream>> {
@@ -67,34 +80,38 @@ impl Host for Node {
             Transfer::Snapshot(origin) => Purpose::Snapshot(origin),
             Transfer::Repair(origin) => Purpose::Repair(origin),
         };
-        let channel = self.runtime.block_on(handshake::dial(&self, peer, purpose))?;
+        let channel = self.connector.runtime.block_on(self.connector.dial(peer, purpose))?;
         self.blocking_stream(channel)
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.runtime.spawn_blocking(work);
+        self.connector.runtime.spawn_blocking(work);
     }
 }
 
-impl Node {
+impl DiskHost {
     /// Makes a connection with a peer fit for the disk threads.
-    pub fn blocking_stream(self: Arc<Self>, channel: Channel) -> io::Result<Box<dyn Stream>> {
+    pub fn blocking_stream(&self, channel: Channel) -> io::Result<Box<dyn Stream>> {
         channel.tcp.set_nonblocking(false)?;
         channel.tcp.set_read_timeout(Some(STREAM_TIMEOUT))?;
         channel.tcp.set_write_timeout(Some(STREAM_TIMEOUT))?;
-        Ok(Box::new(PeerStream { node: self, channel }))
+        Ok(Box::new(PeerStream { connector: self.connector.clone(), channel }))
     }
 }
 
 /// A blocking stream that fails when the peer falls silent or this node is cut off.
 struct PeerStream {
-    node: Arc<Node>,
+    connector: Arc<Connector>,
     channel: Channel,
 }
 
 impl PeerStream {
     fn channel(&mut self) -> io::Result<&mut Channel> {
-        if self.node.is_cut() { Err(io::ErrorKind::NetworkUnreachable.into()) } else { Ok(&mut self.channel) }
+        if self.connector.is_cut() {
+            Err(io::ErrorKind::NetworkUnreachable.into())
+        } else {
+            Ok(&mut self.channel)
+        }
     }
 }
 

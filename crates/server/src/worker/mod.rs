@@ -1,11 +1,22 @@
 //! The life of a thread that waits on a poller: take a turn, perhaps nap, and sleep until there is input or a timer is due.
 
+mod batching_delay;
+mod mailbox;
+mod token;
+
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use crate::mailbox::{Inbox, Mailbox, Parker};
-use crate::node::Node;
+pub(crate) use self::batching_delay::BatchingDelay;
+use self::mailbox::Parker;
+pub(crate) use self::mailbox::{Inbox, Mailbox};
+pub(crate) use self::token::Token;
+use crate::clock;
+use crate::shutdown::Shutdown;
+
+/// A turn that takes longer shows in clients' latency, and is logged.
+const SLOW_TURN_US: u64 = 15_000;
 
 /// The work of one thread.
 pub(crate) trait Worker {
@@ -38,35 +49,47 @@ impl Poller {
     pub fn mailbox<M>(&self) -> (Mailbox<M>, Inbox<M>) {
         Mailbox::new(&self.parker)
     }
+}
 
-    /// Starts a thread that gives the worker one turn after another, for ever.
+/// Starts the node's polling threads.
+#[derive(Clone)]
+pub(crate) struct Spawner {
+    pub batching_delay: Arc<BatchingDelay>,
+    pub shutdown: Shutdown,
+}
+
+impl Spawner {
+    /// Starts a thread that gives the worker one turn after another, forever.
     pub fn spawn(
-        self,
+        &self,
         name: String,
-        node: Arc<Node>,
+        poller: Poller,
         worker: impl Worker + Send + 'static,
     ) -> io::Result<()> {
-        let what = format!("a turn of the {name}");
-        thread::Builder::new().name(name).spawn(move || self.run(&node, &what, worker)).map(drop)
+        let spawner = self.clone();
+        thread::Builder::new().name(name.clone()).spawn(move || spawner.run(&name, poller, worker)).map(drop)
     }
 
-    fn run(mut self, node: &Node, what: &str, mut worker: impl Worker) {
+    fn run(&self, name: &str, Poller { mut poll, parker }: Poller, mut worker: impl Worker) {
         sharpen_timers();
         worker.on_start();
         let mut events = mio::Events::with_capacity(1024);
         loop {
-            let began_us = node.clock.monotonic_us();
+            let began_us = clock::monotonic_us();
             let wake_us = worker.turn(&events);
-            let took_us = node.note_if_slow(what, began_us);
-            if let Some(left_us) = node.batching_delay.length_us().checked_sub(took_us + 1)
+            let took_us = clock::monotonic_us() - began_us;
+            if took_us > SLOW_TURN_US {
+                tracing::debug!(target: "skein::stalls", "a turn of the {name} took {} ms", took_us / 1_000);
+            }
+            if let Some(left_us) = self.batching_delay.length_us().checked_sub(took_us + 1)
                 && wake_us > began_us + took_us
             {
                 thread::sleep(Duration::from_micros(left_us));
             }
-            let timeout = Duration::from_micros(wake_us.saturating_sub(node.clock.monotonic_us()));
+            let timeout = Duration::from_micros(wake_us.saturating_sub(clock::monotonic_us()));
             let sleep =
-                |has_mail| wait(&mut self.poll, &mut events, if has_mail { Duration::ZERO } else { timeout });
-            self.parker.sleep(|| worker.has_mail(), sleep).unwrap_or_else(|error| node.halt(error));
+                |has_mail| wait(&mut poll, &mut events, if has_mail { Duration::ZERO } else { timeout });
+            parker.sleep(|| worker.has_mail(), sleep).unwrap_or_else(|error| self.shutdown.halt(error));
         }
     }
 }

@@ -1,6 +1,20 @@
-//! What the frontends count.
+//! Counters for the traffic with peers and with clients.
 
-use crate::LatencyHistogram;
+use std::collections::BTreeMap;
+
+use super::latency::LatencyHistogram;
+
+/// Counts since the start.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PeerTraffic {
+    pub received: BTreeMap<&'static str, u64>,
+    pub received_from_other_shards: u64,
+    pub frames_sent: u64,
+    pub bytes_sent: u64,
+    pub dropped: u64,
+    pub connections_opened: u64,
+    pub connections: usize,
+}
 
 /// Counts since the start.
 #[derive(Clone, Debug, Default)]

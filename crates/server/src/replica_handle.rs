@@ -1,9 +1,24 @@
-//! All that other threads can tell the event loop.
+//! How other threads reach the replica, which the event loop owns.
 
-use skein_protocol::{Inspection, Origin, Replicas};
+use parking_lot::Mutex;
+use skein_data::ShardId;
+use skein_protocol::{Admission, Inspection, Origin, Replicas, TURN_REQUESTS};
 use tokio::sync::oneshot;
 
-use crate::net::LinkTask;
+use crate::worker::Mailbox;
+
+pub(crate) struct ReplicaHandle {
+    /// The queue for clients' requests.
+    pub admission: Mutex<Admission>,
+    /// For everything else.
+    pub mailbox: Mailbox<Mail>,
+}
+
+impl ReplicaHandle {
+    pub fn new(shard: ShardId, mailbox: Mailbox<Mail>) -> Self {
+        Self { admission: Mutex::new(Admission::new(shard, TURN_REQUESTS)), mailbox }
+    }
+}
 
 /// News for the event loop. Each answers something that it asked for, or stands for a connection or a request
 /// that is waiting, so the mailbox cannot grow without bound.
@@ -11,7 +26,6 @@ pub(crate) enum Mail {
     Disk(skein_disk::Event),
     /// A client wants to know who leads each shard.
     FindLeaders,
-    Links(LinkTask),
     /// A peer's process has answered a check.
     Alive {
         asked_us: u64,

@@ -5,12 +5,12 @@
 //! | If it | Then |
 //! | --- | --- |
 //! | has its own cores | Its [rounds are quicker](skein_protocol::Timing::with_own_cores), and it gives up the lead if its machine is slow |
-//! | is crowded | Its threads [nap](super::batching_delay) sooner and longer |
+//! | is crowded | Its threads [nap](crate::worker::BatchingDelay) sooner and longer |
 //! | has spare cores | Its event loop may lend its [links](crate::net::Links) to another thread, and [keeps clear of interrupts](crate::interrupts) |
 
 use skein_protocol::NodeId;
 
-use crate::Config;
+use crate::config::Config;
 
 /// What a node can keep busy, short of the highest loads.
 const CORES_FOR_A_NODE: usize = 2;

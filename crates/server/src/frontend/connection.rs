@@ -1,0 +1,77 @@
+//! One client's connection.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use skein_commands::{RequestId, Session};
+use skein_data::Answer;
+use skein_protocol::Refusal;
+
+use super::eviction::Activity;
+use super::memory::Reservation;
+use crate::net::socket::Socket;
+
+/// The most that waits between a session and its socket, in either direction. Beyond this the session's own limits
+/// take over, and stop the reading.
+pub(super) const IN_TRANSIT_BYTES: usize = 1 << 20;
+
+/// Writing out an answer counts as this many times its size. Most of it is only copied, but a scan's names are matched.
+pub(super) const ANSWER_FACTOR: usize = 4;
+
+pub(super) struct Client {
+    pub socket: Socket,
+    pub session: Session,
+    pub activity: Activity,
+    pub reservation: Reservation,
+    /// Large answers that the session has yet to be given, and their size.
+    pub answers: VecDeque<(RequestId, Answer)>,
+    pub answer_bytes: usize,
+    pub delayed_input_bytes: usize,
+    pub input_ended: bool,
+    /// Whether it stands in `to_poll`, and in `to_flush`.
+    pub polling: bool,
+    pub flushing: bool,
+    pub is_busy: bool,
+    pub recent_work: u64,
+    /// By the frontend that it came from.
+    pub owed_replies: usize,
+    pub _seat: Arc<()>,
+}
+
+impl Client {
+    pub fn wants_to_read(&self) -> bool {
+        self.socket.readable
+            && !self.input_ended
+            && self.session.wants_input()
+            && self.delayed_input_bytes < IN_TRANSIT_BYTES
+    }
+
+    pub fn is_done(&self, node_is_stopping: bool) -> bool {
+        let is_idle = || self.session.is_idle() && self.delayed_input_bytes == 0 && !self.wants_to_read();
+        (self.session.is_closing() || (node_is_stopping && is_idle()))
+            && self.session.output().len() + self.socket.backlog_bytes() == 0
+    }
+
+    pub fn end_input(&mut self) {
+        self.input_ended = true;
+        self.session.end_input();
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.session.buffered_bytes() + self.answer_bytes
+    }
+
+    /// Has the session write out large answers, until the budget is used up.
+    pub fn write_answers(&mut self, budget_bytes: &mut isize) {
+        while let Some((request_id, answer)) = self.answers.pop_front_if(|_| *budget_bytes > 0) {
+            let bytes = answer.size_bytes();
+            self.answer_bytes -= bytes;
+            *budget_bytes -= (ANSWER_FACTOR * bytes) as isize;
+            self.session.complete(request_id, Ok::<_, Refusal>(answer));
+        }
+    }
+
+    pub fn take_input(&mut self, bytes: &[u8]) {
+        if bytes.is_empty() { self.session.end_input() } else { self.session.receive(bytes) }
+    }
+}

@@ -1,0 +1,119 @@
+//! What monitoring and the HTTP port can see of a node. Only tasks on the main thread hold it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use skein_disk::DiskState;
+use skein_protocol::{Mark, NodeId};
+use skein_storage::Quarantined;
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
+
+use super::enrollment::Enrollment;
+use super::origin::Origin;
+use super::status::{Follower, NodeStatus, Recent};
+use crate::frontend::Frontends;
+use crate::membership::Membership;
+use crate::net::connector::Connector;
+use crate::replica_handle::Mail;
+use crate::shutdown::Shutdown;
+use crate::stats::Stats;
+use crate::worker::Mailbox;
+
+pub(crate) struct Observer {
+    pub membership: Arc<Membership>,
+    pub connector: Arc<Connector>,
+    pub event_loop: Mailbox<Mail>,
+    pub frontends: Arc<Frontends>,
+    pub stats: Arc<Stats>,
+    pub disk: Arc<DiskState>,
+    pub shutdown: Shutdown,
+    pub enrollment: Enrollment,
+    pub report: Mutex<MonitorReport>,
+}
+
+/// What the last round found.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct MonitorReport {
+    pub recent: Recent,
+    pub followers: Vec<Follower>,
+    pub has_leader: bool,
+    /// The event loop has not answered for a whole round. What only it knows is then out of date.
+    pub stalled: bool,
+    /// That has lasted, so it is more than a long turn.
+    pub stays_stalled: bool,
+    pub stuck_count: u64,
+    pub oldest_stuck_us: u64,
+    pub store_bytes: u64,
+    pub disk_free_bytes: u64,
+    pub quarantined: Vec<Quarantined>,
+    pub damaged_tables: u64,
+    pub warnings: Vec<String>,
+}
+
+impl Observer {
+    /// The node as it is now.
+    pub fn status(&self) -> NodeStatus {
+        let report = self.report.lock().clone();
+        let status = NodeStatus {
+            store_bytes: report.store_bytes,
+            disk_free_bytes: report.disk_free_bytes,
+            quarantined: report.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
+            damaged_tables: report.damaged_tables,
+            repaired_tables: self.disk.repair.repaired_tables.load(Relaxed),
+            recent: report.recent,
+            followers: report.followers,
+            warnings: report.warnings,
+            cluster: self.membership.config.cluster,
+            id: self.membership.own().id.clone(),
+            shard: self.membership.me.shard,
+            enrolled: self.enrollment.is_enrolled(),
+            was_initialized: self.enrollment.had_origin,
+            save_us: self.disk.save_us.load(Relaxed),
+            ..machine()
+        };
+        let loop_stats = self.stats.loop_stats.lock();
+        let Some(replica) = &loop_stats.status else { return status };
+        NodeStatus {
+            role: replica.role,
+            waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),
+            stall: replica.stall.map(|stall| stall.to_string()),
+            ballot: replica.ballot.number(),
+            origin: replica.origin.map(Origin),
+            former_origin: replica.former_origin.map(Origin),
+            was_initialized: status.was_initialized || replica.origin.is_some(),
+            complete: replica.complete,
+            excluded: replica
+                .excluded
+                .iter()
+                .map(|replica| self.membership.config_of(NodeId { replica, ..self.membership.me }).id)
+                .collect(),
+            log_ballot: replica.log_ballot.number(),
+            log_index: replica.log_index,
+            applied_index: replica.applied_index,
+            open_transactions: replica.open_transactions as u64,
+            elections: loop_stats.marks[Mark::Campaigned as usize].1,
+            handovers: [Mark::ReturnedLead, Mark::Starved]
+                .map(|mark| loop_stats.marks[mark as usize].1)
+                .iter()
+                .sum(),
+            ..status
+        }
+    }
+}
+
+/// A status with only what the operating system knows.
+fn machine() -> NodeStatus {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let (mut system, pid) = (System::new(), sysinfo::Pid::from_u32(std::process::id()));
+    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
+    let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
+    NodeStatus {
+        cpu_us: cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000,
+        rss_bytes: system.process(pid).map_or(0, sysinfo::Process::memory),
+        cores: std::thread::available_parallelism().map_or(0, |cores| cores.get() as u64),
+        memory_bytes: system.total_memory(),
+        ..NodeStatus::default()
+    }
+}

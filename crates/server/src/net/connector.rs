@@ -1,0 +1,278 @@
+//! How two nodes greet each other. The event loop gets only connections that are ready for use.
+//!
+//! The dialler says who it is, whom it wants and what for; the listener answers with an empty line, or with why not.
+//! Each adds the replacements of servers that it knows of (see [`Membership`]).
+//! In a locked cluster this happens inside TLS, and each must be who its certificate says.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use skein_protocol::{Generation, NodeId};
+use skein_trust::{Channel, Keys, PeerIdentity, Port, Stream};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use super::length_prefix::{frame, line, read_frame, read_line, send};
+use super::link_task::LinkTask;
+use super::preauth;
+use crate::config::{ClusterId, NodeConfig};
+use crate::membership::Membership;
+use crate::shutdown::Shutdown;
+use crate::worker::Mailbox;
+
+/// Opens every connection. The last byte is the version of the wire format.
+const MAGIC: [u8; 6] = *b"skein\x0c";
+
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// A connection on which the other machine acknowledges nothing for this long is dropped and dialled anew, which
+/// mends a partition much sooner than TCP's own retries would.
+const SILENCE: Duration = Duration::from_secs(2);
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Messages,
+    /// The dialler wants a copy of the store, if that has this origin.
+    Snapshot(Option<skein_protocol::Origin>),
+    /// The dashboard of the dialler is being watched.
+    Status,
+    /// Nothing but the greeting itself.
+    Ping,
+    /// The dialler wants a range of keys, if the store has this origin.
+    Repair(skein_protocol::Origin),
+    /// The dialler's large messages.
+    Bulk,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    cluster: ClusterId,
+    /// The numbers of shards and of replicas, on which the meaning of every message depends.
+    shape: (usize, usize),
+    pub from: NodeId,
+    to: NodeId,
+    /// Of the dialler, and of the server that it wants.
+    generations: (Generation, Generation),
+    pub purpose: Purpose,
+}
+
+/// Which of this node's traffic is dropped, as an injected fault.
+#[derive(Clone, Copy)]
+pub(crate) enum Partition {
+    None,
+    OtherShards,
+    All,
+}
+
+/// Opens and accepts connections with other nodes.
+pub(crate) struct Connector {
+    pub membership: Arc<Membership>,
+    /// Runs the tasks that dial.
+    pub runtime: Handle,
+    /// Takes the connections that carry messages.
+    pub links: Mailbox<LinkTask>,
+    keys: Option<Arc<Keys>>,
+    shutdown: Shutdown,
+    partition: AtomicU8,
+}
+
+impl Connector {
+    /// Must be called on the runtime that will dial.
+    pub fn new(
+        membership: Arc<Membership>,
+        keys: Option<Arc<Keys>>,
+        links: Mailbox<LinkTask>,
+        shutdown: Shutdown,
+    ) -> Self {
+        let partition = AtomicU8::new(Partition::None as u8);
+        Self { membership, runtime: Handle::current(), links, keys, shutdown, partition }
+    }
+
+    pub fn inject(&self, partition: Partition) {
+        self.partition.store(partition as u8, Relaxed);
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.partition.load(Relaxed) == Partition::All as u8
+    }
+
+    pub fn is_cut_from(&self, peer: NodeId) -> bool {
+        let is_foreign = peer.shard != self.membership.me.shard;
+        self.is_cut() || (is_foreign && self.partition.load(Relaxed) == Partition::OtherShards as u8)
+    }
+
+    fn shape(&self) -> (usize, usize) {
+        (self.membership.config.shards.len(), self.membership.config.replicas())
+    }
+
+    /// As [`open`](Self::open), for a connection that leaves the runtime.
+    pub async fn dial(self: &Arc<Self>, to: NodeId, purpose: Purpose) -> io::Result<Channel> {
+        ready(self.open(to, purpose).await?)
+    }
+
+    /// Connects to a peer. [`ErrorKind::PermissionDenied`] means that one of the two turned the other away.
+    pub async fn open(self: &Arc<Self>, to: NodeId, purpose: Purpose) -> io::Result<Stream> {
+        let wanted = self.membership.config_of(to);
+        let generations = (self.membership.own().generation, wanted.generation);
+        let hello = Hello {
+            cluster: self.membership.config.cluster,
+            shape: self.shape(),
+            from: self.membership.me,
+            to,
+            generations,
+            purpose,
+        };
+        let hello = postcard::to_stdvec(&hello).expect("a hello can be encoded");
+        let exchange = async {
+            let tcp = TcpStream::connect(wanted.peer.to_connect()).await?;
+            let mut stream = match &self.keys {
+                Some(keys) => keys.dial(identity(to, wanted.generation), tcp).await?,
+                None => Stream::Left(tcp),
+            };
+            send(&mut stream, &[&MAGIC[..], &line(&hello), &self.encode_successors()].concat()).await?;
+            let why = read_line(&mut stream).await?;
+            // Whoever does not know this node tells it nothing, and hangs up.
+            let successors =
+                read_frame(&mut stream).await.map(|successors| self.learn_successors(&successors));
+            match why.as_slice() {
+                _ if self.membership.config_of(to).generation != wanted.generation => {
+                    Err(io::Error::other("it has been replaced"))
+                }
+                [] => successors.map(|()| stream),
+                why => Err(io::Error::new(ErrorKind::PermissionDenied, String::from_utf8_lossy(why))),
+            }
+        };
+        timeout(HANDSHAKE_TIMEOUT, exchange).await?.map_err(|error| match error.kind() {
+            ErrorKind::InvalidData => io::Error::new(
+                ErrorKind::PermissionDenied,
+                format!("TLS failed: {error}; give both nodes --keys from the same `skein init`"),
+            ),
+            _ => error,
+        })
+    }
+
+    pub fn is_replaced(&self, hello: &Hello) -> bool {
+        hello.generations.0 < self.membership.config_of(hello.from).generation
+    }
+
+    /// A node that is cut off, as an injected fault, still connects. But it neither gives nor gets news.
+    fn encode_successors(&self) -> Vec<u8> {
+        frame(if self.is_cut() { String::new() } else { self.membership.successors() }.as_bytes())
+    }
+
+    fn learn_successors(self: &Arc<Self>, successors: &[u8]) {
+        let changed = if self.is_cut() { Vec::new() } else { self.membership.learn(successors) };
+        if changed.is_empty() {
+            return;
+        }
+        if let Err(replaced) = self.membership.check_not_replaced() {
+            return self.shutdown.end(Err(replaced));
+        }
+        for node in changed {
+            let NodeConfig { id, peer, .. } = self.membership.config_of(node);
+            tracing::info!(successor = id, address = %peer, "a server has been replaced");
+            self.links.post(LinkTask::Replaced(node));
+        }
+        // A peer may have heard it already and then lost its disk, and a successor tells each node only once.
+        self.announce(|other| other.shard == self.membership.me.shard);
+    }
+
+    /// The listener's side of [`open`](Self::open).
+    pub async fn greet(self: &Arc<Self>, tcp: TcpStream) -> io::Result<(Hello, Stream)> {
+        let not_tls = line(b"it is locked and this node is not; give every node --keys");
+        let mut stream = preauth::secure(self.keys.as_deref(), Port::Peers, tcp, &not_tls).await?;
+        let mut magic = [0; MAGIC.len()];
+        stream.read_exact(&mut magic).await?;
+        let hello =
+            postcard::from_bytes::<Hello>(&read_line(&mut stream).await?).ok().filter(|_| magic == MAGIC);
+        let successors = if hello.is_some() { read_frame(&mut stream).await? } else { Vec::new() };
+        let why = match hello {
+            None => "it speaks another version of the peer protocol; run the same version on every node",
+            Some(hello) if hello.cluster != self.membership.config.cluster => {
+                "it belongs to another cluster; check the addresses"
+            }
+            Some(hello)
+                if hello.shape != self.shape()
+                    || hello.to != self.membership.me
+                    || !self.membership.contains(hello.from) =>
+            {
+                "its config lists other nodes; give every node the same cluster.toml"
+            }
+            Some(hello)
+                if self.keys.is_some() && !identity(hello.from, hello.generations.0).is_held_by(&stream) =>
+            {
+                "the certificate shown to it is another node's; make this node its own with `skein issue-cert`"
+            }
+            Some(hello) => return self.greet_member(hello, &successors, stream).await,
+        };
+        send(&mut stream, &line(why.as_bytes())).await?;
+        Err(io::Error::new(ErrorKind::PermissionDenied, why))
+    }
+
+    async fn greet_member(
+        self: &Arc<Self>,
+        hello: Hello,
+        successors: &[u8],
+        mut stream: Stream,
+    ) -> io::Result<(Hello, Stream)> {
+        // A server that has been replaced may be in other hands, and could name successors to every node.
+        if !self.is_replaced(&hello) {
+            self.learn_successors(successors);
+        }
+        let why = if self.is_cut() && matches!(hello.purpose, Purpose::Ping) {
+            return Err(ErrorKind::NetworkUnreachable.into());
+        } else if self.is_replaced(&hello) {
+            "this server has been replaced"
+        } else if hello.generations.1 != self.membership.own().generation {
+            "another server holds that place"
+        } else {
+            ""
+        };
+        send(&mut stream, &[line(why.as_bytes()), self.encode_successors()].concat()).await?;
+        if why.is_empty() {
+            Ok((hello, stream))
+        } else {
+            Err(io::Error::new(ErrorKind::PermissionDenied, why))
+        }
+    }
+
+    /// Exchanges memberships with the nodes that `wanted` selects, and retries each until it is reached.
+    pub fn announce(self: &Arc<Self>, wanted: impl Fn(NodeId) -> bool) {
+        let others = self.membership.config.nodes().map(|(node, _)| node);
+        for other in others.filter(|&other| other != self.membership.me && wanted(other)) {
+            let connector = self.clone();
+            tokio::spawn(async move {
+                let mut backoff = FIRST_BACKOFF;
+                while connector.is_cut() || connector.open(other, Purpose::Ping).await.is_err() {
+                    tokio::time::sleep(backoff).await;
+                    backoff = MAX_BACKOFF.min(2 * backoff);
+                }
+            });
+        }
+    }
+}
+
+fn identity(node: NodeId, generation: Generation) -> PeerIdentity {
+    PeerIdentity { shard: node.shard, replica: node.replica, generation }
+}
+
+/// Takes a connection off the runtime, for a thread that does its own I/O.
+pub(crate) fn ready(stream: Stream) -> io::Result<Channel> {
+    let channel = Channel::detach(stream)?;
+    let socket = SockRef::from(&channel.tcp);
+    socket
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(SILENCE))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(SILENCE))?;
+    Ok(channel)
+}

@@ -1,0 +1,39 @@
+//! From the config to the timers and bounds of this node's replica.
+
+use skein_commands::script::rerun_by;
+use skein_protocol::{Limits, NodeId, Settings};
+
+use crate::clock::rough_thread_cpu_us;
+use crate::config::Config;
+use crate::machine::Machine;
+
+pub(crate) fn settings(me: NodeId, config: &Config, machine: Machine) -> Settings {
+    // The kept log, and what the store has not saved yet, are both held in memory.
+    let (memory_bytes, usual) = (config.memory.as_u64(), Limits::default());
+    let limits = Limits {
+        checkpoint_bytes: stagger(me, config, usual.checkpoint_bytes.min(memory_bytes / 32)),
+        retained_bytes: usual.retained_bytes.min(memory_bytes / 4),
+        ..usual
+    };
+    let usual = Settings::new(config.slot_map(), config.replicas() as u8);
+    Settings {
+        timing: if machine.has_own_cores { usual.timing.with_own_cores() } else { usual.timing },
+        generation: config.node(me).generation,
+        order: config.delivery,
+        limits,
+        run_scripts: Some(|program, source, unix_us, allowance_bytes| {
+            rerun_by(Some(&rough_thread_cpu_us), program, source, unix_us, allowance_bytes)
+        }),
+        keep_tokens_ms: config.keep_tokens.as_millis() as u64,
+        trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
+        ..usual
+    }
+}
+
+/// This node's own period, within a quarter of the `usual` one. A shard's replicas have the same log, and with the
+/// same period they would all flush and compact at once, when the shard needs only two of them to be quick.
+fn stagger(me: NodeId, config: &Config, usual: u64) -> u64 {
+    let ordinal = u64::from(me.shard) * config.replicas() as u64 + u64::from(me.replica);
+    // Steps of 0.618 of the way round keep any few neighbours far apart.
+    usual * 3 / 4 + usual * (ordinal * 618 % 1_000) / 2_000
+}

@@ -1,0 +1,45 @@
+//! How any thread stops the node.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::error::Error;
+
+#[derive(Clone)]
+pub(crate) struct Shutdown {
+    is_draining: Arc<AtomicBool>,
+    results: UnboundedSender<Result<(), Error>>,
+}
+
+impl Shutdown {
+    /// The receiver gets the result that the process should exit with.
+    pub fn new() -> (Self, UnboundedReceiver<Result<(), Error>>) {
+        let (results, receiver) = unbounded_channel();
+        (Self { is_draining: Arc::default(), results }, receiver)
+    }
+
+    /// Records that a graceful shutdown has begun.
+    pub fn begin_draining(&self) {
+        self.is_draining.store(true, Relaxed);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
+    /// Makes [`run`](crate::run()) return `result`, unless it has returned already.
+    pub fn end(&self, result: Result<(), Error>) {
+        let _ = self.results.send(result);
+    }
+
+    /// Ends the node, and parks the calling thread, which cannot safely continue.
+    pub fn halt(&self, error: impl Into<Error>) -> ! {
+        self.end(Err(error.into()));
+        loop {
+            std::thread::park();
+        }
+    }
+}

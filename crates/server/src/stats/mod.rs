@@ -1,0 +1,31 @@
+//! The numbers that a node's threads publish, so that reading them never waits for the event loop.
+
+pub(crate) mod hot_keys;
+pub(crate) mod latency;
+mod loop_stats;
+mod traffic;
+
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+
+pub(crate) use self::loop_stats::LoopStats;
+pub(crate) use self::traffic::{ClientTraffic, PeerTraffic};
+
+/// The outcome of a transaction never depends on any of this.
+#[derive(Default)]
+pub(crate) struct Stats {
+    pub loop_stats: Mutex<LoopStats>,
+    /// Whether the replica leads its shard. The event loop publishes a change at once.
+    pub leads: AtomicBool,
+    /// How many committed blocks the slowest responsive follower has not acked, as the monitor last saw it.
+    pub follower_lag_blocks: AtomicU64,
+    pub key_samples: hot_keys::Samples,
+}
+
+impl Stats {
+    /// The lowest round-trip time to other nodes that the replica has measured recently.
+    pub fn round_trip_us(&self) -> u64 {
+        self.loop_stats.lock().status.as_ref().map_or(0, |status| status.round_trip_us)
+    }
+}
