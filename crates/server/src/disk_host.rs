@@ -1,4 +1,4 @@
-//! The node as its [disk threads](skein_disk) see it.
+//! Implements the [`Host`] interface that the [disk threads](skein_disk) call.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -90,7 +90,7 @@ impl Host for DiskHost {
 }
 
 impl DiskHost {
-    /// Makes a connection with a peer fit for the disk threads.
+    /// Turns a peer connection into the blocking stream that the disk threads use.
     pub fn blocking_stream(&self, channel: Channel) -> io::Result<Box<dyn Stream>> {
         channel.tcp.set_nonblocking(false)?;
         channel.tcp.set_read_timeout(Some(STREAM_TIMEOUT))?;

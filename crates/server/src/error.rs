@@ -12,7 +12,7 @@ pub enum Error {
     /// The config is unusable.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// One of its ports could not be had.
+    /// One of its ports could not be bound.
     #[error(
         "cannot listen on {address}: {cause}; stop whatever uses that port, or change `{setting}` in the config"
     )]
@@ -24,7 +24,7 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
-    /// It would be open to the network, and nobody has said that it may be.
+    /// It would be open to the network without authentication, and `--insecure` was not given.
     #[error(
         "{0} can be reached from other machines, and nothing keeps strangers out; give --keys with the folder \
          that `skein init` wrote, or on a network that you trust wholly, --insecure"
@@ -75,7 +75,7 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
-    /// Its disk failed it.
+    /// Its storage failed.
     #[error(transparent)]
     Storage(#[from] skein_storage::Error),
     /// The operating system denied it a thread, a poller or the like.

@@ -19,10 +19,10 @@ use crate::worker::{Inbox, Mailbox, Worker};
 /// How stale `/status` and `/metrics` may be on a busy node.
 const PUBLISH_US: u64 = 5_000;
 
-/// How often the store's progress is looked at while the replica waits for it. Otherwise nobody is woken for it.
+/// How often the store's progress is polled while the replica waits for it. The applier wakes nobody.
 const STORE_POLL_US: u64 = 500;
 
-/// How often the thread's processor time is read at most, and so how much of it may be credited to the wrong turn.
+/// How often the thread's CPU time is read at most. This much of it may be credited to the wrong turn.
 const CPU_READ_US: u64 = 10_000;
 
 /// How many stuck transactions are described to an operator.
@@ -45,7 +45,7 @@ pub(crate) struct EventLoop {
     links: Links,
     frontend: Frontend,
     inbox: Inbox<Mail>,
-    /// Empty between turns, and kept for its memory.
+    /// Empty between turns. It is kept to reuse its allocation.
     requests: Vec<(Ticket, Prepared)>,
     /// When the replica will know who leads each shard, if clients are waiting for that.
     leaders_found_us: u64,
@@ -225,7 +225,7 @@ impl EventLoop {
     }
 }
 
-/// A greeting is answered by the peer's main thread, however busy its event loop is.
+/// Pings a peer. Its main thread answers the handshake, however busy its event loop is.
 async fn check_alive(connector: Arc<Connector>, event_loop: Mailbox<Mail>, peer: NodeId, asked_us: u64) {
     if connector.open(peer, Purpose::Ping).await.is_ok() && !connector.is_cut() {
         event_loop.post(Mail::Alive { asked_us });

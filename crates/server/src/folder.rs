@@ -1,8 +1,8 @@
 //! The data folder, as the process sees it.
 //!
-//! A path can come to name another folder while the node runs, as when a volume is mounted late. A node that went on
-//! writing by that path would overwrite files that it has never read. So it makes the folder its working directory, which
-//! stays the same folder whatever happens to the path, and names all its files relative to that.
+//! A path can start to name another folder while the node runs, for example when a volume is mounted late. A node that
+//! kept writing by that path would overwrite files that it has never read. So the node makes the folder its working
+//! directory, which stays the same folder whatever happens to the path, and uses relative paths only.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use crate::config::Config;
 use crate::error::Error;
 use crate::membership::Membership;
 
-/// The note that says where in the cluster the folder has served.
+/// The name of the note that records the folder's position in the cluster.
 const PLACE_NOTE: &str = "place";
 
 /// The process's working directory.
@@ -50,14 +50,14 @@ impl DataFolder {
         inode(&self.path) != inode(Path::new(Self::HERE))
     }
 
-    /// How an operator would name a file in it.
+    /// The absolute path of a file in it, for messages to operators.
     pub fn full_path(&self, file: &Path) -> PathBuf {
         self.path.join(file.strip_prefix(Self::HERE).unwrap_or(file))
     }
 
-    /// Fails if the folder has served under a config of another shape. The number of shards decides which keys it has, and
-    /// the log knows replicas by their positions, so its data would be misread. Peers only compare their configs, which
-    /// does not help if all have the same wrong one.
+    /// Fails if the folder was used with another number of shards or replicas, or at another position. The number of
+    /// shards decides which keys it has, and the log identifies replicas by position, so its data would be misread.
+    /// Peers compare their configs too, but that does not help if all have the same wrong one.
     pub fn check_place(&self, membership: &Membership, had_origin: bool, dir: &DataDir) -> Result<(), Error> {
         let (shards, replicas) = (membership.config.shards.len(), membership.config.replicas());
         let place = format!(

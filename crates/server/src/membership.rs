@@ -1,11 +1,12 @@
-//! Which server holds each replica's place now.
+//! Which server currently acts as each replica.
 //!
-//! The config says who did when it was written. A replacement changes one entry, to a higher generation, and needs no
-//! agreement: of two entries for one place the higher wins. The new server tells every node until each has heard,
-//! whoever hears tells its own shard, and any two nodes compare what they know whenever they connect. Each saves it.
+//! The config file has the members at the time it was written. Replacing a server gives one entry a higher generation,
+//! and needs no consensus: of two entries for one replica, the higher generation wins. The new server announces itself
+//! to every node, each node that learns of it tells its own shard, and any two nodes exchange their replacements
+//! whenever they connect. Each node saves what it learns.
 //!
-//! This is only about finding the successor, and sparing everybody the predecessor. That the predecessor can do no
-//! harm is the protocol's business, and holds however slowly the news spreads.
+//! This only decides whom to dial and whom to turn away. The protocol itself keeps a replaced server from doing harm,
+//! however slowly the change spreads.
 
 use std::sync::Arc;
 
@@ -79,7 +80,7 @@ impl Membership {
         changed
     }
 
-    /// The entries that are not the first for their place, encoded.
+    /// The entries of all replacement servers, as JSON.
     pub fn successors(&self) -> String {
         let config = self.current();
         let successors: Vec<_> = config.nodes().filter(|(_, node)| node.generation > 0).collect();

@@ -20,21 +20,21 @@ impl ReplicaHandle {
     }
 }
 
-/// News for the event loop. Each answers something that it asked for, or stands for a connection or a request
-/// that is waiting, so the mailbox cannot grow without bound.
+/// A message for the event loop. Each one is the result of work that the loop started, or comes from a caller that
+/// waits for it, so the mailbox cannot grow without bound.
 pub(crate) enum Mail {
     Disk(skein_disk::Event),
     /// A client wants to know who leads each shard.
     FindLeaders,
-    /// A peer's process has answered a check.
+    /// A peer has answered a liveness check.
     Alive {
         asked_us: u64,
     },
-    /// An operator says that the shard is new, and is told the origin that the disk has.
+    /// An operator bootstraps the shard. The reply is the origin that the disk has afterwards.
     Initialize(Origin, oneshot::Sender<Option<Origin>>),
-    /// An operator has the shard go on without these replicas.
+    /// An operator forces the shard to continue without these replicas.
     UnsafeRecover(Origin, Replicas),
-    /// Asks how the followers keep up, and which transactions have waited for longer than this.
+    /// Asks for the followers' lag, and for the transactions that have waited longer than this.
     Inspect {
         patience_us: u64,
         reply: oneshot::Sender<Inspection>,

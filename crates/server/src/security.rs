@@ -8,19 +8,19 @@ use skein_trust::{Keys, PeerIdentity};
 use crate::config::NodeConfig;
 use crate::error::Error;
 
-/// What keeps strangers out of a node.
+/// How a node is protected against unauthorized access.
 #[derive(Clone, Debug)]
 pub enum Security {
-    /// TLS on all three ports, passwords for users and certificates for peers, by the keys in this folder.
+    /// TLS on all three ports, with passwords for users and certificates for peers. The keys are in this folder.
     Locked(PathBuf),
-    /// Only that they are on other machines. The node refuses to listen beyond loopback.
+    /// No authentication, so the node refuses to listen on anything but loopback.
     LoopbackOnly,
-    /// Nothing, as the operator has said in so many words.
+    /// No authentication on any interface, because the operator passed `--insecure`.
     Insecure,
 }
 
 impl Security {
-    /// The node's keys, or `None` if it may do without.
+    /// Loads the node's keys. Returns `None` if it is allowed to run without them.
     pub(crate) fn keys(&self, place: NodeId, own: &NodeConfig) -> Result<Option<Keys>, Error> {
         let addresses = [&own.client, &own.peer, &own.http];
         match (self, addresses.into_iter().find(|address| !address.listen_on().ip().is_loopback())) {
@@ -43,7 +43,7 @@ impl NodeConfig {
         [&self.client.host, &self.http.host]
     }
 
-    /// What its certificate must be good for among its peers, given that it is at this place in the config.
+    /// The identity that its certificate must show to peers, given its position in the config.
     pub fn identity(&self, NodeId { shard, replica }: NodeId) -> PeerIdentity {
         PeerIdentity { shard, replica, generation: self.generation }
     }

@@ -8,7 +8,7 @@ use crate::config::Config;
 use crate::machine::Machine;
 
 pub(crate) fn settings(me: NodeId, config: &Config, machine: Machine) -> Settings {
-    // The kept log, and what the store has not saved yet, are both held in memory.
+    // The retained log and the store's unflushed writes are both held in memory.
     let (memory_bytes, usual) = (config.memory.as_u64(), Limits::default());
     let limits = Limits {
         checkpoint_bytes: stagger(me, config, usual.checkpoint_bytes.min(memory_bytes / 32)),
@@ -30,10 +30,10 @@ pub(crate) fn settings(me: NodeId, config: &Config, machine: Machine) -> Setting
     }
 }
 
-/// This node's own period, within a quarter of the `usual` one. A shard's replicas have the same log, and with the
-/// same period they would all flush and compact at once, when the shard needs only two of them to be quick.
+/// Varies a checkpoint interval by up to a quarter, depending on the node. A shard's replicas have the same log, so
+/// with equal intervals they would all flush and compact at once and leave the shard without a fast majority.
 fn stagger(me: NodeId, config: &Config, usual: u64) -> u64 {
     let ordinal = u64::from(me.shard) * config.replicas() as u64 + u64::from(me.replica);
-    // Steps of 0.618 of the way round keep any few neighbours far apart.
+    // Golden-ratio steps keep the values of neighbouring nodes far apart.
     usual * 3 / 4 + usual * (ordinal * 618 % 1_000) / 2_000
 }

@@ -23,8 +23,8 @@ impl Address {
         Self { host: Ipv4Addr::LOCALHOST.to_string(), port }
     }
 
-    /// What the node with this address binds. Others may know it by a name, or through address translation,
-    /// so it listens on every interface, unless the address says that it is for this machine alone.
+    /// The address that the node binds. Others may reach it by a name or through NAT, so it listens on every interface
+    /// unless the address is a loopback address.
     pub fn listen_on(&self) -> SocketAddr {
         let ip = match self.host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,

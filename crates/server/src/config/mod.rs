@@ -44,7 +44,7 @@ pub struct Config {
     /// How long the answer to a `ONCE` token is kept.
     #[serde(default = "default_keep_tokens", with = "humantime_serde")]
     pub keep_tokens: Duration,
-    /// Which transactions wait for one another.
+    /// The delivery order, which decides which transactions wait for one another.
     #[serde(default)]
     pub delivery: Order,
     /// Each node's budget for caches.
@@ -85,7 +85,7 @@ pub struct NodeConfig {
     pub peer: Address,
     /// Where it serves status, metrics and health.
     pub http: Address,
-    /// Set by `skein replace`, to tell this server from those that held its place before.
+    /// Set by `skein replace`, to distinguish this server from the ones that it replaced.
     #[serde(default, with = "generation", skip_serializing_if = "generation::is_first")]
     pub generation: Generation,
 }
@@ -234,7 +234,7 @@ impl Config {
     /// The node called `id`.
     pub fn find(&self, id: &str) -> Result<(NodeId, &NodeConfig), ConfigError> {
         self.nodes().find(|(_, node)| node.id == id).ok_or_else(|| {
-            // Whoever names a replaced node most likely means its successor, whose id begins the same way.
+            // The id may be that of a replaced node, so suggest its successor, whose id has the same prefix.
             let stem = format!("{}-", id.rsplit_once('-').map_or(id, |(stem, _)| stem));
             let akin = self.nodes().map(|(_, node)| node).find(|node| node.id.starts_with(&stem));
             let example = akin.unwrap_or(&self.shards[0].nodes[0]).id.clone();

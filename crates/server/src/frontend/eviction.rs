@@ -1,7 +1,8 @@
-//! Which clients to drop for the sake of the others.
+//! Decides which client connections to drop, to protect the others.
 //!
-//! A session bounds what one connection holds. The [account](super::memory) bounds what they hold together, and this for how long. Dropping a
-//! connection is always safe: to its client it is a network fault, which tokens are there to settle.
+//! A session bounds the memory of one connection, [`memory`](super::memory) bounds the total, and this module bounds
+//! the time for which it is held. Dropping a connection is always safe: the client sees a network fault, and resolves
+//! its requests with their tokens.
 
 use std::cmp::Reverse;
 
@@ -9,22 +10,22 @@ use crate::net::preauth::{LOGIN_TIMEOUT, MAX_UNAUTHENTICATED};
 
 const LOGIN_US: u64 = LOGIN_TIMEOUT.as_micros() as u64;
 
-/// How long a client may leave its replies untouched once the kernel's buffers are full.
+/// How long a client may read nothing once the kernel's buffers are full.
 const STALL_US: u64 = 60_000_000;
 
 const ROUND_US: u64 = 1_000_000;
 
-/// How one connection has behaved.
+/// The history of one connection that eviction depends on.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Activity {
-    /// When it came, if it has never logged in.
+    /// When it connected, if it has not logged in yet.
     unauthenticated_since_us: Option<u64>,
-    /// When it last had no replies waiting or took some, and how many bytes it had taken by then.
-    moved_us: Option<u64>,
+    /// When it last read some of its backlog, or began to have one. `None` if it has no backlog.
+    progress_us: Option<u64>,
     sent_bytes: u64,
 }
 
-/// How a connection is now.
+/// The current state of a connection.
 pub(super) struct Observation {
     pub sent_bytes: u64,
     pub has_backlog: bool,
@@ -49,16 +50,20 @@ pub(super) struct Evictor {
 impl Evictor {
     pub fn track(&mut self, awaits_login: bool, now_us: u64) -> Activity {
         self.unauthenticated += usize::from(awaits_login);
-        Activity { unauthenticated_since_us: awaits_login.then_some(now_us), moved_us: None, sent_bytes: 0 }
+        Activity {
+            unauthenticated_since_us: awaits_login.then_some(now_us),
+            progress_us: None,
+            sent_bytes: 0,
+        }
     }
 
-    /// Must follow whatever may have changed a connection.
+    /// Must be called after anything that may have changed a connection.
     pub fn observe(&mut self, activity: &mut Activity, now: &Observation, now_us: u64) {
         if !now.awaits_login && activity.unauthenticated_since_us.take().is_some() {
             self.unauthenticated -= 1;
         }
-        let stalled_us = activity.moved_us.filter(|_| activity.sent_bytes == now.sent_bytes);
-        activity.moved_us = now.has_backlog.then(|| stalled_us.unwrap_or(now_us));
+        let stalled_us = activity.progress_us.filter(|_| activity.sent_bytes == now.sent_bytes);
+        activity.progress_us = now.has_backlog.then(|| stalled_us.unwrap_or(now_us));
         activity.sent_bytes = now.sent_bytes;
     }
 
@@ -79,9 +84,9 @@ impl Evictor {
         };
         let is_past =
             |since_us: Option<u64>, span_us| since_us.is_some_and(|since_us| now_us >= since_us + span_us);
-        drop_if(&mut all, EvictionReason::Stalled, &mut |activity| is_past(activity.moved_us, STALL_US));
+        drop_if(&mut all, EvictionReason::Stalled, &mut |activity| is_past(activity.progress_us, STALL_US));
 
-        // A crowd is thinned by a quarter, so that not every newcomer brings on another round.
+        // Drop a quarter when over the limit, so that not every new connection triggers another round.
         let room = if self.unauthenticated > MAX_UNAUTHENTICATED {
             MAX_UNAUTHENTICATED * 3 / 4
         } else {
@@ -106,7 +111,7 @@ impl Evictor {
 impl EvictionReason {
     pub fn log(self) {
         match self {
-            // Any stranger could fill the log with these.
+            // Anybody could fill the log with these.
             Self::NoLogin => tracing::debug!("dropped a connection that did not log in"),
             Self::Stalled => tracing::warn!("dropped a client that has stopped reading its replies"),
             Self::OverMemory => tracing::warn!(

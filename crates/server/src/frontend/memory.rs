@@ -1,12 +1,12 @@
-//! The memory that the clients of all frontends hold together.
+//! The memory budget that all client connections share.
 //!
-//! There is one account for the node. A connection is in it for as long as it exists, whichever frontend has it, or none. So the
-//! frontend whose client takes the total past the budget knows at once, and need not wait for what other frontends report.
+//! A connection holds a [`Reservation`] for as long as it exists. The total is shared between threads, so a frontend
+//! knows at once when one of its clients exceeds the budget.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// More than one connection can hold, so that a client which is alone is bound only by its session's limits.
+/// More than one connection can hold, so that a single client is bounded only by its session's limits.
 const LEAST_BUDGET_BYTES: usize = 256 << 20;
 
 /// Reservations are rounded down to this, so that ordinary clients never touch the shared counters.
@@ -19,9 +19,9 @@ pub(super) struct ClientMemory {
     holders: [AtomicUsize; usize::BITS as usize],
 }
 
-/// One connection's entry in the account.
+/// One connection's share of the budget.
 pub(super) struct Reservation {
-    account: Arc<ClientMemory>,
+    memory: Arc<ClientMemory>,
     bytes: usize,
 }
 
@@ -40,14 +40,14 @@ impl ClientMemory {
     }
 
     pub fn open(self: &Arc<Self>) -> Reservation {
-        Reservation { account: self.clone(), bytes: 0 }
+        Reservation { memory: self.clone(), bytes: 0 }
     }
 
     pub fn is_over_budget(&self) -> bool {
         self.total_bytes.load(Relaxed) > self.budget_bytes
     }
 
-    /// Whether dropping clients can stop. Some room is made, or every read would have more dropped.
+    /// Whether eviction can stop. It frees some headroom, or the next read would start it again.
     pub fn has_room(&self) -> bool {
         self.total_bytes.load(Relaxed) <= self.budget_bytes / 8 * 7
     }
@@ -61,19 +61,19 @@ impl Reservation {
     /// Returns whether it has grown, and the node is over its budget.
     pub fn set(&mut self, bytes: usize) -> bool {
         let new = bytes / UNIT_BYTES * UNIT_BYTES;
-        let (old, account) = (std::mem::replace(&mut self.bytes, new), &self.account);
+        let (old, memory) = (std::mem::replace(&mut self.bytes, new), &self.memory);
         if new == old {
             return false;
         }
-        size_class(new).into_iter().for_each(|class| _ = account.holders[class].fetch_add(1, Relaxed));
-        size_class(old).into_iter().for_each(|class| _ = account.holders[class].fetch_sub(1, Relaxed));
-        account.total_bytes.fetch_add(new.wrapping_sub(old), Relaxed);
-        new > old && account.is_over_budget()
+        size_class(new).into_iter().for_each(|class| _ = memory.holders[class].fetch_add(1, Relaxed));
+        size_class(old).into_iter().for_each(|class| _ = memory.holders[class].fetch_sub(1, Relaxed));
+        memory.total_bytes.fetch_add(new.wrapping_sub(old), Relaxed);
+        new > old && memory.is_over_budget()
     }
 
     /// Whether it is among the largest on the node: true if none is over twice its size, and false if one is four times it.
     pub fn is_among_largest(&self) -> bool {
-        let holders = &self.account.holders;
+        let holders = &self.memory.holders;
         size_class(self.bytes)
             .is_some_and(|own| holders.iter().skip(own + 2).all(|count| count.load(Relaxed) == 0))
     }
@@ -91,15 +91,15 @@ mod tests {
 
     #[test]
     fn a_holding_counts_until_it_is_dropped_and_only_the_largest_are_blamed() {
-        let account = ClientMemory::new(0);
-        let [mut small, mut medium, mut large, mut last] = [(); 4].map(|()| account.open());
+        let memory = ClientMemory::new(0);
+        let [mut small, mut medium, mut large, mut last] = [(); 4].map(|()| memory.open());
         assert!(!small.set(1 << 20) && !medium.set(60 << 20) && !large.set(120 << 20));
-        assert!(last.set(100 << 20) && account.is_over_budget());
+        assert!(last.set(100 << 20) && memory.is_over_budget());
         assert!(!last.set(99 << 20), "one that shrinks is not what overran the budget");
         assert_eq!([&small, &medium, &large].map(Reservation::is_among_largest), [false, true, true]);
 
         drop(large);
-        assert!(account.has_room());
+        assert!(memory.has_room());
         drop((medium, last));
         assert!(small.is_among_largest());
     }

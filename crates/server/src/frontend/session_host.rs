@@ -1,4 +1,4 @@
-//! What the commands that need no shard, such as `INFO` and `CLUSTER SLOTS`, are told of the node.
+//! What sessions need from the node: logins, scripts, and local commands such as `INFO` and `CLUSTER SLOTS`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,7 +36,7 @@ impl ScriptHost for SessionHost {
         rough_thread_cpu_us()
     }
 
-    /// An error is left for the replica to find.
+    /// Ignores read errors: the replica will hit the same error, and handle it.
     fn stored(&self, key: &Key) -> Option<Option<Record>> {
         let store =
             Some(&self.store).filter(|_| self.slot_map().shard_of(&key.name) == self.membership.me.shard)?;
@@ -65,8 +65,8 @@ impl NodeInfo for SessionHost {
         self.keys.as_ref()?.authenticate(user, password)
     }
 
-    /// A client that knew only servers since replaced would lose the shard. One that loads in bulk should wait for a
-    /// follower that lags.
+    /// The shard's current addresses let a client follow replacements. The lag lets a bulk loader wait for a slow
+    /// follower.
     fn extra_info(&self) -> Vec<(&'static str, String)> {
         let config = self.membership.current();
         let replicas = config.shards[usize::from(self.membership.me.shard)].nodes.iter();

@@ -13,32 +13,32 @@ use skein_commands::script::ScriptHost;
 
 use crate::worker::lower_priority;
 
-/// Each may hold a script's whole memory limit, and several copies of its reply. So there is one for this much of the node's
-/// memory, within bounds.
+/// A thread may hold a script's whole memory limit and several copies of its reply, so the number of threads follows
+/// the node's memory.
 const MEMORY_BYTES_PER_THREAD: u64 = 128 << 20;
 const THREADS: RangeInclusive<usize> = 2..=8;
 
-/// Runs are refused while this many large results wait for their connections.
-const SEATS_PER_THREAD: usize = 8;
+/// Runs are refused while this many large results per thread have not been taken by their connections.
+const PERMITS_PER_THREAD: usize = 8;
 
-/// No run waits for a thread for longer than this, as far as can be told when it comes or when a thread falls free.
+/// A run is refused if it has waited this long for a thread, or if no run has started for this long.
 const MAX_WAIT_US: u64 = 100_000;
 
-/// Takes back a script that has run, or `None` if it was refused.
+/// Receives the script after its run, or `None` if it was refused.
 type Done = Box<dyn FnOnce(Option<Box<SlowScript>>) + Send>;
 
 pub(super) struct SlowScripts(Arc<Mutex<Pool>>);
 
 #[derive(Default)]
 struct Pool {
-    /// Each with the time at which it came.
+    /// The waiting runs, each with its arrival time.
     queue: VecDeque<(u64, Box<SlowScript>, Done)>,
     threads: usize,
     most_threads: usize,
     /// When a run last began.
     began_us: u64,
     /// Each large result holds a clone until its connection has taken it.
-    seats: Arc<()>,
+    permits: Arc<()>,
 }
 
 impl SlowScripts {
@@ -73,16 +73,18 @@ fn work(pool: &Mutex<Pool>, host: &dyn ScriptHost) {
     lower_priority();
     loop {
         let (mut pool, now_us) = (pool.lock(), host.unix_us());
-        let Some((came_us, mut script, done)) = pool.queue.pop_front() else { return pool.threads -= 1 };
+        let Some((arrived_us, mut script, done)) = pool.queue.pop_front() else { return pool.threads -= 1 };
         pool.began_us = now_us;
-        let is_crowded = pool.threads == pool.most_threads;
-        let (seats, most_seats) = (pool.seats.clone(), SEATS_PER_THREAD * pool.most_threads);
+        let is_saturated = pool.threads == pool.most_threads;
+        let (permits, most_permits) = (pool.permits.clone(), PERMITS_PER_THREAD * pool.most_threads);
         drop(pool);
-        if (is_crowded && now_us.abs_diff(came_us) > MAX_WAIT_US) || Arc::strong_count(&seats) > most_seats {
+        if (is_saturated && now_us.abs_diff(arrived_us) > MAX_WAIT_US)
+            || Arc::strong_count(&permits) > most_permits
+        {
             done(None);
         } else {
             script.run(host);
-            script.take_permit(&seats);
+            script.take_permit(&permits);
             done(Some(script));
         }
     }

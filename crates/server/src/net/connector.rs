@@ -1,8 +1,8 @@
-//! How two nodes greet each other. The event loop gets only connections that are ready for use.
+//! The handshake between two nodes. The event loop gets only connections that have completed it.
 //!
-//! The dialler says who it is, whom it wants and what for; the listener answers with an empty line, or with why not.
-//! Each adds the replacements of servers that it knows of (see [`Membership`]).
-//! In a locked cluster this happens inside TLS, and each must be who its certificate says.
+//! The dialler sends its identity, the node that it wants and its purpose. The listener replies with an empty line, or
+//! with the reason for its refusal. Both add the server replacements that they know of (see [`Membership`]). If the
+//! cluster has keys, this happens inside TLS, and each side must match its certificate.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -32,9 +32,9 @@ const MAGIC: [u8; 6] = *b"skein\x0c";
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(600);
 
-/// A connection on which the other machine acknowledges nothing for this long is dropped and dialled anew, which
-/// mends a partition much sooner than TCP's own retries would.
-const SILENCE: Duration = Duration::from_secs(2);
+/// A connection whose data stays unacknowledged for this long is dropped and dialled again. That recovers from a
+/// partition much sooner than TCP's own retransmissions would.
+const UNACKED_TIMEOUT: Duration = Duration::from_secs(2);
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -42,11 +42,11 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     Messages,
-    /// The dialler wants a copy of the store, if that has this origin.
+    /// The dialler wants a snapshot of the store, if the store has this origin.
     Snapshot(Option<skein_protocol::Origin>),
-    /// The dashboard of the dialler is being watched.
+    /// The dialler polls this node's status, for its dashboard.
     Status,
-    /// Nothing but the greeting itself.
+    /// Only the handshake, to check liveness or to exchange memberships.
     Ping,
     /// The dialler wants a range of keys, if the store has this origin.
     Repair(skein_protocol::Origin),
@@ -61,7 +61,7 @@ pub(crate) struct Hello {
     shape: (usize, usize),
     pub from: NodeId,
     to: NodeId,
-    /// Of the dialler, and of the server that it wants.
+    /// The generations of the dialler and of the server that it wants.
     generations: (Generation, Generation),
     pub purpose: Purpose,
 }
@@ -141,7 +141,7 @@ impl Connector {
             };
             send(&mut stream, &[&MAGIC[..], &line(&hello), &self.encode_successors()].concat()).await?;
             let why = read_line(&mut stream).await?;
-            // Whoever does not know this node tells it nothing, and hangs up.
+            // A node of another cluster or config closes the connection without sending its membership.
             let successors =
                 read_frame(&mut stream).await.map(|successors| self.learn_successors(&successors));
             match why.as_slice() {
@@ -165,7 +165,7 @@ impl Connector {
         hello.generations.0 < self.membership.config_of(hello.from).generation
     }
 
-    /// A node that is cut off, as an injected fault, still connects. But it neither gives nor gets news.
+    /// During an injected partition a node still connects, but neither sends nor learns replacements.
     fn encode_successors(&self) -> Vec<u8> {
         frame(if self.is_cut() { String::new() } else { self.membership.successors() }.as_bytes())
     }
@@ -183,7 +183,7 @@ impl Connector {
             tracing::info!(successor = id, address = %peer, "a server has been replaced");
             self.links.post(LinkTask::Replaced(node));
         }
-        // A peer may have heard it already and then lost its disk, and a successor tells each node only once.
+        // A peer may have learned it and then lost its disk, and a successor announces itself to each node only once.
         self.announce(|other| other.shard == self.membership.me.shard);
     }
 
@@ -225,7 +225,7 @@ impl Connector {
         successors: &[u8],
         mut stream: Stream,
     ) -> io::Result<(Hello, Stream)> {
-        // A server that has been replaced may be in other hands, and could name successors to every node.
+        // A replaced server is no longer trusted, and must not be able to name successors.
         if !self.is_replaced(&hello) {
             self.learn_successors(successors);
         }
@@ -266,13 +266,14 @@ fn identity(node: NodeId, generation: Generation) -> PeerIdentity {
     PeerIdentity { shard: node.shard, replica: node.replica, generation }
 }
 
-/// Takes a connection off the runtime, for a thread that does its own I/O.
+/// Detaches a connection from the tokio runtime, for a thread that does its own I/O.
 pub(crate) fn ready(stream: Stream) -> io::Result<Channel> {
     let channel = Channel::detach(stream)?;
     let socket = SockRef::from(&channel.tcp);
-    socket
-        .set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(SILENCE))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(UNACKED_TIMEOUT),
+    )?;
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(SILENCE))?;
+    socket.set_tcp_user_timeout(Some(UNACKED_TIMEOUT))?;
     Ok(channel)
 }

@@ -1,6 +1,7 @@
-//! The delay that stands in for a network when all nodes share a machine.
+//! The injected delay, which simulates a network when all nodes share a machine.
 //!
-//! Nothing else in a node may read that setting. Timers follow the round trips that are measured, as they must on a real network.
+//! Nothing else in a node may depend on that setting. Timers follow measured round trips, as they must on a real
+//! network.
 
 use std::collections::VecDeque;
 use std::time::Duration;

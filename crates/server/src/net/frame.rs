@@ -1,4 +1,4 @@
-//! Messages on the wire. A frame is all that one node had for another in one turn:
+//! The wire format of peer messages. A frame holds all the messages that one node sends to another at once:
 //!
 //! ```text
 //! length: u32 | CRC-32 of the rest: u32 | message | message | …
@@ -10,7 +10,7 @@ use skein_protocol::Message;
 
 const HEADER_BYTES: usize = 8;
 
-/// Far more than the limits on transactions lead to.
+/// Far larger than any frame that the limits on transactions allow.
 const MAX_FRAME_BYTES: usize = 1 << 30;
 
 /// A buffer that has grown past this is not kept for the next frame.
@@ -32,7 +32,7 @@ impl Framer {
         postcard::to_io(message, &mut self.0).expect("messages can be encoded");
     }
 
-    /// Shows the finished frame, which is empty if there were no messages, and starts the next.
+    /// Passes the finished frame to `take`, and starts the next. The frame is empty if there were no messages.
     pub fn finish<T>(&mut self, take: impl FnOnce(&[u8]) -> T) -> T {
         if let Some((header, body)) = self.0.split_first_chunk_mut::<HEADER_BYTES>() {
             header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
@@ -45,12 +45,12 @@ impl Framer {
     }
 }
 
-/// The start of a frame whose end has not come yet.
+/// Buffers a partly received frame.
 #[derive(Default)]
 pub(super) struct Deframer(Vec<u8>);
 
 impl Deframer {
-    /// Takes bytes from the stream, and gives up every message that they complete.
+    /// Takes bytes from the stream, and delivers the messages of every frame that they complete.
     pub fn receive(&mut self, bytes: &[u8], deliver: impl FnMut(Message)) -> io::Result<()> {
         if self.0.is_empty() {
             self.0.extend_from_slice(decode(bytes, deliver)?);

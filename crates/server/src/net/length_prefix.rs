@@ -1,4 +1,4 @@
-//! Strings of bytes with their lengths in front, for what nodes say to each other outside the protocol.
+//! Length-prefixed byte strings, for the handshake and for status queries between nodes.
 
 use std::io::{self, ErrorKind};
 

@@ -6,11 +6,11 @@ use skein_trust::Channel;
 /// Something for the links to do.
 pub(crate) enum LinkTask {
     Send(NodeId, Message),
-    /// Connections are rare, and boxed so that the tasks in between stay small.
+    /// The connections are boxed to keep the frequent `Send` tasks small.
     Accepted(NodeId, Box<Channel>),
     Dialled(NodeId, Option<Box<Channel>>),
     BulkAccepted(NodeId, Box<Channel>),
     BulkDialled(NodeId, Option<Box<Channel>>),
-    /// Another server has taken this place, so connections with it are to the wrong one.
+    /// This server has been replaced, so all connections with it must be closed.
     Replaced(NodeId),
 }

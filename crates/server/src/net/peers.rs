@@ -1,11 +1,11 @@
 //! Links to other nodes. One is opened when there is something to send, and then serves both directions.
 //!
-//! A link promises nothing: the protocol copes with loss. So when a peer is slow, its messages are dropped rather
+//! Delivery is best effort, since the protocol copes with loss. So when a peer is slow, its messages are dropped rather
 //! than queued without bound.
 //!
-//! Large requests and answers take a second, one-way connection, the **bulk link**, so that heartbeats and small requests do
-//! not wait behind them. It is dialled when the first is sent. While it is not up they take the first, and its failure
-//! says nothing about the peer.
+//! Large requests and answers take a second, one-way connection, the **bulk link**, so that heartbeats and small
+//! requests do not wait behind them. It is dialled when the first large message is sent. Until it is up they take the
+//! main link, and its failure does not count as losing the peer.
 
 use std::io;
 use std::sync::Arc;
@@ -24,23 +24,24 @@ use crate::clock;
 use crate::stats::PeerTraffic;
 use crate::worker::Token;
 
-/// The most that waits for one peer.
+/// The most bytes that are queued for one connection.
 const BACKLOG_BYTES: usize = 32 << 20;
 
 /// A request or an answer larger than this takes the bulk link.
 const BULK_BYTES: u64 = 8 << 10;
 
-/// The most messages that wait for a dial.
+/// The most messages that are queued while a link is being dialled.
 const DIALLING_MESSAGES: usize = 4096;
 
-/// A link is read up to this often in one turn, until a frame is complete. With one read, a frame of megabytes would take
-/// dozens of turns, and so would the heartbeats behind it.
+/// A link is read up to this many times in one turn, to complete a frame. With one read per turn, a frame of megabytes
+/// would take dozens of turns, and so would the heartbeats behind it.
 const READS_PER_FRAME: usize = 32;
 
-/// And for this long, however small its frames. A backlog had better wait in the replica, where sparse requests can pass it.
+/// The time limit for reading one link in a turn, once it has yielded a message. It is generous because a backlog is
+/// better kept in the replica, where small requests can overtake it.
 const LINK_READING_US: u64 = 1_000;
 
-/// After this long the other links are read only once, for all of them may have large frames. They take turns to go first.
+/// After this much reading in a turn, each remaining link is read only once. The link that goes first rotates.
 const TURN_READING_US: u64 = 5_000;
 
 const REDIAL_US: u64 = 20_000;
@@ -54,7 +55,7 @@ pub(crate) struct Peers {
     readable: Vec<usize>,
     writable: Vec<usize>,
     delayed: DelayLine<(usize, u64, Vec<u8>)>,
-    /// Messages that never left, and peers that are gone.
+    /// Messages that could not be sent, and peers whose link has closed, until they are reported.
     unsent: Vec<(NodeId, Message)>,
     lost: Vec<NodeId>,
     buffer: Box<[u8]>,
@@ -64,7 +65,7 @@ pub(crate) struct Peers {
 /// What has happened on the link with a peer.
 pub(crate) enum PeerEvent {
     Message(Message),
-    /// A message for it never left.
+    /// A message for the peer was certainly not sent.
     Unsent(Message),
     Lost,
 }
@@ -193,7 +194,7 @@ impl Peers {
 
     fn adopt(&mut self, peer: NodeId, stream: Channel, dialled: bool) {
         let Some(key) = self.register(peer, stream, dialled, false) else { return };
-        // If both sides dialled, both settle on the lower one's connection. Otherwise the newest is the best.
+        // If both sides dialled, both use the connection that the lower id dialled. Otherwise the newest wins.
         if let Some(&Link::Up(old)) = self.links.get(&peer)
             && self.connections[old].dialled != dialled
             && dialled != (self.connector.membership.me < peer)
@@ -217,7 +218,8 @@ impl Peers {
                 let Connection { socket, framer, is_bulk, .. } = &mut self.connections[key];
                 if socket.backlog_bytes() + framer.len() > BACKLOG_BYTES {
                     self.traffic.dropped += 1;
-                    // An unsent message puts its peer in doubt, for small requests too. So a large one just counts as lost.
+                    // Reporting a message as unsent makes the replica suspect the peer, which would hurt small requests
+                    // too. So a bulk message is dropped silently.
                     return self.unsent.extend((!*is_bulk).then_some((to, message)));
                 }
                 if framer.len() == 0 {
@@ -259,7 +261,7 @@ impl Peers {
         None
     }
 
-    /// Reads the links that are ready, and tells of all that has happened on them.
+    /// Reads the links that are ready, and reports every event.
     pub fn receive(&mut self, mut tell: impl FnMut(NodeId, PeerEvent)) {
         let (mut readable, mut began_us) = (std::mem::take(&mut self.readable), None);
         let turned = readable.len().min(1);
@@ -306,7 +308,7 @@ impl Peers {
             .for_each(|peer| tell(peer, PeerEvent::Lost));
     }
 
-    /// Writes what has gathered, and returns when there is next something to do.
+    /// Writes the queued messages, and returns when it next has work.
     pub fn flush(&mut self, now_us: u64) -> u64 {
         while let Some((key, serial, frame)) = self.delayed.pop(now_us) {
             let Some(Connection { socket, .. }) = self.connections.get_mut(key) else { continue };
@@ -359,7 +361,7 @@ async fn dial(
     {
         let config = connector.membership.config_of(peer);
         tracing::warn!(peer = config.id, address = %config.peer, "was turned away: {error}");
-        // Asking again soon would only fill the log.
+        // Retrying at once would only fill the log.
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
     connector.links.post(done(peer, result.ok().map(Box::new)));

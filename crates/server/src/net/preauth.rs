@@ -1,7 +1,7 @@
-//! Where connections wait until it is known whose they are.
+//! The pre-auth queue: accepted connections that have not authenticated yet.
 //!
-//! Anybody can open a connection and then say nothing. So a pre-auth queue has few slots, and when they are all taken the
-//! guest who has sat longest is shown out. Turning newcomers away instead would let idle strangers shut the port.
+//! Anybody can open a connection and then send nothing. So the queue is bounded, and when it is full its oldest
+//! connection is dropped. Rejecting new connections instead would let idle ones block the port.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -15,17 +15,17 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-/// How long a connection has for each step towards showing whose it is: the TLS handshake, then the password.
+/// The time limit for each step of authentication: the TLS handshake, then the password.
 pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How many connections to one port may be at each of those steps.
 pub(crate) const MAX_UNAUTHENTICATED: usize = 1024;
 
-/// Nobody is shown out sooner, so a rush of honest clients waits in the kernel's queue and harms no one. It is short,
-/// because behind idle strangers that queue moves only by one queue length in this time.
+/// No connection is dropped before this age, so a burst of real clients just waits in the kernel's accept queue. It is
+/// short because behind idle connections only [`MAX_UNAUTHENTICATED`] are accepted in each such period.
 const GRACE: Duration = Duration::from_millis(250);
 
-/// Once the kernel's queue has not been empty for this long, a connection in it that is already closed has timed out, and is
+/// If the accept queue has not been empty for this long, a connection that is already closed has timed out, and is
 /// dropped unread. Running such requests would keep the queue long, so that the clients behind them timed out too.
 const STANDING_QUEUE: Duration = Duration::from_millis(500);
 
@@ -34,7 +34,7 @@ const CLOSED: PollFlags = PollFlags::RDHUP;
 #[cfg(not(target_os = "linux"))]
 const CLOSED: PollFlags = PollFlags::HUP;
 
-/// How the first record of TLS begins.
+/// The first byte of a TLS handshake record.
 const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Runs `attend` for every connection to `listener`.
@@ -45,7 +45,8 @@ where
     let mut pending = VecDeque::<(Instant, AbortHandle)>::new();
     let mut empty_at = Instant::now();
     loop {
-        // Waking now and then is what tells an idle port from a process that stood still.
+        // The timeout refreshes `empty_at` on an idle port, so that only a real backlog or a paused process counts as
+        // stale.
         let tcp = timeout(STANDING_QUEUE / 2, accept(&listener)).await;
         let is_stale = empty_at.elapsed() > STANDING_QUEUE;
         if !is_ready(&listener, PollFlags::IN) {
@@ -82,8 +83,8 @@ async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
-/// Encrypts the connection if the node is locked. A caller that does not speak TLS gets `rejection`, which is to say so
-/// in a way that it can show to a person.
+/// Runs the TLS handshake if the node has keys. A client that does not speak TLS is sent `rejection`, an error message
+/// in its own protocol.
 pub(crate) async fn secure(
     keys: Option<&Keys>,
     port: Port,

@@ -1,4 +1,4 @@
-//! A non-blocking TCP stream, encrypted or not, that knows what the poller has said of it.
+//! A non-blocking TCP stream, with or without TLS, that remembers its readiness for an edge-triggered poller.
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -14,14 +14,14 @@ pub(crate) const READ_BYTES: usize = 256 << 10;
 pub(crate) struct Socket {
     stream: mio::net::TcpStream,
     cipher: Option<TlsSession>,
-    /// Tells this socket from a later one that has the same key.
+    /// Distinguishes this socket from a later one that reuses its slab key.
     pub serial: u64,
     pub readable: bool,
-    /// The other side has closed, which a short read does not reveal and the poller will not say again.
+    /// The other side has closed. A short read does not reveal that, and the poller reports it only once.
     hung_up: bool,
-    /// What the kernel would not take yet.
+    /// Output that did not fit into the kernel's buffer.
     unsent: BytesMut,
-    /// What the kernel has taken so far.
+    /// The total bytes written to the kernel.
     pub sent_bytes: u64,
     /// Bytes for this socket that the injected delay still holds.
     pub delayed_bytes: usize,
@@ -88,7 +88,7 @@ impl Socket {
             Err(error) if error.kind() == ErrorKind::WouldBlock => (start, false),
             Err(error) => return Err(error),
         };
-        // A short read has emptied the socket, which saves the call that would only say so.
+        // A short read means that the socket is empty, which saves a second system call.
         let more = end == buffer.len() || (self.hung_up && end > start);
         let mut count = end;
         if let Some(cipher) = &mut self.cipher {
@@ -100,7 +100,7 @@ impl Socket {
         Ok((count > 0 || !ended).then_some(&buffer[..count]))
     }
 
-    /// Writes what is left from before and then `bytes`, and keeps whatever the kernel does not take.
+    /// Writes the buffered output and then `bytes`, and buffers whatever does not fit.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         match &mut self.cipher {
             None if self.unsent.is_empty() => {
@@ -129,7 +129,7 @@ impl Socket {
 }
 
 impl Drop for Socket {
-    /// Without this courtesy, TLS libraries take a close for an attack. It is no harm if it fails.
+    /// Sends TLS's `close_notify`, without which clients report a truncation attack. A failure is harmless.
     fn drop(&mut self) {
         if let Some(cipher) = self.cipher.as_mut().filter(|_| self.unsent.is_empty()) {
             let _ = cipher.close(&mut self.stream);

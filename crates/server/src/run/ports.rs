@@ -1,4 +1,4 @@
-//! Listening for clients and peers, and handing each connection to whoever it is for.
+//! Listens for clients and peers, and hands each connection to the thread that serves it.
 
 use std::io;
 use std::sync::Arc;
@@ -19,10 +19,10 @@ use crate::monitoring::{Observer, overview};
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
 use crate::net::{LinkTask, preauth};
 
-/// Fails if another process answers as this node at its peer address, which this one must not be listening on yet.
+/// Fails if another process answers as this node at its peer address. Call it before listening on that address.
 ///
-/// A node listens on every interface, so it also starts on the wrong host. To its peers it is then the same node with an empty
-/// disk. That is safe, but they would shut out the first process, which is the one that clients can reach.
+/// A node listens on every interface, so it also starts on the wrong host. Its peers then see the same node with an
+/// empty disk. That is safe, but they would ignore the first process, which is the one that clients can reach.
 pub(super) async fn check_not_running(connector: &Arc<Connector>) -> Result<(), Error> {
     let (me, own) = (connector.membership.me, connector.membership.own());
     match connector.open(me, Purpose::Ping).await {
@@ -77,7 +77,7 @@ async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observe
             skein_disk::serve(disk.clone(), reader, hello.from, transfer, stream)
         };
         match hello.purpose {
-            // The news may have come while the answer was being sent.
+            // The replacement may have become known while the handshake's reply was being sent.
             _ if connector.is_replaced(&hello) => {}
             Purpose::Messages => {
                 connector.links.post(LinkTask::Accepted(hello.from, Box::new(ready(stream)?)))
@@ -93,6 +93,6 @@ async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observe
         io::Result::Ok(())
     };
     if let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, admit).await {
-        tracing::debug!("a connection to the peer port came to nothing: {error}");
+        tracing::debug!("a handshake on the peer port failed: {error}");
     }
 }

@@ -1,8 +1,8 @@
-//! Stopping a node so that its clients hardly notice.
+//! Graceful shutdown.
 //!
-//! It first passes on the lead, and goes on serving as any follower would. Then it lets its clients go: each as soon
-//! as it is between two pieces of work, and those that never are once they have had time to move by themselves. Every
-//! request that was read gets its answer, unless that takes so long that a shard must be down.
+//! A leader first transfers its leadership, and keeps serving as a follower. Then the node closes each client
+//! connection when it is idle. After a grace period it stops reading from the others, and closes them once they have
+//! their replies. So every request that was read is answered, unless a shard is down.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,14 +16,14 @@ use crate::frontend::Closing;
 use crate::monitoring::Observer;
 use crate::replica_handle::Mail;
 
-/// How long a leader stays on after handing over, besides four round trips. It votes for its transferee, and Skein's own
-/// client notices within half of this that it no longer leads.
+/// How long a leader keeps running after it starts the transfer, in addition to four round trips. It must vote for the
+/// transferee, and Skein's own client needs half of this time to notice the new leader.
 const HANDOVER: Duration = Duration::from_millis(100);
 
 const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
-/// Waits for a signal, and then ends the node. `accepting` is the task that lets clients in.
+/// Waits for a signal, and then ends the node. `accepting` is the task that accepts clients.
 pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], accepting: JoinHandle<()>) {
     signalled(&mut signals).await;
     wind_down(&node, accepting).await;
@@ -65,12 +65,12 @@ async fn wind_down(node: &Observer, accepting: JoinHandle<()>) {
     if leads && node.membership.config.replicas() > 1 {
         sleep(HANDOVER + Duration::from_micros(4 * node.stats.round_trip_us())).await;
     }
-    // Not sooner, for until now clients may have had no chance to hear that another leads.
+    // Keep accepting until here, because clients may not have learned of the new leader before.
     accepting.abort();
     let connections = || node.frontends.connections();
-    for (closing, patience) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
+    for (closing, timeout) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
         node.frontends.close(closing);
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         while connections() > 0 && Instant::now() < deadline {
             sleep(Duration::from_millis(5)).await;
         }

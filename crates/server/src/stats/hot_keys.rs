@@ -1,6 +1,6 @@
 //! Which keys a node's clients ask for most.
 //!
-//! The frontend notes the keys of a few requests, picked at random, and nothing is counted until somebody asks.
+//! Frontends record the keys of a random sample of requests. They are counted only when an operator asks.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -20,7 +20,7 @@ const MAX_STEPS: usize = 16;
 
 const MAX_NAME_BYTES: usize = 200;
 
-/// Every key that is ever used has some chance of a sample or two.
+/// A key needs this many samples to be listed, since any key can get one or two by chance.
 const FEWEST_SIGHTINGS: u32 = 3;
 const MAX_SHOWN: usize = 100;
 
@@ -47,7 +47,7 @@ struct Sample {
     writes: bool,
 }
 
-/// Picks the requests. Even gaps would not do, for clients repeat themselves: every other request may be a read.
+/// Picks requests at random intervals. A fixed interval would be biased: a client may alternate reads and writes.
 #[derive(Default)]
 pub(crate) struct Sampler {
     skips: u32,

@@ -1,4 +1,4 @@
-//! How long requests took, from the frontend and back.
+//! A histogram of request latency, as the frontends measure it.
 
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ impl LatencyHistogram {
         bounds_s.zip(self.counts).collect()
     }
 
-    /// The wait within which this share of the requests ended, supposing each bucket to be filled evenly.
+    /// The latency at this quantile, interpolated linearly within its bucket.
     pub fn quantile_us(&self, share: f64) -> Option<u64> {
         let (mut rank, mut low_us) = (share * self.count() as f64, 0);
         for (&count, high_us) in self.counts.iter().zip(BOUNDS_US) {

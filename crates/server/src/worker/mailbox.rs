@@ -1,4 +1,4 @@
-//! How other threads reach one that waits on a poller.
+//! Channels that wake a thread which waits on a poller.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -18,7 +18,7 @@ pub(crate) struct Inbox<M> {
     notifier: Arc<Notifier>,
 }
 
-/// Says that a mailbox has news. It takes a system call only if the owner is asleep, which a busy one seldom is.
+/// Signals that a mailbox has mail. That takes a system call only if the owner is asleep, which a busy one seldom is.
 struct Notifier {
     notified: AtomicBool,
     parker: Arc<Parker>,
@@ -36,9 +36,10 @@ impl Parker {
         Ok(Arc::new(Self { asleep: false.into(), waker }))
     }
 
-    /// Calls `sleep`, and tells it whether there is news already. Any that comes later wakes the poller.
+    /// Calls `sleep`, and tells it whether there is mail already. Mail that comes later wakes the poller.
     pub fn sleep<T>(&self, has_mail: impl FnOnce() -> bool, sleep: impl FnOnce(bool) -> T) -> T {
-        // A sender rings and then looks here; the owner writes here and then listens. So one of them sees the other.
+        // A sender sets `notified` and then reads `asleep`, and the owner does the reverse. So at least one of them
+        // sees the other's write.
         self.asleep.store(true, SeqCst);
         let woken = sleep(has_mail());
         self.asleep.store(false, SeqCst);
@@ -78,7 +79,7 @@ impl<M> Mailbox<M> {
 }
 
 impl<M> Inbox<M> {
-    /// Whether the notifier has notified since the mail was last taken.
+    /// Whether there has been a notification since the last [`take`](Self::take).
     pub fn has_mail(&self) -> bool {
         self.notifier.notified.load(SeqCst)
     }
