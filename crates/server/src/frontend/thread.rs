@@ -60,7 +60,7 @@ impl Worker for Frontend {
 
     /// A flood keeps every frontend busy, if only with refusing it. That must not take the event loop's core, or the log's.
     fn on_start(&self) {
-        if self.number >= FLOOD_FRONTEND {
+        if self.number >= FLOOD_FRONTEND && knob!("FRONT").is_none() {
             lower_priority();
         }
     }
@@ -112,7 +112,13 @@ impl Frontend {
             self.handles.frontends.on_over_budget(self.number);
         }
         // Its load would not show a flood where cores are short, which is when the event loop can least spare the time.
-        if self.clients.is_flooded_since(now_us) {
+        if let Some(threads) = knob!("FRONT") {
+            if self.number == 0 && threads > 0 {
+                for key in self.clients.pick(100) {
+                    self.hand_over(&[key], 1 + (self.clients.report(0).traffic.moved % threads) as usize);
+                }
+            }
+        } else if self.clients.is_flooded_since(now_us) {
             self.part_from_flood();
         }
         if now_us >= self.weighed_us + WEIGHING_US {
@@ -186,7 +192,9 @@ impl Frontend {
 
         let mut loads_percent = self.handles.frontends.loads_percent();
         loads_percent[self.number] = self.load_percent;
-        if let Some(balance::Move { to, percent }) = balance::plan(self.number, is_flooded, &loads_percent) {
+        if let Some(balance::Move { to, percent }) =
+            balance::plan(self.number, is_flooded, &loads_percent).filter(|_| knob!("FRONT").is_none())
+        {
             self.hand_over(&self.clients.pick(percent), to);
         }
         self.clients.forget_recent_work();

@@ -103,7 +103,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let accepting = tokio::spawn(ports::accept_clients(clients, keys.clone(), host.frontends.clone()));
     tokio::spawn(monitor::run(observer.clone(), reader.clone(), folder, dir.quarantine()));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
-    if machine.has_spare_cores {
+    if machine.has_spare_cores && knob!("IRQ") != Some(0) {
         tokio::spawn(interrupts::watch(mailbox));
     }
     tokio::spawn(http::serve(observer.clone(), keys, http));
@@ -167,7 +167,7 @@ fn start_event_loop(
     let batching_delay = Arc::new(BatchingDelay::new(machine.is_crowded));
     let spawner = Spawner { batching_delay, shutdown: shutdown.clone() };
     let prefetcher = disk.start_prefetcher()?;
-    let link_spawner = machine.has_spare_cores.then(|| spawner.clone());
+    let link_spawner = (machine.has_spare_cores && knob!("LEND") != Some(0)).then(|| spawner.clone());
     let links =
         Links::new(connector.clone(), link_inbox, prefetcher.clone(), link_spawner, poller.registry()?)?;
     let (membership, scripts) = (connector.membership.clone(), Default::default());

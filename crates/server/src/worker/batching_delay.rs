@@ -30,7 +30,8 @@ impl BatchingDelay {
 
     /// Fits the nap to how many requests are under way, and how long they have waited lately.
     pub fn fit(&self, requests: usize, wait_us: u64) {
-        let delay_us = (wait_us / DELAYS_PER_WAIT).min(self.longest_us);
+        let delay_us = (wait_us / knob!("NAPDIV").unwrap_or(DELAYS_PER_WAIT))
+            .min(knob!("NAP").unwrap_or(self.longest_us));
         let pays = requests >= self.least_requests && delay_us >= SHORTEST_DELAY_US;
         self.length_us.store(if pays { delay_us } else { 0 }, Relaxed);
     }
