@@ -1,16 +1,16 @@
-//! The thread that owns the replica, and the first [frontend](crate::frontend).
+//! The thread that owns the replica and the links to other nodes.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_disk::{Disk, DiskState};
+use skein_disk::{Disk, DiskState, Prefetcher};
 use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Ticket};
 
 use crate::clock::{self, thread_cpu_us};
 use crate::error::Error;
 use crate::frontend::{Frontend, Frontends};
 use crate::net::connector::{Connector, Purpose};
-use crate::net::{LinkTask, Links, PeerEvent};
+use crate::net::{LinkTask, PeerEvent, Peers};
 use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::shutdown::Shutdown;
 use crate::stats::{LoopStats, Stats};
@@ -35,16 +35,24 @@ pub(crate) struct Handles {
     pub connector: Arc<Connector>,
     pub stats: Arc<Stats>,
     pub disk_state: Arc<DiskState>,
+    pub prefetcher: Prefetcher,
     pub shutdown: Shutdown,
+}
+
+/// The mail that the event loop receives.
+pub(crate) struct Inboxes {
+    pub replica: Inbox<Mail>,
+    pub links: Inbox<LinkTask>,
 }
 
 pub(crate) struct EventLoop {
     handles: Handles,
     replica: Replica,
     disk: Disk,
-    links: Links,
-    frontend: Frontend,
-    inbox: Inbox<Mail>,
+    peers: Peers,
+    inboxes: Inboxes,
+    /// Only if the node has no I/O threads.
+    frontend: Option<Frontend>,
     /// Empty between turns. It is kept to reuse its allocation.
     requests: Vec<(Ticket, Prepared)>,
     /// When the replica will know who leads each shard, if clients are waiting for that.
@@ -56,16 +64,17 @@ pub(crate) struct EventLoop {
 
 impl Worker for EventLoop {
     fn turn(&mut self, events: &mio::Events) -> u64 {
-        let mut frontend_us = self.frontend.turn(events);
+        let mut frontend_us = self.frontend.as_mut().map_or(u64::MAX, |frontend| frontend.turn(events));
         let replica_us = self.drive_replica(events);
-        if self.frontend.has_mail() {
-            frontend_us = self.frontend.serve();
+        if let Some(frontend) = self.frontend.as_mut().filter(|frontend| frontend.has_mail()) {
+            frontend_us = frontend.serve();
         }
         frontend_us.min(replica_us)
     }
 
     fn has_mail(&self) -> bool {
-        self.inbox.has_mail() || self.links.has_mail() || self.frontend.has_mail()
+        let Inboxes { replica, links } = &self.inboxes;
+        replica.has_mail() || links.has_mail() || self.frontend.as_ref().is_some_and(Frontend::has_mail)
     }
 }
 
@@ -74,33 +83,33 @@ impl EventLoop {
         handles: Handles,
         replica: Replica,
         disk: Disk,
-        links: Links,
-        frontend: Frontend,
-        inbox: Inbox<Mail>,
+        peers: Peers,
+        inboxes: Inboxes,
+        frontend: Option<Frontend>,
     ) -> Self {
-        let (requests, leaders_found_us, publish_us) = (Vec::new(), u64::MAX, 0);
+        let (requests, leaders_found_us, publish_us, cpu_read) = (Vec::new(), u64::MAX, 0, (0, 0));
         Self {
             handles,
             replica,
             disk,
-            links,
+            peers,
+            inboxes,
             frontend,
-            inbox,
             requests,
             leaders_found_us,
             publish_us,
-            cpu_read: (0, 0),
+            cpu_read,
         }
     }
 
     /// Gives the replica its input, lets it work, and carries out its effects. Returns when to do so again.
     fn drive_replica(&mut self, events: &mio::Events) -> u64 {
         let now_us = clock::monotonic_us();
-        for mail in self.inbox.take() {
+        for mail in self.inboxes.replica.take() {
             self.open(mail);
         }
         self.replica.handle_applied(self.disk.applied());
-        self.hear_peers(events);
+        self.hear_peers(events, now_us);
         let requests = &mut self.requests;
         self.handles.replica.admission.lock().take(
             now_us,
@@ -114,7 +123,7 @@ impl EventLoop {
         self.carry_out_effects(now_us);
 
         let now_us = clock::monotonic_us();
-        let peers_us = self.links.flush(self.frontend.load_percent(), now_us);
+        let peers_us = self.peers.flush(now_us);
         self.publish(now_us);
         let mut store_us = u64::MAX;
         if self.replica.awaits_store() {
@@ -139,10 +148,18 @@ impl EventLoop {
         }
     }
 
-    fn hear_peers(&mut self, events: &mio::Events) {
-        let replica = &mut self.replica;
-        self.links.receive(events, |peer, news| match news {
-            PeerEvent::Message(message) => replica.handle_message(peer, message),
+    fn hear_peers(&mut self, events: &mio::Events, now_us: u64) {
+        let Self { replica, peers, inboxes, handles, .. } = self;
+        inboxes.links.take().into_iter().for_each(|task| peers.run(task, now_us));
+        peers.on_ready(events);
+        let mut read_bytes = 0;
+        peers.receive(|peer, event| match event {
+            // A request whose keys are not in memory comes back later, as a disk event.
+            PeerEvent::Message(message) => {
+                if let Some(message) = handles.prefetcher.pass_message(peer, message, &mut read_bytes) {
+                    replica.handle_message(peer, message);
+                }
+            }
             PeerEvent::Unsent(message) => replica.handle_unsent(peer, message),
             PeerEvent::Lost => replica.handle_peer_lost(peer),
         });
@@ -157,7 +174,7 @@ impl EventLoop {
             let readings = LoopStats::take(
                 &self.replica,
                 self.handles.connector.membership.config.slot_map().shards(),
-                self.links.traffic(),
+                self.peers.traffic(),
             );
             *self.handles.stats.loop_stats.lock() = readings;
         }
@@ -179,7 +196,6 @@ impl EventLoop {
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
-            Mail::AvoidCores(cores) => crate::interrupts::avoid(&cores),
             Mail::Leave => self.replica.leave(),
         }
     }
@@ -188,7 +204,7 @@ impl EventLoop {
         let (membership, mut replies) = (&self.handles.connector.membership, Vec::new());
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Send(to, message) => self.links.run(LinkTask::Send(to, message), now_us),
+                Effect::Send(to, message) => self.peers.run(LinkTask::Send(to, message), now_us),
                 Effect::CheckAlive { peer, asked_us } => {
                     let Handles { connector, replica, .. } = &self.handles;
                     connector.runtime.spawn(check_alive(

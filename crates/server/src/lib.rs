@@ -31,8 +31,6 @@ mod event_loop;
 mod folder;
 mod frontend;
 mod http;
-mod interrupts;
-mod machine;
 mod membership;
 mod monitoring;
 mod net;

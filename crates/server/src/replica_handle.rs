@@ -39,8 +39,6 @@ pub(crate) enum Mail {
         patience_us: u64,
         reply: oneshot::Sender<Inspection>,
     },
-    /// These cores are kept busy by interrupts.
-    AvoidCores(Vec<usize>),
     /// The node is about to stop.
     Leave,
 }

@@ -5,9 +5,8 @@ use skein_protocol::{Limits, NodeId, Settings};
 
 use crate::clock::rough_thread_cpu_us;
 use crate::config::Config;
-use crate::machine::Machine;
 
-pub(crate) fn settings(me: NodeId, config: &Config, machine: Machine) -> Settings {
+pub(crate) fn settings(me: NodeId, config: &Config) -> Settings {
     // The retained log and the store's unflushed writes are both held in memory.
     let (memory_bytes, usual) = (config.memory.as_u64(), Limits::default());
     let limits = Limits {
@@ -17,7 +16,7 @@ pub(crate) fn settings(me: NodeId, config: &Config, machine: Machine) -> Setting
     };
     let usual = Settings::new(config.slot_map(), config.replicas() as u8);
     Settings {
-        timing: if machine.has_own_cores { usual.timing.with_own_cores() } else { usual.timing },
+        timing: if config.one_machine { usual.timing } else { usual.timing.with_own_cores() },
         generation: config.node(me).generation,
         order: config.delivery,
         limits,

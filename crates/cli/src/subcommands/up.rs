@@ -36,6 +36,9 @@ pub struct Args {
     /// Each node's budget for caches [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// Each node's threads for client connections [default: 2, or 0 with more shards than cores]
+    #[arg(long, value_name = "N")]
+    io_threads: Option<usize>,
     /// Require TLS and passwords, as a real deployment does. The keys and credentials are put in the folder
     #[arg(long)]
     locked: bool,
@@ -45,10 +48,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, shards, replicas, port, delay, keep_tokens, delivery, memory, locked, detach } = args;
+    let Args {
+        dir,
+        shards,
+        replicas,
+        port,
+        delay,
+        keep_tokens,
+        delivery,
+        memory,
+        io_threads,
+        locked,
+        detach,
+    } = args;
     let interrupt = Interrupt::catch()?;
     let started = Instant::now();
-    let spec = Spec { shards, replicas, port, delay, keep_tokens, delivery, memory, locked };
+    let spec = Spec { shards, replicas, port, delay, keep_tokens, delivery, memory, io_threads, locked };
     let cluster = LocalCluster::create(&dir, &spec)?;
     // Nodes that were running before this command are not its to take down if it fails.
     let mut guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };

@@ -9,6 +9,9 @@ use crate::{Error, addresses};
 
 const MAX_NODES: usize = 1000;
 
+/// A cluster of this size has the default I/O threads on any machine, so that it behaves like a real deployment.
+const FEW_SHARDS: usize = 8;
+
 /// What a local cluster should be like. What is left out takes its default in a new cluster, and stays as it
 /// was in an existing one.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +30,8 @@ pub struct Spec {
     pub delivery: Option<Order>,
     /// See [`Config::memory`].
     pub memory: Option<ByteSize>,
+    /// See [`Config::io_threads`]. A new cluster gets none if its leaders alone outnumber the cores.
+    pub io_threads: Option<usize>,
     /// Whether to give it certificates and users, as a real deployment has. It keeps them for good.
     pub locked: bool,
 }
@@ -36,7 +41,11 @@ impl Spec {
         let (shards, replicas) = (self.shards.unwrap_or(3), self.replicas.unwrap_or(3));
         let shards = lay_out(shards.into(), replicas.into(), self.port.unwrap_or(6379))?;
         let mut config = Config::new(ClusterId(fastrand::u64(..)), shards);
-        config.fault_injection = true;
+        (config.fault_injection, config.one_machine) = (true, true);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        if config.shards.len() > cores.max(FEW_SHARDS) {
+            config.io_threads = 0;
+        }
         config.keep_tokens = self.keep_tokens.unwrap_or(config.keep_tokens);
         self.with_settings(config)
     }
@@ -66,6 +75,7 @@ impl Spec {
     fn with_settings(&self, mut config: Config) -> Result<Config, Error> {
         config.delay = self.delay.unwrap_or(config.delay);
         config.delivery = self.delivery.unwrap_or(config.delivery);
+        config.io_threads = self.io_threads.unwrap_or(config.io_threads);
         // The file holds a rounded size, and the same option given again must not count as a change.
         if let Some(memory) = self.memory.filter(|memory| memory.to_string() != config.memory.to_string()) {
             config.memory = memory;

@@ -4,6 +4,7 @@
 //! cluster = "9f2c41d07be35a68"   # random; nodes and data folders of another cluster are turned away
 //! keep_tokens = "1h"             # optional
 //! memory = "1GiB"                # optional, each node's budget for caches
+//! io_threads = 2                 # optional, each node's threads for client connections
 //!
 //! [[shards]]                     # shard 0; the slots are divided evenly, in this order
 //! nodes = [
@@ -50,6 +51,13 @@ pub struct Config {
     /// Each node's budget for caches.
     #[serde(default = "default_memory")]
     pub memory: ByteSize,
+    /// How many threads each node has for its clients' connections. With 0 the event loop serves them itself, which
+    /// takes fewer wake-ups, but lowers the node's peak throughput and exposes the replica to floods of requests.
+    #[serde(default = "default_io_threads")]
+    pub io_threads: usize,
+    /// Whether all nodes run on one machine. A slow leader then keeps the lead, since no other replica would be faster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub one_machine: bool,
     /// Whether a node obeys requests to cut itself off.
     #[serde(default)]
     pub fault_injection: bool,
@@ -59,6 +67,10 @@ pub struct Config {
 
 fn default_keep_tokens() -> Duration {
     Duration::from_secs(3600)
+}
+
+fn default_io_threads() -> usize {
+    2
 }
 
 fn default_memory() -> ByteSize {
@@ -127,6 +139,8 @@ impl Config {
             keep_tokens: default_keep_tokens(),
             delivery: Order::default(),
             memory: default_memory(),
+            io_threads: default_io_threads(),
+            one_machine: false,
             fault_injection: false,
             shards,
         }
@@ -160,6 +174,12 @@ impl Config {
             return out_of_range(
                 "keep_tokens",
                 "use at least 1s, and longer than any client goes on resending",
+            );
+        }
+        if self.io_threads > 64 {
+            return out_of_range(
+                "io_threads",
+                "use at most 64; one event loop seldom keeps more than 4 busy",
             );
         }
         if self.memory < ByteSize::mib(8) {

@@ -32,10 +32,7 @@ pub(super) struct Client {
     pub polling: bool,
     pub flushing: bool,
     pub is_busy: bool,
-    pub recent_work: u64,
-    /// By the frontend that it came from.
-    pub owed_replies: usize,
-    pub _seat: Arc<()>,
+    pub _counted: Arc<()>,
 }
 
 impl Client {

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use crate::net::preauth::{LOGIN_TIMEOUT, MAX_UNAUTHENTICATED};
+use crate::net::preauth::LOGIN_TIMEOUT;
 
 const LOGIN_US: u64 = LOGIN_TIMEOUT.as_micros() as u64;
 
@@ -40,14 +40,18 @@ pub(super) enum EvictionReason {
     OverMemory,
 }
 
-#[derive(Default)]
 pub(super) struct Evictor {
+    max_unauthenticated: usize,
     /// This may still count connections that have closed. Each round counts afresh.
     unauthenticated: usize,
     round_us: u64,
 }
 
 impl Evictor {
+    pub fn new(max_unauthenticated: usize) -> Self {
+        Self { max_unauthenticated, unauthenticated: 0, round_us: 0 }
+    }
+
     pub fn track(&mut self, awaits_login: bool, now_us: u64) -> Activity {
         self.unauthenticated += usize::from(awaits_login);
         Activity {
@@ -69,7 +73,7 @@ impl Evictor {
 
     /// When to make the next round.
     pub fn due_us(&self) -> u64 {
-        if self.unauthenticated > MAX_UNAUTHENTICATED { 0 } else { self.round_us }
+        if self.unauthenticated > self.max_unauthenticated { 0 } else { self.round_us }
     }
 
     /// Looks at every connection, and returns those that must now be dropped.
@@ -87,10 +91,10 @@ impl Evictor {
         drop_if(&mut all, EvictionReason::Stalled, &mut |activity| is_past(activity.progress_us, STALL_US));
 
         // Drop a quarter when over the limit, so that not every new connection triggers another round.
-        let room = if self.unauthenticated > MAX_UNAUTHENTICATED {
-            MAX_UNAUTHENTICATED * 3 / 4
+        let room = if self.unauthenticated > self.max_unauthenticated {
+            self.max_unauthenticated * 3 / 4
         } else {
-            MAX_UNAUTHENTICATED
+            self.max_unauthenticated
         };
         self.unauthenticated = 0;
         all.sort_unstable_by_key(|(_, activity)| Reverse(activity.unauthenticated_since_us));
@@ -125,6 +129,7 @@ impl EvictionReason {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::net::preauth::MAX_UNAUTHENTICATED;
 
     const IDLE: Observation = Observation { sent_bytes: 0, has_backlog: false, awaits_login: false };
 
@@ -134,7 +139,7 @@ mod tests {
 
     #[test]
     fn a_client_may_be_idle_or_slow_but_not_stop_reading() {
-        let mut evictor = Evictor::default();
+        let mut evictor = Evictor::new(MAX_UNAUTHENTICATED);
         let mut all = [(); 3].map(|()| evictor.track(false, 0));
         for now_us in [0, STALL_US - 1] {
             let [idle, slow, stalled] = &mut all;
@@ -148,7 +153,7 @@ mod tests {
 
     #[test]
     fn the_oldest_strangers_make_room_and_the_rest_go_in_time() {
-        let mut evictor = Evictor::default();
+        let mut evictor = Evictor::new(MAX_UNAUTHENTICATED);
         let mut all: Vec<_> =
             (0..MAX_UNAUTHENTICATED as u64 + 2).map(|now_us| evictor.track(true, now_us)).collect();
         evictor.observe(&mut all[0], &IDLE, 0);

@@ -1,14 +1,12 @@
-//! The threads that talk to clients.
+//! Client connections.
 //!
-//! A busy shard's limit is its leader's event loop, so all that can be done before a request reaches the replica is
-//! done here: the system calls, the parsing, fetching its keys into memory, and refusing it if there is no room.
+//! The leader's event loop limits a shard's throughput. So everything that can be done before a request reaches the
+//! replica is done here: system calls, parsing, prefetching its keys, and refusing it if there is no room.
 //!
-//! Passing a request between threads costs two wake-ups, which on a quiet node is more than all the rest. So the first
-//! frontend shares the event loop's thread. When that gets busy its connections move to a frontend with a thread of its own, and
-//! a frontend that gets busy opens yet another ([`balance`]). Connections that flood one of the first two leave
-//! it at once, and stay away.
+//! A node has [`io_threads`](crate::Config::io_threads) frontends, each on its own thread, or a single one on the event
+//! loop's thread if that is 0. Connections are assigned round-robin, and stay where they are. Within a frontend,
+//! connections that ask for much work queue apart from the others, so a flood does not hold up other [`clients`].
 
-mod balance;
 mod clients;
 mod connection;
 mod eviction;
@@ -20,6 +18,6 @@ mod slow_scripts;
 mod thread;
 
 pub(crate) use self::frontends::Frontends;
-pub(crate) use self::mail::Closing;
+pub(crate) use self::mail::{Closing, FrontendMail};
 pub(crate) use self::session_host::SessionHost;
 pub(crate) use self::thread::{Frontend, Handles};

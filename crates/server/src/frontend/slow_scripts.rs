@@ -11,8 +11,6 @@ use parking_lot::Mutex;
 use skein_commands::SlowScript;
 use skein_commands::script::ScriptHost;
 
-use crate::worker::lower_priority;
-
 /// A thread may hold a script's whole memory limit and several copies of its reply, so the number of threads follows
 /// the node's memory.
 const MEMORY_BYTES_PER_THREAD: u64 = 128 << 20;
@@ -87,5 +85,16 @@ fn work(pool: &Mutex<Pool>, host: &dyn ScriptHost) {
             script.take_permit(&permits);
             done(Some(script));
         }
+    }
+}
+
+/// Lets the node's other threads go first when cores are short. Only on Linux does a thread have a priority of its own.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+
+        // Relative to the main thread, for this one may have inherited a lowered priority.
+        let _ = getpriority_process(Some(getpid())).and_then(|nice| setpriority_process(None, nice + 10));
     }
 }

@@ -149,11 +149,6 @@ fn gauges(
         ("skein_retained_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
-        (
-            "skein_frontends",
-            "The threads that serve those connections.",
-            node.frontends.frontends_in_use() as u64,
-        ),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
     ]
 }
@@ -185,7 +180,6 @@ fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Ve
             node.disk.repair.fetched_bytes.load(Relaxed),
         ),
         ("skein_clients_dropped", "Clients that did not log in, stalled or held too much.", clients.dropped),
-        ("skein_clients_moved", "Connections handed from one thread to another.", clients.moved),
         (
             "skein_cross_shard_messages_received",
             "Messages from other shards' nodes.",

@@ -29,11 +29,6 @@ impl<T> DelayLine<T> {
         self.items.pop_front_if(|(due_us, _)| *due_us <= now_us).map(|(_, item)| item)
     }
 
-    /// Drops the items that `keep` refuses. It sees them in order.
-    pub fn retain(&mut self, mut keep: impl FnMut(&mut T) -> bool) {
-        self.items.retain_mut(|(_, item)| keep(item));
-    }
-
     /// When the next item is due.
     pub fn due_us(&self) -> u64 {
         self.items.front().map_or(u64::MAX, |(due_us, _)| *due_us)

@@ -5,11 +5,9 @@ pub(crate) mod delay;
 mod frame;
 pub(crate) mod length_prefix;
 mod link_task;
-mod links;
 mod peers;
 pub(crate) mod preauth;
 pub(crate) mod socket;
 
 pub(crate) use link_task::LinkTask;
-pub(crate) use links::Links;
-pub(crate) use peers::PeerEvent;
+pub(crate) use peers::{PeerEvent, Peers};

@@ -117,19 +117,6 @@ impl Peers {
         PeerTraffic { connections: self.connections.len(), ..self.traffic.clone() }
     }
 
-    /// Has another poller watch the connections from now on.
-    pub fn move_to(&mut self, registry: mio::Registry) {
-        let old = std::mem::replace(&mut self.registry, registry);
-        for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
-            let socket = &mut self.connections[key].socket;
-            if let Err(error) =
-                socket.leave(&old).and_then(|()| socket.join(&self.registry, Token::Peer(key)))
-            {
-                self.close(key, &error);
-            }
-        }
-    }
-
     pub fn on_ready(&mut self, events: &mio::Events) {
         for event in events {
             if let Token::Peer(key) = event.token().into() {

@@ -50,16 +50,6 @@ impl Socket {
         })
     }
 
-    /// Leaves one poller, so as to [`join`](Self::join) another.
-    pub fn leave(&mut self, registry: &mio::Registry) -> io::Result<()> {
-        registry.deregister(&mut self.stream)
-    }
-
-    /// The new poller reports whatever is ready, however long it has been.
-    pub fn join(&mut self, registry: &mio::Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.stream, token.into(), Interest::READABLE | Interest::WRITABLE)
-    }
-
     pub fn on_ready(&mut self, event: &mio::event::Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;

@@ -16,21 +16,20 @@ use self::ports::listen;
 use crate::config::Config;
 use crate::disk_host::DiskHost;
 use crate::error::Error;
-use crate::event_loop::{self, EventLoop};
+use crate::event_loop::{self, EventLoop, Inboxes};
 use crate::folder::DataFolder;
-use crate::frontend::{self, Frontend, Frontends, SessionHost};
-use crate::machine::Machine;
+use crate::frontend::{self, Frontend, FrontendMail, Frontends, SessionHost};
 use crate::membership::Membership;
 use crate::monitoring::enrollment::Enrollment;
 use crate::monitoring::{Observer, monitor};
+use crate::net::Peers;
 use crate::net::connector::Connector;
-use crate::net::{LinkTask, Links};
-use crate::replica_handle::{Mail, ReplicaHandle};
+use crate::replica_handle::ReplicaHandle;
 use crate::security::Security;
 use crate::settings::settings;
 use crate::shutdown::Shutdown;
-use crate::worker::{BatchingDelay, Inbox, Poller, Spawner};
-use crate::{clock, http, interrupts};
+use crate::worker::{Inbox, Poller, Spawner};
+use crate::{clock, http};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
@@ -57,18 +56,20 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
     // The handles through which the threads will reach each other.
-    let (memory_bytes, machine) = (config.memory.as_u64(), Machine::of(me, &config));
+    let pollers = Pollers::new(config.io_threads)?;
+    let ((mailbox, inbox), (link_mailbox, link_inbox)) =
+        (pollers.event_loop.mailbox(), pollers.event_loop.mailbox());
+    let (frontend_mailboxes, frontend_inboxes) = pollers.of_frontends().iter().map(Poller::mailbox).unzip();
+    let frontends = Arc::new(Frontends::new(frontend_mailboxes, config.memory.as_u64()));
     let membership = Arc::new(Membership::load(me, config, dir.clone()));
     let enrollment = Enrollment::load(dir.clone());
     let (shutdown, mut ended) = Shutdown::new();
-    let poller = Poller::new()?;
-    let ((mailbox, inbox), (link_mailbox, link_inbox)) = (poller.mailbox(), poller.mailbox());
     let connector =
         Arc::new(Connector::new(membership.clone(), keys.clone(), link_mailbox, shutdown.clone()));
     let host = Arc::new(DiskHost {
         connector: connector.clone(),
         replica: Arc::new(ReplicaHandle::new(me.shard, mailbox.clone())),
-        frontends: Arc::new(Frontends::new(memory_bytes)),
+        frontends,
         stats: Arc::default(),
         state: Arc::default(),
         shutdown: shutdown.clone(),
@@ -83,16 +84,16 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
 
     let (replica, disk, reader) = tokio::select! {
         biased;
-        opened = open(&host, &dir, &folder, machine) => opened?,
+        opened = open(&host, &dir, &folder) => opened?,
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
-    let input = LoopInput { poller, inbox, link_inbox };
-    start_event_loop(&host, replica, disk, reader.clone(), keys.clone(), machine, input)?;
+    let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
+    start_threads(&host, replica, disk, reader.clone(), keys.clone(), pollers, inboxes)?;
 
     let observer = Arc::new(Observer {
         membership: membership.clone(),
         connector: connector.clone(),
-        event_loop: mailbox.clone(),
+        event_loop: mailbox,
         frontends: host.frontends.clone(),
         stats: host.stats.clone(),
         disk: host.state.clone(),
@@ -103,9 +104,6 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let accepting = tokio::spawn(ports::accept_clients(clients, keys.clone(), host.frontends.clone()));
     tokio::spawn(monitor::run(observer.clone(), reader.clone(), folder, dir.quarantine()));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
-    if machine.has_spare_cores {
-        tokio::spawn(interrupts::watch(mailbox));
-    }
     tokio::spawn(http::serve(observer.clone(), keys, http));
     if own.generation > 0 {
         connector.announce(|_| true);
@@ -123,7 +121,6 @@ async fn open(
     host: &Arc<DiskHost>,
     dir: &DataDir,
     folder: &DataFolder,
-    machine: Machine,
 ) -> Result<(Replica, Disk, Reader), Error> {
     let membership = &host.connector.membership;
     let (host, memory_bytes) = (host.clone() as Arc<dyn Host>, membership.config.memory.as_u64());
@@ -138,7 +135,7 @@ async fn open(
 
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
-    let settings = settings(membership.me, &membership.config, machine);
+    let settings = settings(membership.me, &membership.config);
     let replica = Replica::new(membership.me, settings, stored, checkpoint, nonce, clock::now());
     let path = Path::new(ForceApply::FILE);
     let force_apply = ForceApply::read(path)
@@ -147,45 +144,66 @@ async fn open(
     Ok((replica, disk, reader))
 }
 
-/// What the event loop waits on.
-struct LoopInput {
-    poller: Poller,
-    inbox: Inbox<Mail>,
-    link_inbox: Inbox<LinkTask>,
+/// One for each polling thread. They exist before their threads do, so that mailboxes can be handed out.
+struct Pollers {
+    event_loop: Poller,
+    io_threads: Vec<Poller>,
 }
 
-fn start_event_loop(
+impl Pollers {
+    fn new(io_threads: usize) -> std::io::Result<Self> {
+        let io_threads = (0..io_threads).map(|_| Poller::new()).collect::<Result<_, _>>()?;
+        Ok(Self { event_loop: Poller::new()?, io_threads })
+    }
+
+    /// The poller of each frontend.
+    fn of_frontends(&self) -> &[Poller] {
+        if self.io_threads.is_empty() { std::slice::from_ref(&self.event_loop) } else { &self.io_threads }
+    }
+}
+
+/// Starts the I/O threads and the event loop.
+fn start_threads(
     host: &DiskHost,
     replica: Replica,
     disk: Disk,
     store: Reader,
     keys: Option<Arc<Keys>>,
-    machine: Machine,
-    LoopInput { poller, inbox, link_inbox }: LoopInput,
+    pollers: Pollers,
+    (inboxes, frontend_inboxes): (Inboxes, Vec<Inbox<FrontendMail>>),
 ) -> std::io::Result<()> {
-    let DiskHost { connector, frontends, stats, shutdown, .. } = host;
-    let batching_delay = Arc::new(BatchingDelay::new(machine.is_crowded));
-    let spawner = Spawner { batching_delay, shutdown: shutdown.clone() };
+    let DiskHost { connector, stats, shutdown, .. } = host;
+    let spawner = Spawner { batching_delay: Arc::default(), shutdown: shutdown.clone() };
     let prefetcher = disk.start_prefetcher()?;
-    let link_spawner = machine.has_spare_cores.then(|| spawner.clone());
-    let links =
-        Links::new(connector.clone(), link_inbox, prefetcher.clone(), link_spawner, poller.registry()?)?;
+
     let (membership, scripts) = (connector.membership.clone(), Default::default());
     let handles = frontend::Handles {
         host: Arc::new(SessionHost { membership, keys, stats: stats.clone(), store, scripts }),
-        frontends: frontends.clone(),
+        frontends: host.frontends.clone(),
         replica: host.replica.clone(),
-        prefetcher,
-        spawner: spawner.clone(),
+        prefetcher: prefetcher.clone(),
+        batching_delay: spawner.batching_delay.clone(),
     };
-    let frontend = Frontend::first(handles, &poller)?;
+    let mut frontends = Vec::new();
+    for (number, (poller, inbox)) in pollers.of_frontends().iter().zip(frontend_inboxes).enumerate() {
+        frontends.push(Frontend::new(number, handles.clone(), poller.registry()?, inbox));
+    }
+    let mut frontends = frontends.into_iter();
+    for (number, (poller, frontend)) in pollers.io_threads.into_iter().zip(&mut frontends).enumerate() {
+        spawner.spawn(format!("frontend-{number}"), poller, frontend)?;
+    }
+
     let handles = event_loop::Handles {
         replica: host.replica.clone(),
-        frontends: frontends.clone(),
+        frontends: host.frontends.clone(),
         connector: connector.clone(),
         stats: stats.clone(),
         disk_state: host.state.clone(),
+        prefetcher,
         shutdown: shutdown.clone(),
     };
-    spawner.spawn("event-loop".into(), poller, EventLoop::new(handles, replica, disk, links, frontend, inbox))
+    let peers = Peers::new(connector.clone(), pollers.event_loop.registry()?);
+    // A frontend is left over only if there are no I/O threads.
+    let event_loop = EventLoop::new(handles, replica, disk, peers, inboxes, frontends.next());
+    spawner.spawn("event-loop".into(), pollers.event_loop, event_loop)
 }

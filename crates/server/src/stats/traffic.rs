@@ -27,8 +27,6 @@ pub(crate) struct ClientTraffic {
     pub stale_scripts: u64,
     /// Connections that did not log in, stopped reading, or held too much.
     pub dropped: u64,
-    /// Connections handed from one frontend to another.
-    pub moved: u64,
     pub latency: LatencyHistogram,
 }
 
@@ -41,7 +39,6 @@ impl std::iter::Sum for ClientTraffic {
             refused: sum.refused + more.refused,
             stale_scripts: sum.stale_scripts + more.stale_scripts,
             dropped: sum.dropped + more.dropped,
-            moved: sum.moved + more.moved,
             latency: [sum.latency, more.latency].into_iter().sum(),
         })
     }

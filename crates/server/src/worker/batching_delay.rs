@@ -1,42 +1,100 @@
-//! How long a node's threads rest between their [turns](super).
+//! The one rule by which a node's threads batch their work.
 //!
-//! A wake-up costs as much as several transactions, and more in a virtual machine. So a node with many requests under
-//! way takes a short **nap** after each turn, deaf to input, and then serves all that has gathered. A nap is a small
-//! share of what requests wait anyway, so a lone client, or a fast network, gets none.
+//! A wake-up or a packet costs as much as several transactions. So a polling thread starts a turn no sooner than the
+//! **batching delay** after it started the last one, and ignores its input meanwhile.
+//!
+//! The delay is a fixed fraction of the latency that the node's requests have anyway. That makes it self-clocking. On a
+//! fast network it is too short to apply. When the machine, the disk or the network is congested, latency rises, so
+//! batches grow and the load falls. A request passes about eight turns and waits half a delay for each, so the delay
+//! adds about a quarter of itself back to the latency from which it is computed, and cannot run away.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-/// A request meets about a dozen naps, and sleeps through half of each.
-const DELAYS_PER_WAIT: u64 = 10;
+/// The delay is the average latency divided by this.
+const DELAYS_PER_LATENCY: u64 = 16;
 
-/// A shorter nap saves nothing.
-const SHORTEST_DELAY_US: u64 = 100;
+/// A shorter sleep costs more than it saves.
+const MIN_DELAY_US: u64 = 100;
+const MAX_DELAY_US: u64 = 1_000;
 
-/// The least time from one turn's start to the next.
+/// With fewer requests in flight, there is nothing to batch.
+const MIN_REQUESTS: usize = 4;
+
+/// The moving average covers about this many requests.
+const SAMPLES: u64 = 64;
+
+#[derive(Default)]
 pub(crate) struct BatchingDelay {
-    /// With fewer requests under way than this, too little would gather in a nap.
-    least_requests: usize,
-    longest_us: u64,
-    length_us: AtomicU64,
+    requests: AtomicUsize,
+    latency_us: AtomicU64,
+}
+
+/// The requests that one thread has started and finished since it last [reported](BatchingDelay::report).
+#[derive(Default)]
+pub(crate) struct Progress {
+    started: usize,
+    finished: usize,
+    total_latency_us: u64,
+}
+
+impl Progress {
+    pub fn start(&mut self) {
+        self.started += 1;
+    }
+
+    pub fn finish(&mut self, latency_us: u64) {
+        self.finished += 1;
+        // The cap keeps a few requests that wait for a failed shard from slowing all the others.
+        self.total_latency_us += latency_us.min(MAX_DELAY_US * DELAYS_PER_LATENCY);
+    }
 }
 
 impl BatchingDelay {
-    /// On a machine with more nodes than cores, what one node spares shortens the waits at all the others.
-    pub fn new(is_crowded: bool) -> Self {
-        let (least_requests, longest_us) = if is_crowded { (4, 600) } else { (8, 300) };
-        Self { least_requests, longest_us, length_us: 0.into() }
+    pub fn report(&self, Progress { started, finished, total_latency_us }: Progress) {
+        self.requests.fetch_add(started.wrapping_sub(finished), Relaxed);
+        if finished > 0 {
+            // A race between two threads only loses a sample.
+            let old_us = self.latency_us.load(Relaxed);
+            self.latency_us
+                .store((SAMPLES * old_us + total_latency_us) / (SAMPLES + finished as u64), Relaxed);
+        }
     }
 
-    /// Fits the nap to how many requests are under way, and how long they have waited lately.
-    pub fn fit(&self, requests: usize, wait_us: u64) {
-        let delay_us = (wait_us / DELAYS_PER_WAIT).min(self.longest_us);
-        let pays = requests >= self.least_requests && delay_us >= SHORTEST_DELAY_US;
-        self.length_us.store(if pays { delay_us } else { 0 }, Relaxed);
-    }
-
-    /// 0 while none pays.
+    /// The least time from the start of one turn to the start of the next.
     pub fn length_us(&self) -> u64 {
-        self.length_us.load(Relaxed)
+        let delay_us = self.latency_us.load(Relaxed) / DELAYS_PER_LATENCY;
+        if delay_us >= MIN_DELAY_US && self.requests.load(Relaxed) >= MIN_REQUESTS { delay_us } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The delay after many requests, of which `in_flight` are always unanswered.
+    fn delay_us(in_flight: usize, latency_us: impl Fn(u64) -> u64) -> u64 {
+        let delay = BatchingDelay::default();
+        delay.report(Progress { started: in_flight, ..Progress::default() });
+        for request in 0..1_000 {
+            let mut progress = Progress::default();
+            progress.start();
+            progress.finish(latency_us(request));
+            delay.report(progress);
+        }
+        delay.length_us()
+    }
+
+    #[test]
+    fn the_delay_follows_the_latency_and_spares_lone_clients_and_fast_networks() {
+        assert!((480..=500).contains(&delay_us(50, |_| 8_000)));
+        assert!((980..=MAX_DELAY_US).contains(&delay_us(50, |_| 900_000)));
+        assert_eq!(delay_us(1, |_| 8_000), 0);
+        assert_eq!(delay_us(50, |_| 1_000), 0);
+    }
+
+    #[test]
+    fn a_few_stuck_requests_hardly_change_it() {
+        assert!(delay_us(50, |request| if request % 20 == 0 { 800_000 } else { 4_000 }) < 300);
     }
 }

@@ -1,4 +1,5 @@
-//! The life of a thread that waits on a poller: take a turn, perhaps nap, and sleep until there is input or a timer is due.
+//! Threads that wait on a poller. Each takes a turn, waits out the [batching delay](batching_delay), and then sleeps until
+//! there is input or a timer is due.
 
 mod batching_delay;
 mod mailbox;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-pub(crate) use self::batching_delay::BatchingDelay;
+pub(crate) use self::batching_delay::{BatchingDelay, Progress};
 use self::mailbox::Parker;
 pub(crate) use self::mailbox::{Inbox, Mailbox};
 pub(crate) use self::token::Token;
@@ -20,14 +21,11 @@ const SLOW_TURN_US: u64 = 15_000;
 
 /// The work of one thread.
 pub(crate) trait Worker {
-    /// Takes all input and gives out all output. Returns when it wants its next turn at the latest.
+    /// Handles all available input and writes all output. Returns the latest time for its next turn.
     fn turn(&mut self, events: &mio::Events) -> u64;
 
-    /// Whether any of its mailboxes has news.
+    /// Whether any of its mailboxes has mail.
     fn has_mail(&self) -> bool;
-
-    /// Called once, on the worker's own thread.
-    fn on_start(&self) {}
 }
 
 /// Where a thread waits for its sockets and its mail.
@@ -72,7 +70,6 @@ impl Spawner {
 
     fn run(&self, name: &str, Poller { mut poll, parker }: Poller, mut worker: impl Worker) {
         sharpen_timers();
-        worker.on_start();
         let mut events = mio::Events::with_capacity(1024);
         loop {
             let began_us = clock::monotonic_us();
@@ -127,15 +124,4 @@ fn finely(_: &mio::Poll, timeout: Duration) -> io::Result<Duration> {
 fn sharpen_timers() {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1_000));
-}
-
-/// Lets the node's other threads go first when cores are short. Only on Linux does a thread have a priority of its own.
-pub(crate) fn lower_priority() {
-    #[cfg(target_os = "linux")]
-    {
-        use rustix::process::{getpid, getpriority_process, setpriority_process};
-
-        // Relative to the main thread, for this one may have inherited a lowered priority.
-        let _ = getpriority_process(Some(getpid())).and_then(|nice| setpriority_process(None, nice + 10));
-    }
 }

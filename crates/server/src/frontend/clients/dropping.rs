@@ -24,7 +24,7 @@ impl Clients {
         if now_us >= self.evictor.due_us() {
             let all = self.clients.iter().map(|(key, client)| (key, client.activity)).collect();
             self.evictor.round(all, now_us).into_iter().for_each(|(key, reason)| self.evict(key, reason));
-            // The largest holder may have been between two frontends when they last looked.
+            // Another frontend may have reported the overrun before these clients were the largest.
             self.evict_largest();
         }
         // One look in a turn is enough to find that the largest holders are elsewhere.

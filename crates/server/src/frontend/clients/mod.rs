@@ -1,11 +1,10 @@
 //! Clients' connections: bytes to and from their [`Session`]s, and the requests and answers in them.
 
 mod dropping;
-mod moving;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -16,17 +15,18 @@ use skein_protocol::{Prepared, Ticket};
 use skein_trust::Channel;
 use slab::Slab;
 
-use super::connection::{ANSWER_FACTOR, Client, IN_TRANSIT_BYTES};
+use super::connection::{Client, IN_TRANSIT_BYTES};
 use super::eviction::Evictor;
-use super::frontends::{self, Frontends, Report};
-use super::mail::{Closing, Completion, Forwarded, Reply};
+use super::frontends::{self, Frontends};
+use super::mail::{Closing, Completion, Reply};
 use super::session_host::SessionHost;
 use crate::clock;
 use crate::net::delay::DelayLine;
+use crate::net::preauth::MAX_UNAUTHENTICATED;
 use crate::net::socket::{READ_BYTES, Socket};
 use crate::replica_handle::Mail;
 use crate::stats::ClientTraffic;
-use crate::worker::{Mailbox, Token};
+use crate::worker::{Mailbox, Progress, Token};
 
 const MAX_CLIENTS: usize = 10_000;
 
@@ -66,7 +66,7 @@ pub(super) struct Clients {
     clients: Slab<Client>,
     /// The requests that the replica has, by its ticket, and when each came.
     tickets: Slab<Pending>,
-    usual_wait_us: u64,
+    progress: Progress,
     /// Those that may have input to read or requests to make, quiet and busy; and those that may have output.
     to_poll: [VecDeque<usize>; 2],
     to_flush: Vec<usize>,
@@ -76,12 +76,6 @@ pub(super) struct Clients {
     /// Requests for the map. The first `ready_maps` can be answered, and the rest share the survey that is under way.
     map_requests: VecDeque<(ClientId, RequestId)>,
     ready_maps: usize,
-    /// Replies for connections that have moved, by frontend.
-    forwarded: HashMap<usize, Vec<Forwarded>>,
-    /// Connections that their last frontend still owes replies, by serial number: their key, and how many.
-    newcomers: HashMap<u64, (usize, usize)>,
-    /// When a turn last had as much work as one connection may ask for.
-    flooded_us: Option<u64>,
     /// Until then clients are expected to time out.
     impatient_until_us: u64,
     evictor: Evictor,
@@ -94,17 +88,11 @@ pub(super) struct Clients {
 }
 
 struct Pending {
-    destination: Destination,
+    client: ClientId,
     request_id: RequestId,
-    came_us: u64,
+    arrived_us: u64,
     /// Kept so that its memory is freed by the thread that took it, and not by the event loop.
     _transaction: Option<Prepared>,
-}
-
-#[derive(Clone, Copy)]
-enum Destination {
-    Here(ClientId),
-    Moved { frontend: usize, serial: u64 },
 }
 
 impl Clients {
@@ -118,7 +106,7 @@ impl Clients {
         Self {
             delayed_input: DelayLine::new(host.membership.config.delay),
             delayed_output: DelayLine::new(host.membership.config.delay),
-            evictor: Evictor::default(),
+            evictor: Evictor::new(MAX_UNAUTHENTICATED.div_ceil(frontends.count())),
             is_over_budget: false,
             needs_other_frontends: false,
             frontend,
@@ -128,14 +116,11 @@ impl Clients {
             registry,
             clients: Slab::new(),
             tickets: Slab::new(),
-            usual_wait_us: 0,
+            progress: Progress::default(),
             to_poll: Default::default(),
             to_flush: Vec::new(),
             map_requests: VecDeque::new(),
             ready_maps: 0,
-            forwarded: HashMap::new(),
-            newcomers: HashMap::new(),
-            flooded_us: None,
             impatient_until_us: 0,
             closing: None,
             buffer: vec![0; READ_BYTES].into(),
@@ -143,15 +128,17 @@ impl Clients {
         }
     }
 
-    pub fn report(&self, load_percent: u64) -> Report {
-        let traffic = ClientTraffic { connections: self.clients.len(), ..self.traffic };
-        Report { traffic, load_percent, requests: self.tickets.len(), usual_wait_us: self.usual_wait_us }
+    pub fn traffic(&self) -> ClientTraffic {
+        ClientTraffic { connections: self.clients.len(), ..self.traffic }
     }
 
-    pub fn adopt(&mut self, stream: Channel) {
+    pub fn take_progress(&mut self) -> Progress {
+        std::mem::take(&mut self.progress)
+    }
+
+    pub fn adopt(&mut self, stream: Channel, serial: u64) {
         let key = self.clients.vacant_key();
         self.traffic.connections_opened += 1;
-        let serial = self.traffic.connections_opened;
         let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
         if self.frontends.connections() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
@@ -171,9 +158,7 @@ impl Clients {
             polling,
             flushing,
             is_busy: false,
-            recent_work: 0,
-            owed_replies: 0,
-            _seat: self.frontends.seat(),
+            _counted: self.frontends.connection_count.clone(),
         });
         self.poll_soon(key);
     }
@@ -229,10 +214,7 @@ impl Clients {
             let host = self.host.clone();
             self.ready_maps -= 1;
             if let Some(client) = self.find(id) {
-                let before = client.session.output().len();
                 client.session.leaders_found(request_id, &*host);
-                client.recent_work +=
-                    (ANSWER_FACTOR * client.session.output().len().saturating_sub(before)) as u64;
                 self.poll_soon(id.0);
             }
         }
@@ -255,16 +237,8 @@ impl Clients {
                 let Some(key) = self.to_poll[queue].pop_front_if(|_| work_bytes < TURN_BYTES) else { break };
                 work_bytes += self.serve(key, quantum_bytes, now_us, &mut requests);
             }
-            if work_bytes >= BUSY_BYTES {
-                self.flooded_us = Some(now_us);
-            }
         }
         requests
-    }
-
-    /// Whether a turn since then has had as much work as one connection may ask for.
-    pub fn is_flooded_since(&self, since_us: u64) -> bool {
-        self.flooded_us >= Some(since_us)
     }
 
     /// Gives a connection its share of a turn, and returns the work that took.
@@ -288,7 +262,6 @@ impl Clients {
         let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);
         let client = &mut self.clients[key];
         client.is_busy = client.socket.readable || work_bytes.max(client.held_bytes()) >= QUIET_BYTES;
-        client.recent_work += work_bytes as u64;
         if budget_bytes <= 0 {
             self.poll_soon(key);
         }
@@ -334,8 +307,8 @@ impl Clients {
             self.clients[key].session.poll_request_within(&*self.host, budget_bytes)
         {
             let mut ticket = || {
-                let destination = Destination::Here(id);
-                let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
+                self.progress.start();
+                let pending = Pending { client: id, request_id, arrived_us: now_us, _transaction: None };
                 frontends::ticket(self.frontend, self.tickets.insert(pending))
             };
             match request {
@@ -351,9 +324,8 @@ impl Clients {
         if now_us < self.impatient_until_us {
             request.mark_impatient();
         }
-        if let Destination::Here(id) = self.tickets[frontends::split_ticket(ticket).1].destination
-            && let Some(client) =
-                self.find(id).filter(|client| !client.is_busy && client.session.requests() == 1)
+        let id = self.tickets[frontends::split_ticket(ticket).1].client;
+        if let Some(client) = self.find(id).filter(|client| !client.is_busy && client.session.requests() == 1)
         {
             request.mark_sparse(!client.session.has_queued_commands());
         }
@@ -368,35 +340,24 @@ impl Clients {
     }
 
     pub fn finish(&mut self, ticket: Ticket, completion: Completion, now_us: u64) {
-        let Pending { destination, request_id, came_us, .. } =
+        let Pending { client, request_id, arrived_us, .. } =
             self.tickets.remove(frontends::split_ticket(ticket).1);
+        let wait_us = now_us.saturating_sub(arrived_us);
+        self.progress.finish(wait_us);
         if let Completion::Reply(reply) = &completion {
-            self.count(reply, destination, now_us.saturating_sub(came_us), now_us);
+            self.count(reply, client, wait_us, now_us);
         }
-        match destination {
-            Destination::Here(id) => self.complete(id, request_id, completion),
-            Destination::Moved { frontend, serial } => {
-                self.forwarded.entry(frontend).or_default().push(Forwarded {
-                    serial,
-                    request_id,
-                    completion,
-                });
-            }
-        }
+        self.complete(client, request_id, completion);
     }
 
-    fn count(&mut self, reply: &Reply, destination: Destination, wait_us: u64, now_us: u64) {
+    fn count(&mut self, reply: &Reply, id: ClientId, wait_us: u64, now_us: u64) {
         match reply {
             Ok(Answer::Stale(_)) => self.traffic.stale_scripts += 1,
             Ok(_) => self.traffic.answered += 1,
             Err(_) => self.traffic.refused += 1,
         }
         self.traffic.latency.record(wait_us);
-        self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
-        if let Destination::Here(id) = destination
-            && wait_us > TIMEOUT_US
-            && self.find(id).is_none_or(|client| client.input_ended)
-        {
+        if wait_us > TIMEOUT_US && self.find(id).is_none_or(|client| client.input_ended) {
             self.impatient_until_us = now_us + TIMEOUT_MEMORY_US;
         }
     }
