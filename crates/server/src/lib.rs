@@ -23,6 +23,8 @@
 //! | `worker`, `stats`, `membership`, `folder`, `security` | Polling threads; published counters; who is in the cluster |
 //! | `shutdown`, `error`, `config`, `clock` | Basics |
 
+#[macro_use]
+mod knob;
 mod clock;
 mod config;
 mod disk_host;

@@ -15,7 +15,7 @@ pub(crate) fn settings(me: NodeId, config: &Config) -> Settings {
         ..usual
     };
     let usual = Settings::new(config.slot_map(), config.replicas() as u8);
-    Settings {
+    let mut settings = Settings {
         timing: if config.one_machine { usual.timing } else { usual.timing.with_own_cores() },
         generation: config.node(me).generation,
         order: config.delivery,
@@ -26,7 +26,12 @@ pub(crate) fn settings(me: NodeId, config: &Config) -> Settings {
         keep_tokens_ms: config.keep_tokens.as_millis() as u64,
         trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
         ..usual
-    }
+    };
+    let timing = &mut settings.timing;
+    timing.pace_us = knob!("PACE").unwrap_or(timing.pace_us);
+    timing.standby_us = knob!("STANDBY").unwrap_or(timing.standby_us);
+    timing.starved_us = knob!("STARVED").or(timing.starved_us);
+    settings
 }
 
 /// Varies a checkpoint interval by up to a quarter, depending on the node. A shard's replicas have the same log, so

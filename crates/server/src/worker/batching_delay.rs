@@ -63,7 +63,7 @@ impl BatchingDelay {
 
     /// The least time from the start of one turn to the start of the next.
     pub fn length_us(&self) -> u64 {
-        let delay_us = self.latency_us.load(Relaxed) / DELAYS_PER_LATENCY;
+        let delay_us = self.latency_us.load(Relaxed) / knob!("DIV").unwrap_or(DELAYS_PER_LATENCY);
         if delay_us >= MIN_DELAY_US && self.requests.load(Relaxed) >= MIN_REQUESTS { delay_us } else { 0 }
     }
 }

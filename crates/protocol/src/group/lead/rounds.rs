@@ -67,6 +67,9 @@ const SLOW_ROUND_TRIP_US: u64 = 5_000;
 /// every save queues. So they are at least this many saves' time apart.
 const SAVES_IN_A_REST: u64 = 3;
 
+static REST: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| std::env::var("REST").map_or(SAVES_IN_A_REST, |it| it.parse().unwrap()));
+
 pub(super) enum Round {
     /// Every replica gets it, and acks to these listeners as well.
     Quiet(Vec<NodeId>),
@@ -122,7 +125,7 @@ impl Group {
 
     pub(super) fn begin_round(&mut self, cx: &Context) -> Round {
         self.seal();
-        let rest_us = (SAVES_IN_A_REST * cx.measurements.sync_us()).min(2 * cx.timing.pace_us);
+        let rest_us = (*REST * cx.measurements.sync_us()).min(8_000);
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let leader = self.leader();
         leader.round += 1;
