@@ -125,6 +125,7 @@ impl EventLoop {
         let now_us = clock::monotonic_us();
         let peers_us = self.peers.flush(now_us);
         self.publish(now_us);
+        crate::worker::SYNC_US.store(self.replica.sync_us(), Relaxed);
         let mut store_us = u64::MAX;
         if self.replica.awaits_store() {
             self.disk.wake_applier();

@@ -282,6 +282,11 @@ impl Replica {
         &self.cx.settings
     }
 
+    /// How long a save has taken lately.
+    pub fn sync_us(&self) -> u64 {
+        self.cx.measurements.sync_us()
+    }
+
     /// Whether it leads, and serves.
     pub fn leads(&self) -> bool {
         self.scheduler.is_some()

@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 /// The delay is the average latency divided by this.
 const DELAYS_PER_LATENCY: u64 = 16;
 
+pub(crate) static SYNC_US: AtomicU64 = AtomicU64::new(0);
+
 /// A shorter sleep costs more than it saves.
 const MIN_DELAY_US: u64 = 100;
 const MAX_DELAY_US: u64 = 1_000;
@@ -64,6 +66,7 @@ impl BatchingDelay {
     /// The least time from the start of one turn to the start of the next.
     pub fn length_us(&self) -> u64 {
         let delay_us = self.latency_us.load(Relaxed) / knob!("DIV").unwrap_or(DELAYS_PER_LATENCY);
+        let delay_us = knob!("SDIV").map_or(delay_us, |div| (SYNC_US.load(Relaxed) / div).min(MAX_DELAY_US));
         if delay_us >= MIN_DELAY_US && self.requests.load(Relaxed) >= MIN_REQUESTS { delay_us } else { 0 }
     }
 }

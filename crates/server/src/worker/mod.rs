@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-pub(crate) use self::batching_delay::{BatchingDelay, Progress};
+pub(crate) use self::batching_delay::{BatchingDelay, Progress, SYNC_US};
 use self::mailbox::Parker;
 pub(crate) use self::mailbox::{Inbox, Mailbox};
 pub(crate) use self::token::Token;
