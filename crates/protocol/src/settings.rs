@@ -96,6 +96,8 @@ pub struct Timing {
     pub linger_us: u64,
     /// The heartbeat interval.
     pub heartbeat_us: u64,
+    /// The heartbeat interval of a busy shard.
+    pub busy_heartbeat_us: u64,
     /// A shard is idle once nobody has needed its leader for this long. See `group/idle.rs`.
     pub idle_after_us: u64,
     /// The heartbeat interval of an idle shard.
@@ -142,6 +144,7 @@ impl Default for Timing {
             pace_us: MS,
             linger_us: 30 * MS,
             heartbeat_us: 25 * MS,
+            busy_heartbeat_us: 10 * MS,
             idle_after_us: 2_100 * MS,
             idle_heartbeat_us: 250 * MS,
             suspicion_us: 35 * MS,

@@ -70,8 +70,8 @@ impl CheckLateness {
 }
 
 impl LeaderWatch {
-    pub fn new(leader: NodeId, is_idle: bool, cx: &Context) -> Self {
-        let interval_us = if is_idle { cx.timing.idle_heartbeat_us } else { cx.timing.heartbeat_us };
+    pub fn new(leader: NodeId, interval_us: u64, cx: &Context) -> Self {
+        let is_idle = interval_us > cx.timing.heartbeat_us;
         Self { leader, due_us: cx.now_us + interval_us, is_idle, checked_us: None }
     }
 
@@ -81,7 +81,7 @@ impl LeaderWatch {
         (self.is_idle && self.checked_us.is_none()).then_some(Self { due_us, is_idle: false, ..self })
     }
 
-    /// When a timeout ends. Timeouts are given from the last heartbeat of a leader that is not idle.
+    /// When a timeout ends. Timeouts are given from the last heartbeat at the usual interval, and move with the announced one.
     fn end_us(&self, timeout_us: u64, cx: &Context) -> u64 {
         self.due_us + timeout_us.saturating_sub(cx.timing.heartbeat_us)
     }

@@ -138,7 +138,7 @@ impl Group {
         self.hard.clock = self.hard.clock.max(append.clock);
 
         let Phase::Follower(follower) = &mut self.phase else { unreachable!("two leaders share a ballot") };
-        follower.watch_leader(LeaderWatch::new(from, append.is_idle, cx), cx);
+        follower.watch_leader(LeaderWatch::new(from, append.interval_us.into(), cx), cx);
         add_listeners(follower.ack_due.get_or_insert_default(), append.listeners);
         follower.round = follower.round.max(append.round);
         if let Some(matched) = matched.filter(|&matched| matched > follower.matched) {

@@ -180,8 +180,8 @@ pub struct Append {
     pub commit: Index,
     /// Whether that includes the leader's first block.
     pub established: bool,
-    /// The next heartbeat may come as late as `idle_heartbeat_us` after this one.
-    pub is_idle: bool,
+    /// The leader will send the next round within this time.
+    pub interval_us: u32,
     /// How much of the log every replica holds.
     pub everyone_holds: Index,
     /// For how long each replica has not answered this leader and those before it.

@@ -65,6 +65,7 @@ fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
         heartbeat_us,
         idle_after_us: idle.pick(&[0, 5, 20, 10_000]) * tick_us,
         idle_heartbeat_us: idle.pick(&[2, 4, 10]) * heartbeat_us,
+        busy_heartbeat_us: heartbeat_us / idle.pick(&[1, 2]),
         suspicion_us: heartbeat_us + ticks(&[1, 4]),
         check_us: ticks(&[0, 4]),
         noise_half_life_us: ticks(&[20, 200, 10_000]),

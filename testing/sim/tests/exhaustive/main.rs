@@ -92,6 +92,7 @@ fn settings(reservation_us: u64) -> Settings {
         pace_us: 0,
         linger_us: soon_us,
         heartbeat_us: never_us,
+        busy_heartbeat_us: never_us,
         idle_after_us: never_us,
         idle_heartbeat_us: never_us,
         suspicion_us: never_us,

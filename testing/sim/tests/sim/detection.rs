@@ -117,3 +117,21 @@ fn a_machine_that_stops_all_replicas_at_once_causes_no_election() -> TestResult 
     }
     Ok(())
 }
+
+/// The leader fails while ten writes a millisecond arrive, so its followers expect a round soon.
+#[test]
+fn a_busy_shard_commits_again_within_60_ms() -> TestResult {
+    for fail in FAILURES {
+        let mut cluster = quiet()?;
+        for write in 0..300 {
+            cluster.ask("s0b", &format!("set k{write}_0 a"))?;
+            cluster.run(if write % 10 == 0 { MS } else { 0 })?;
+        }
+        fail(&mut cluster.world, node("s0a")?);
+        let ticket = cluster.ask("s0b", "set x0 b")?;
+        cluster.run(500 * MS)?;
+        let took_us = cluster.committed_after_us(ticket)?;
+        ensure(took_us < 60 * MS && elections(&cluster) > 0, took_us)?;
+    }
+    Ok(())
+}

@@ -13,7 +13,7 @@
 //!
 //! | Waiting | It goes |
 //! | --- | --- |
-//! | Nobody | `heartbeat_us` after the last, or later if the shard is [idle](crate::group::idle) and every member has acked the last |
+//! | Nobody | After the [announced interval](super::heartbeats), or `heartbeat_us` if that is less and some member has not acked the last |
 //! | [`FULL_ROUND`], or a full block | At once |
 //! | Some, and a majority has acked all that was waited for | When the rest is over |
 //! | Some, and it has not | When the rest is over, and `pace_us` after the last |
@@ -104,14 +104,15 @@ impl Group {
         leader.round += 1;
         leader.sent_us = cx.now_us;
         let waiting = std::mem::take(&mut leader.waiting);
-        leader.heartbeats.on_round(waiting > 0, is_committed, cx);
         // One small round does not end a busy period, as long as rounds overlap.
         let is_crowded =
             waiting >= BUSY_ROUND || (leader.busy && leader.confirmed_round(cx) < leader.urgent_round);
         leader.busy = is_crowded && cx.round_trip_us() < SLOW_ROUND_TRIP_US;
         if waiting > 0 {
             leader.urgent_round = leader.round;
+            leader.heartbeats.on_needed(cx);
         }
+        leader.heartbeats.on_round(leader.busy, is_committed, cx);
         (leader.rest_until_us, leader.has_concurrency) = (cx.now_us + rest_us, waiting > 1);
         leader.replicas[usize::from(cx.me.replica)].round = leader.round;
         leader.sent = tail;
@@ -152,8 +153,8 @@ impl Group {
     /// A message with as many of the blocks after `after` as fit.
     pub(in crate::group) fn append_after(&mut self, after: Position, cx: &Context) -> Append {
         let leader = self.leader();
-        let (start, tail, round, is_idle) =
-            (leader.start, leader.sent, leader.round, leader.heartbeats.is_idle);
+        let (start, tail, round, interval_us) =
+            (leader.start, leader.sent, leader.round, leader.heartbeats.interval_us);
         let mut blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
         // A block must not get ahead of the round that carries its clock.
         blocks.truncate(tail.saturating_sub(after.index) as usize);
@@ -164,7 +165,7 @@ impl Group {
             tail,
             commit: self.commit,
             established: self.commit >= start,
-            is_idle,
+            interval_us: interval_us as u32,
             everyone_holds: self.everyone_holds,
             silent_ms: self.silences.report_ms(),
             clock: self.hard.clock,
