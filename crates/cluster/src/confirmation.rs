@@ -50,7 +50,7 @@ impl<'a> Confirmation<'a> {
         (!self.readmitted.is_empty()).then(|| {
             format!(
                 "shard {0} is waiting for {absent} to answer, without which the excluded {excluded} cannot be readmitted; if no disk \
-                 that is present was restored from a copy, run `skein confirm-not-restored {0}`",
+                 that is present was restored from a copy, and no replaced server still runs, run `skein confirm-not-restored {0}`",
                 shard.id
             )
         })

@@ -218,7 +218,7 @@ impl Waiting {
             Self::Peers(peers, Shortfall::Answers) => format!("waiting for {} to answer", names(peers)),
             Self::Peers(peers, Shortfall::Confirmation) => format!(
                 "waiting for {} to answer, which may have commits that the others lack if one of their disks was restored \
-                 from a copy; if none was, run `skein confirm-not-restored {}`, and otherwise see \
+                 from a copy; if none was, and no replaced server of the shard still runs, run `skein confirm-not-restored {}`, and otherwise see \
                  `skein replace` and `skein unsafe-recover`",
                 names(peers),
                 peers[0].shard
