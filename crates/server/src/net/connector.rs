@@ -30,7 +30,7 @@ use crate::stats::Stats;
 use crate::worker::Mailbox;
 
 /// Opens every connection. The last byte is the version of the wire format.
-const MAGIC: [u8; 6] = *b"skein\x0d";
+const MAGIC: [u8; 6] = *b"skein\x0e";
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(600);
 
