@@ -93,7 +93,7 @@ groups:
         for: 3m
         labels: { severity: page }
         annotations:
-          summary: More than 1% of the requests get TRYAGAIN.
+          summary: More than 1% of the requests get REFUSED.
 
       - alert: SkeinSlowRequests
         expr: |

@@ -51,5 +51,5 @@ class CuttingProxy:
                     to_client.write(before)
                 self.cuts += bool(commit)
                 # A refusal that was swallowed is no cut, but its client must not be left waiting.
-                if commit or (muted.is_set() and b"-TRYAGAIN" in data):
+                if commit or (muted.is_set() and b"-REFUSED" in data):
                     return

@@ -25,7 +25,7 @@ public class Book {
                 return "booked for " + paid.get();
             } catch (JedisDataException error) {
                 if (error.getMessage().startsWith("DECLINED")) return "declined";
-                if (!error.getMessage().startsWith("TRYAGAIN")) throw error;
+                if (!error.getMessage().startsWith("REFUSED")) throw error;
             } catch (JedisConnectionException error) {
                 // It may or may not have gone through. ONCE makes it safe to ask again.
             }

@@ -22,7 +22,7 @@ async function book(order, fare, seat, wallet) {
       return `booked for ${paid}`;
     } catch (error) {
       if (error.message.startsWith("DECLINED")) return "declined";
-      if (error.name === "ReplyError" && !error.message.startsWith("TRYAGAIN")) throw error;
+      if (error.name === "ReplyError" && !error.message.startsWith("REFUSED")) throw error;
       await sleep(100); // It may or may not have gone through. Ask again.
     }
   }

@@ -11,7 +11,7 @@ const limiter = (points, duration) => new RateLimiterRedis({ storeClient: db, po
 const now = process.hrtime.bigint;
 
 function tolerate(error) {
-  if (error.name === "ReplyError" && !error.message.startsWith("TRYAGAIN")) throw error;
+  if (error.name === "ReplyError" && !error.message.startsWith("REFUSED")) throw error;
 }
 
 // The library rejects with an Error if the store fails, and with its result if the limit is reached.

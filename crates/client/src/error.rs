@@ -42,7 +42,7 @@ impl Error {
     /// Converts an error reply, or a reply of the wrong type.
     pub(crate) fn of(reply: Reply) -> Self {
         match reply {
-            Reply::Error(text) if text.starts_with("TRYAGAIN") => Self::Refused(text),
+            Reply::Error(text) if text.starts_with("REFUSED") => Self::Refused(text),
             Reply::Error(text) if text.starts_with("EXPIRED") => Self::Expired(text),
             Reply::Error(text) => Self::Rejected(text),
             other => Self::Unexpected(other),

@@ -45,7 +45,7 @@ impl Store {
 pub enum Response {
     /// Gives this answer.
     Answer(Answer),
-    /// Says `TRYAGAIN`.
+    /// Says `REFUSED`.
     Refuse,
     /// Never answers this one.
     Withhold,

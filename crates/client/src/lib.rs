@@ -42,7 +42,7 @@
 //! [`Client`] encodes it, and hands it to the *route* of its first key's shard. A route is a task that owns
 //! one *link* to that shard's leader and every request in flight on it; routes share nothing, so one that is
 //! stuck delays no other. When the link closes or falls silent, the route *searches* the shard's replicas for
-//! the new leader and sends everything unanswered again. A `TRYAGAIN` comes back to [`Client`], which backs
+//! the new leader and sends everything unanswered again. A `REFUSED` comes back to [`Client`], which backs
 //! off and retries as long as the *budgets* of the request's shards allow.
 
 mod budget;

@@ -27,7 +27,7 @@ pub enum Reply {
 
 impl Reply {
     pub(crate) fn is_refusal(&self) -> bool {
-        matches!(self, Self::Error(text) if text.starts_with("TRYAGAIN"))
+        matches!(self, Self::Error(text) if text.starts_with("REFUSED"))
     }
 
     pub(crate) fn is_no_script(&self) -> bool {

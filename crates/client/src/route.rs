@@ -53,7 +53,7 @@ pub(crate) struct Response {
 
 impl Response {
     fn refusal(why: &str) -> Self {
-        Self { reply: Reply::Error(format!("TRYAGAIN {why}")), resent: false }
+        Self { reply: Reply::Error(format!("REFUSED {why}")), resent: false }
     }
 }
 

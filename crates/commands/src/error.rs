@@ -118,8 +118,8 @@ pub(crate) enum Error {
     InCommand { index: usize, cause: Box<Error> },
     #[error("DECLINED {0} the requirement is not met; nothing was applied")]
     Declined(usize),
-    #[error("TRYAGAIN {0}")]
-    TryAgain(String),
+    #[error("REFUSED {0}")]
+    Refused(String),
     #[error("ERR this token was used for other commands; give each transaction a token of its own")]
     TokenMisused,
     #[error("EXPIRED the token is too old to tell whether it was used; read the data to find out")]

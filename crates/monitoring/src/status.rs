@@ -112,7 +112,7 @@ impl NodeStatus {
 pub struct Recent {
     /// Its own clients' requests that got an answer.
     pub answered_per_s: u64,
-    /// Those that got `TRYAGAIN`.
+    /// Those that got `REFUSED`.
     pub refused_per_s: u64,
     /// Its shard's transactions, from the clients of any node. Reads of one shard are not among them.
     pub applied_per_s: u64,

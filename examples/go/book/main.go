@@ -35,7 +35,7 @@ func book(ctx context.Context, db *redis.Client, order, fare, seat, wallet strin
 			return fmt.Sprint("booked for ", paid.Val()), nil
 		case redis.HasErrorPrefix(err, "DECLINED"):
 			return "declined", nil
-		case errors.As(err, &answer) && !redis.HasErrorPrefix(err, "TRYAGAIN"):
+		case errors.As(err, &answer) && !redis.HasErrorPrefix(err, "REFUSED"):
 			return "", err
 		}
 		// It may or may not have gone through. ONCE makes it safe to ask again.

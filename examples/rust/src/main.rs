@@ -16,7 +16,7 @@ const BOOK: &str = "
 /// Runs `commands` as one transaction, and returns all their replies, or else the error that `EXEC` gave.
 ///
 /// Use this instead of `Pipeline::atomic`. That accepts only an array or a null from `EXEC`, and turns `DECLINED` and
-/// `TRYAGAIN` into "Invalid response when parsing multi response". A plain pipeline sends the same bytes.
+/// `REFUSED` into "Invalid response when parsing multi response". A plain pipeline sends the same bytes.
 fn exec<T: FromRedisValue>(connection: &mut impl ConnectionLike, commands: &Pipeline) -> RedisResult<T> {
     let mut block = redis::pipe();
     block.cmd("MULTI").ignore();
@@ -34,7 +34,7 @@ fn book(client: &Client, order: &str, fare: &str, seat: &str, wallet: &str) -> R
             Ok(((), paid)) => return Ok(format!("booked for {paid}")),
             Err(error) if error.code() == Some("DECLINED") => return Ok("declined".into()),
             // It may or may not have gone through. ONCE makes it safe to ask again.
-            Err(error) if error.code() == Some("TRYAGAIN") || error.is_io_error() => {
+            Err(error) if error.code() == Some("REFUSED") || error.is_io_error() => {
                 std::thread::sleep(Duration::from_millis(100));
             }
             Err(error) => return Err(error),

@@ -136,7 +136,7 @@ impl<'a> Client<'a> {
             let commands = match operation.ending() {
                 Ending::Unknown if may_resend && self.rng.bool() => block,
                 Ending::Unknown => &outcome,
-                // The others walk away from a `TRYAGAIN` with the token still open. If the attempt lands after
+                // The others walk away from a `REFUSED` with the token still open. If the attempt lands after
                 // all, a later read shows it.
                 Ending::Dropped if may_resend && self.rng.bool() => block,
                 Ending::Dropped => break,

@@ -53,7 +53,7 @@ pub struct Exchange {
 pub enum Answer<'a> {
     /// Nothing: it may or may not take effect, now or later.
     Lost,
-    /// `TRYAGAIN`: this attempt never takes effect.
+    /// `REFUSED`: this attempt never takes effect.
     Refused,
     /// What a read or a script outside `MULTI` found, one reply for each key.
     Values(&'a [Reply]),
@@ -97,13 +97,13 @@ impl Exchange {
             let expected = if watch || command == "MULTI" { "OK" } else { "QUEUED" };
             match reply {
                 Reply::Status(status) if status == expected => {}
-                _ if watch && reply.is_error("TRYAGAIN") => return Answer::Refused,
+                _ if watch && reply.is_error("REFUSED") => return Answer::Refused,
                 _ => return Answer::Unexpected(reply),
             }
         }
         let keys = self.sent[earlier.len()].split(' ').count() - 1;
         match (self.verb(), last) {
-            _ if last.is_error("TRYAGAIN") => Answer::Refused,
+            _ if last.is_error("REFUSED") => Answer::Refused,
             ("GET", Reply::Text(_) | Reply::Null) => Answer::Values(std::slice::from_ref(last)),
             ("MGET", Reply::Array(values)) if values.len() == keys => Answer::Values(values),
             ("HKEYS", Reply::Array(names)) => Answer::Values(names),

@@ -23,7 +23,7 @@ pub struct Stats {
     pub scripts: usize,
     /// Transactions that lost a reply, and learnt their fate by resending or asking.
     pub resolved: usize,
-    /// `TRYAGAIN` replies.
+    /// `REFUSED` replies.
     pub refusals: usize,
 }
 

@@ -37,7 +37,7 @@ fn a_forgetful_majority_waits_for_the_leader(spoil_disk: impl Fn(&Cluster, &str)
         client.set_timeout(Duration::from_secs(2)).unwrap();
         let key = if command == "GET" { key.clone() } else { cluster.key(0, "other") };
         if let Ok(answer) = client.call(&format!("{command} {key}")) {
-            assert!(answer.is_error("TRYAGAIN"), "{id} answered {command} with {answer:?}");
+            assert!(answer.is_error("REFUSED"), "{id} answered {command} with {answer:?}");
         }
     }
 

@@ -49,7 +49,7 @@ fn a_deposed_leader_gives_no_stale_read(harm: Fault, remedy: Fault) {
                 skein_cluster::resp::Reply::Array(mut values) => values.swap_remove(0),
                 answer => answer,
             };
-            assert!(answer == text(fare) || answer.is_error("TRYAGAIN"), "{read}: {answer:?}");
+            assert!(answer == text(fare) || answer.is_error("REFUSED"), "{read}: {answer:?}");
         }
     }
 }
@@ -99,7 +99,7 @@ fn the_first_write_to_a_shard_that_has_long_had_no_majority_is_refused() {
                 let mut client = cluster.connect(id);
                 scope.spawn(move || {
                     let answer = client.call(&format!("SET {key} bob"));
-                    assert!(matches!(&answer, Ok(reply) if reply.is_error("TRYAGAIN")), "{id}: {answer:?}");
+                    assert!(matches!(&answer, Ok(reply) if reply.is_error("REFUSED")), "{id}: {answer:?}");
                 });
             }
         }

@@ -56,7 +56,7 @@ fn value(number: usize) -> String {
 }
 
 fn is_full(reply: &Reply) -> bool {
-    matches!(reply, Reply::Error(error) if error.starts_with("TRYAGAIN the disks of shard 0 are full"))
+    matches!(reply, Reply::Error(error) if error.starts_with("REFUSED the disks of shard 0 are full"))
 }
 
 impl Shard {
@@ -84,7 +84,7 @@ impl Shard {
         let (mut client, mut reply) = (self.cluster.connect(id), Reply::Null);
         eventually("an answer", || {
             reply = client.pipeline(commands).unwrap().pop().unwrap();
-            is_full(&reply) || !reply.is_error("TRYAGAIN")
+            is_full(&reply) || !reply.is_error("REFUSED")
         });
         reply
     }

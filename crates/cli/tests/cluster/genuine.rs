@@ -58,7 +58,7 @@ fn losing_a_whole_shard_changes_nothing_for_others() {
 
     // What does need the shard is refused, and leaves its other keys free and untouched.
     let refused = cluster.connect("s0b").call(&format!("MSET {here} 7 {there} 7")).unwrap();
-    assert!(refused.is_error("TRYAGAIN"), "{refused:?}");
+    assert!(refused.is_error("REFUSED"), "{refused:?}");
     assert_eq!(cluster.ask("s0c", &[format!("INCR {here}")]), Reply::Integer(-59));
 
     UNINVOLVED.iter().for_each(|id| cluster.fault(Fault::Restart, id));

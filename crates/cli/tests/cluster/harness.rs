@@ -161,13 +161,13 @@ impl Cluster {
     #[track_caller]
     pub fn ask(&self, id: &str, commands: &[impl AsRef<str>]) -> Reply {
         let (mut connection, mut reply) = (self.connect(id), Reply::Null);
-        eventually("an answer other than TRYAGAIN", || {
+        eventually("an answer other than REFUSED", || {
             // A node that is not ready disconnects a client soon after it has refused it.
-            if reply.is_error("TRYAGAIN") {
+            if reply.is_error("REFUSED") {
                 connection = self.connect(id);
             }
             reply = connection.pipeline(commands).unwrap().pop().unwrap();
-            !reply.is_error("TRYAGAIN")
+            !reply.is_error("REFUSED")
         });
         reply
     }

@@ -42,7 +42,7 @@ fn a_shard_that_is_down_leaves_the_other_shards_nodes_ready() {
     for id in ["s0a", "s0b", "s0c"] {
         let mut client = cluster.connect(id);
         for _ in 0..3 {
-            assert!(client.call(&format!("GET {}", cluster.key(1, "seat"))).unwrap().is_error("TRYAGAIN"));
+            assert!(client.call(&format!("GET {}", cluster.key(1, "seat"))).unwrap().is_error("REFUSED"));
         }
         assert_eq!(cluster.get(id, "/health").0, 200);
     }
@@ -70,7 +70,7 @@ fn a_node_that_is_cut_off_disconnects_the_clients_that_it_fails_and_no_others() 
         };
         assert_ne!(end.kind(), ErrorKind::TimedOut);
         eventually("the reader to be disconnected", || match reader.call("GET seat") {
-            Ok(reply) if reply.is_error("TRYAGAIN") => false,
+            Ok(reply) if reply.is_error("REFUSED") => false,
             Ok(reply) => panic!("{reply:?}"),
             Err(end) => end.kind() != ErrorKind::TimedOut,
         });

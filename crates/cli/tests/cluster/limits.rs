@@ -25,8 +25,8 @@ fn repeat(cluster: &Cluster, command: &str, mut count: usize) {
             let Reply::Array(pair) = connection.receive().unwrap() else {
                 panic!("ASYNC is answered with a pair")
             };
-            assert!(matches!(pair[1], Reply::Integer(_)) || pair[1].is_error("TRYAGAIN"), "{pair:?}");
-            count -= usize::from(!pair[1].is_error("TRYAGAIN"));
+            assert!(matches!(pair[1], Reply::Integer(_)) || pair[1].is_error("REFUSED"), "{pair:?}");
+            count -= usize::from(!pair[1].is_error("REFUSED"));
         }
         let status = cluster.local.status().unwrap();
         let resident = status.nodes().filter_map(|node| Some(node.status.as_ref()?.rss_bytes)).max();

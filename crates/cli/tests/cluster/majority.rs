@@ -61,7 +61,7 @@ impl Cell {
         sleep(Duration::from_secs(2));
         assert!(!self.cluster.local.status().unwrap().shards[0].is_serving());
         let answer = self.cluster.connect(self.last()).call(&format!("GET {}", self.key)).unwrap();
-        assert!(answer.is_error("TRYAGAIN"), "{answer:?}");
+        assert!(answer.is_error("REFUSED"), "{answer:?}");
     }
 
     fn assert_serves(&self, old: &str, new: &str) {

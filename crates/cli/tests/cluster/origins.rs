@@ -54,7 +54,7 @@ fn three_empty_disks_do_not_serve() {
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     cluster.unmount(&SHARD);
     assert!(cluster.wait_until_waiting("s0a").contains("is a volume not mounted?"));
-    assert!(cluster.connect("s0b").call("SETNX seat bob").unwrap().is_error("TRYAGAIN"));
+    assert!(cluster.connect("s0b").call("SETNX seat bob").unwrap().is_error("REFUSED"));
     fails_saying(&mut skein(dir, "bootstrap"), "initialized already");
     fails_saying(&mut skein(dir, "unsafe-recover s0a --accept-data-loss"), "no complete copy");
 

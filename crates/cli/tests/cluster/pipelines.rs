@@ -99,7 +99,7 @@ fn pipelined_blocks_keep_their_outcomes_and_their_order_while_leaders_die() {
         snapshots.join().unwrap()
     });
 
-    let answered = Vec::from_iter((0..replies.len()).filter(|&block| !replies[block].is_error("TRYAGAIN")));
+    let answered = Vec::from_iter((0..replies.len()).filter(|&block| !replies[block].is_error("REFUSED")));
     for &block in &answered {
         let is_right = match Workload::is_declined(block) {
             true => replies[block].is_error("DECLINED"),
@@ -121,7 +121,7 @@ fn pipelined_blocks_keep_their_outcomes_and_their_order_while_leaders_die() {
     for (block, reply) in
         answered.iter().zip(workload.send(&mut writer, &answered[..1_000.min(answered.len())]))
     {
-        assert!(reply == replies[*block] || reply.is_error("TRYAGAIN"), "block {block} now gets {reply:?}");
+        assert!(reply == replies[*block] || reply.is_error("REFUSED"), "block {block} now gets {reply:?}");
     }
     let last = std::iter::repeat_with(|| workload.read(&mut reader)).flatten().next();
     assert!(last == Some(workload.after(&committed)), "the logs are not those of the blocks that committed");

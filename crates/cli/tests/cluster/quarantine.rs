@@ -112,7 +112,7 @@ fn assert_waits(cluster: &Cluster, quarantined: &[&str]) {
     }
     for id in cluster.ids() {
         let answer = cluster.connect(id).call("GET past:9").unwrap();
-        assert!(answer.is_error("TRYAGAIN"), "{id} answered {answer:?}");
+        assert!(answer.is_error("REFUSED"), "{id} answered {answer:?}");
     }
     assert!(!cluster.local.status().unwrap().is_serving());
     assert!(succeeds(&mut skein(cluster.local.dir(), "status")).contains("waits for an operator"));
@@ -224,7 +224,7 @@ fn a_running_node_that_no_peer_can_repair_keeps_its_copy() {
     fill_archive(&cluster);
     wait_for_compactions(&cluster, "s0a");
     let damage = Damage::new(&cluster, "s0a", 1, |_, value| vec![value]);
-    assert!(cluster.connect("s0a").call("GET past:1").map_or(true, |answer| answer.is_error("TRYAGAIN")));
+    assert!(cluster.connect("s0a").call("GET past:1").map_or(true, |answer| answer.is_error("REFUSED")));
     eventually("the quarantine", || damage.copy().exists());
     damage.put_back(&cluster, "s0a");
     check_archive(&cluster, "s0a");

@@ -91,7 +91,7 @@ fn a_key_that_is_damaged_on_every_live_replica_is_refused_until_a_sound_one_is_b
     cluster.make_leader("s0a");
     cluster.fault(Fault::Kill, "s0c");
     for id in &IDS[..2] {
-        assert!(cluster.connect(id).pipeline(&["GET past:1"]).unwrap()[0].is_error("TRYAGAIN"));
+        assert!(cluster.connect(id).pipeline(&["GET past:1"]).unwrap()[0].is_error("REFUSED"));
     }
     sound.undo();
     cluster.fault(Fault::Restart, "s0c");

@@ -27,7 +27,7 @@ fn answers(cluster: &Cluster, id: &str, command: &str, count: usize) -> Vec<Repl
         connection.send(&["ASYNC 1", command].repeat(batch)).unwrap();
         for _ in 0..batch {
             let Reply::Array(mut pair) = connection.receive().unwrap() else { panic!("ASYNC gets a pair") };
-            answers.extend(pair.pop().filter(|reply| !reply.is_error("TRYAGAIN")));
+            answers.extend(pair.pop().filter(|reply| !reply.is_error("REFUSED")));
         }
         answers.len() == count
     });
@@ -64,7 +64,7 @@ fn so_do_those_of_a_pipeline_on_two_shards() {
     let commands: Vec<_> = keys.iter().cycle().take(GETS).map(|key| format!("GET {key}")).collect();
     let replies = cluster.connect("s0b").pipeline(&commands).unwrap();
     let mut pairs = replies.iter().zip(values.iter().cycle());
-    assert!(pairs.all(|(reply, value)| reply == value || reply.is_error("TRYAGAIN")));
+    assert!(pairs.all(|(reply, value)| reply == value || reply.is_error("REFUSED")));
     assert_logs_hold_less_than(&cluster, GETS * VALUE_BYTES / 4);
 }
 

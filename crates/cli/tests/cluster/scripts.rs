@@ -70,7 +70,7 @@ fn under_tokens_it_does_so_while_its_leaders_are_killed() {
                 Ok([.., Reply::Array(replies)]) if let [_, Reply::Integer(n)] = replies[..] => {
                     count = Some(n)
                 }
-                Ok([.., last]) if !last.is_error("TRYAGAIN") => panic!("{last:?}"),
+                Ok([.., last]) if !last.is_error("REFUSED") => panic!("{last:?}"),
                 _ => node += 1,
             }
             count.is_some()
@@ -145,7 +145,7 @@ fn a_script_of_several_shards_can_read_more_than_its_share_from_one() {
     let ([hash, b, c], value) = ([0, 1, 2].map(|shard| cluster.key(shard, "key")), "x".repeat(1_000_000));
     let answer = |command: String, expected| {
         eventually("an answer", || match cluster.ask("s1a", std::slice::from_ref(&command)) {
-            refusal if refusal.is_error("TRYAGAIN") => false,
+            refusal if refusal.is_error("REFUSED") => false,
             reply => {
                 assert_eq!(reply, Reply::Integer(expected));
                 true

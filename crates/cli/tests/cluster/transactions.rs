@@ -47,7 +47,7 @@ fn redis_cli_commits_over_three_shards_through_any_node() {
         );
         let shown =
             succeeds(Command::new("sh").args(["-c", r#"printf %s "$1" | redis-cli -p "$0""#, port, &typed]));
-        let refused = shown.contains("TRYAGAIN");
+        let refused = shown.contains("REFUSED");
         assert!(refused || shown.ends_with("QUEUED\nOK\nOK\nOK\nOK\n70\nOK\n"), "{shown}");
         !refused
     });
@@ -67,7 +67,7 @@ def book(pipe):
 try:
     print(redis.Redis(host='127.0.0.1', port=int(port)).transaction(book, seat, wallet))
 except redis.exceptions.TryAgainError:
-    print('TRYAGAIN')
+    print('REFUSED')
 ";
 
 #[test]
@@ -78,8 +78,8 @@ fn redis_py_commits_over_three_shards_through_any_node() {
     };
     books_through_every_node(|port, keys| {
         let shown = succeeds(Command::new(python).args(["-c", BOOKING_IN_PYTHON, port]).args(keys));
-        assert!(["TRYAGAIN", "[True, True, 3]"].contains(&shown.trim()), "{shown}");
-        shown.trim() != "TRYAGAIN"
+        assert!(["REFUSED", "[True, True, 3]"].contains(&shown.trim()), "{shown}");
+        shown.trim() != "REFUSED"
     });
 }
 

@@ -37,7 +37,7 @@ fn a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing
     cluster.fault(Fault::Resume, "s0a");
     eventually("the first process to stop", || {
         let reply = cluster.connect("s0b").pipeline(&["GET seat"]).unwrap().pop().unwrap();
-        assert!(reply.is_error("TRYAGAIN"), "s0a and s0b served without the write: {reply:?}");
+        assert!(reply.is_error("REFUSED"), "s0a and s0b served without the write: {reply:?}");
         cluster.local.pid("s0a").is_none()
     });
     assert!(cluster.log("s0a").contains("another process has started as s0a"));

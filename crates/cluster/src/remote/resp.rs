@@ -30,7 +30,7 @@ pub enum Reply {
 }
 
 impl Reply {
-    /// Whether this is an error with the given code, such as `TRYAGAIN`.
+    /// Whether this is an error with the given code, such as `REFUSED`.
     pub fn is_error(&self, code: &str) -> bool {
         matches!(self, Self::Error(text) if text.split(' ').next() == Some(code))
     }
@@ -164,10 +164,10 @@ mod tests {
 
     #[test]
     fn a_reply_is_read_whole_or_not_at_all() {
-        let bytes = b"*5\r\n+OK\r\n-TRYAGAIN later\r\n:-7\r\n$-1\r\n$4\r\na\r\nb\r\n";
+        let bytes = b"*5\r\n+OK\r\n-REFUSED later\r\n:-7\r\n$-1\r\n$4\r\na\r\nb\r\n";
         let expected = vec![
             Reply::Status("OK".into()),
-            Reply::Error("TRYAGAIN later".into()),
+            Reply::Error("REFUSED later".into()),
             Reply::Integer(-7),
             Reply::Null,
             Reply::Text("a\r\nb".into()),

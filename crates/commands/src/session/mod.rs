@@ -278,7 +278,7 @@ impl Session {
 
     /// Takes the answer to a [`Request::Run`], or the reason why it was not and never will be applied.
     pub fn complete(&mut self, id: RequestId, answer: Result<Answer, impl Display>) {
-        let answer = answer.map_err(|refusal| Error::TryAgain(refusal.to_string()));
+        let answer = answer.map_err(|refusal| Error::Refused(refusal.to_string()));
         if let Some(answer) = self.scripts.on_answer(id, answer) {
             self.reply(id, &answer);
         }

@@ -218,7 +218,7 @@ impl Pipeline {
                 self.watches.note(keys, outputs)
             }
             (ReplyFormat::Command(Shape::Watch(_)), _) => {
-                self.watches.fail(Error::TryAgain("a WATCH was refused; start again from WATCH".into()));
+                self.watches.fail(Error::Refused("a WATCH was refused; start again from WATCH".into()));
             }
             _ => {}
         }

@@ -115,7 +115,7 @@ impl Scripts {
                     return Some((id, Need::Request(Request::Run(attempt))));
                 }
                 Next::Answer(answer) => Ok(answer),
-                Next::GiveUp => Err(Error::TryAgain("the keys that it reads keep changing".into())),
+                Next::GiveUp => Err(Error::Refused("the keys that it reads keep changing".into())),
             };
             self.fetched_bytes -= execution.fetched_bytes();
             return Some((id, Need::Reply(reply)));

@@ -1,4 +1,4 @@
-//! However much a script must fetch, it ends: with its reply, with `TRYAGAIN` if others are to blame, or else with an error.
+//! However much a script must fetch, it ends: with its reply, with `REFUSED` if others are to blame, or else with an error.
 //!
 //! Keys with the tags `{b}`, `{c}` and `{a}` lie on shards 0, 1 and 2.
 
@@ -94,7 +94,7 @@ fn lost_conflicts_are_no_error_even_if_the_script_guesses() {
             memory.window.now_ms += 100;
             rounds += 1;
         });
-        assert!(reply.starts_with("-TRYAGAIN") && rounds < most_rounds, "{reply} after {rounds} rounds");
+        assert!(reply.starts_with("-REFUSED") && rounds < most_rounds, "{reply} after {rounds} rounds");
     }
 }
 

@@ -92,7 +92,7 @@ function drawTiles(latency) {
   const able = sum(shards, (shard) => shard.able.length);
   drawTile("rate", count(answered), "reads and commits", answered, 10);
   drawTile("latency", millis(latency.p99_us), `p50 ${millis(latency.p50_us)}`, latency.p99_us ?? 0, SLOW_US);
-  drawTile("refused", count(refused), "answered TRYAGAIN", refused, 10);
+  drawTile("refused", count(refused), "answered REFUSED", refused, 10);
   drawTile("nodes", `${able} of ${nodes.length}`, `in ${shards.length} ${shards.length > 1 ? "shards" : "shard"}`, able, nodes.length);
 }
 

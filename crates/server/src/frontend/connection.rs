@@ -36,7 +36,7 @@ pub(super) struct Client {
     pub polling: bool,
     pub flushing: bool,
     pub is_busy: bool,
-    /// When it last got `TRYAGAIN`.
+    /// When it last got `REFUSED`.
     pub refused_us: Option<u64>,
     /// Set once it is to be closed because the node is not ready. That happens as soon as it is idle.
     pub close_by_us: Option<u64>,

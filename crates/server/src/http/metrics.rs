@@ -229,7 +229,7 @@ fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Ve
     let applied = node.disk.transactions_applied.load(Relaxed);
     vec![
         ("skein_requests_answered", "Requests that got an answer.", clients.answered),
-        ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
+        ("skein_requests_refused", "Requests that got REFUSED.", clients.refused),
         (
             "skein_script_retries",
             "Scripts run again, to fetch keys or after a conflict.",

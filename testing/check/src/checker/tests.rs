@@ -122,7 +122,7 @@ impl HistoryBuilder {
 #[test]
 fn an_honest_record_passes() {
     let mut history = HistoryBuilder::honest();
-    history.append(&[(0, 4)]).exec(error("TRYAGAIN busy"));
+    history.append(&[(0, 4)]).exec(error("REFUSED busy"));
     history.append(&[(0, 5)]).exec_unanswered().outcome("ABORTED").exec(Reply::Null);
     history.append(&[(0, 6)]).exec_unanswered().outcome("COMMITTED").exec(committed(1));
     history.begin(Intent::Rewrite { lists: vec![1], element: 7 }).found(values(&["3,"])).exec(committed(1));
@@ -162,7 +162,7 @@ fn shards_that_disagree_on_the_order_are_caught() {
 fn a_refused_or_aborted_write_that_lands_is_caught() {
     HistoryBuilder::honest()
         .append(&[(0, 4)])
-        .exec(error("TRYAGAIN busy"))
+        .exec(error("REFUSED busy"))
         .read("1,2,4,", "3,")
         .is_caught_as("G1a");
     HistoryBuilder::honest()
@@ -202,7 +202,7 @@ fn an_indefinite_or_changing_answer_is_caught() {
     HistoryBuilder::honest()
         .book(1, 20)
         .exec_unanswered()
-        .exec(error("TRYAGAIN busy"))
+        .exec(error("REFUSED busy"))
         .is_caught_as("unknown outcome");
     HistoryBuilder::honest().book(1, 20).exec(committed(6)).outcome("ABORTED").is_caught_as("changed answer");
     HistoryBuilder::honest()
@@ -229,7 +229,7 @@ fn a_ledger_that_does_not_add_up_is_caught() {
     HistoryBuilder::honest().ledger(["3", ""], ["", "200", "1"]).is_caught_as("partial or doubled");
     HistoryBuilder::honest().ledger(["3", ""], ["-400", "400", "2"]).is_caught_as("partial or doubled");
     let mut history = HistoryBuilder::honest();
-    history.book(1, 20).exec(error("TRYAGAIN busy"));
+    history.book(1, 20).exec(error("REFUSED busy"));
     history.ledger(["3", "4"], ["-220", "220", "2"]).is_caught_as("booking from nowhere");
     let mut history = HistoryBuilder::honest();
     history.book(1, 20).exec(committed(6));
@@ -445,7 +445,7 @@ fn a_script_that_failed_or_was_refused_and_still_wrote_is_caught() {
         .read("1,2,4,", "3,")
         .is_caught_as("garbage");
     let mut history = HistoryBuilder::honest();
-    history.script(&[4], false, false).found(error("TRYAGAIN busy")).read("1,2,4,", "3,").is_caught_as("G1a");
+    history.script(&[4], false, false).found(error("REFUSED busy")).read("1,2,4,", "3,").is_caught_as("G1a");
 }
 
 #[test]

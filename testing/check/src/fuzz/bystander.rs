@@ -24,7 +24,7 @@ const PAUSE: Duration = Duration::from_millis(5);
 pub struct Waits {
     /// Their requests that were answered.
     pub requests: u64,
-    /// How often they were told `TRYAGAIN`, and did.
+    /// How often they were told `REFUSED`, and did.
     pub refusals: u64,
     /// The longest from first sending a request to its answer, and which request that was.
     pub longest: Duration,
@@ -195,7 +195,7 @@ impl Bystander {
         let reply = loop {
             match self.connection.call(command).map_err(|error| failed(&error))? {
                 reply if started.elapsed() > PATIENCE => return Err(failed(&reply)),
-                Reply::Error(error) if error.starts_with("TRYAGAIN") => refusal = format!(", after {error}"),
+                Reply::Error(error) if error.starts_with("REFUSED") => refusal = format!(", after {error}"),
                 reply => break reply,
             }
             waits.refusals += 1;

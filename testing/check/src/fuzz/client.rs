@@ -29,7 +29,7 @@ impl Client {
             self.report.sent_bytes +=
                 commands.iter().map(|command| command.as_ref().len() as u64).sum::<u64>();
             self.report.count_reply(if let Reply::Error(error) = &reply { Some(error) } else { None }, 1);
-            if !reply.is_error("TRYAGAIN") {
+            if !reply.is_error("REFUSED") {
                 return Ok(reply);
             } else if started.elapsed() > PATIENCE {
                 return Err(io::Error::other(format!("a request is refused for ever: {reply:?}")));

@@ -111,7 +111,7 @@ pub(super) struct FailedExchange {
 pub(super) enum Cause {
     /// The answer came, but late.
     Slow,
-    /// `TRYAGAIN`.
+    /// `REFUSED`.
     Refused,
     /// The client's timeout passed.
     Silence,

@@ -181,7 +181,7 @@ impl Pair<'_> {
     /// Only an overloaded machine refuses anything.
     fn ask_skein(&mut self, commands: &[Words]) -> Frame {
         std::iter::repeat_with(|| self.skein.pipeline(commands).pop().unwrap())
-            .find(|reply| !reply.is_error("TRYAGAIN"))
+            .find(|reply| !reply.is_error("REFUSED"))
             .unwrap()
     }
 
@@ -193,7 +193,7 @@ impl Pair<'_> {
 
     fn pipeline(&mut self, commands: &[Words]) {
         for (command, ours) in commands.iter().zip(self.skein.pipeline(commands)) {
-            if !ours.is_error("TRYAGAIN") {
+            if !ours.is_error("REFUSED") {
                 let theirs = self.redis.call(command);
                 self.compare(command, ours, theirs);
             }
@@ -264,7 +264,7 @@ impl Pair<'_> {
             loop {
                 let reply = wire.call(&next);
                 let Frame::Aggregate(_, parts) = &reply else {
-                    if reply.is_error("TRYAGAIN") { continue } else { return Err(reply) }
+                    if reply.is_error("REFUSED") { continue } else { return Err(reply) }
                 };
                 let Frame::Aggregate(_, items) = &parts[1] else { panic!("{command:?} got {reply:?}") };
                 found.extend(items.chunks(if command[0] == "ZSCAN" { 2 } else { 1 }).map(<[_]>::to_vec));

@@ -136,7 +136,7 @@ fn essence(command: &str, reply: Reply) -> Reply {
 /// Sends commands until the last is not refused. Only an overloaded machine needs that.
 fn exchange(connection: &mut Connection, commands: &[String]) -> Reply {
     let mut attempts = std::iter::repeat_with(|| connection.pipeline(commands).unwrap().pop().unwrap());
-    attempts.find(|reply| !reply.is_error("TRYAGAIN")).unwrap()
+    attempts.find(|reply| !reply.is_error("REFUSED")).unwrap()
 }
 
 /// Runs one command. A scan is followed to its end, because its cursors and batches are each server's own.

@@ -100,14 +100,14 @@ fn random_scripts_get_the_replies_that_redis_gives() {
         // What is refused is not applied, so Redis is not sent it. Only an overloaded machine needs that.
         if is_block {
             let ours = skein.pipeline(&in_block(&commands)).pop().unwrap();
-            match (!ours.is_error("TRYAGAIN")).then(|| model.block(protocol, &commands)) {
+            match (!ours.is_error("REFUSED")).then(|| model.block(protocol, &commands)) {
                 Some(Ok(theirs)) => assert_eq!(ours, theirs, "{}", story()),
                 Some(Err(error)) => assert!(ours.is_error("EXECABORT"), "{ours:?} for {error} {}", story()),
                 None => {}
             }
         } else {
             let replies = commands.iter().zip(skein.pipeline(&commands));
-            for (command, ours) in replies.filter(|(_, ours)| !ours.is_error("TRYAGAIN")) {
+            for (command, ours) in replies.filter(|(_, ours)| !ours.is_error("REFUSED")) {
                 assert_eq!(ours, model.alone(protocol, command), "{}", story());
             }
         }

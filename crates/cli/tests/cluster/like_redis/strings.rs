@@ -74,7 +74,7 @@ fn essence(command: &str, began_s: i64, mut reply: Frame) -> Frame {
 }
 
 fn call(wire: &mut Wire, command: &Words) -> Frame {
-    std::iter::repeat_with(|| wire.call(command)).find(|reply| !reply.is_error("TRYAGAIN")).unwrap()
+    std::iter::repeat_with(|| wire.call(command)).find(|reply| !reply.is_error("REFUSED")).unwrap()
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub struct Second {
     pub committed: u64,
     /// Requests that were given up in it.
     pub given_up: u64,
-    /// `TRYAGAIN` replies.
+    /// `REFUSED` replies.
     pub refusals: u64,
     /// Connections that were closed after the client's timeout.
     pub timeouts: u64,
