@@ -14,12 +14,19 @@ pub enum Error {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Trust(#[from] skein_trust::Error),
+    #[error("this cluster is locked, so its folder must have the admin's credentials: {0}")]
+    NoAdmin(skein_trust::Error),
     #[error("cannot {action} {}: {cause}", path.display())]
     File { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("there is no cluster in {dir}; make one with `skein up --dir {dir}`", dir = .0.display())]
     NoCluster(PathBuf),
     #[error("{} holds other files and no cluster.toml; give an empty or new folder", .0.display())]
     NotEmpty(PathBuf),
+    #[error(
+        "the nodes of {} run on other machines; start them there, as with `systemctl`, or give a new --dir",
+        .0.display()
+    )]
+    NotLocal(PathBuf),
     #[error(
         "this cluster was made with {option} {value}, which cannot be changed; leave {option} out, or use a new --dir"
     )]

@@ -49,9 +49,13 @@ pub fn issue_certificate(authority: &Authority, config: &Config, id: &str) -> Re
     Ok(authority.issue_certificate(id, node.identity(place), &node.hosts())?)
 }
 
+/// Whether the cluster in `dir` is locked. A config that was written by hand need not say so.
+pub(crate) fn is_locked(dir: &Path, config: &Config) -> bool {
+    config.locked || Authority::at(dir).keys_dir().exists()
+}
+
 /// The admin's credentials, if the cluster in `dir` is locked.
-pub(crate) fn admin(dir: &Path) -> Result<Option<Credentials>, Error> {
-    let authority = Authority::at(dir);
-    let path = authority.keys_dir().exists().then(|| authority.credentials_path(ADMIN));
-    Ok(path.map(Credentials::load).transpose()?)
+pub(crate) fn admin(dir: &Path, config: &Config) -> Result<Option<Credentials>, Error> {
+    let path = is_locked(dir, config).then(|| Authority::at(dir).credentials_path(ADMIN));
+    path.map(Credentials::load).transpose().map_err(Error::NoAdmin)
 }

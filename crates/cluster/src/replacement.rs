@@ -13,7 +13,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use hyper::Method;
-use skein_config::{Config, LearnerConfig, NodeConfig};
+use skein_config::{Config, LearnerConfig, MAX_ID_BYTES, NodeConfig};
 use skein_protocol::Generation;
 
 use crate::error::Context;
@@ -68,9 +68,8 @@ pub fn add_successor(
             }
         }
         config.validate()?;
-        let authority = Authority::at(dir);
-        if authority.keys_dir().exists() {
-            issue_certificate(&authority, config, &node.id)?;
+        if folder::is_locked(dir, config) {
+            issue_certificate(&Authority::at(dir), config, &node.id)?;
         }
         Ok(node)
     })
@@ -131,12 +130,19 @@ fn next_generation(old: Generation) -> Generation {
 /// config.
 fn next_id(old: &NodeConfig, generation: Generation) -> String {
     let stem = old.id.rsplit_once('-').filter(|_| old.generation > 0).map_or(&*old.id, |(stem, _)| stem);
-    format!("{stem}-{:07x}", generation % (1 << RANDOM_BITS))
+    let suffix = format!("-{:07x}", generation % (1 << RANDOM_BITS));
+    format!("{}{suffix}", &stem[..stem.len().min(MAX_ID_BYTES - suffix.len())])
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_with_the_longest_id_can_have_a_successor() {
+        let old = addresses::node("x".repeat(MAX_ID_BYTES), "db1", 1, 0).unwrap();
+        assert_eq!(next_id(&old, next_generation(0)).len(), MAX_ID_BYTES);
+    }
 
     #[test]
     fn rivals_differ_and_follow_their_predecessor_whatever_the_clock_says() {

@@ -35,6 +35,9 @@ use skein_trust::PeerIdentity;
 pub use address::Address;
 pub use cluster_id::ClusterId;
 
+/// The longest id of a node. A deployment runs each as the user `skein-ID`, and systemd allows a user's name 31 bytes.
+pub const MAX_ID_BYTES: usize = 25;
+
 /// Everything that the nodes of a cluster must agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,6 +67,10 @@ pub struct Config {
     /// Whether all nodes run on one machine. A slow leader then keeps the lead, since no other replica would be faster.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_machine: bool,
+    /// Whether the cluster was made with keys. It is recorded here so that a folder that has lost them is not taken for an
+    /// unlocked cluster's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub locked: bool,
     /// Whether a node obeys requests to cut itself off.
     #[serde(default)]
     pub fault_injection: bool,
@@ -165,7 +172,7 @@ pub enum ConfigError {
     ReplicaCount { shard: usize, found: usize },
     #[error("shard {shard} has {found} replicas but shard 0 has {first}; give every shard the same number")]
     UnevenShards { shard: usize, found: usize, first: usize },
-    #[error("`{0}` cannot be a node's id; use up to 64 letters, digits, `-` and `_`")]
+    #[error("`{0}` cannot be a node's id; use up to {MAX_ID_BYTES} letters, digits, `-` and `_`")]
     BadId(String),
     #[error("two nodes are called `{0}`; give each its own id")]
     RepeatedId(String),
@@ -193,6 +200,7 @@ impl Config {
             memory: default_memory(),
             io_threads: default_io_threads(),
             one_machine: false,
+            locked: false,
             fault_injection: false,
             shards,
             learners: Vec::new(),
@@ -273,7 +281,7 @@ impl Config {
         let mut addresses = HashMap::new();
         for (_, node @ NodeConfig { id, .. }) in self.servers() {
             let plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
-            if !plain || !(1..=64).contains(&id.len()) {
+            if !plain || !(1..=MAX_ID_BYTES).contains(&id.len()) {
                 return Err(ConfigError::BadId(id.clone()));
             }
             if !ids.insert(id) {

@@ -30,6 +30,9 @@ pub enum Error {
          that `skein init` wrote, or on a network that you trust wholly, --insecure"
     )]
     Unlocked(Address),
+    /// Its cluster is locked, and it was given no keys.
+    #[error("the config says that this cluster is locked; give --keys with the folder of its keys")]
+    KeysMissing,
     /// Its keys are unusable.
     #[error(transparent)]
     Keys(#[from] skein_trust::Error),

@@ -4,10 +4,12 @@
 //! kept writing by that path would overwrite files that it has never read. So the node makes the folder its working
 //! directory, which stays the same folder whatever happens to the path, and uses relative paths only.
 
-use std::os::unix::fs::MetadataExt;
+use std::collections::HashMap;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::{env, fs};
+use std::{env, fs, io};
 
+use rustix::fs::Mode;
 use skein_config::Config;
 use skein_protocol::NodeId;
 use skein_storage::DataDir;
@@ -18,6 +20,12 @@ use crate::membership::Membership;
 /// The name of the note that records the folder's position in the cluster.
 const PLACE_NOTE: &str = "place";
 
+/// The name of the note that lists the ids of all nodes, in the config's order.
+const ORDER_NOTE: &str = "order";
+
+/// The rights of all accounts but a file's owner.
+const OTHERS: Mode = Mode::RWXG.union(Mode::RWXO);
+
 /// The process's working directory.
 pub(crate) struct DataFolder {
     /// The absolute path that it had at the start.
@@ -27,10 +35,12 @@ pub(crate) struct DataFolder {
 impl DataFolder {
     pub const HERE: &str = ".";
 
-    /// Makes the folder at `path` if need be, changes to it, and opens it for the node at `place`.
+    /// Makes the folder at `path` if need be, changes to it, and opens it for the node at `place`. No other account
+    /// gets to read it, or any file that the process makes from now on.
     pub fn enter(path: &Path, config: &Config, place: NodeId, id: &str) -> Result<(Self, DataDir), Error> {
         use skein_storage::Error::{Io, Refused};
 
+        rustix::process::umask(OTHERS);
         let entered = fs::create_dir_all(path).and_then(|()| {
             let absolute = std::path::absolute(path)?;
             env::set_current_dir(path).map(|()| absolute)
@@ -38,7 +48,12 @@ impl DataFolder {
         let path = entered.map_err(|source| Io { path: path.to_owned(), source })?;
         let cluster = config.cluster.to_string();
         match DataDir::open(Path::new(Self::HERE), &cluster, place.shard, id) {
-            Ok(dir) => Ok((Self { path }, dir)),
+            Ok(dir) => {
+                if let Err(error) = shut_out_others(Path::new(Self::HERE)) {
+                    tracing::warn!("other accounts may be able to read {}: {error}", path.display());
+                }
+                Ok((Self { path }, dir))
+            }
             Err(Refused { why, .. }) => Err(Refused { path, why }.into()),
             Err(error) => Err(error.into()),
         }
@@ -57,27 +72,63 @@ impl DataFolder {
 
     /// Fails if the folder was used with another number of shards or replicas, or at another position. The number of
     /// shards decides which keys it has, and the log identifies replicas by position, so its data would be misread.
-    /// Peers compare their configs too, but that does not help if all have the same wrong one.
+    /// Peers compare their configs too, but that does not help if all have the same wrong one. It also fails if other nodes
+    /// have changed places, since it could not reach those.
     pub fn check_place(&self, membership: &Membership, had_origin: bool, dir: &DataDir) -> Result<(), Error> {
         let (shards, replicas) = (membership.config.shards.len(), membership.config.replicas());
         let place = format!(
             "number {} in a shard of {replicas}, with {shards} shards in all",
             membership.me.replica + 1
         );
-        match dir.note(PLACE_NOTE) {
-            Some(noted) if noted == place => Ok(()),
-            Some(noted) if had_origin => {
-                let why = format!(
-                    "it has served as {noted}, and the config has this node as {place}; shards and replicas cannot be \
-                     added, removed or reordered, so put back the cluster.toml that it ran with"
-                );
-                Err(skein_storage::Error::Refused { path: self.path.clone(), why }.into())
+        let order = Vec::from_iter(membership.config.nodes().map(|(_, node)| node.id.as_str()));
+        let change = match dir.note(PLACE_NOTE) {
+            Some(noted) if noted != place => {
+                Some(format!("it has served as {noted}, and the config has this node as {place}"))
             }
-            _ => match dir.keep_note(PLACE_NOTE, &place) {
-                // The next start tries again.
-                Err(skein_storage::Error::DiskFull { .. }) => Ok(()),
-                kept => Ok(kept?),
-            },
+            _ => first_moved(&dir.note(ORDER_NOTE).unwrap_or_default(), &order)
+                .map(|id| format!("it has served with {id} at another position in the config")),
+        };
+        if let Some(change) = change.filter(|_| had_origin) {
+            let why = format!(
+                "{change}; shards and replicas cannot be added, removed or reordered, so put back the cluster.toml that \
+                 it ran with"
+            );
+            return Err(skein_storage::Error::Refused { path: self.path.clone(), why }.into());
         }
+        update_note(dir, PLACE_NOTE, &place)?;
+        update_note(dir, ORDER_NOTE, &order.join(" "))
+    }
+}
+
+/// A node that is at another position than was `noted`. One that has been replaced since is no longer listed.
+fn first_moved<'a>(noted: &'a str, order: &[&str]) -> Option<&'a str> {
+    let positions: HashMap<_, _> = order.iter().copied().zip(0..).collect();
+    noted
+        .split(' ')
+        .zip(0..)
+        .find(|(id, was)| positions.get(id).is_some_and(|is| is != was))
+        .map(|(id, _)| id)
+}
+
+fn update_note(dir: &DataDir, name: &str, text: &str) -> Result<(), Error> {
+    if dir.note(name).as_deref() == Some(text) {
+        return Ok(());
+    }
+    match dir.keep_note(name, text) {
+        // The next start tries again.
+        Err(skein_storage::Error::DiskFull { .. }) => Ok(()),
+        kept => Ok(kept?),
+    }
+}
+
+/// A folder that an operator made or restored has the usual rights, which let everybody read.
+fn shut_out_others(folder: &Path) -> io::Result<()> {
+    let mode = Mode::from_raw_mode(fs::metadata(folder)?.mode() as _);
+    if mode.contains(Mode::SVTX) {
+        Err(io::Error::other("it is a shared folder, like /tmp"))
+    } else if mode.intersects(OTHERS) {
+        fs::set_permissions(folder, fs::Permissions::from_mode(mode.difference(OTHERS).bits() as _))
+    } else {
+        Ok(())
     }
 }

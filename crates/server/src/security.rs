@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use skein_config::NodeConfig;
+use skein_config::{Config, NodeConfig};
 use skein_protocol::NodeId;
 use skein_trust::Keys;
 
@@ -21,13 +21,19 @@ pub enum Security {
 
 impl Security {
     /// Loads the node's keys. Returns `None` if it is allowed to run without them.
-    pub(crate) fn keys(&self, place: NodeId, own: &NodeConfig) -> Result<Option<Keys>, Error> {
+    pub(crate) fn keys(
+        &self,
+        config: &Config,
+        place: NodeId,
+        own: &NodeConfig,
+    ) -> Result<Option<Keys>, Error> {
         let addresses = [&own.client, &own.peer, &own.http];
         match (self, addresses.into_iter().find(|address| !address.listen_on().ip().is_loopback())) {
             (Self::Locked(dir), _) => {
                 return Ok(Some(Keys::load(dir, &own.id, own.identity(place), &own.hosts())?));
             }
             (Self::LoopbackOnly, Some(address)) => return Err(Error::Unlocked(address.clone())),
+            (Self::LoopbackOnly, None) if config.locked => return Err(Error::KeysMissing),
             (Self::Insecure, Some(_)) => {
                 tracing::warn!("insecure: whoever can reach this node can do anything")
             }

@@ -66,6 +66,7 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(own_params(&own_key)?, own_key))?;
+        let _lock = files::lock(&self.keys_dir())?;
         let path = files::of_node(&self.keys_dir(), id);
         files::write(&path, &(key.serialize_pem() + &certificate.pem()))?;
         Ok(path)
@@ -73,6 +74,7 @@ impl Authority {
 
     /// Adds a user, or gives one a new role and password. Returns the file with their credentials.
     pub fn set_user(&self, user: &str, role: Rights) -> Result<PathBuf, Error> {
+        let _lock = files::lock(&self.keys_dir())?;
         let mut users = Users::load(&self.users_path())?;
         let (password, ca) = (users.set_user(user, role)?, files::read(&self.keys_dir().join(files::CA))?);
         let (file, path) =
@@ -84,6 +86,7 @@ impl Authority {
 
     /// Removes a user.
     pub fn remove_user(&self, user: &str) -> Result<(), Error> {
+        let _lock = files::lock(&self.keys_dir())?;
         let mut users = Users::load(&self.users_path())?;
         users.remove(user)?;
         users.save(&self.users_path())?;

@@ -1,6 +1,6 @@
 //! Reading and writing files that hold secrets.
 
-use std::fs::{self, DirBuilder, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -27,15 +27,23 @@ pub(crate) fn read_secret(path: &Path) -> Result<String, Error> {
     }
 }
 
-/// Writes the file atomically, readable only by its owner.
+/// Waits for other commands that change a folder, and keeps them waiting until the result is dropped.
+pub(crate) fn lock(dir: &Path) -> Result<File, Error> {
+    let locked = File::open(dir).and_then(|file| file.lock().map(|()| file));
+    locked.map_err(|cause| Error::File { action: "lock", path: dir.to_owned(), cause })
+}
+
+/// Writes the file atomically and durably, readable only by its owner. Its writers must take turns.
 pub(crate) fn write(path: &Path, text: &str) -> Result<(), Error> {
     let draft = path.with_extension("draft");
     let write = || {
-        path.parent().map_or(Ok(()), |dir| DirBuilder::new().recursive(true).mode(0o700).create(dir))?;
+        let dir = std::path::absolute(path)?.with_file_name("");
+        DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(&draft, path)
+        fs::rename(&draft, path)?;
+        File::open(dir)?.sync_all()
     };
     write().map_err(|cause| Error::File { action: "write", path: path.to_owned(), cause })
 }

@@ -132,3 +132,32 @@ fn unfit_files_are_refused_with_advice_and_never_quoted() {
     fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
     assert!(Credentials::load(&path).unwrap_err().to_string().contains("chmod"));
 }
+
+#[test]
+fn changes_to_users_that_are_made_at_once_all_count() {
+    let cluster = Cluster::new();
+    let names = Vec::from_iter((0..8).map(|number| format!("admin{number}")));
+    let at_once = |change: &(dyn Fn(&str) + Sync)| {
+        let start = std::sync::Barrier::new(names.len());
+        std::thread::scope(|scope| {
+            for name in &names {
+                scope.spawn(|| (start.wait(), change(name)));
+            }
+        })
+    };
+    let logging_in = |users: &[Credentials]| {
+        let keys = cluster.keys(0);
+        users
+            .iter()
+            .filter_map(|it| keys.authenticate(it.user().as_bytes(), it.password().as_bytes()))
+            .count()
+    };
+    for _ in 0..5 {
+        at_once(&|name| drop(cluster.0.set_user(name, Rights::Admin).unwrap()));
+        let load = |name: &String| Credentials::load(cluster.0.credentials_path(name)).unwrap();
+        let users = Vec::from_iter(names.iter().map(load));
+        assert_eq!(logging_in(&users), names.len());
+        at_once(&|name| cluster.0.remove_user(name).unwrap());
+        assert_eq!(logging_in(&users), 0);
+    }
+}

@@ -53,7 +53,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     config.keep_tokens = args.keep_tokens.unwrap_or(config.keep_tokens);
     config.delay = args.delay.unwrap_or(config.delay);
     config.rollback_tolerance = args.rollback_tolerance;
-    deployment.write(&args.out, !args.insecure)?;
+    config.locked = !args.insecure;
+    deployment.write(&args.out)?;
 
     let (out, first) = (args.out.display(), &deployment.config.shards[0].nodes[0].client);
     say!("Wrote {out}: {shards} × {replicas} (shards × replicas) on {machines} hosts.");

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use skein_cluster::{ClusterStatus, Fault, Role};
+use skein_cluster::{ClusterStatus, Fault, Role, Spec};
 
 use crate::harness::{Cluster, SKEIN, eventually, fails_saying, ok, skein, succeeds, text};
 
@@ -94,6 +94,26 @@ fn a_node_refuses_a_config_in_which_its_shard_or_its_place_has_changed() {
     fs::write(&path, config).unwrap();
     cluster.local.start().unwrap();
     assert_eq!(cluster.ask("s0a", &[format!("GET {key}")]), text("ada"));
+}
+
+#[test]
+fn a_node_refuses_a_config_in_which_other_shards_have_changed_places() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 3);
+    cluster.wait_for_origin_notes();
+    cluster.fault(Fault::Kill, "s0a");
+    let path = cluster.local.config_path();
+    let config = fs::read_to_string(&path).unwrap();
+    let mut pieces = Vec::from_iter(config.split("[[shards]]"));
+    pieces.swap(2, 3);
+    fs::write(&path, pieces.join("[[shards]]")).unwrap();
+    // It may have ended before this returns.
+    drop(cluster.local.fault(Fault::Restart, "s0a"));
+    eventually("the node to end", || cluster.local.pid("s0a").is_none());
+    assert!(cluster.log("s0a").contains("with s1a at another position"));
+
+    fs::write(&path, config).unwrap();
+    cluster.local.start().unwrap();
+    assert_eq!(cluster.ask("s0a", &[format!("SET {} ada", cluster.key(1, "seat"))]), ok());
 }
 
 /// On another host its ports would be free, so this is all that would stop it.

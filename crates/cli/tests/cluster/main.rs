@@ -4,6 +4,7 @@
 
 #![allow(clippy::unwrap_used, reason = "in a test's helper too, a panic is the right way to fail")]
 
+mod access;
 mod bench;
 mod bootstrap;
 mod commands;

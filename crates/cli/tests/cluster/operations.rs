@@ -100,7 +100,7 @@ fn a_deployment_gets_a_successor_with_a_key_of_its_own() {
     succeeds(Command::new(SKEIN).args(["init", "--port", "1", "--hosts"]).arg(hosts).arg("--out").arg(&dir));
     // Starting a node in this folder would make it pass for a cluster on this machine from then on.
     assert!(!printed(&skein(&dir, "status").output().unwrap()).contains("skein fault"));
-    for command in ["fault restart s0b", "down"] {
+    for command in ["up --detach", "fault restart s0b", "down"] {
         fails_saying(&mut skein(&dir, command), "on other machines");
     }
     fails_saying(&mut skein(&dir, "replace s0b --host 127.0.0.5"), "--force");

@@ -48,8 +48,9 @@ impl Deployment {
     }
 
     /// Fills a new or empty folder: `cluster.toml`, `nodes.txt` with a line `HOST NODE` for each node, a systemd
-    /// unit, and if the cluster is to be `locked`, all that an [`Authority`](crate::Authority) keeps.
-    pub fn write(&self, dir: &Path, locked: bool) -> Result<(), Error> {
+    /// unit, and if the cluster is locked, all that an [`Authority`](crate::Authority) keeps.
+    pub fn write(&self, dir: &Path) -> Result<(), Error> {
+        let locked = self.config.locked;
         self.config.validate()?;
         fs::create_dir_all(dir).while_trying_to("create", dir)?;
         if fs::read_dir(dir).while_trying_to("read", dir)?.next().is_some() {

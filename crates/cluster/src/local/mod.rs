@@ -57,10 +57,14 @@ impl LocalCluster {
         if entries.any(|entry| entry.file_name() != RUN) && !path.exists() {
             return Err(Error::NotEmpty(dir.to_owned()));
         }
+        // Taking the lock makes `run/`, after which the folder would pass for a local cluster's.
+        if fresh.is_none() && !Self::is_in(dir) && !Config::load(&path)?.one_machine {
+            return Err(Error::NotLocal(dir.to_owned()));
+        }
         let _lock = Lock::take(&dir.join(RUN).join("cluster.toml.lock"))?;
         let config = match fresh {
             Some(config) if !path.exists() => {
-                if spec.locked {
+                if config.locked {
                     folder::lock(dir, &config)?;
                 }
                 origin::mark_as_new(dir)?;

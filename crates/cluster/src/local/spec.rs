@@ -46,7 +46,7 @@ impl Spec {
         let (shards, replicas) = (self.shards.unwrap_or(3), self.replicas.unwrap_or(3));
         let shards = lay_out(shards.into(), replicas.into(), self.port.unwrap_or(6379))?;
         let mut config = Config::new(ClusterId(fastrand::u64(..)), shards);
-        (config.fault_injection, config.one_machine) = (true, true);
+        (config.fault_injection, config.one_machine, config.locked) = (true, true, self.locked);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         if config.shards.len() > cores.max(FEW_SHARDS) {
             config.io_threads = 0;

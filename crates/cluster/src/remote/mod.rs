@@ -38,7 +38,8 @@ impl RemoteCluster {
         if !dir.join(CONFIG_FILE).exists() {
             return Err(Error::NoCluster(dir.to_owned()));
         }
-        Ok(Self { credentials: folder::admin(dir)?, config: Config::load(dir.join(CONFIG_FILE))? })
+        let config = Config::load(dir.join(CONFIG_FILE))?;
+        Ok(Self { credentials: folder::admin(dir, &config)?, config })
     }
 
     /// Finds a whole cluster from the client address of any one of its nodes.

@@ -3,11 +3,13 @@
 //! Authorization goes by method, so that a new route cannot be left unprotected: any user may `GET`, and only an admin
 //! may `POST`. Only the [probes] answer without a password.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -58,6 +60,23 @@ async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Ne
         }
         Some(_) => next.run(request).await,
     }
+}
+
+/// For a node that trusts everybody on its machine. A browser there also runs the pages of other sites, and such a site
+/// can have its name resolved to loopback (DNS rebinding). The browser then names that site in `Host`, which it never omits.
+pub(super) async fn refuse_other_names(request: Request, next: Next) -> Response {
+    if request.headers().get_all(header::HOST).iter().all(is_localhost_or_ip) {
+        return next.run(request).await;
+    }
+    (StatusCode::FORBIDDEN, "this node is not locked, so address it as localhost or by its IP address\n")
+        .into_response()
+}
+
+fn is_localhost_or_ip(host: &HeaderValue) -> bool {
+    Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
+        let host = authority.host();
+        host.eq_ignore_ascii_case("localhost") || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    })
 }
 
 fn authenticate(keys: &Keys, headers: &HeaderMap) -> Option<Rights> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json};
@@ -23,8 +23,14 @@ use crate::monitoring::overview::Overview;
 use crate::monitoring::{Observer, stuck};
 use crate::net::connector::Partition;
 use crate::replica_handle::Mail;
+use crate::security::Security;
 
-pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener: TcpListener) {
+pub(crate) async fn serve(
+    node: Arc<Observer>,
+    security: Security,
+    keys: Option<Arc<Keys>>,
+    listener: TcpListener,
+) {
     let router = dashboard::routes()
         .route("/status", get(async |State(node): State<Arc<Observer>>| Json(node.status())))
         .route("/config", get(async |State(node): State<Arc<Observer>>| Json(node.membership.current())))
@@ -43,6 +49,10 @@ pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener
         .layer(Extension(Arc::<Overview>::default()))
         .layer(from_fn_with_state(node.clone(), probes::wait_for_replica))
         .with_state(node);
+    let router = match security {
+        Security::LoopbackOnly => router.layer(from_fn(auth::refuse_other_names)),
+        Security::Locked(_) | Security::Insecure => router,
+    };
     auth::serve(keys, listener, router).await;
 }
 

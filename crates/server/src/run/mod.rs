@@ -51,7 +51,7 @@ pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<
 
 async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let (me, own) = config.find(id)?;
-    let keys = security.keys(me, own)?.map(Arc::new);
+    let keys = security.keys(&config, me, own)?.map(Arc::new);
     let (folder, dir) = DataFolder::enter(data, &config, me, id)?;
     stopping::ignore_other_signals()?;
     let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
@@ -102,7 +102,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         report: Default::default(),
     });
     // Loading can take long, and a liveness probe must be answered meanwhile.
-    tokio::spawn(http::serve(observer.clone(), keys.clone(), http));
+    tokio::spawn(http::serve(observer.clone(), security, keys.clone(), http));
 
     let (replica, disk, reader) = tokio::select! {
         biased;

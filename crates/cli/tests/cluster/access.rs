@@ -1,0 +1,90 @@
+//! Ways past a node's doors that are open to other programs and accounts on its machine.
+
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+
+use skein_cluster::{Fault, Spec};
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, SKEIN, fails_saying, ok, script, skein, succeeds, text};
+
+fn sole_replica(locked: bool) -> Spec {
+    Spec { replicas: Some(1), locked, ..Spec::default() }
+}
+
+#[test]
+fn an_unlocked_node_refuses_a_web_page_whose_name_resolves_to_loopback() {
+    let cluster = Cluster::start_like(sole_replica(false), 1);
+    let address = &cluster.node("s0a").http;
+    let code = |line: &str, host: &str| {
+        let (mut http, mut response) = (TcpStream::connect(address.to_connect()).unwrap(), String::new());
+        let site = format!("{host}:{}", address.port);
+        let headers = if host.is_empty() {
+            String::new()
+        } else {
+            format!("Host: {site}\r\nOrigin: http://{site}\r\n")
+        };
+        http.write_all(format!("{line} HTTP/1.0\r\n{headers}\r\n").as_bytes()).unwrap();
+        http.read_to_string(&mut response).unwrap();
+        response[9..12].to_owned()
+    };
+    for line in ["GET /", "GET /hot", "POST /fault/heal"] {
+        // A load balancer's check may name no host.
+        assert_eq!(["localhost", "127.0.0.1", "[::1]", ""].map(|host| code(line, host)), ["200"; 4]);
+        for host in ["rebound.example", "localhost.example", "127.0.0.1.example"] {
+            assert_eq!(code(line, host), "403", "{line} from {host}");
+        }
+    }
+}
+
+#[test]
+fn a_locked_cluster_does_not_start_without_its_keys() {
+    let cluster = Cluster::start_like(sole_replica(true), 1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    cluster.local.stop().unwrap();
+    let (dir, aside) = (cluster.local.dir(), cluster.scratch.path());
+    let secrets = ["keys", "credentials", "authority.key"];
+    for (name, advice) in secrets.into_iter().zip(["cannot read", "is locked", "is locked"]) {
+        fs::rename(dir.join(name), aside.join(name)).unwrap();
+        fails_saying(&mut skein(dir, "up --detach"), advice);
+    }
+    let mut by_hand = Command::new(SKEIN);
+    by_hand.args(["node", "--id", "s0a", "--data", "/dev/null/data", "--config"]);
+    fails_saying(by_hand.arg(cluster.local.config_path()), "give --keys");
+
+    secrets.into_iter().for_each(|name| fs::rename(aside.join(name), dir.join(name)).unwrap());
+    succeeds(&mut skein(dir, "up --detach"));
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ann"));
+}
+
+#[test]
+fn no_other_account_can_read_a_data_folder() {
+    let cluster = Cluster::start_after(sole_replica(true), 1, |local, scratch| {
+        local.with_program(script(&format!("umask 022; exec {SKEIN:?} \"$@\""), scratch))
+    });
+    let data = cluster.local.data_dir("s0a");
+    let is_open = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o077 != 0;
+    assert!(![data.clone(), data.join("log"), data.join("store/manifest")].iter().any(|path| is_open(path)));
+
+    // As after a restore from a backup.
+    cluster.fault(Fault::Kill, "s0a");
+    fs::set_permissions(&data, Permissions::from_mode(0o755)).unwrap();
+    cluster.local.start().unwrap();
+    assert!(!is_open(&data));
+}
+
+#[test]
+fn the_unit_of_a_deployment_names_a_user_for_each_node() {
+    let scratch = TempDir::new().unwrap();
+    fs::write(scratch.path().join("hosts"), "db1\ndb2\ndb3\n").unwrap();
+    succeeds(Command::new(SKEIN).args(["init", "--hosts", "hosts", "--out", "prod"]).current_dir(&scratch));
+    let unit = fs::read_to_string(scratch.path().join("prod/skein@.service")).unwrap();
+    let user = unit.lines().find_map(|line| line.strip_prefix("User=")).unwrap();
+    assert!(user.contains("%i") && unit.contains("\nDynamicUser=yes\n"));
+    let longest = user.replace("%i", &"x".repeat(skein_cluster::MAX_ID_BYTES));
+    assert!(longest.len() <= 31, "systemd refuses the user {longest}");
+}
