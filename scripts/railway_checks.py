@@ -12,7 +12,7 @@ import urllib.request
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from stock_checks import PYTHON, ROOT, Failure, expect
+from stock_checks import PYTHON, ROOT, Failure, expect, new_order
 
 FARE, SEATS, MONEY = 120, 6, 500
 
@@ -39,7 +39,8 @@ class Service:
             return "declined"
 
     def post(self, path, order=None, **query):
-        return self.request("POST", path, order=order or unique(), **query)
+        order, sent = order or new_order()
+        return self.request("POST", path, order=order, sent=sent, **query)
 
     def free_seats(self, train):
         return self.request("GET", "free-seats", train=train)
@@ -75,8 +76,9 @@ def books_and_pages(cluster):
     with contextlib.closing(Service(cluster.environment["SKEIN_URL"])) as service:
         train, [ann, bob] = service.set_up(2)
         book = lambda seat, rider, order=None: service.post("bookings", order, train=train, seat=seat, rider=rider)
-        ticket = book(2, ann, "first")
-        expect("the same order again", book(2, ann, "first"), ticket)
+        first = new_order()
+        ticket = book(2, ann, first)
+        expect("the same order again", book(2, ann, first), ticket)
         expect("a seat that is taken", book(2, bob), "declined")
         book(5, ann), book(1, ann)
         pages = service.pages(ann, 2)

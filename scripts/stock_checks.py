@@ -3,6 +3,8 @@
 import os
 import pathlib
 import subprocess
+import time
+import uuid
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 BUILT = ROOT / "target/examples"
@@ -16,6 +18,11 @@ class Failure(Exception):
 def expect(what, found, wanted):
     if found != wanted:
         raise Failure(f"{what}: {found!r}, where it should be {wanted!r}")
+
+
+def new_order():
+    """A token, and its SENT."""
+    return uuid.uuid4().hex, str(time.time_ns() // 10**6)
 
 
 def run(command, folder=".", patience_s=120, **environment):

@@ -1,4 +1,4 @@
-// Books a seat with Jedis, exactly once: java -cp 'target/dependency/*' Book.java ORDER
+// Books a seat with Jedis, exactly once: java -cp 'target/dependency/*' Book.java ORDER UNIX_MS
 
 import java.util.List;
 import redis.clients.jedis.RedisClient;
@@ -16,10 +16,12 @@ public class Book {
         return fare
         """;
 
-    static String book(RedisClient db, String order, String fare, String seat, String wallet) throws Exception {
+    // `sent` is when the order was placed. It is saved with the order, and is the same in every attempt.
+    static String book(RedisClient db, String order, String sent, String fare, String seat, String wallet)
+            throws Exception {
         while (true) {
             try (var block = db.multi()) {
-                block.sendCommand("ONCE"::getBytes, order);
+                block.sendCommand("ONCE"::getBytes, order, "SENT", sent);
                 var paid = block.eval(BOOK, List.of(fare, seat), List.of(wallet, order));
                 block.exec();
                 return "booked for " + paid.get();
@@ -36,7 +38,7 @@ public class Book {
     public static void main(String[] args) throws Exception {
         try (var db = RedisClient.create(System.getenv().getOrDefault("SKEIN_URL", "redis://127.0.0.1:6379"))) {
             var order = "{night-mail}:" + args[0];
-            System.out.println(book(db, order, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"));
+            System.out.println(book(db, order, args[1], "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"));
         }
     }
 }

@@ -1,4 +1,4 @@
-// Books a seat with ioredis, exactly once: node book.js ORDER
+// Books a seat with ioredis, exactly once: node book.js ORDER UNIX_MS
 import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";
 
@@ -15,19 +15,21 @@ const BOOK = `
 `;
 
 // After a lost connection ioredis resends the block by itself. ONCE makes that safe.
-async function book(order, fare, seat, wallet) {
+// `sent` is when the order was placed. It is saved with the order, and is the same in every attempt.
+async function book(order, sent, fare, seat, wallet) {
   for (;;) {
     try {
-      const [, [, paid]] = await db.multi().call("ONCE", order).eval(BOOK, 2, fare, seat, wallet, order).exec();
+      const block = db.multi().call("ONCE", order, "SENT", sent).eval(BOOK, 2, fare, seat, wallet, order);
+      const [, [, paid]] = await block.exec();
       return `booked for ${paid}`;
     } catch (error) {
       if (error.message.startsWith("DECLINED")) return "declined";
       if (error.name === "ReplyError" && !error.message.startsWith("REFUSED")) throw error;
-      await sleep(100); // It may or may not have gone through. Ask again.
+      await sleep(100); // It was refused, or may or may not have gone through. Ask again.
     }
   }
 }
 
-const order = `{night-mail}:${process.argv[2]}`;
-console.log(await book(order, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"));
+const [order, sent] = [`{night-mail}:${process.argv[2]}`, process.argv[3]];
+console.log(await book(order, sent, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"));
 db.disconnect();

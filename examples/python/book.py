@@ -1,4 +1,4 @@
-"""Books a seat with redis-py, exactly once: python book.py ORDER"""
+"""Books a seat with redis-py, exactly once: python book.py ORDER UNIX_MS"""
 
 import os
 import sys
@@ -19,22 +19,25 @@ BOOK = """
 """
 
 
-def book(order, fare, seat, wallet):
+def book(order, sent, fare, seat, wallet):
+    """`sent` is when the order was placed. It is saved with the order, and is the same in every attempt."""
     while True:
         block = db.pipeline()  # MULTI … EXEC
-        block.execute_command("ONCE", order)
+        block.execute_command("ONCE", order, "SENT", sent)
         block.eval(BOOK, 2, fare, seat, wallet, order)
         try:
             _, paid = block.execute()
             return f"booked for {int(paid)}"
         except (redis.exceptions.AuthenticationError, redis.exceptions.AuthorizationError):
             raise  # redis-py counts these among its connection errors.
-        except (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError):
-            time.sleep(0.1)  # It may or may not have gone through. ONCE makes it safe to ask again.
+        except (redis.ConnectionError, redis.TimeoutError):
+            pass  # It may or may not have gone through. ONCE makes it safe to ask again.
         except redis.ResponseError as error:
             if str(error).startswith("DECLINED"):
                 return "declined"
-            raise
+            if not str(error).startswith("REFUSED"):
+                raise
+        time.sleep(0.1)
 
 
-print(book("{night-mail}:" + sys.argv[1], "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"))
+print(book("{night-mail}:" + sys.argv[1], sys.argv[2], "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"))

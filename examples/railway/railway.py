@@ -78,8 +78,12 @@ def until_answered(request):
             return request()
         except (redis.exceptions.AuthenticationError, redis.exceptions.AuthorizationError):
             raise  # redis-py counts these among its connection errors.
-        except (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError):
-            time.sleep(0.05)
+        except (redis.ConnectionError, redis.TimeoutError):
+            pass
+        except redis.ResponseError as error:
+            if not str(error).startswith("REFUSED"):
+                raise
+        time.sleep(0.05)
 
 
 def parse(ticket):
@@ -88,29 +92,31 @@ def parse(ticket):
 
 
 class Railway:
-    """Each change takes an `order`, an id of the caller's choice. Repeating it gives the first answer again."""
+    """Each change takes an `order`, an id of the caller's choice, and `sent`, the Unix time in milliseconds at which
+    the caller placed it. Repeating both gives the first answer again.
+    """
 
     def __init__(self, url):
         self.db = redis.from_url(url, decode_responses=True)
 
-    def add_train(self, train, seats, fare, order):
-        self._once(train, order, ["REQUIRE", f"fare:{{{train}}}", "ABSENT"], ["SET", f"fare:{{{train}}}", fare],
+    def add_train(self, train, seats, fare, order, sent):
+        self._once(train, order, sent, ["REQUIRE", f"fare:{{{train}}}", "ABSENT"], ["SET", f"fare:{{{train}}}", fare],
                    ["SADD", f"free:{{{train}}}", *range(1, seats + 1)])
 
-    def top_up(self, rider, amount, order):
-        return self._once(rider, order, ["INCRBY", f"wallet:{{{rider}}}", amount])
+    def top_up(self, rider, amount, order, sent):
+        return self._once(rider, order, sent, ["INCRBY", f"wallet:{{{rider}}}", amount])
 
-    def book(self, train, seat, rider, order):
-        return parse(self._once(train, order, self._script(BOOK, train, seat, rider)))
+    def book(self, train, seat, rider, order, sent):
+        return parse(self._once(train, order, sent, self._script(BOOK, train, seat, rider)))
 
-    def cancel(self, train, seat, rider, order):
-        ticket = self._once(train, order, self._script(CANCEL, train, seat, rider))
+    def cancel(self, train, seat, rider, order, sent):
+        ticket = self._once(train, order, sent, self._script(CANCEL, train, seat, rider))
         self.serve_waiting_list(train)
         return parse(ticket)
 
-    def join_waiting_list(self, train, rider, order):
+    def join_waiting_list(self, train, rider, order, sent):
         """Returns the rider's place, from 1."""
-        place = self._once(train, order, self._script(JOIN, train, rider))
+        place = self._once(train, order, sent, self._script(JOIN, train, rider))
         self.serve_waiting_list(train)
         return place
 
@@ -136,12 +142,12 @@ class Railway:
         keys = [f"{kind}:{{{train}}}" for kind in ["fare", "free", "seats", "waiting", "waiters"]]
         return ["EVAL", PRELUDE + body, len(keys), *keys, train, *arguments]
 
-    def _once(self, tag, order, *commands):
+    def _once(self, tag, order, sent, *commands):
         """Runs the commands in one block, exactly once, and returns the last one's reply."""
 
         def send():
             block = self.db.pipeline()
-            for command in [["ONCE", f"{{{tag}}}:{order}"], *commands]:
+            for command in [["ONCE", f"{{{tag}}}:{order}", "SENT", sent], *commands]:
                 block.execute_command(*command)
             return block.execute()[-1]
 

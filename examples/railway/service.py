@@ -31,7 +31,7 @@ ROUTES = {
     ("GET", "/free-seats"): railway.free_seats,
     ("POST", "/waiting-list"): railway.join_waiting_list,
 }
-LARGEST = {"seat": 2_000, "seats": 2_000, "count": 100, "fare": 10**9, "amount": 10**9}
+LARGEST = {"seat": 2_000, "seats": 2_000, "count": 100, "fare": 10**9, "amount": 10**9, "sent": 10**13}
 
 
 def checked(name, value):

@@ -9,13 +9,18 @@ import limits
 import redis
 
 URL = os.environ["SKEIN_URL"]
-TROUBLE = (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError, redis.exceptions.LockError)
+TROUBLE = (redis.ConnectionError, redis.TimeoutError, redis.ResponseError, redis.exceptions.LockError)
 db = redis.from_url(URL)
 parser = argparse.ArgumentParser()
 parser.add_argument("--strategy", default="fixed-window")
 options, (program, key, *numbers) = parser.parse_known_args()
 assert len(limits.strategies.STRATEGIES) == 3, "a new strategy needs an entry in stock_libraries.py"
 limiter = limits.strategies.STRATEGIES[options.strategy](limits.storage.storage_from_string(URL))
+
+
+def tolerate(error):
+    if isinstance(error, redis.ResponseError) and not str(error).startswith("REFUSED"):
+        raise error
 
 
 def lock_alone(key):
@@ -54,7 +59,8 @@ def lock_contend(key, lease_ms):
                 time.sleep(0.3 if random.random() < 0.03 else 0.002)
                 print("held", got, min(time.monotonic_ns(), asked + lease_ms * 10**6), flush=True)
                 lock.release()
-        except TROUBLE:
+        except TROUBLE as error:
+            tolerate(error)
             print("error 0", flush=True)
         time.sleep(random.random() / 100)
 
@@ -66,7 +72,8 @@ def limiter_contend(key, limit):
             admitted = limiter.hit(limits.RateLimitItemPerHour(limit), f"{key}:{window}")
             print("admitted" if admitted else "denied", window, flush=True)
             window += not admitted
-        except TROUBLE:
+        except TROUBLE as error:
+            tolerate(error)
             print("error", window, flush=True)
             time.sleep(0.01)
 

@@ -122,6 +122,8 @@ pub(crate) enum Error {
     Refused(String),
     #[error("ERR this token was used for other commands; give each transaction a token of its own")]
     TokenMisused,
+    #[error("ERR a token needs SENT and the Unix time in milliseconds at which it was first sent")]
+    SentMissing,
     #[error("EXPIRED the token is too old to tell whether it was used; read the data to find out")]
     TokenExpired,
     #[error(

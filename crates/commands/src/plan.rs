@@ -92,10 +92,10 @@ impl Plan {
         Ok(())
     }
 
-    /// Takes the token from `token [SENT unix-ms]`.
+    /// Takes the token from `token SENT unix-ms`.
     pub fn set_token(&mut self, args: Args, purpose: TokenUse) -> Result<(), Error> {
         let sent_ms = match args {
-            [_] => None,
+            [_] => return Err(Error::SentMissing),
             [_, option, time] if is(option, "SENT") => {
                 Some(u64::try_from(integer(time)?).map_err(|_| Error::NotAnInteger)?)
             }

@@ -1,4 +1,4 @@
-// Books a seat with go-redis, exactly once: go run ./book ORDER
+// Books a seat with go-redis, exactly once: go run ./book ORDER UNIX_MS
 package main
 
 import (
@@ -23,10 +23,11 @@ const script = `
 	return fare
 `
 
-func book(ctx context.Context, db *redis.Client, order, fare, seat, wallet string) (string, error) {
+// sent is when the order was placed. It is saved with the order, and is the same in every attempt.
+func book(ctx context.Context, db *redis.Client, order, sent, fare, seat, wallet string) (string, error) {
 	for ctx.Err() == nil {
 		block := db.TxPipeline() // MULTI … EXEC
-		block.Do(ctx, "ONCE", order)
+		block.Do(ctx, "ONCE", order, "SENT", sent)
 		paid := block.Eval(ctx, script, []string{fare, seat}, wallet, order)
 		_, err := block.Exec(ctx)
 		var answer redis.Error
@@ -38,7 +39,7 @@ func book(ctx context.Context, db *redis.Client, order, fare, seat, wallet strin
 		case errors.As(err, &answer) && !redis.HasErrorPrefix(err, "REFUSED"):
 			return "", err
 		}
-		// It may or may not have gone through. ONCE makes it safe to ask again.
+		// It was refused, or may or may not have gone through. ONCE makes it safe to ask again.
 		time.Sleep(100 * time.Millisecond)
 	}
 	return "", ctx.Err()
@@ -49,8 +50,8 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	db, order := redis.NewClient(options), "{night-mail}:"+os.Args[1]
-	outcome, err := book(context.Background(), db, order, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}")
+	db, order, sent := redis.NewClient(options), "{night-mail}:"+os.Args[1], os.Args[2]
+	outcome, err := book(context.Background(), db, order, sent, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}")
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-//! Books a seat with the `redis` crate, exactly once: cargo run ORDER
+//! Books a seat with the `redis` crate, exactly once: cargo run ORDER UNIX_MS
 
 use std::time::Duration;
 
@@ -25,15 +25,17 @@ fn exec<T: FromRedisValue>(connection: &mut impl ConnectionLike, commands: &Pipe
     reply
 }
 
-fn book(client: &Client, order: &str, fare: &str, seat: &str, wallet: &str) -> RedisResult<String> {
+/// `sent` is when the order was placed. It is saved with the order, and is the same in every attempt.
+fn book(client: &Client, order: &str, sent: &str, [fare, seat, wallet]: [&str; 3]) -> RedisResult<String> {
     let mut booking = redis::pipe();
-    booking.cmd("ONCE").arg(order).cmd("EVAL").arg(BOOK).arg(2).arg(&[fare, seat, wallet, order]);
+    booking.cmd("ONCE").arg(order).arg("SENT").arg(sent);
+    booking.cmd("EVAL").arg(BOOK).arg(2).arg(&[fare, seat, wallet, order]);
     loop {
         match client.get_connection().and_then(|mut connection| exec::<((), u64)>(&mut connection, &booking))
         {
             Ok(((), paid)) => return Ok(format!("booked for {paid}")),
             Err(error) if error.code() == Some("DECLINED") => return Ok("declined".into()),
-            // It may or may not have gone through. ONCE makes it safe to ask again.
+            // It was refused, or may or may not have gone through. ONCE makes it safe to ask again.
             Err(error) if error.code() == Some("REFUSED") || error.is_io_error() => {
                 std::thread::sleep(Duration::from_millis(100));
             }
@@ -45,6 +47,8 @@ fn book(client: &Client, order: &str, fare: &str, seat: &str, wallet: &str) -> R
 fn main() -> RedisResult<()> {
     let client = Client::open(std::env::var("SKEIN_URL").unwrap_or("redis://127.0.0.1:6379".into()))?;
     let order = format!("{{night-mail}}:{}", std::env::args().nth(1).expect("give an order"));
-    println!("{}", book(&client, &order, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}")?);
+    let sent = std::env::args().nth(2).expect("give the time of the order");
+    let keys = ["fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"];
+    println!("{}", book(&client, &order, &sent, keys)?);
     Ok(())
 }

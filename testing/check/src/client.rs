@@ -13,7 +13,7 @@ use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Config, NodeConfig, NodeId};
 
 use crate::history::{Answer, Clock, Ending, Exchange, Operation};
-use crate::workload::{Intent, Workload};
+use crate::workload::{Intent, Workload, unix_ms};
 
 /// Outlasts any pause, so that what a node says on waking is heard.
 const LONG_TIMEOUT: Duration = Duration::from_secs(4);
@@ -115,8 +115,9 @@ impl<'a> Client<'a> {
             _ => "",
         };
         let has_read = reads.is_empty() || operation.values().is_some();
-        if let Some(block) = workload.block(id, &operation.intent, seen).filter(|_| has_read) {
-            self.settle(&mut operation, &block, timeout);
+        let sent_ms = unix_ms();
+        if let Some(block) = workload.block(id, &operation.intent, seen, sent_ms).filter(|_| has_read) {
+            self.settle(&mut operation, &block, sent_ms, timeout);
             self.context.commits.fetch_add((operation.ending() == Ending::Done).into(), Relaxed);
         }
         let ending = operation.ending();
@@ -127,8 +128,9 @@ impl<'a> Client<'a> {
     }
 
     /// Sends a transaction, and goes on until its fate is known.
-    fn settle(&mut self, operation: &mut Operation, block: &[String], mut timeout: Duration) {
-        let outcome = [format!("OUTCOME {}", self.context.workload.token(operation.id, &operation.intent))];
+    fn settle(&mut self, operation: &mut Operation, block: &[String], sent_ms: u64, mut timeout: Duration) {
+        let token = self.context.workload.token(operation.id, &operation.intent, sent_ms);
+        let outcome = [format!("OUTCOME {token}")];
         // A `WATCH` ends with its connection or its `EXEC`, and without it a resend would run unguarded.
         let may_resend = !matches!(operation.intent, Intent::Rewrite { .. });
         self.exchange(operation, block, timeout);

@@ -38,6 +38,7 @@ pub use load::Load;
 pub use report::RoundReport;
 pub use round::{Progress, Round};
 pub use stats::Stats;
+pub use workload::unix_ms;
 
 /// Returns a thread's result, or resumes its panic.
 fn joined<T>(result: std::thread::Result<T>) -> T {

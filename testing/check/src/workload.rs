@@ -16,6 +16,7 @@
 //! All move on to fresh keys as they go, which keeps contention high and the record small.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::SystemTime;
 
 use fastrand::Rng;
 use serde::Serialize;
@@ -274,8 +275,13 @@ impl Workload {
         }
     }
 
-    /// The token of operation `id`. Most lie with one of their keys; some bring in a shard of their own.
-    pub fn token(&self, id: u64, intent: &Intent) -> String {
+    /// The arguments of `ONCE` and `OUTCOME` for operation `id`.
+    pub fn token(&self, id: u64, intent: &Intent, sent_ms: u64) -> String {
+        format!("{} SENT {sent_ms}", self.token_name(id, intent))
+    }
+
+    /// Most tokens lie with one of their keys; some bring in a shard of their own.
+    fn token_name(&self, id: u64, intent: &Intent) -> String {
         let first = match intent {
             _ if id.is_multiple_of(8) => None,
             Intent::Book(Booking { departure, .. }) => return format!("{{d{departure}}}:{id}"),
@@ -289,7 +295,7 @@ impl Workload {
     }
 
     /// The `MULTI` block of operation `id`, if it has one. `seen` is what it read of its first list.
-    pub fn block(&self, id: u64, intent: &Intent, seen: &str) -> Option<Vec<String>> {
+    pub fn block(&self, id: u64, intent: &Intent, seen: &str, sent_ms: u64) -> Option<Vec<String>> {
         let command = |step: &Step| match *step {
             Step::Read { list } => format!("GET {}", self.key(list)),
             Step::Append { list, element } => format!("APPEND {} {element},", self.key(list)),
@@ -329,9 +335,14 @@ impl Workload {
                 return None;
             }
         };
-        let opening = vec!["MULTI".to_owned(), format!("ONCE {}", self.token(id, intent))];
+        let opening = vec!["MULTI".to_owned(), format!("ONCE {}", self.token(id, intent, sent_ms))];
         Some([opening, body, vec!["EXEC".to_owned()]].concat())
     }
+}
+
+/// The time of day, as `SENT` takes it.
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 impl QueueOp {

@@ -8,7 +8,7 @@ use std::process::Command;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::harness::{Cluster, eventually, ok, text};
+use crate::harness::{Cluster, dated, eventually, ok, text};
 
 const VALUE_BYTES: usize = 32 << 10;
 
@@ -159,18 +159,24 @@ fn a_shard_that_has_filled_its_disks_refuses_new_data_until_keys_are_deleted() {
 #[test]
 fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
     let Some(shard) = Shard::start(3, 96) else { return };
-    let known = ["MULTI", "ONCE known", "HSET hash a 1 b 2", "EXEC"];
+    let [known_token, new_token] = ["known", "new"].map(dated);
+    let known = ["MULTI", &format!("ONCE {known_token}"), "HSET hash a 1 b 2", "EXEC"];
     let first = shard.ask_once("s0a", &known);
     let end = shard.write_until_full(0);
     for id in shard.cluster.ids() {
-        for command in ["EXPIRE key:0 100000", "HDEL hash a", "GETDEL key:0", "OUTCOME new"] {
+        for command in ["EXPIRE key:0 100000", "HDEL hash a", "GETDEL key:0", &format!("OUTCOME {new_token}")]
+        {
             assert!(is_full(&shard.ask_once(id, &[command])), "{command}");
         }
         for command in ["GET key:0", "DEL key:0"] {
-            assert!(is_full(&shard.ask_once(id, &["MULTI", "ONCE new", command, "EXEC"])), "{command}");
+            let block = ["MULTI", &format!("ONCE {new_token}"), command, "EXEC"];
+            assert!(is_full(&shard.ask_once(id, &block)), "{command}");
         }
         assert_eq!(shard.ask_once(id, &known), first);
-        assert_eq!(shard.ask_once(id, &["OUTCOME known"]), Reply::Status("COMMITTED".into()));
+        assert_eq!(
+            shard.ask_once(id, &[&format!("OUTCOME {known_token}")]),
+            Reply::Status("COMMITTED".into())
+        );
     }
     // More than a whole disk of deletes, which free nothing.
     let missing: Vec<_> = (0..1_000).map(|number| format!("DEL {}", &value(number)[..4_000])).collect();
@@ -194,8 +200,8 @@ fn a_list_that_has_filled_the_disks_can_be_read_and_deleting_it_frees_them() {
     assert!(shard.ask_once("s0c", &["LINDEX list -1"]) == text(value(len - 1)));
     assert_eq!(shard.ask_once("s0c", &["SINTERCARD 2 set set"]), Reply::Integer(2));
     // A block that is refused must not take along the one that shares its batch.
-    let blocks =
-        ["MULTI", "ONCE new", "SADD set c", "EXEC", "MULTI", "REQUIRE list EXISTS", "DEL list", "EXEC"];
+    let once = format!("ONCE {}", dated("new"));
+    let blocks = ["MULTI", &once, "SADD set c", "EXEC", "MULTI", "REQUIRE list EXISTS", "DEL list", "EXEC"];
     assert_eq!(shard.ask_once("s0c", &blocks), Reply::Array(vec![ok(), Reply::Integer(1)]));
     for number in 0..len / 2 {
         eventually("room", || push(number) == Reply::Integer(number as i64 + 1));

@@ -9,7 +9,7 @@ use std::process::{Command, Output};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use skein_check::Load;
+use skein_check::{Load, unix_ms};
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Fault, Guard, LocalCluster, NodeConfig, Ports, Role, Spec};
 use skein_data::ShardId;
@@ -255,6 +255,11 @@ pub fn eventually(what: &str, mut happened: impl FnMut() -> bool) {
 
 pub fn text(value: impl ToString) -> Reply {
     Reply::Text(value.to_string())
+}
+
+/// The arguments of `ONCE` or `OUTCOME` for a token that is first sent now.
+pub fn dated(token: impl AsRef<str>) -> String {
+    format!("{} SENT {}", token.as_ref(), unix_ms())
 }
 
 pub fn ok() -> Reply {

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault};
 
-use crate::harness::{Cluster, eventually, ok, text};
+use crate::harness::{Cluster, dated, eventually, ok, text};
 
 #[track_caller]
 fn wait_for_health(cluster: &Cluster, id: &str, code: u16) {
@@ -57,7 +57,7 @@ fn a_node_that_is_cut_off_disconnects_the_clients_that_it_fails_and_no_others() 
         assert_eq!(cluster.ask(id, &["SET seat free"]), ok());
         let [mut writer, mut reader, mut operator] = [(); 3].map(|()| cluster.connect(id));
         cluster.fault(Fault::Cut, id);
-        let token = format!("order-{position}");
+        let token = dated(format!("order-{position}"));
         let booking = ["MULTI", &format!("ONCE {token}"), "INCR sold", "SET seat ada", "EXEC"];
         writer.send(&booking).unwrap();
 

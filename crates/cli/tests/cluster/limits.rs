@@ -4,7 +4,7 @@ use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault};
 use skein_data::limits::{MAX_STEPS, MAX_VALUE_BYTES};
 
-use crate::harness::{Cluster, ok};
+use crate::harness::{Cluster, dated, ok};
 
 /// Far less than the gigabytes that these tests write.
 const MAX_RESIDENT_BYTES: u64 = 1 << 30;
@@ -64,7 +64,8 @@ fn a_transaction_over_the_cost_limit_is_told_so_and_every_replica_agrees() {
     let Reply::Array(lengths) = block(&cluster, vec!["APPEND k0 x".into(); MAX_STEPS]) else { panic!() };
     assert_eq!(lengths.last(), Some(&Reply::Integer(MAX_VALUE_BYTES as i64)));
 
-    let deletes = || ["ONCE token".into()].into_iter().chain((0..40).map(|number| format!("DEL k{number}")));
+    let once = format!("ONCE {}", dated("token"));
+    let deletes = || [once.clone()].into_iter().chain((0..40).map(|number| format!("DEL k{number}")));
     let refusal = block(&cluster, deletes());
     let expected =
         "EXECABORT Transaction discarded because of: command 33 failed: transaction is too expensive";

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
+use skein_check::unix_ms;
 use skein_cluster::Fault;
 use skein_cluster::resp::{Connection, Reply};
 
@@ -17,6 +18,7 @@ const LOGS: usize = 30;
 struct Workload {
     logs: Vec<String>,
     missing: Vec<String>,
+    sent_ms: u64,
 }
 
 impl Workload {
@@ -34,7 +36,7 @@ impl Workload {
             (if Self::is_declined(block) { "EXISTS" } else { "ABSENT" }, self.logs_of(block));
         [
             "MULTI".into(),
-            format!("ONCE block-{block}"),
+            format!("ONCE block-{block} SENT {}", self.sent_ms),
             format!("APPEND {first} {block},"),
             format!("REQUIRE {} {test}", self.missing[(block + 2) % 3]),
             format!("APPEND {second} {block},"),
@@ -72,6 +74,7 @@ fn pipelined_blocks_keep_their_outcomes_and_their_order_while_leaders_die() {
     let cluster = Cluster::start(SHARDS);
     let key = |name: &str, number: usize| cluster.key(number as u16 % SHARDS, &format!("{name}{number}"));
     let workload = Workload {
+        sent_ms: unix_ms(),
         logs: (0..LOGS).map(|number| key("log", number)).collect(),
         missing: (0..3).map(|number| key("missing", number)).collect(),
     };

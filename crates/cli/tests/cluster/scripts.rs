@@ -6,7 +6,7 @@ use std::thread;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Fault};
 
-use crate::harness::{Cluster, TIMEOUT, eventually, ok, text};
+use crate::harness::{Cluster, TIMEOUT, dated, eventually, ok, text};
 
 /// Spaces separate the words of a command, so these have tabs.
 const COUNT: &str = "local\tn=(redis.call('GET',KEYS[1])or\t0)+1\tredis.call('SET',KEYS[1],n)\treturn\tn";
@@ -63,7 +63,7 @@ fn under_tokens_it_does_so_while_its_leaders_are_killed() {
     let cluster = Cluster::start(2);
     let (key, ids) = (cluster.key(0, "count"), cluster.ids());
     let count = |mut node: usize, token: &str| {
-        let (block, mut count) = (once(token, &format!("EVAL {COUNT} 1 {key}")), None);
+        let (block, mut count) = (once(&dated(token), &format!("EVAL {COUNT} 1 {key}")), None);
         eventually("a count", || {
             let connection = Connection::open(&cluster.node(ids[node % ids.len()]).client, TIMEOUT);
             match connection.and_then(|mut connection| connection.pipeline(&block)).as_deref() {
@@ -126,17 +126,18 @@ fn a_restarted_node_lacks_its_scripts_but_gives_their_saved_answers() {
     };
     let call = format!("EVALSHA {sha1} 1 count");
     let first = Reply::Array(vec![ok(), Reply::Integer(1)]);
-    assert_eq!(cluster.ask("s0b", &once("used", &call)), first);
+    let [used, unused] = ["used", "unused"].map(dated);
+    assert_eq!(cluster.ask("s0b", &once(&used, &call)), first);
 
     cluster.fault(Fault::Kill, "s0b");
     cluster.local.start().unwrap();
     cluster.wait_until(ClusterStatus::is_healthy);
     assert!(cluster.ask("s0b", &[&call]).is_error("NOSCRIPT"));
-    assert_eq!(cluster.ask("s0b", &once("used", &call)), first);
-    assert!(cluster.ask("s0b", &once("unused", &call)).is_error("NOSCRIPT"));
+    assert_eq!(cluster.ask("s0b", &once(&used, &call)), first);
+    assert!(cluster.ask("s0b", &once(&unused, &call)).is_error("NOSCRIPT"));
     // That has not spent the token.
     let second = Reply::Array(vec![ok(), Reply::Integer(2)]);
-    assert_eq!(cluster.ask("s0b", &once("unused", &format!("EVAL {COUNT} 1 count"))), second);
+    assert_eq!(cluster.ask("s0b", &once(&unused, &format!("EVAL {COUNT} 1 count"))), second);
 }
 
 #[test]

@@ -4,12 +4,13 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
+use skein_check::unix_ms;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::harness::{Cluster, eventually, ok, preloading, skein, succeeds};
+use crate::harness::{Cluster, dated, eventually, ok, preloading, skein, succeeds};
 
 const DAY_S: i64 = 86_400;
 const LIFETIME_MS: u64 = 600_000;
@@ -104,8 +105,9 @@ fn start_with_wrong_clocks(keep_tokens: Duration, offset_s: i64) -> Cluster {
     })
 }
 
-fn unix_ms() -> u128 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis()
+/// A token from a client whose clock is wrong by this much.
+fn dated_wrongly(token: &str, offset_s: i64) -> String {
+    format!("{token} SENT {}", unix_ms().saturating_add_signed(offset_s * 1_000))
 }
 
 /// Counts once under a token, and returns the count, or `None` if the token has expired.
@@ -125,17 +127,18 @@ fn once(cluster: &Cluster, token: &str) -> Option<i64> {
 #[test]
 fn a_shard_that_began_a_day_ahead_takes_new_tokens_once_its_clocks_are_corrected() {
     let cluster = start_with_wrong_clocks(Duration::from_secs(3_600), DAY_S);
-    assert_eq!(once(&cluster, "undated"), Some(1));
+    let ahead = dated_wrongly("ahead", DAY_S);
+    assert_eq!(once(&cluster, &ahead), Some(1));
     assert_eq!(once(&cluster, &format!("early SENT {}", unix_ms())), None, "the clocks are not wrong");
     let hold = Hold::set(&cluster);
 
     set_clocks(cluster.scratch.path(), 0);
-    let dated = format!("dated SENT {}", unix_ms());
-    assert_eq!(once(&cluster, &dated), Some(2));
+    let right = dated("right");
+    assert_eq!(once(&cluster, &right), Some(2));
     for offset_s in [2 * DAY_S, -DAY_S, 0] {
         set_clocks(cluster.scratch.path(), offset_s);
         restart_in_turn(&cluster);
-        assert_eq!([once(&cluster, "undated"), once(&cluster, &dated)], [Some(1), Some(2)]);
+        assert_eq!([once(&cluster, &ahead), once(&cluster, &right)], [Some(1), Some(2)]);
         hold.check(&cluster, Duration::ZERO);
     }
     assert_eq!(once(&cluster, &format!("late SENT {}", unix_ms())), Some(3));
@@ -146,17 +149,19 @@ fn a_shard_that_began_a_day_ahead_takes_new_tokens_once_its_clocks_are_corrected
 #[test]
 fn a_shard_that_began_a_day_behind_forgets_its_tokens_in_time_and_runs_no_resend_twice() {
     let cluster = start_with_wrong_clocks(Duration::from_secs(1), -DAY_S);
-    let dated = format!("dated SENT {}", unix_ms());
-    assert_eq!([once(&cluster, "undated"), once(&cluster, &dated)], [Some(1), Some(2)]);
+    let right = dated("right");
+    let behind = dated_wrongly("behind", 600 - DAY_S);
+    assert_eq!([once(&cluster, &behind), once(&cluster, &right)], [Some(1), Some(2)]);
     set_clocks(cluster.scratch.path(), 0);
     eventually("the token to be forgotten", || {
         cluster.ask("s0a", &[format!("OUTCOME other{0} SENT {0}", unix_ms())]);
-        once(&cluster, &dated).inspect(|&count| assert_eq!(count, 2)).is_none()
+        once(&cluster, &right).inspect(|&count| assert_eq!(count, 2)).is_none()
     });
-    assert_eq!(once(&cluster, "undated"), Some(3));
+    assert_eq!(once(&cluster, &behind), None);
+    assert_eq!(once(&cluster, &dated_wrongly("behind", 600)), Some(3), "the token is still kept");
     set_clocks(cluster.scratch.path(), -DAY_S);
     crash_all(&cluster);
-    assert_eq!(once(&cluster, &dated), None);
+    assert_eq!(once(&cluster, &right), None);
 }
 
 #[test]
@@ -168,20 +173,20 @@ fn a_token_outlives_a_transaction_that_was_in_doubt_for_longer_than_tokens_are_k
         let ([leader, ..], [_, followers @ ..]) = (cluster.replicas(0), cluster.replicas(1));
         let [token, here, there] = [(0, "token"), (0, "here"), (1, "there")]
             .map(|(shard, name)| cluster.key(shard, &format!("{name}{attempt}")));
-        let block =
-            ["MULTI", &format!("ONCE {token}"), &format!("INCR {here}"), &format!("INCR {there}"), "EXEC"];
         assert_eq!(cluster.ask(&leader, &[format!("MSET {here} 0 {there} 0")]), ok());
 
         // Shard 1's leader still proposes and votes, but gets no acks.
         let mut connection = cluster.connect(&leader);
         followers.iter().for_each(|id| cluster.fault(Fault::Pause, id));
+        let once = format!("ONCE {}", dated(token));
+        let block = ["MULTI", &once, &format!("INCR {here}"), &format!("INCR {there}"), "EXEC"];
         connection.send(&block).unwrap();
         sleep(KEEP * 3 / 2);
         let resumed = Instant::now();
         followers.iter().for_each(|id| cluster.fault(Fault::Resume, id));
         let first = block.map(|_| connection.receive().unwrap()).into_iter().last().unwrap();
         let second = cluster.ask(&leader, &block);
-        let is_conclusive = !first.is_error("REFUSED") && resumed.elapsed() < KEEP;
+        let is_conclusive = matches!(first, Reply::Array(_)) && resumed.elapsed() < KEEP;
         assert!(!is_conclusive || first == second, "{first:?}, and then {second:?}");
         is_conclusive
     };
@@ -197,11 +202,11 @@ fn a_sent_far_in_the_future_is_an_error_and_saves_no_token() {
         let reply = cluster.ask("s0b", commands);
         assert!(matches!(&reply, Reply::Error(text) if text.starts_with("ERR SENT")), "{reply:?}");
     }
-    let dated = format!("t SENT {}", unix_ms());
-    assert_eq!(once(&cluster, &dated), Some(1));
+    let right = dated("t");
+    assert_eq!(once(&cluster, &right), Some(1));
     // No clock can turn the saved answer into an error.
     set_clocks(cluster.scratch.path(), -365 * DAY_S);
-    assert_eq!(once(&cluster, &dated), Some(1));
+    assert_eq!(once(&cluster, &right), Some(1));
 }
 
 #[test]

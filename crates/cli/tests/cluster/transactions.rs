@@ -7,7 +7,7 @@ use std::thread;
 
 use skein_cluster::resp::Reply;
 
-use crate::harness::{Cluster, eventually, ok, succeeds, text};
+use crate::harness::{Cluster, dated, eventually, ok, succeeds, text};
 
 /// Whether `program` can be run with `arguments`. Only CI insists on it.
 fn is_installed(program: &str, arguments: &[&str]) -> bool {
@@ -41,8 +41,9 @@ fn redis_cli_commits_over_three_shards_through_any_node() {
         return skip("redis-cli", "redis-tools");
     }
     books_through_every_node(|port, [seat, wallet, points]| {
+        let token = dated(seat);
         let typed = format!(
-            "MULTI\nONCE {seat}\nREQUIRE {seat} ABSENT\nREQUIRE {wallet} GE 30\n\
+            "MULTI\nONCE {token}\nREQUIRE {seat} ABSENT\nREQUIRE {wallet} GE 30\n\
              SET {seat} ada\nDECRBY {wallet} 30\nADD {points} 3\nEXEC\n"
         );
         let shown =
@@ -66,8 +67,8 @@ def book(pipe):
 
 try:
     print(redis.Redis(host='127.0.0.1', port=int(port)).transaction(book, seat, wallet))
-except redis.exceptions.TryAgainError:
-    print('REFUSED')
+except redis.ResponseError as error:
+    print('REFUSED' if str(error).startswith('REFUSED') else error)
 ";
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault};
 
-use crate::harness::{Cluster, eventually, ok, text};
+use crate::harness::{Cluster, dated, eventually, ok, text};
 
 fn restart_all(cluster: &Cluster) {
     cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
@@ -57,7 +57,7 @@ fn a_scan_meets_every_key_and_field_once_and_a_flush_lasts() {
     assert_eq!([keys.len(), distinct(&keys), fields.len(), distinct(&fields)], [9_001, 9_001, 18_000, 9_001]);
     assert_eq!(cluster.ask("s2a", &["DBSIZE"]), Reply::Integer(9_001));
 
-    let once = ["MULTI", "ONCE token", "INCR n", "EXEC"];
+    let once = ["MULTI", &format!("ONCE {}", dated("token")), "INCR n", "EXEC"];
     let answer = cluster.ask("s0a", &once);
     assert_eq!(cluster.ask("s2b", &["FLUSHALL"]), ok());
     restart_all(&cluster);
@@ -90,7 +90,7 @@ fn add_all(cluster: &Cluster, command: &str, count: u32, words: impl Fn(u32) -> 
 fn every_replica_pops_the_same_random_members_and_a_resend_pops_none() {
     let cluster = Cluster::start(1);
     add_all(&cluster, "SADD set", 5_000, |number| format!("m{number}"));
-    let pops = ["MULTI", "ONCE draw", "SPOP set 20", "SPOP set", "EXEC"];
+    let pops = ["MULTI", &format!("ONCE {}", dated("draw")), "SPOP set 20", "SPOP set", "EXEC"];
     let drawn = cluster.ask("s0b", &pops);
     cluster.ask("s0c", &["EVAL return(redis.call('SPOP','set',9)) 0"]);
     let members = cluster.ask("s0a", &["SMEMBERS set"]);
@@ -115,7 +115,7 @@ fn large_collections_are_moved_and_combined_across_shards_up_to_a_limit() {
     ask(format!("EXPIRE {list} 1000"));
 
     // A resend gets the saved answer, although the source is gone by then.
-    let rename = ["MULTI", "ONCE rename", &format!("RENAME {list} {renamed}"), "EXEC"];
+    let rename = ["MULTI", &format!("ONCE {}", dated("rename")), &format!("RENAME {list} {renamed}"), "EXEC"];
     assert_eq!(cluster.ask("s2b", &rename), Reply::Array(vec![ok(), ok()]));
     restart_all(&cluster);
     assert_eq!(cluster.ask("s0c", &rename), Reply::Array(vec![ok(), ok()]));

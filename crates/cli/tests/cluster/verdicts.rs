@@ -11,7 +11,7 @@ use skein_data::limits::MAX_VALUE_BYTES;
 use skein_data::{Key, Record, Value, Version};
 use skein_storage::{DataDir, Loaded};
 
-use crate::harness::{Cluster, eventually, ok, text};
+use crate::harness::{Cluster, dated, eventually, ok, text};
 use crate::limits::restart_all;
 
 /// Long enough for a command to reach the leader between another's vote and its delivery.
@@ -90,8 +90,9 @@ impl Sales {
     }
 
     fn sell(&self, seat: &str) {
+        let token = dated(seat);
         let block =
-            format!("MULTI,ONCE {seat},REQUIRE {seat} ABSENT,SET {seat} ann,ADD {} -1,EXEC", self.wallet);
+            format!("MULTI,ONCE {token},REQUIRE {seat} ABSENT,SET {seat} ann,ADD {} -1,EXEC", self.wallet);
         let reply = self.cluster.ask("s1a", &block.split(',').collect::<Vec<_>>());
         assert_eq!(reply, Reply::Array(vec![ok(); 4]));
     }

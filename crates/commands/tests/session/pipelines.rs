@@ -10,11 +10,11 @@ use crate::memory::{Memory, assert_arrival_does_not_matter};
 /// `K` stands for a key and `V` for a value.
 const TEMPLATES: &str = "GET K, SET K V, SET K V NX GET, SET K V IFEQ V, DEL K K, INCR K, INCRBY K V, ADD K V, \
     APPEND K V, MGET K K, MSET K V K V, MSETNX K V K V, GETDEL K, EXISTS K K, WATCH K, WATCH K K, UNWATCH, \
-    MULTI; EXEC, MULTI; INCR K; GET K; EXEC, MULTI; ONCE K; REQUIRE K GE V; ADD K V; EXEC XX K, MULTI, EXEC, \
-    MULTI; REQUIRE K ABSENT; APPEND K V; ADD K V; EXEC, MULTI; ONCE K; INCR K; INCR K; EXEC, MULTI; MSETNX K V K V; GET K; EXEC, \
-    MULTI; ONCE t; REQUIRE K LE V; DEL K; HSET K V V; EXEC, MULTI; FLUSHALL; INCR K; EXEC, MULTI; PING; EXEC, KEYS *, \
+    MULTI; EXEC, MULTI; INCR K; GET K; EXEC, MULTI; ONCE K SENT 0; REQUIRE K GE V; ADD K V; EXEC XX K, MULTI, EXEC, \
+    MULTI; REQUIRE K ABSENT; APPEND K V; ADD K V; EXEC, MULTI; ONCE K SENT 0; INCR K; INCR K; EXEC, MULTI; MSETNX K V K V; GET K; EXEC, \
+    MULTI; ONCE t SENT 0; REQUIRE K LE V; DEL K; HSET K V V; EXEC, MULTI; FLUSHALL; INCR K; EXEC, MULTI; PING; EXEC, KEYS *, \
     HSET K V V, HGETALL K, SETEX K V V, PERSIST K, DBSIZE, FLUSHALL, \
-    DISCARD, OUTCOME K, PING, NONSENSE, HELLO 3, RESET, CLUSTER SLOTS";
+    DISCARD, OUTCOME K SENT 0, PING, NONSENSE, HELLO 3, RESET, CLUSTER SLOTS";
 
 fn command() -> impl Strategy<Value = Vec<u8>> {
     let keys = prop::collection::vec(select(&["a", "b", "c"]), 8);
@@ -95,7 +95,7 @@ fn only_a_few_pipelines_of_a_node_become_wide() {
 
 #[test]
 fn blocks_on_different_keys_share_transactions_whatever_their_outcomes() {
-    let block = |n| format!("MULTI\nONCE t{n}\nREQUIRE w{n} GE {}\nINCR seat{n}\nEXEC\n", n % 2);
+    let block = |n| format!("MULTI\nONCE t{n} SENT 0\nREQUIRE w{n} GE {}\nINCR seat{n}\nEXEC\n", n % 2);
     assert_eq!(work_of(&mut Memory::default(), &(0..1_000).map(block).collect::<String>()), (5, 3_000));
 }
 

@@ -76,7 +76,7 @@ impl HistoryBuilder {
 
     fn exec(&mut self, reply: Reply) -> &mut Self {
         let Operation { id, intent, .. } = self.last().clone();
-        self.exchange(self.workload.block(id, &intent, "").unwrap(), reply)
+        self.exchange(self.workload.block(id, &intent, "", 0).unwrap(), reply)
     }
 
     fn exec_unanswered(&mut self) -> &mut Self {
@@ -85,7 +85,7 @@ impl HistoryBuilder {
     }
 
     fn outcome(&mut self, answer: &str) -> &mut Self {
-        self.exchange(vec!["OUTCOME token".into()], status(answer))
+        self.exchange(vec!["OUTCOME token SENT 0".into()], status(answer))
     }
 
     /// Makes the last operation begin before all others.

@@ -123,7 +123,7 @@ impl Attack {
                 Shape::Blocks { repeats, is_async, has_token } => {
                     script.extend(if is_async { &b"ASYNC 1\r\nMULTI\r\n"[..] } else { b"MULTI\r\n" });
                     if has_token {
-                        grammar.write("ONCE $token", b"", rng, &mut script);
+                        grammar.write("ONCE $token SENT $now", b"", rng, &mut script);
                     }
                     let (mut steps, mut bytes) = (1, 0);
                     for _ in 0..repeats {

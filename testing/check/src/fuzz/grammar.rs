@@ -8,6 +8,8 @@ use skein_data::limits::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::workload::unix_ms;
+
 /// Commands that may stand anywhere. A `$word` is drawn anew each time (see [`Grammar::word`]), what follows `...` is
 /// repeated, and `;` separates commands.
 pub(super) const COMMANDS: &[&str] = &[
@@ -123,7 +125,7 @@ pub(super) const LONE_COMMANDS: &[&str] = &[
     "KEYS $pattern",
     "RANDOMKEY",
     "DBSIZE",
-    "OUTCOME $token",
+    "OUTCOME $token SENT $now",
     "CLUSTER SHARDS",
     "WATCH ... $string; MULTI; SET $fresh $short; EXEC",
     "WATCH ... $fresh",
@@ -283,6 +285,7 @@ impl Grammar {
             }
             "$hash" | "$counter" | "$list" | "$set" | "$zset" | "$copy" => self.key(&word[1..], tag, 0),
             "$token" => self.key("token", tag, rng.usize(..self.spread)),
+            "$now" => unix_ms().to_string().into(),
             "$field" => self.field(tag, rng.usize(..self.spread)),
             "$value" => {
                 let mut value = vec![b'7'; self.value_bytes];

@@ -19,6 +19,7 @@ use super::attack::{addresses, tag};
 use super::client::Client;
 use super::report::FuzzReport;
 use super::timeouts::ATTACK_TIME;
+use crate::workload::unix_ms;
 use crate::{Violation, joined};
 
 /// These pass each other on one key, even between a vote and its delivery.
@@ -281,7 +282,9 @@ impl Trials<'_> {
             Limit::KeySize => Vec::new(),
         };
         let count = race.other_tag.as_ref().map(|tag| format!("race:count{{{tag}}}{name}"));
-        let token = race.has_token.then(|| format!("ONCE {}", race.key(&name, 1)));
+        // Tokens are kept only for seconds here, and this one must not expire while its block is being refused.
+        let sent_ms = unix_ms() + 60_000;
+        let token = race.has_token.then(|| format!("ONCE {} SENT {sent_ms}", race.key(&name, 1)));
         let add = count.iter().map(|count| format!("ADD {count} 1"));
         let on_key = |commands: &[&str]| -> Vec<_> {
             commands

@@ -10,6 +10,7 @@ use super::flood::Flood;
 use super::grammar::encode;
 use super::report::FuzzReport;
 use super::timeouts::ATTACK_TIME;
+use crate::workload::unix_ms;
 
 /// A connection sends this many calls, and then starts again.
 const UNITS: usize = 500;
@@ -130,7 +131,10 @@ pub(super) fn run(config: &Config, rng: &mut Rng) -> FuzzReport {
         let (before, after) = match shape {
             Shape::Pipeline | Shape::Unique => (String::new(), ""),
             Shape::Async => ("ASYNC 1\r\n".into(), ""),
-            Shape::Tokens => (format!("ASYNC 1\r\nMULTI\r\nONCE {}:{run}:{unit}\r\n", keys[0]), "EXEC\r\n"),
+            Shape::Tokens => (
+                format!("ASYNC 1\r\nMULTI\r\nONCE {}:{run}:{unit} SENT {}\r\n", keys[0], unix_ms()),
+                "EXEC\r\n",
+            ),
         };
         calls.extend(before.bytes());
         write(head.into_iter().chain(keys.clone()).chain([n.to_string()]), &mut calls);

@@ -2,7 +2,7 @@
 //!
 //! Each token's transaction adds 1 to a counter of its own. Some have a `SENT` that is about to be too old, or too far ahead.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use fastrand::Rng;
@@ -14,6 +14,7 @@ use super::client::Client;
 use super::race::block;
 use super::report::FuzzReport;
 use super::timeouts::ATTACK_TIME;
+use crate::workload::unix_ms;
 use crate::{Violation, joined};
 
 const TOKENS: usize = 200;
@@ -37,7 +38,7 @@ struct Token {
 
 pub(super) fn run(config: &Config, rng: &mut Rng) -> io::Result<FuzzReport> {
     let (nodes, keep, run) = (addresses(config), config.keep_tokens.min(LONGEST_KEEP), fastrand::u64(..));
-    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_err(io::Error::other)?.as_millis() as u64;
+    let now_ms = unix_ms();
     let keep_ms = keep.as_millis() as u64;
     let token = |number| Token {
         name: format!("race:{run:x}:{number}"),

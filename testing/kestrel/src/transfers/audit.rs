@@ -93,7 +93,8 @@ async fn check_tokens(
         write.outcome == Outcome::Unknown || seen[class] % strides[class] == 0
     };
     let ask = async |write: &mut Write| {
-        let token = Token::new(accounts.token(write.operation.accounts()[0], write.token));
+        let token =
+            Token::restore(accounts.token(write.operation.accounts()[0], write.token), write.sent_unix_ms);
         let (before, has_committed) = (*write, insist(patience, async || client.settle(&token).await).await?);
         if before.outcome == Outcome::Unknown {
             write.outcome = if has_committed { Outcome::Committed } else { Outcome::NotApplied };

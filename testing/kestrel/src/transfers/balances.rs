@@ -147,6 +147,7 @@ mod tests {
         let transfer = |amount, sent_us, answered_us| Write {
             operation: Operation::new(Kind::Transfer, &[0, 1], amount),
             token: 0,
+            sent_unix_ms: 0,
             read_us: NEVER,
             sent_us,
             refused_us: NEVER,

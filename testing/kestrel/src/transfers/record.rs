@@ -64,6 +64,8 @@ impl Request {
 pub(super) struct Write {
     pub operation: Operation,
     pub token: u64,
+    /// The token's `SENT`, which every copy and every `OUTCOME` carries.
+    pub sent_unix_ms: u64,
     /// When the read that it rests on was sent, if it is optimistic.
     pub read_us: Micros,
     /// When the first copy was sent.

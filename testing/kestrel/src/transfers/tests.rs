@@ -27,9 +27,9 @@ fn run_with(
     run(&target(&cluster, SHARDS), plan, &|_| ()).unwrap()
 }
 
-/// The loading has a token too, but sends it with `SENT`.
+/// The loading has a token too, but only sets keys.
 fn is_transfer(transaction: &Transaction) -> bool {
-    !transaction.steps.is_empty() && transaction.token.as_ref().is_some_and(|token| token.sent_ms.is_none())
+    transaction.token.is_some() && transaction.steps.iter().any(|step| !matches!(step.op, Op::Set(_)))
 }
 
 fn is_read(transaction: &Transaction) -> bool {

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 
 use skein_client::{Command, Error, Outcome as Ending, Reply};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -131,11 +132,10 @@ impl Client<'_> {
         self.lease().await?;
         let token = driver.tokens_made.replace(driver.tokens_made.get() + 1) * driver.drivers as u64
             + driver.index as u64;
-        let once = Command::new("ONCE").arg(driver.accounts.token(operation.accounts()[0], token));
-        let block = [Command::new("MULTI"), once].into_iter().chain(steps).chain([Command::new("EXEC")]);
         let mut write = Write {
             operation,
             token,
+            sent_unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             read_us,
             sent_us: driver.clock.now(),
             refused_us: NEVER,
@@ -143,12 +143,19 @@ impl Client<'_> {
             has_lost_copy: false,
             outcome: Outcome::NotApplied,
         };
+        let opening = [Command::new("MULTI"), self.with_token("ONCE", &write)];
+        let block = opening.into_iter().chain(steps).chain([Command::new("EXEC")]);
         let ended = self.resolve(&block.collect::<Vec<_>>(), &mut write).await;
         if ended.is_ok() {
             write.answered_us = driver.clock.now();
         }
         driver.record.borrow_mut().writes.push(write);
         ended.map(|()| write.outcome)
+    }
+
+    fn with_token(&self, command: &str, write: &Write) -> Command {
+        let name = self.driver.accounts.token(self.operation.accounts()[0], write.token);
+        Command::new(command).arg(name).arg("SENT").integer(write.sent_unix_ms as i64)
     }
 
     /// Sends `block` until its outcome is known.
@@ -197,8 +204,7 @@ impl Client<'_> {
     }
 
     async fn ask_outcome(&mut self, write: &mut Write) -> Persisted<()> {
-        let token = self.driver.accounts.token(self.operation.accounts()[0], write.token);
-        write.outcome = match self.persist(&[Command::new("OUTCOME").arg(token)], false).await?.1 {
+        write.outcome = match self.persist(&[self.with_token("OUTCOME", write)], false).await?.1 {
             Reply::Status(status) if status == "COMMITTED" => Outcome::Committed,
             Reply::Status(status) if status == "ABORTED" => Outcome::NotApplied,
             other => return Err(self.wrong(&other)),

@@ -31,6 +31,7 @@ fn write(accounts: [Account; 2], sent_us: Micros, refused_us: Micros, answered_u
     Write {
         operation,
         token: 0,
+        sent_unix_ms: 0,
         read_us: NEVER,
         sent_us,
         refused_us,
