@@ -62,8 +62,8 @@ impl Epochs {
 /// Identifies one history of a shard. It is drawn at random when the shard is initialized, and at an unsafe recovery.
 pub type Origin = u64;
 
-/// The low 32 bits of an [`Origin`], which every part carries. The default value means no origin.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The low 32 bits of an [`Origin`], which every part and every [`TxnId`] carries. The default value means no origin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OriginTag([u8; 4]);
 
 impl From<Origin> for OriginTag {
@@ -181,11 +181,23 @@ impl fmt::Debug for Position {
 pub struct TxnId {
     /// The replica that the client is connected to.
     pub delegate: NodeId,
-    /// The round of the fence with which the delegate last started. It rises even if the disk was wiped.
+    /// The origin of the delegate's shard when it last started. Two origins know nothing of each other's incarnations.
+    pub origin: OriginTag,
+    /// The round of the fence with which the delegate last started. Within one origin it rises, even if the disk was wiped.
     pub incarnation: u32,
     /// Counts the attempts of one incarnation, from the time at which that began.
     pub sequence: u64,
 }
+
+impl TxnId {
+    /// Whose sequence it is part of. Only the ids of one issuer are in the order in which they were used.
+    pub(crate) fn issuer(self) -> Issuer {
+        (self.delegate, self.origin)
+    }
+}
+
+/// A delegate, in one history of its shard.
+pub(crate) type Issuer = (NodeId, OriginTag);
 
 impl fmt::Debug for TxnId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

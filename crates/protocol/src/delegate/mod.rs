@@ -32,8 +32,8 @@ use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::multicast::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
-    Effect, Horizon, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket, TxnId,
-    WaitReason,
+    Effect, Horizon, Mark, NodeId, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket,
+    TxnId, WaitReason,
 };
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
@@ -46,6 +46,8 @@ const RESENDS_PER_SWEEP: usize = 2;
 pub(crate) struct Delegate {
     /// `None` while the replica is recovering.
     incarnation: Option<u32>,
+    /// The origin in which it got its incarnation. Its ids keep that even if an operator gives the running replica another.
+    origin: OriginTag,
     next_sequence: u64,
     /// The attempts in flight, by sequence number.
     sent: Map<u64, Attempt>,
@@ -222,16 +224,17 @@ impl Delegate {
     }
 
     pub fn set_incarnation(&mut self, incarnation: Option<u32>, cx: &Context) {
-        // Two origins of a shard know nothing of each other, and may reach the same incarnation within seconds. So
-        // sequence numbers start from the wall clock, which advances faster than any delegate counts.
         if incarnation != self.incarnation {
+            self.origin = cx.origin();
+            // A shard with more old disks than it tolerates may reach an incarnation twice. That is outside the promises, but
+            // a sequence that starts from the wall clock makes it unlikely that an id is then used twice.
             self.next_sequence = self.next_sequence.max(cx.wall_us / SEQUENCE_STEP_US * SEQUENCE_STEP_US);
         }
         self.incarnation = incarnation;
     }
 
     fn id(&self, sequence: u64, cx: &Context) -> TxnId {
-        TxnId { delegate: cx.me, incarnation: self.incarnation.unwrap_or(0), sequence }
+        TxnId { delegate: cx.me, origin: self.origin, incarnation: self.incarnation.unwrap_or(0), sequence }
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Prepared, directory: &mut Directory, cx: &mut Context) {
@@ -342,8 +345,16 @@ impl Delegate {
         }
     }
 
-    pub fn on_ask_release(&mut self, shard: ShardId) {
-        self.to_release.extend(self.incarnation.map(|_| shard));
+    pub fn on_ask_release(&mut self, from: NodeId, id: TxnId, cx: &mut Context) {
+        match self.incarnation {
+            None => {}
+            Some(_) if id.origin == self.origin => _ = self.to_release.insert(from.shard),
+            // A former process has sent it. No more is released than was asked for, since that origin may come back.
+            Some(_) => {
+                let next = TxnId { sequence: id.sequence.saturating_add(1), ..id };
+                cx.send(from, Request::Release(Horizon { next, awaited: Vec::new() }));
+            }
+        }
     }
 
     /// Sends each shard a horizon, which lets it forget the transactions that this delegate is done with.

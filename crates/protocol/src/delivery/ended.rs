@@ -77,7 +77,7 @@ impl EndedTxns {
         list.insert(at, (id, ended));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &(TxnId, Ended)> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &(TxnId, Ended)> {
         self.0.values().flatten()
     }
 

@@ -4,7 +4,7 @@
 //!
 //! - **The delegate** periodically reports what it is done with, as a [`Horizon`]. The horizon is logged, and from then
 //!   on a part behind it is ignored, so a late duplicate cannot run twice. A delegate that was paused for an hour has
-//!   not moved its horizon, and still gets its answer.
+//!   not moved its horizon, and still gets its answer. Each origin of the delegate's shard has a horizon of its own.
 //! - **The other destinations** are asked whether they have committed the end. Until then they may query its status.
 //!
 //! Both lists name only what is outstanding, so a shard that is down does not keep other transactions from being
@@ -17,6 +17,7 @@ use skein_data::{Map, ShardId};
 use super::timekeeping::Timekeeper;
 use super::{Entry, Env, TxnTable};
 use crate::context::Context;
+use crate::ids::Issuer;
 use crate::{Destinations, Horizon, Message, NodeId, Request, TxnId};
 
 /// How far the logged time may lag on an idle shard whose keys have no expiry times. With any, every sweep logs the
@@ -26,9 +27,9 @@ const LOG_TIME_MS: u64 = 30_000;
 #[derive(Clone, Debug)]
 pub(super) struct Forgetting {
     /// The latest horizon that each delegate has sent to this leader.
-    horizons: BTreeMap<NodeId, Horizon>,
+    horizons: BTreeMap<Issuer, Horizon>,
     /// The delegates whose latest horizon is not logged yet.
-    unlogged: Vec<NodeId>,
+    unlogged: Vec<Issuer>,
     /// The other destinations that have confirmed each transaction's end.
     confirmed: Map<TxnId, Destinations>,
     /// The transactions that have ended since the last sweep, each by its [weight](crate::Decision::weight).
@@ -52,15 +53,15 @@ impl Forgetting {
 
     /// Whether the transaction's delegate is done with it, even if that is not logged yet.
     pub fn is_released(&self, id: TxnId, txn_table: &TxnTable) -> bool {
-        self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id)) || txn_table.is_released(id)
+        self.horizons.get(&id.issuer()).is_some_and(|horizon| horizon.covers(id)) || txn_table.is_released(id)
     }
 
     pub fn on_release(&mut self, horizon: Horizon) {
-        let delegate = horizon.next.delegate;
-        if self.horizons.get(&delegate).is_none_or(|old| horizon.is_after(old)) {
-            self.horizons.insert(delegate, horizon);
-            if !self.unlogged.contains(&delegate) {
-                self.unlogged.push(delegate);
+        let issuer = horizon.next.issuer();
+        if self.horizons.get(&issuer).is_none_or(|old| horizon.is_after(old)) {
+            self.horizons.insert(issuer, horizon);
+            if !self.unlogged.contains(&issuer) {
+                self.unlogged.push(issuer);
             }
         }
     }
@@ -100,8 +101,7 @@ impl Forgetting {
         }
 
         self.remind_delegates(env);
-        let horizons: Vec<_> =
-            self.unlogged.drain(..).map(|delegate| self.horizons[&delegate].clone()).collect();
+        let horizons: Vec<_> = self.unlogged.drain(..).map(|issuer| self.horizons[&issuer].clone()).collect();
         let window = timekeeper.window(env.cx);
         // A replica truncates its log only with its next save, so a full disk needs an entry soon.
         let needs_save = env.group.must_stop_growth(env.cx);
@@ -115,15 +115,15 @@ impl Forgetting {
     /// Asks delegates for their horizons. The last one may have been lost, or the delegate may have restarted.
     fn remind_delegates(&self, env: &mut Env) {
         let mut settled = None;
-        for &(id, _) in env.txn_table.ended.iter() {
-            if settled == Some(id.delegate) {
+        for &(id, _) in env.txn_table.ended.iter().rev() {
+            if settled == Some(id.issuer()) {
                 continue;
             }
-            if self.unlogged.contains(&id.delegate) {
-                settled = Some(id.delegate);
+            if self.unlogged.contains(&id.issuer()) {
+                settled = Some(id.issuer());
             } else if !self.is_released(id, env.txn_table) {
-                settled = Some(id.delegate);
-                env.cx.send(id.delegate, Message::AskRelease);
+                settled = Some(id.issuer());
+                env.cx.send(id.delegate, Message::AskRelease(id));
             }
         }
     }

@@ -9,8 +9,9 @@ use skein_data::{ShardId, TokenWindow};
 
 use super::ended::{Ended, EndedTxns};
 use super::timekeeping::TokenHistory;
+use crate::ids::Issuer;
 use crate::{
-    Ballot, Block, Checkpoint, Decision, Delivery, Destinations, Horizon, NodeId, Outcome, Packed, Position,
+    Ballot, Block, Checkpoint, Decision, Delivery, Destinations, Horizon, Outcome, Packed, Position,
     Proposed, TimeReading, TxnId,
 };
 
@@ -72,7 +73,7 @@ pub(crate) struct TxnTable {
     pub position: Position,
     pub open: BTreeMap<TxnId, Proposed>,
     pub ended: EndedTxns,
-    horizons: BTreeMap<NodeId, Horizon>,
+    horizons: BTreeMap<Issuer, Horizon>,
     /// The last times logged, and under which ballot.
     pub window: TokenWindow,
     window_ballot: Option<Ballot>,
@@ -106,7 +107,7 @@ impl TxnTable {
 
     /// Whether the transaction's delegate is done with it. If so, it will never be proposed from now on.
     pub fn is_released(&self, id: TxnId) -> bool {
-        self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id))
+        self.horizons.get(&id.issuer()).is_some_and(|horizon| horizon.covers(id))
     }
 
     /// Applies the log's next block to the table, and collects its deliveries and skipped parts.
@@ -179,8 +180,8 @@ impl TxnTable {
 
     fn forget(&mut self, horizons: Vec<Horizon>, ended_everywhere: &[TxnId]) {
         for horizon in horizons {
-            if self.horizons.get(&horizon.next.delegate).is_none_or(|old| horizon.is_after(old)) {
-                self.horizons.insert(horizon.next.delegate, horizon);
+            if self.horizons.get(&horizon.next.issuer()).is_none_or(|old| horizon.is_after(old)) {
+                self.horizons.insert(horizon.next.issuer(), horizon);
             }
         }
         for id in ended_everywhere {
@@ -189,7 +190,7 @@ impl TxnTable {
             }
         }
         self.ended.retain(|id, ended| {
-            let released = self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id));
+            let released = self.horizons.get(&id.issuer()).is_some_and(|horizon| horizon.covers(id));
             !(released && ended.others.is_empty())
         });
     }

@@ -39,8 +39,8 @@ pub enum Message {
     NotLeader(Option<Ballot>),
     /// To a leader that keeps acting under a lower ballot than this one, which the sender has seen in that leader's shard.
     HigherBallot(Ballot),
-    /// Asks a delegate for a [`Request::Release`].
-    AskRelease,
+    /// Asks a delegate for a [`Request::Release`]. This is the latest of its transactions that the sender remembers.
+    AskRelease(TxnId),
     /// A [`Message::WhoLeads`] from a node that has long suspected the leader. Followers answer it too.
     Missing(Option<Complaint>),
     /// A follower's answer to `Missing`: it hears the leader of this ballot, and could succeed it.
@@ -110,7 +110,7 @@ impl Message {
             Self::Contended(..) => "contention",
             Self::Request(Request::QueryStatus(_) | Request::TooOld(_)) => "status",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
-            | Self::AskRelease => "forget",
+            | Self::AskRelease(_) => "forget",
             Self::WhoLeads
             | Self::Leading(..)
             | Self::Origin(_)

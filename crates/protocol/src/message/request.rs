@@ -59,7 +59,7 @@ pub struct Horizon {
 }
 
 impl Horizon {
-    /// Whether the delegate is done with `id`, which must be one of its own.
+    /// Whether the delegate is done with `id`, which must have the same issuer.
     pub(crate) fn covers(&self, id: TxnId) -> bool {
         let awaited =
             id.incarnation == self.next.incarnation && self.awaited.binary_search(&id.sequence).is_ok();

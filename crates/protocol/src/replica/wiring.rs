@@ -99,7 +99,7 @@ impl Replica {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);
             }
-            Message::AskRelease => self.delegate.on_ask_release(from.shard),
+            Message::AskRelease(id) => self.delegate.on_ask_release(from, id, cx),
             Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
             Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
             Message::PassedOn(complaint, tail) => {

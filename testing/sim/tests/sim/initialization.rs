@@ -181,3 +181,33 @@ fn a_new_history_outbids_the_ballots_that_other_shards_remember() -> TestResult 
     }
     Ok(())
 }
+
+/// A start with a fast clock has put the lost history's incarnations far ahead, and shard 1 has logged a horizon with one of them.
+#[test]
+fn the_delegates_of_a_new_history_are_not_behind_the_horizons_of_the_old() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.world.crash(B, 0);
+    cluster.world.set_clock(B, 3_600_000_000);
+    cluster.world.start(B);
+    cluster.run(500 * DELAY_US)?;
+    cluster.world.set_clock(B, 0);
+    // It releases the first two of these. The last is left to the process that follows it.
+    for delays in [5_000, 20, 20] {
+        let write = cluster.ask("s0b", "set x1 a")?;
+        cluster.run(delays * DELAY_US)?;
+        cluster.committed_after_us(write)?;
+    }
+    let remembered = |cluster: &TestCluster| {
+        cluster.world.status(NodeId { shard: 1, ..A }).map(|status| status.remembered_transactions)
+    };
+    ensure(remembered(&cluster) == Some(1), remembered(&cluster))?;
+
+    [A, B, C].into_iter().for_each(|node| cluster.world.truncate_log(node, 0));
+    [A, B, C].into_iter().for_each(|node| cluster.world.start(node));
+    cluster.world.initialize_again(0);
+    cluster.run(1_000 * DELAY_US)?;
+    let write = cluster.ask("s0b", "set x1 b")?;
+    cluster.run(10_000 * DELAY_US)?;
+    cluster.committed_after_us(write)?;
+    ensure(remembered(&cluster) == Some(0), remembered(&cluster))
+}

@@ -201,7 +201,7 @@ impl Group {
         let highest =
             recovery.answers.all().map(|(_, peer)| peer.hard.promised).fold(own.promised, Ballot::max);
         // Other shards may remember rounds of which these disks know nothing, if an operator has changed the shard's origin.
-        // The wall clock keeps ballots and incarnations above those.
+        // They ignore lower ballots until they have told the leader so. Following the wall clock mostly saves that time.
         let floor = (cx.wall_us / 1_000_000).min(HIGHEST_FLOOR.into()) as u32;
         let fence = Ballot { round: floor.max(highest.round + 1), ..Ballot::default() };
         let origin = recovery.answers.origin(&own);
