@@ -123,7 +123,8 @@ impl fmt::Debug for Replicas {
     }
 }
 
-/// A right to lead a shard. Higher ballots supersede lower ones, and no two replicas share one.
+/// A right to lead a shard. Higher ballots supersede lower ones, and no two processes share one, even in
+/// two histories of the shard that know nothing of each other.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
     /// Ballots are compared by round first.
@@ -132,19 +133,26 @@ pub struct Ballot {
     pub owner: Option<u8>,
     /// The replicas that are part of no quorum under it, because they have long been silent.
     pub excluded: Replicas,
+    /// Drawn at random by the process that may lead under it.
+    pub tiebreak: [u8; 4],
 }
 
 impl Ballot {
-    /// The next ballot that `replica` can lead under.
-    pub(crate) fn next_for(self, replica: u8, excluded: Replicas) -> Self {
-        Self { round: self.round + 1, owner: Some(replica), excluded }
+    /// The next ballot that the process `boot_id` of `replica` can lead under.
+    pub(crate) fn next_for(self, replica: u8, excluded: Replicas, boot_id: BootId) -> Self {
+        Self {
+            round: self.round + 1,
+            owner: Some(replica),
+            excluded,
+            tiebreak: (boot_id as u32).to_le_bytes(),
+        }
     }
 
     pub(crate) fn includes(self, replica: u8) -> bool {
         !self.excluded.contains(replica)
     }
 
-    /// A number that sorts as ballots do, for operators and clients.
+    /// A number that sorts as the ballots of one history do, for operators and clients.
     pub fn number(self) -> u64 {
         u64::from(self.round) * 10 + self.owner.map_or(0, |owner| u64::from(owner) + 1)
     }

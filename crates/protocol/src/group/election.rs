@@ -5,7 +5,7 @@
 //! of a majority whose logs are no more recent than its own, so its log has every block that a majority ever held. It
 //! starts from the largest of their clocks, so it proposes above every timestamp that ever became final.
 //!
-//! No randomness is needed. If two campaign at once their ballots differ, and the lower promises the higher.
+//! No random timeouts are needed. If two campaign at once their ballots differ, and the lower promises the higher.
 
 use super::promises::Promises;
 use super::{Group, Phase};
@@ -118,7 +118,7 @@ impl Group {
         assert!(self.incarnation.is_some(), "a replica campaigns before it has recovered");
         assert!(!self.awaiting_snapshot, "a replica campaigns while its log may be replaced");
         cx.mark(Mark::Campaigned);
-        self.hard.promised = self.hard.promised.next_for(cx.me.replica, excluded);
+        self.hard.promised = self.hard.promised.next_for(cx.me.replica, excluded, self.boot_id);
         self.hard.membership.on_promised(self.hard.promised);
         let promises = Promises::new(self.boot_id);
         self.phase =

@@ -1,0 +1,166 @@
+//! A cluster that is driven by hand, for tests in which a shard has two histories. The simulator's checkers would stop at the
+//! first commit that one of them lacks.
+//!
+//! A message takes a millisecond, and disks take no time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use skein_data::{Answer, Key, MapStore, Op, Record, SlotMap, Step, Transaction};
+use skein_protocol::{
+    Checkpoint, Effect, Event, Message, NodeId, Now, Origin, Prepared, Replica, Settings, Status, Stored,
+};
+
+type Store = BTreeMap<Key, Record>;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub log: Stored,
+    pub store: Option<(Checkpoint, Store)>,
+}
+
+#[derive(Default)]
+struct Node {
+    disk: Disk,
+    process: Option<(Replica, Store)>,
+    events: Vec<Event>,
+}
+
+pub struct UncheckedCluster {
+    settings: Settings,
+    nodes: BTreeMap<NodeId, Node>,
+    in_flight: Vec<(NodeId, NodeId, Message)>,
+    /// The nodes that neither send nor receive.
+    pub isolated: BTreeSet<NodeId>,
+    now_us: u64,
+    /// It stands still unless a test moves it, so nothing can rest on it.
+    pub wall_us: u64,
+    starts: u64,
+    replies: BTreeMap<u64, Option<Answer>>,
+}
+
+/// The replicas of a shard that go by these letters.
+pub fn nodes(shard: u16, letters: &str) -> Vec<NodeId> {
+    letters.bytes().map(|letter| NodeId { shard, replica: letter - b'a' }).collect()
+}
+
+impl UncheckedCluster {
+    pub fn new(settings: Settings) -> Self {
+        let (nodes, in_flight, isolated, replies) = Default::default();
+        let shards = settings.slots.shards();
+        let mut cluster =
+            Self { settings, nodes, in_flight, isolated, now_us: 0, wall_us: 1_000_000, starts: 0, replies };
+        (0..shards).for_each(|shard| cluster.initialize(shard, 1));
+        cluster
+    }
+
+    /// Starts a shard on empty disks.
+    pub fn initialize(&mut self, shard: u16, origin: Origin) {
+        for node in (0..self.settings.replicas).map(|replica| NodeId { shard, replica }) {
+            self.start_on(node, Disk::default());
+            self.replica(node).initialize(origin);
+        }
+        self.run(500);
+    }
+
+    pub fn replica(&mut self, node: NodeId) -> &mut Replica {
+        &mut self.node(node).process.as_mut().expect("it runs").0
+    }
+
+    pub fn status(&mut self, node: NodeId) -> Status {
+        self.replica(node).status()
+    }
+
+    pub fn start_on(&mut self, node: NodeId, disk: Disk) {
+        self.starts += 1;
+        let nonce = self.starts.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (checkpoint, store) = disk.store.clone().unzip();
+        let replica = Replica::new(
+            node,
+            self.settings.clone(),
+            disk.log.clone(),
+            checkpoint.as_ref(),
+            nonce,
+            self.now(),
+        );
+        let process = Some((replica, store.unwrap_or_default()));
+        self.in_flight.retain(|&(from, to, _)| from != node && to != node);
+        self.nodes.insert(node, Node { disk, process, events: Vec::new() });
+    }
+
+    /// Sets a key on each of `shards`, and returns whether that is acknowledged within `milliseconds`.
+    pub fn set(&mut self, delegate: NodeId, shards: &[u16], value: &'static str, milliseconds: u64) -> bool {
+        matches!(self.ask(delegate, shards, Op::Set(value.into()), milliseconds), Some(Answer::Committed(_)))
+    }
+
+    fn ask(&mut self, delegate: NodeId, shards: &[u16], op: Op, milliseconds: u64) -> Option<Answer> {
+        let (slots, ticket) = (self.settings.slots, self.now_us);
+        let step = |(&shard, position)| Step { position, key: key(slots, shard), op: op.clone() };
+        let transaction = Transaction { steps: shards.iter().zip(0..).map(step).collect(), token: None };
+        self.replica(delegate).handle_request(ticket, Prepared::new(transaction, &slots));
+        (0..milliseconds).find_map(|_| {
+            self.run(1);
+            self.replies.remove(&ticket)
+        })?
+    }
+
+    pub fn run(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now_us += 1_000;
+            for (from, to, message) in std::mem::take(&mut self.in_flight) {
+                if !self.isolated.contains(&from) && !self.isolated.contains(&to) {
+                    self.replica(to).handle_message(from, message);
+                }
+            }
+            Vec::from_iter(self.nodes.keys().copied()).into_iter().for_each(|node| self.turn(node));
+        }
+    }
+
+    fn now(&self) -> Now {
+        Now { monotonic_us: self.now_us, wall_us: self.wall_us }
+    }
+
+    fn node(&mut self, node: NodeId) -> &mut Node {
+        self.nodes.get_mut(&node).expect("it is in the cluster")
+    }
+
+    fn turn(&mut self, me: NodeId) {
+        let mut node = std::mem::take(self.node(me));
+        let Node { disk, process: Some((replica, store)), events } = &mut node else { unreachable!() };
+        replica.advance(self.now(), store);
+        while let Some(effect) = replica.poll_effect() {
+            match effect {
+                Effect::Send(to, message) => self.in_flight.push((me, to, message)),
+                Effect::Save(save) => {
+                    let log = &mut disk.log;
+                    if save.reset {
+                        *log = Stored { base: save.base, ..Stored::default() };
+                    }
+                    log.blocks.truncate((save.after.index - log.base.index) as usize);
+                    log.blocks.extend(save.blocks.iter().cloned());
+                    log.blocks.drain(..(save.base.index - log.base.index) as usize);
+                    (log.base, log.hard) = (save.base, save.hard);
+                    replica.handle_saved(save.done());
+                }
+                Effect::Apply { index, deliveries } => {
+                    for delivery in deliveries {
+                        store.write(delivery.apply(store).expect("no replica stops"));
+                    }
+                    replica.handle_applied(index);
+                }
+                Effect::Checkpoint(checkpoint) => {
+                    replica.handle_checkpointed(checkpoint.position.index);
+                    disk.store = Some((checkpoint, store.clone()));
+                }
+                Effect::Reply(ticket, reply) => _ = self.replies.insert(ticket, reply.ok()),
+                Effect::Report(event) => events.push(event),
+                _ => {}
+            }
+        }
+        *self.node(me) = node;
+    }
+}
+
+fn key(slots: SlotMap, shard: u16) -> Key {
+    let mut names = ('a'..='z').map(String::from);
+    Key::data(names.find(|name| slots.shard_of(name.as_bytes()) == shard).expect("some key is there"))
+}
