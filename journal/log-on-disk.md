@@ -47,8 +47,9 @@ Removing a file of 128 MiB held up a concurrent save for 19 to 26 ms. Shrinking 
   would fill its disk.
 - **A list of segments**, kept off the path of a save. Without it the loss of the newest segment would look like an
   earlier crash.
-- **What it cannot tell.** Rot in the very last save looks like a torn write. That is one case of a disk that is older
-  than it should be, which a restarting replica assumes anyway.
+- **What it cannot tell.** A last save that the disk has dropped looks like a torn write. That is one case of a disk that is older
+  than it should be, which a restarting replica assumes anyway. Zeros looked the same, until free space was filled with
+  [blank sectors](bugs/zeroed-log-tail-loses-commit.md) instead.
 
 The fuzz target `log` scripts saves and damage, and requires the reader to report the damage or return what was saved.
 Ten minutes on one core, 135,000 scripts: no failure. On a 200 MB file system that was filled twelve times, saves and

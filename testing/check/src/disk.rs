@@ -44,11 +44,12 @@ pub fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-/// Flips one bit of a file, and returns the offset of its byte. The zeros with which a file may be padded
-/// are spared, as damage there would mostly test nothing.
+/// Flips one bit of a file, and returns the offset of its byte. The blank sectors at the end of a segment, which have only
+/// zeros before their checksums, are spared, as damage there would mostly test nothing.
 pub fn flip_bit(path: &Path, rng: &mut Rng) -> io::Result<usize> {
     let bytes = fs::read(path)?;
-    let offset = rng.usize(..=bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0));
+    let is_data = |(at, &byte): (usize, &u8)| byte != 0 && at % 512 < 504;
+    let offset = rng.usize(..=bytes.iter().enumerate().rposition(is_data).unwrap_or(0));
     flip_bit_at(path, offset, rng.u8(..8)).map(|()| offset)
 }
 

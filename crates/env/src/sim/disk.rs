@@ -177,8 +177,9 @@ impl Disk {
         let state = &mut *self.state();
         let inode = state.image.find(path.strip_prefix(self.root()).ok()?)?;
         let contents = &mut state.image.inodes[inode];
-        // Most of a new segment is zeros.
-        let at = state.rng.usize(..=contents.current.iter().rposition(|&byte| byte != 0)?);
+        // Most of a new segment is blank: each sector has only zeros before its checksum.
+        let is_data = |(at, &byte): (usize, &u8)| byte != 0 && at % SECTOR_BYTES < SECTOR_BYTES - 8;
+        let at = state.rng.usize(..=contents.current.iter().enumerate().rposition(is_data)?);
         if state.rng.u8(..4) == 0 {
             state.bad_sectors.insert((inode, at / SECTOR_BYTES));
             state.count("bad sector", 1);

@@ -3,7 +3,7 @@
 //! Each save becomes one *frame*, written with one system call that returns once the frame is durable.
 //! A frame starts on a page of its own, so a write that is torn by a power cut cannot harm an earlier one.
 //!
-//! Frames go into *segments*: files whose blocks have been written before, first with zeros and later with
+//! Frames go into *segments*: files whose blocks have been written before, first with blank sectors and later with
 //! frames that are no longer needed. Overwriting changes no metadata, so the file system has nothing to
 //! sync but the frame itself.
 //!
@@ -11,6 +11,7 @@
 //! newest frame says which edits [`recover`] needs to rebuild the log. A segment that holds none of those is recycled,
 //! so a replica that saves nothing but its clock does not fill its disk.
 
+mod fill;
 mod frame;
 mod pool;
 mod recover;
@@ -18,7 +19,6 @@ mod sector;
 mod segment;
 #[cfg(test)]
 mod tests;
-mod zero_fill;
 
 use std::collections::VecDeque;
 use std::io;
@@ -63,7 +63,7 @@ enum Health {
 impl Log {
     /// Makes an empty log in an empty folder.
     pub(crate) fn create(folder: &Path, label: &Label) -> Result<(), Error> {
-        let (salt, mut segment) = Pool::create(folder, label)?;
+        let (salt, segment) = Pool::create(folder, label)?;
         let Stored { hard, base, .. } = Stored::default();
         let body = Body { hard, base, after_index: 0, blocks: Vec::<Block>::new() };
         segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body))
@@ -79,7 +79,7 @@ impl Log {
         orphans.iter().for_each(|orphan| files::remove(orphan));
         // The next save may have the same blocks, and if it is torn too, supply just the sectors that this one lacks.
         for &(at, offset) in &found.torn {
-            segments[at].write(offset, Pages::default().get(files::PAGE_BYTES))?;
+            segments[at].erase(offset..offset + files::PAGE_BYTES as u64, pool.salt())?;
         }
         let current = segments.swap_remove(found.segment_at);
         let mut log = Self {
@@ -110,18 +110,11 @@ impl Log {
         let header = self.next_header(save);
         let blocks = &save.blocks;
         let body = Body { hard: save.hard, base: save.base, after_index: save.after.index, blocks };
-        let frame = frame::encode(&mut self.buffer, self.salt, header, &body);
+        let mut buffer = std::mem::take(&mut self.buffer);
+        let frame = frame::encode(&mut buffer, self.salt, header, &body);
         let frame_bytes = frame.len() as u64;
-
-        // With no spare at hand the current segment grows. That is slower, but never waits for another thread.
-        if self.health == Health::Good
-            && self.offset + frame_bytes > self.current.bytes()
-            && let Some(spare) = self.pool.take()
-        {
-            self.filled.push(std::mem::replace(&mut self.current, spare));
-            self.offset = 0;
-        }
-        let written = self.current.write(self.offset, frame);
+        let written = self.make_room(frame_bytes).and_then(|()| self.current.write(self.offset, frame));
+        self.buffer = buffer;
         self.health = match written {
             Ok(()) => Health::Good,
             Err(Error::DiskFull { .. }) => Health::Full,
@@ -147,6 +140,19 @@ impl Log {
     /// this, and not the size of the blocks, is what tells when a checkpoint is due.
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes
+    }
+
+    /// Moves on to a spare if the next frame does not fit. With none, or one that is too small, the segment grows.
+    fn make_room(&mut self, frame_bytes: u64) -> Result<(), Error> {
+        let fits = |log: &Self| log.offset + frame_bytes <= log.current.bytes;
+        if self.health == Health::Good
+            && !fits(self)
+            && let Some(spare) = self.pool.take()
+        {
+            self.filled.push(std::mem::replace(&mut self.current, spare));
+            self.offset = 0;
+        }
+        if fits(self) { Ok(()) } else { self.pool.extend(&mut self.current, self.offset + frame_bytes) }
     }
 
     fn next_header(&self, save: &Save) -> Header {
@@ -183,7 +189,7 @@ impl Log {
         self.edits.drain(..(header.first_edit - self.newest.first_edit) as usize);
         self.newest = header;
         self.recycle();
-        if self.offset > self.current.bytes() / 4 {
+        if self.offset > self.current.bytes / 4 {
             self.pool.expect_demand(frame_bytes);
         }
     }

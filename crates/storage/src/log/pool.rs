@@ -1,8 +1,9 @@
-//! Preallocates and recycles WAL segments, so that a save never waits for a file to be created or removed.
+//! Preallocates and recycles WAL segments, so that a save seldom waits for a file to be created or removed.
 //!
 //! The pool starts with one small segment, and doubles the size of each new one. The file `segments` lists those that
-//! exist. A segment is added to the list before it is used, and taken off before it is removed. So a listed segment
-//! that is missing or truncated means corruption.
+//! exist. A segment is added to the list before it is used, and taken off before it is removed. Likewise a segment
+//! that grows is listed with its new size before a frame goes there. So a listed segment that is missing or truncated means
+//! corruption.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -12,9 +13,8 @@ use skein_env::fs;
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::{Duration, Instant};
 
+use super::fill::PacedFill;
 use super::segment::Segment;
-use super::zero_fill::ZeroFill;
-use crate::files::Pages;
 use crate::label::{Label, OwnLabel, Owner};
 use crate::{Error, files};
 
@@ -29,7 +29,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 struct List {
     label: Label,
     salt: u64,
-    /// The number of each segment, and the size that it was made with.
+    /// The number of each segment, and its size.
     sizes: BTreeMap<u64, u64>,
 }
 
@@ -48,22 +48,17 @@ pub(super) struct Pool {
     spares: Vec<Segment>,
     /// The one change to the list that is under way. It yields the segment that it made, if any.
     job: Option<JoinHandle<Result<Option<Segment>, Error>>>,
-    zero_fill: ZeroFill,
+    paced_fill: PacedFill,
     failed_at: Option<Instant>,
 }
 
 impl Pool {
     /// Starts a pool in an empty folder. Returns the log's salt and its first segment.
     pub fn create(folder: &Path, label: &Label) -> Result<(u64, Segment), Error> {
-        let mut segment = Segment::create(folder, 0, label)?;
-        segment.write(0, Pages::default().get(FIRST_SEGMENT_BYTES as usize))?;
-        let list = List {
-            label: label.clone(),
-            salt: skein_env::random_u64(),
-            sizes: [(0, segment.bytes())].into(),
-        };
-        list.save(folder)?;
-        Ok((list.salt, segment))
+        let (segment, salt) = (Segment::create(folder, 0, label)?, skein_env::random_u64());
+        segment.erase(0..FIRST_SEGMENT_BYTES, salt)?;
+        List { label: label.clone(), salt, sizes: [(0, FIRST_SEGMENT_BYTES)].into() }.save(folder)?;
+        Ok((salt, segment))
     }
 
     /// Opens the pool, with all its segments handed out.
@@ -72,10 +67,7 @@ impl Pool {
         list.label.check_owner(&folder.join(LIST), owner)?;
         // The list that we read may be newer than the one that a power cut would leave.
         files::sync_folder(folder)?;
-        let open = |(&number, &bytes)| match Segment::open(folder, number)? {
-            segment if segment.bytes() >= bytes => Ok(segment),
-            _ => Err(Error::corrupt(&Segment::path(folder, number), "it is truncated")),
-        };
+        let open = |(&number, &bytes)| Segment::open(folder, number, bytes);
         let segments = list.sizes.iter().map(open).collect::<Result<_, _>>()?;
         let pool = Self {
             folder: folder.to_owned(),
@@ -84,7 +76,7 @@ impl Pool {
             list,
             spares: Vec::new(),
             job: None,
-            zero_fill: ZeroFill::default(),
+            paced_fill: PacedFill::default(),
             failed_at: None,
         };
         Ok((pool, segments))
@@ -104,10 +96,25 @@ impl Pool {
         self.list.salt
     }
 
-    /// A spare, if one is ready.
+    /// A spare, if there is one or one is being made.
     pub fn take(&mut self) -> Option<Segment> {
         self.finish_job();
+        if self.spares.is_empty() {
+            self.settle();
+        }
         self.spares.pop()
+    }
+
+    /// Grows `segment` to `bytes`, durably. After [`Error::DiskFull`] it has its old size, and the call may be repeated.
+    pub fn extend(&mut self, segment: &mut Segment, bytes: u64) -> Result<(), Error> {
+        // The job saves its own copy of the list, which would undo this.
+        self.settle();
+        segment.erase(segment.bytes..bytes, self.salt())?;
+        let mut list = self.list_to_save();
+        list.sizes.insert(segment.number(), bytes);
+        list.save(&self.folder)?;
+        (self.list, segment.bytes) = (list, bytes);
+        Ok(())
     }
 
     /// Takes back a segment whose frames are no longer needed.
@@ -118,15 +125,15 @@ impl Pool {
     /// Starts making a spare if there is none, or removing some if there are too many. `saved_bytes` have
     /// just been written to the log.
     pub fn expect_demand(&mut self, saved_bytes: u64) {
-        self.zero_fill.pay(saved_bytes);
+        self.paced_fill.pay(saved_bytes);
         self.finish_job();
         if self.job.is_some() || self.failed_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_FAILURE) {
             return;
         }
-        self.spares.sort_unstable_by_key(Segment::bytes);
+        self.spares.sort_unstable_by_key(|spare| spare.bytes);
         if self.spares.is_empty() {
             self.grow();
-        } else if self.spares[1..].iter().map(Segment::bytes).sum::<u64>() >= MAX_SPARE_BYTES {
+        } else if self.spares[1..].iter().map(|spare| spare.bytes).sum::<u64>() >= MAX_SPARE_BYTES {
             self.shrink(1);
         }
     }
@@ -136,20 +143,24 @@ impl Pool {
         self.finish_job();
         if self.spares.len() > 1 && self.job.is_some() {
             // A segment is being filled in step with the log, which may now all but stand still.
-            self.zero_fill.unthrottle();
+            self.paced_fill.unthrottle();
         } else if self.spares.len() > 1 {
-            self.spares.sort_unstable_by_key(|spare| std::cmp::Reverse(spare.bytes()));
+            self.spares.sort_unstable_by_key(|spare| std::cmp::Reverse(spare.bytes));
             self.shrink(self.spares.len() - 1);
         }
     }
 
-    /// Waits for the job, so that a test does not depend on its speed.
-    #[cfg(test)]
+    /// Lets the job run at full speed, and waits for it.
     pub fn settle(&mut self) {
-        self.zero_fill.unthrottle();
-        while self.job.is_some() {
-            thread::sleep(Duration::from_millis(1));
-            self.finish_job();
+        self.paced_fill.unthrottle();
+        let Some(thread) = self.job.take() else { return };
+        match thread.join().expect("a job does not panic") {
+            Ok(None) => {}
+            Ok(Some(segment)) => {
+                self.list.sizes.insert(segment.number(), segment.bytes);
+                self.spares.push(segment);
+            }
+            Err(error) => self.fail(&error),
         }
     }
 
@@ -161,12 +172,12 @@ impl Pool {
         let (number, mut list) = (self.next_number, self.list_to_save());
         let bytes = (FIRST_SEGMENT_BYTES << list.sizes.len().min(16)).min(MAX_SEGMENT_BYTES);
         self.next_number += 1;
-        self.zero_fill = ZeroFill::default();
-        let zero_fill = self.zero_fill.clone();
+        self.paced_fill = PacedFill::default();
+        let paced_fill = self.paced_fill.clone();
         self.start_job(move |folder| {
             list.sizes.insert(number, bytes);
             let made = Segment::create(folder, number, &list.label).and_then(|mut segment| {
-                zero_fill.fill(&mut segment, bytes)?;
+                paced_fill.fill(&mut segment, bytes, list.salt)?;
                 files::sync_folder(folder)?;
                 list.save(folder).map(|()| Some(segment))
             });
@@ -198,14 +209,8 @@ impl Pool {
     }
 
     fn finish_job(&mut self) {
-        let Some(thread) = self.job.take_if(|thread| thread.is_finished()) else { return };
-        match thread.join().expect("a job does not panic") {
-            Ok(None) => {}
-            Ok(Some(segment)) => {
-                self.list.sizes.insert(segment.number(), segment.bytes());
-                self.spares.push(segment);
-            }
-            Err(error) => self.fail(&error),
+        if self.job.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.settle();
         }
     }
 
@@ -219,7 +224,7 @@ impl Pool {
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.zero_fill.unthrottle();
+        self.paced_fill.unthrottle();
         // Whoever opens the folder next must have it alone.
         if let Some(thread) = self.job.take() {
             drop(thread.join());

@@ -6,6 +6,8 @@
 //! depends on, is damage. So is a damaged [`sector`](super::sector) where that next frame is or would begin, for it may
 //! have been complete, and acknowledged.
 //!
+//! What lies beyond a segment's listed size is an extension that did not finish, and may hold anything but a frame.
+//!
 //! Last frames that vanish without a trace, as when a disk drops a write, look like a crash that came earlier. No disk
 //! can rule that out, which is why a restarted replica asks its peers before it takes part.
 
@@ -48,6 +50,8 @@ struct FrameScan {
     intact: BTreeMap<u64, Found>,
     /// The highest number in any header, whatever the state of its body.
     highest_number: u64,
+    /// The furthest end of any frame in the segment that was scanned last.
+    reach: u64,
     /// The numbers of the frames whose bodies are damaged.
     damaged_bodies: BTreeSet<u64>,
     /// The segment and the offset of each page that is damaged where a header would be.
@@ -68,6 +72,10 @@ pub(super) fn recover(
         let path = Segment::path(folder, segment.number());
         let bytes = segment.read(label)?;
         segment.end_edit = found_frames.scan(&bytes, salt, at).map_err(|what| Error::corrupt(&path, what))?;
+        if found_frames.reach > segment.bytes {
+            return Err(Error::corrupt(&path, "it is in use beyond its size on the list of segments"));
+        }
+        found_frames.damaged_headers.retain(|&(other, offset)| other != at || offset < segment.bytes);
     }
     found_frames.replay().map_err(|what| Error::corrupt(folder, what))
 }
@@ -86,6 +94,7 @@ impl FrameScan {
     /// Collects a segment's frames. Returns a number above that of all its edits.
     fn scan(&mut self, bytes: &[u8], salt: u64, segment_at: usize) -> Result<u64, String> {
         let (mut offset, mut end_edit) = (0, 0);
+        self.reach = 0;
         while offset < bytes.len() {
             let Some((header, frame_bytes, body)) = self.read(bytes, salt, segment_at, offset) else {
                 offset += PAGE_BYTES;
@@ -119,6 +128,7 @@ impl FrameScan {
         }
         let Frame { header, bytes, body } = frame.ok()?;
         self.highest_number = self.highest_number.max(header.number);
+        self.reach = self.reach.max((offset + bytes) as u64);
         if body == Err(DecodeError::Damaged) {
             self.damaged_bodies.insert(header.number);
         }

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! A frame's own checksums fail in both cases. But a disk writes a sector whole or not at all, so a power cut leaves each
-//! sector as it was or as it was meant to be: zeros, or with a right checksum. Any other sector has been damaged.
+//! sector as it was or as it was meant to be. Free space is filled with [`blank`] sectors before it is used, so both have a
+//! right checksum. Any other sector has been damaged, even one of zeros.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -30,6 +31,14 @@ pub(super) fn seal(pages: &mut [u8], content_bytes: usize, salt: u64) {
     }
 }
 
+/// Fills `pages` with sectors that hold nothing.
+pub(super) fn blank(pages: &mut [u8], salt: u64) -> &[u8] {
+    let mut sector = [0; SECTOR_BYTES];
+    seal(&mut sector, 0, salt);
+    pages.as_chunks_mut().0.fill(sector);
+    pages
+}
+
 /// The first `content_bytes` that were sealed into `pages`, or as many as there are. Nothing is checked.
 pub(super) fn content(pages: &[u8], content_bytes: usize) -> Vec<u8> {
     let mut content = Vec::with_capacity(content_bytes.min(pages.len()));
@@ -44,7 +53,7 @@ pub(super) fn is_damaged(pages: &[u8], content_bytes: usize, salt: u64) -> bool 
     let mut sectors = pages.as_chunks::<SECTOR_BYTES>().0.iter().take(content_bytes.div_ceil(CONTENT_BYTES));
     sectors.any(|sector| {
         let (content, end) = sector.split_at(CONTENT_BYTES);
-        *sector != [0; SECTOR_BYTES] && end != checksum(content, salt)
+        end != checksum(content, salt)
     })
 }
 

@@ -3,11 +3,13 @@
 //! Its first page says whose it is, and is written once. Frames follow, and all sizes and offsets leave that page out.
 
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use skein_env::fs::{self, File};
 
+use super::sector;
 use crate::error::{At, Error};
 use crate::files::{self, PAGE_BYTES, Pages};
 use crate::label::Label;
@@ -29,7 +31,8 @@ pub(super) struct Segment {
     file: File,
     /// Whether a write is durable when it returns. If not, a sync must follow.
     direct: bool,
-    bytes: u64,
+    /// The room for frames, in which every sector has been written. The file is longer if an extension did not finish.
+    pub bytes: u64,
     /// Every edit in the segment has a number below this.
     pub end_edit: u64,
 }
@@ -43,7 +46,7 @@ impl Segment {
     pub fn create(folder: &Path, number: u64, label: &Label) -> Result<Self, Error> {
         let path = Self::path(folder, number);
         File::create(&path).at(&path)?;
-        let segment = Self::open(folder, number)?;
+        let segment = Self::open(folder, number, 0)?;
         let (header, mut page) = (files::seal_with_length(&(label, number)), Pages::default());
         let page = page.get(HEADER_BYTES);
         let start = HEADER_BYTES.checked_sub(header.len()).expect("a label is shorter than a page");
@@ -69,7 +72,8 @@ impl Segment {
         Ok((files::unseal_end(&header), bytes))
     }
 
-    pub fn open(folder: &Path, number: u64) -> Result<Self, Error> {
+    /// Opens a segment that is listed with this size.
+    pub fn open(folder: &Path, number: u64, bytes: u64) -> Result<Self, Error> {
         let path = Self::path(folder, number);
         let open = |flags| File::options().write(true).custom_flags(flags).open(&path);
         let (file, direct) = match DIRECT.map(open) {
@@ -79,16 +83,14 @@ impl Segment {
         };
         // A killed process may have left a frame that can be read but is not durable yet.
         file.sync_all().at(&path)?;
-        let bytes = file.metadata().at(&path)?.len().saturating_sub(HEADER_BYTES as u64);
+        if file.metadata().at(&path)?.len().saturating_sub(HEADER_BYTES as u64) < bytes {
+            return Err(Error::corrupt(&path, "it is truncated"));
+        }
         Ok(Self { number, path, file, direct, bytes, end_edit: 0 })
     }
 
     pub fn number(&self) -> u64 {
         self.number
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.bytes
     }
 
     /// Sends writes to another file, and returns the one that they went to.
@@ -97,11 +99,14 @@ impl Segment {
         std::mem::replace(&mut self.file, file)
     }
 
-    /// Writes whole pages durably, growing the file if it must.
-    pub fn write(&mut self, offset: u64, pages: &[u8]) -> Result<(), Error> {
-        self.write_durably(HEADER_BYTES as u64 + offset, pages)?;
-        self.bytes = self.bytes.max(offset + pages.len() as u64);
-        Ok(())
+    /// Writes whole pages durably.
+    pub fn write(&self, offset: u64, pages: &[u8]) -> Result<(), Error> {
+        self.write_durably(HEADER_BYTES as u64 + offset, pages)
+    }
+
+    /// Fills whole pages with blank sectors durably, growing the file if it must.
+    pub fn erase(&self, range: Range<u64>, salt: u64) -> Result<(), Error> {
+        self.write(range.start, sector::blank(Pages::default().get((range.end - range.start) as usize), salt))
     }
 
     fn write_durably(&self, offset: u64, pages: &[u8]) -> Result<(), Error> {

@@ -2,6 +2,7 @@ use std::os::unix::fs::FileExt;
 
 use proptest::prelude::*;
 use skein_env::fs::{self, File};
+use skein_env::sim::{Disk, Fill};
 use skein_protocol::{Ballot, HardState, Position};
 use tempfile::TempDir;
 
@@ -73,6 +74,15 @@ fn overwrite(folder: &Path, segment: u64, offset: usize, bytes: &[u8]) {
     file.write_all_at(bytes, (segment::HEADER_BYTES + offset) as u64).unwrap();
 }
 
+fn frames_in(folder: &Path, segment: u64) -> Vec<u8> {
+    Segment::read_file(&Segment::path(folder, segment)).unwrap().1
+}
+
+fn set_size(folder: &Path, segment: u64, bytes: u64) {
+    let file = File::options().write(true).open(Segment::path(folder, segment)).unwrap();
+    file.set_len(segment::HEADER_BYTES as u64 + bytes).unwrap();
+}
+
 fn is_corrupt(opened: Result<Rig, Error>) -> bool {
     matches!(opened, Err(Error::Corrupt { .. }))
 }
@@ -120,12 +130,12 @@ fn a_torn_save_is_undone_whichever_of_its_pages_arrived() {
     for arrived in 0..0b111 {
         let mut rig = Rig::new();
         rig.append(&[100]);
-        let before = rig.model.clone();
+        let (before, free) = (rig.model.clone(), frames_in(rig.folder.path(), 0).split_off(2 * PAGE_BYTES));
         rig.append(&[2 * PAGE_BYTES + 100]);
         rig.model = before;
         let tear = |folder: &Path| {
             for page in (0..3).filter(|page| arrived & (1 << page) == 0) {
-                overwrite(folder, 0, (2 + page) * PAGE_BYTES, &[0; PAGE_BYTES]);
+                overwrite(folder, 0, (2 + page) * PAGE_BYTES, &free[page * PAGE_BYTES..][..PAGE_BYTES]);
             }
         };
         let mut rig = rig.reopen(tear).unwrap();
@@ -164,11 +174,11 @@ fn a_save_that_is_torn_between_any_sectors_of_a_reused_segment_is_undone() {
         let save =
             Save::new(model.hard, model.base, position(rig.last()), vec![block_of(3 * PAGE_BYTES)], false);
         rig.log.save(&save).unwrap();
+        let blank = sector::blank(&mut [0; 512], rig.log.salt).to_vec();
         let tear = |_: &Path| {
             for (path, old) in before {
                 let mut new = fs::read(&path).unwrap();
-                let changed =
-                    new.chunks_mut(512).zip(old.chunks(512).chain(std::iter::repeat(&[0; 512][..])));
+                let changed = new.chunks_mut(512).zip(old.chunks(512).chain(std::iter::repeat(&blank[..])));
                 let mut changed: Vec<_> = changed.filter(|(new, old)| new != old).take(3 * 8).collect();
                 rng.shuffle(&mut changed);
                 changed.into_iter().take(rng.usize(1..24)).for_each(|(new, old)| new.copy_from_slice(old));
@@ -217,6 +227,66 @@ fn a_segment_that_is_cut_short_is_noticed() {
         file.set_len(3 * PAGE_BYTES as u64).unwrap();
     };
     assert!(is_corrupt(rig.reopen(cut)));
+}
+
+#[test]
+fn zeros_in_the_last_saves_are_not_taken_for_a_torn_write() {
+    // The last two frames take three pages each, from page 2 on.
+    let [second_last, last, end] = [2, 5, 8].map(|page| page * PAGE_BYTES);
+    for zeroed in [last..last + 512, last + 1024..last + 1536, last..end, second_last..256 << 10] {
+        let mut rig = Rig::new();
+        [100, 2 * PAGE_BYTES + 100, 2 * PAGE_BYTES + 100].into_iter().for_each(|bytes| rig.append(&[bytes]));
+        assert!(is_corrupt(rig.reopen(|folder| overwrite(folder, 0, zeroed.start, &vec![0; zeroed.len()]))));
+    }
+}
+
+#[test]
+fn a_segment_that_has_grown_and_is_cut_short_is_noticed() {
+    // After 100,000 bytes a spare is being made, by a job that saves the list too.
+    for earlier_bytes in [100, 100_000] {
+        let mut rig = Rig::new();
+        rig.try_save(0, 0, &[earlier_bytes], false).unwrap();
+        rig.append(&[600_000]);
+        let rig = rig.reopen(|_| ()).unwrap();
+        let (segment, end) = (rig.log.current.number(), rig.log.offset);
+        assert!(is_corrupt(rig.reopen(|folder| set_size(folder, segment, end - PAGE_BYTES as u64))));
+    }
+}
+
+#[test]
+fn a_list_from_before_a_segment_grew_is_noticed() {
+    let mut rig = Rig::new();
+    let old = fs::read(rig.folder.path().join("segments")).unwrap();
+    rig.append(&[600_000]);
+    assert!(is_corrupt(rig.reopen(|folder| fs::write(folder.join("segments"), old).unwrap())));
+}
+
+#[test]
+fn zeros_that_a_power_cut_leaves_in_an_extension_are_no_damage() {
+    let mut rig = Rig::new();
+    rig.append(&[600_000]);
+    let end = rig.log.offset;
+    assert_eq!(end, rig.log.current.bytes);
+    let mut rig = rig.reopen(|folder| set_size(folder, 0, end + 100_000)).unwrap();
+    rig.append(&[100]);
+    rig.reopen(|_| ()).unwrap();
+}
+
+#[test]
+fn a_save_that_found_no_room_to_extend_its_segment_can_be_repeated() {
+    let (disk, blocks) = (Disk::new("/log", 0), vec![block_of(600_000)]);
+    disk.mount();
+    Log::create(disk.root(), &Label::default()).unwrap();
+    let (mut log, Stored { hard, base, .. }) = Log::open(disk.root(), &Owner::default()).unwrap();
+    let save = Save::new(hard, base, base, blocks.clone(), false);
+    // Page by page, so that once there is room for the extension and none for the list.
+    let has_room = |&pages: &u64| {
+        disk.set_fill(Some(Fill::Leaving(pages * PAGE_BYTES as u64)));
+        log.save(&save).inspect_err(|error| assert!(matches!(error, Error::DiskFull { .. }))).is_ok()
+    };
+    assert!((0..100).find(has_room).is_some_and(|pages| pages > 0));
+    drop(log);
+    assert_eq!(Log::open(disk.root(), &Owner::default()).unwrap().1.blocks, blocks);
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! Fills a new segment with zeros, in step with the log.
+//! Fills a new segment with blank sectors, in step with the log.
 //!
 //! Merely reserving a segment's blocks would leave the first write to each with metadata to sync. But replicas
 //! under like loads need their next segments together, and if they share a disk and all fill them at full
-//! speed, every commit on it stalls. So each byte that is saved pays for a few bytes of zeros.
+//! speed, every commit on it stalls. So each byte that is saved pays for a few blank bytes.
 
 use std::sync::Arc;
 
@@ -11,21 +11,20 @@ use skein_env::sync::{Condvar, Mutex};
 use super::segment::Segment;
 use crate::Error;
 use crate::files::BURST_BYTES;
-use crate::files::Pages;
 
 /// Enough to fill a segment twice as large as the current one while three quarters of that are used.
-const ZEROS_PER_SAVED_BYTE: u64 = 3;
+const FILL_PER_SAVED_BYTE: u64 = 3;
 const STEP_BYTES: u64 = 256 << 10;
 
-/// A token bucket: how many bytes of zeros may be written now. Saves add to it.
+/// A token bucket: how many blank bytes may be written now. Saves add to it.
 #[derive(Clone, Default)]
-pub(super) struct ZeroFill(Arc<(Mutex<u64>, Condvar)>);
+pub(super) struct PacedFill(Arc<(Mutex<u64>, Condvar)>);
 
-impl ZeroFill {
+impl PacedFill {
     pub fn pay(&self, saved_bytes: u64) {
         let (paid_bytes, changed) = &*self.0;
         let mut paid_bytes = paid_bytes.lock();
-        *paid_bytes = paid_bytes.saturating_add(saved_bytes.saturating_mul(ZEROS_PER_SAVED_BYTE));
+        *paid_bytes = paid_bytes.saturating_add(saved_bytes.saturating_mul(FILL_PER_SAVED_BYTE));
         if *paid_bytes >= STEP_BYTES {
             changed.notify_all();
         }
@@ -36,11 +35,11 @@ impl ZeroFill {
     }
 
     /// Grows `segment` to `bytes`, a multiple of 256 KiB.
-    pub fn fill(&self, segment: &mut Segment, bytes: u64) -> Result<(), Error> {
-        let mut zeros = Pages::default();
-        while segment.bytes() < bytes {
-            let step_bytes = self.spend((bytes - segment.bytes()).min(BURST_BYTES as u64));
-            segment.write(segment.bytes(), zeros.get(step_bytes as usize))?;
+    pub fn fill(&self, segment: &mut Segment, bytes: u64, salt: u64) -> Result<(), Error> {
+        while segment.bytes < bytes {
+            let step_bytes = self.spend((bytes - segment.bytes).min(BURST_BYTES as u64));
+            segment.erase(segment.bytes..segment.bytes + step_bytes, salt)?;
+            segment.bytes += step_bytes;
         }
         Ok(())
     }
