@@ -95,6 +95,12 @@ pub enum Error {
          all permanently lost, see `skein bootstrap --lost-shard`"
     )]
     NotNew { shard: ShardId, witness: String },
+    #[error(
+        "no node has any data, but this cluster may have served: its folder is a copy of the one that `skein init` wrote, \
+         or has begun a bootstrap before. Nothing was done. If it has served, put the data folders back (are the volumes \
+         not mounted?); only if it never has, repeat the command with --accept-data-loss"
+    )]
+    MayHaveServed,
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]

@@ -1,13 +1,17 @@
 //! The two operations that give a shard a new origin: initializing it, and unsafe recovery.
 //!
 //! Nodes never initialize a shard by themselves, because they cannot tell a new shard from one whose volumes were not mounted.
-//! There are two guards against doing it twice. The cluster's folder is made with a file that permits the initialization,
-//! and that file is then deleted. And as an old copy of the folder still has it, all nodes are enrolled before any is
-//! initialized. A node enrolls only while the others are new too, and is initialized only if it has enrolled.
+//! There are two guards against doing it twice. All nodes are enrolled before any is initialized: a node enrolls only while
+//! the others are new too, and is initialized only if it has enrolled. And as nodes whose folders are all empty cannot tell,
+//! the cluster's folder is made with a file that permits enrolling them. That holds once, and not in a copy of the folder.
+//! The file is deleted when all shards are initialized.
 
 use std::cmp::Reverse;
 use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use hyper::Method;
 use skein_monitoring::{NodeStatus, Origin};
@@ -22,8 +26,42 @@ const PERMIT: &str = "uninitialized";
 /// Marks the cluster in `dir` as one whose shards are still to be initialized.
 pub(crate) fn mark_as_new(dir: &Path) -> Result<(), Error> {
     let path = dir.join(PERMIT);
-    let text = "This cluster has not served yet. Initializing its shards deletes this file.\n";
-    fs::write(&path, text).while_trying_to("write", &path)
+    let write = || {
+        let mut file = fs::File::create(&path)?;
+        file.write_all(unused_permit(dir)?.as_bytes())
+    };
+    write().while_trying_to("write", &path)
+}
+
+/// What the permit says until it is used. It names the inodes and birth times of itself and its folder, which no copy has.
+fn unused_permit(dir: &Path) -> io::Result<String> {
+    let identify = |path: &Path| {
+        let file = fs::metadata(path)?;
+        let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        io::Result::Ok(format!("{}-{}", file.ino(), born.unwrap_or_default().as_nanos()))
+    };
+    Ok(format!(
+        "This cluster has not served yet. Initializing its shards deletes this file.\nfolder {}\nfile {}\n",
+        identify(dir)?,
+        identify(&dir.join(PERMIT))?
+    ))
+}
+
+fn has_unused_permit(dir: &Path) -> Result<bool, Error> {
+    let path = dir.join(PERMIT);
+    let compare = || Ok(fs::read(&path)? == unused_permit(dir)?.as_bytes());
+    compare().while_trying_to("read", &path)
+}
+
+/// From here on a shard may serve, even if the bootstrap is interrupted.
+fn mark_permit_as_used(dir: &Path) -> Result<(), Error> {
+    let path = dir.join(PERMIT);
+    let write = || {
+        let mut file = fs::File::create(&path)?;
+        file.write_all(b"This cluster's shards are being initialized. Finishing that deletes this file.\n")?;
+        file.sync_all()
+    };
+    write().while_trying_to("write", &path)
 }
 
 /// Whether the shards of the cluster in `dir` are still to be initialized.
@@ -34,7 +72,7 @@ pub fn is_new(dir: &Path) -> bool {
 fn mark_as_initialized(dir: &Path) -> Result<(), Error> {
     let path = dir.join(PERMIT);
     match fs::remove_file(&path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.and_then(|()| fs::File::open(dir)?.sync_all()).while_trying_to("remove", &path),
     }
 }
@@ -93,8 +131,8 @@ fn is_initialized(shard: &ShardStatus) -> bool {
 
 impl RemoteCluster {
     /// Takes the next step in initializing the new cluster of the folder `dir`, and returns whether that is done.
-    /// Nothing is changed before every node answers.
-    pub fn bootstrap(&self, dir: &Path, status: &ClusterStatus) -> Result<bool, Error> {
+    /// Nothing is changed before every node answers. With `is_known_new`, a permit that is used or copied will do.
+    pub fn bootstrap(&self, dir: &Path, status: &ClusterStatus, is_known_new: bool) -> Result<bool, Error> {
         if !is_new(dir) {
             return Ok(true);
         } else if status.nodes().any(|node| started_status(node).is_err()) {
@@ -102,7 +140,11 @@ impl RemoteCluster {
         }
         let statuses = || status.nodes().filter_map(|node| node.status.as_ref());
         let Some(witness) = statuses().find(|node| node.was_initialized) else {
+            if !(is_known_new || statuses().all(|node| node.enrolled) || has_unused_permit(dir)?) {
+                return Err(Error::MayHaveServed);
+            }
             status.nodes().try_for_each(|node| self.post(node, "/enroll").map(drop))?;
+            mark_permit_as_used(dir)?;
             status.shards.iter().try_for_each(|shard| self.initialize(shard.nodes.iter()))?;
             return Ok(false);
         };

@@ -39,7 +39,6 @@ pub use self::host::{Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 pub use self::load::load;
 pub use self::mismatch::ForceApply;
 pub use self::prefetcher::Prefetcher;
-pub use self::quarantine::ORIGIN_NOTE;
 use self::scanner::Scan;
 pub use self::state::{DiskSpace, DiskState, RepairState};
 use self::store::Store;

@@ -9,13 +9,10 @@ use std::time::Duration;
 
 use skein_env::thread::sleep;
 use skein_protocol::{Index, Origin, Role};
-use skein_storage::{DataDir, Error, Reader};
+use skein_storage::{DataDir, Error, ORIGIN_NOTE, Quarantined, Reader};
 
 use super::snapshot::BYTES_PER_S;
 use crate::host::{Event, Host};
-
-/// The origin under which the node last took part. It is kept apart from the log, which may be what is damaged.
-pub const ORIGIN_NOTE: &str = "origin";
 
 const ROUND: Duration = Duration::from_millis(200);
 /// Once that is done, only an unsafe recovery makes more work.
@@ -69,13 +66,78 @@ fn settle(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader, origin: Origin) 
     Ok(())
 }
 
-/// A shard with a new origin may have lost commits that a quarantined copy has, so those are left to the operator.
+/// A shard with a new origin may have lost commits that a quarantined copy has, so those are left to the operator. So is a
+/// copy of another origin that was moved into the folder since the note was written.
 fn has_copies_to_release(dir: &DataDir, origin: Origin) -> Result<bool, Error> {
-    let (quarantine, origin) = (dir.quarantine(), origin.to_string());
+    let (quarantine, note) = (dir.quarantine(), origin.to_string());
     quarantine.empty_trash()?;
-    if dir.note(ORIGIN_NOTE).as_ref() != Some(&origin) {
+    let is_of_other_origin =
+        |copy: &Quarantined| !copy.is_kept && copy.origin().is_some_and(|its| its != origin);
+    if dir.note(ORIGIN_NOTE).as_ref() != Some(&note) || quarantine.copies()?.iter().any(is_of_other_origin) {
         quarantine.keep_all()?;
-        dir.keep_note(ORIGIN_NOTE, &origin)?;
+        dir.keep_note(ORIGIN_NOTE, &note)?;
     }
     Ok(quarantine.copies()?.iter().any(|copy| !copy.is_kept))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use skein_env::fs;
+    use skein_env::sim::Disk;
+    use skein_protocol::{HardState, Position, Save};
+
+    use super::*;
+
+    const OLD: Origin = Origin::MIN;
+    const NEW: Origin = Origin::MAX;
+
+    /// Quarantines what the node has, and gives it a log of this origin.
+    fn rebuild(dir: &DataDir, origin: Origin) {
+        dir.mark_damaged().unwrap();
+        let (hard, start) = (HardState { origin: Some(origin), ..HardState::default() }, Position::default());
+        dir.load(0, drop).unwrap().log.save(&Save::new(hard, start, start, Vec::new(), true)).unwrap();
+    }
+
+    /// A node that serves under the origin `NEW`, and keeps a copy of the origin `OLD`.
+    fn reinitialized(root: &str) -> DataDir {
+        Disk::new(root, 0).mount();
+        let dir = DataDir::open(&Path::new(root).join("data"), "c", 0, "n").unwrap();
+        for origin in [OLD, NEW] {
+            rebuild(&dir, origin);
+            assert!(!has_copies_to_release(&dir, origin).unwrap());
+        }
+        dir
+    }
+
+    #[test]
+    fn a_copy_of_the_same_origin_is_released() {
+        let dir = reinitialized("/same");
+        rebuild(&dir, NEW);
+        assert!(has_copies_to_release(&dir, NEW).unwrap());
+    }
+
+    #[test]
+    fn a_restored_copy_that_is_too_damaged_to_name_its_origin_is_kept() {
+        let dir = reinitialized("/restored");
+        fs::rename("/restored/data/quarantine/1.keep", "/restored/data/restore").unwrap();
+        fs::remove_file("/restored/data/restore/log/segments").unwrap();
+        assert!(matches!(dir.load(0, drop), Err(Error::Corrupt { .. })));
+        rebuild(&dir, NEW);
+        assert!(!has_copies_to_release(&dir, NEW).unwrap());
+    }
+
+    #[test]
+    fn a_copy_of_another_origin_that_was_moved_in_by_hand_is_kept() {
+        let dir = reinitialized("/moved");
+        for part in ["log", "store"] {
+            fs::remove_dir_all(format!("/moved/data/{part}")).unwrap();
+            fs::rename(format!("/moved/data/quarantine/1.keep/{part}"), format!("/moved/data/{part}"))
+                .unwrap();
+        }
+        fs::remove_dir("/moved/data/quarantine/1.keep").unwrap();
+        rebuild(&dir, NEW);
+        assert!(!has_copies_to_release(&dir, NEW).unwrap());
+    }
 }

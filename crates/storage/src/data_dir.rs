@@ -18,21 +18,27 @@
 //! A swap deletes nothing. It moves the old pair to the [`Quarantine`], renames the folder with the new pair to
 //! `incoming`, which is its commit point, and moves that pair into place. Each start finishes what a crash has left.
 
+use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use skein_data::ShardId;
 use skein_env::fs::{self, File, TryLockError};
+use skein_env::sync::Mutex;
 use skein_protocol::{Checkpoint, Position, Save, Stored};
 
 use crate::error::{At, Error};
+use crate::folder::OwnFolder;
 use crate::label::{FORMAT, Label, Owner};
+use crate::quarantine::{LOG, STORE};
 use crate::{Log, Quarantine, Reader, Writer, files, store};
 
+/// The name of the note that has the origin under which the node last took part. It is kept apart from the log, which may be
+/// what is damaged.
+pub const ORIGIN_NOTE: &str = "origin";
+
 const IDENTITY: &str = "identity";
-const LOG: &str = "log";
-const STORE: &str = "store";
 const PARTS: [&str; 2] = [LOG, STORE];
 const QUARANTINE: &str = "quarantine";
 const REBUILD: &str = "rebuild";
@@ -48,6 +54,8 @@ const INCOMING: &str = "incoming";
 pub struct DataDir {
     path: PathBuf,
     owner: Owner,
+    /// The folders of the log and the store, while those are open.
+    open_parts: Arc<Mutex<[Weak<OwnFolder>; 2]>>,
     _lock: Arc<File>,
 }
 
@@ -79,7 +87,7 @@ impl DataDir {
             Err(TryLockError::Error(error)) => return Err(error).at(path),
         }
         let owner = Owner { cluster: cluster.to_owned(), shard, node: node.to_owned() };
-        let dir = Self { path: path.to_owned(), owner, _lock: Arc::new(lock) };
+        let dir = Self { path: path.to_owned(), owner, open_parts: Arc::default(), _lock: Arc::new(lock) };
         match fs::read(path.join(IDENTITY)) {
             Ok(text) => check_identity(&String::from_utf8_lossy(&text), &dir.owner).map_err(refused)?,
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error).at(path),
@@ -114,6 +122,7 @@ impl DataDir {
         let (log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
         let (reader, writer, checkpoint) =
             store::open(&self.path.join(STORE), log.label(), &stored, memory_bytes, Box::new(on_checkpoint))?;
+        *self.open_parts.lock() = [log.folder(), writer.folder()].map(Arc::downgrade);
         Ok(Loaded { log, stored, reader, writer, checkpoint })
     }
 
@@ -136,6 +145,9 @@ impl DataDir {
     }
 
     fn mark(&self, name: &str) -> Result<(), Error> {
+        // The marker would apply to any other files that have been moved in.
+        let open_parts = self.open_parts.lock().clone();
+        open_parts.iter().filter_map(Weak::upgrade).try_for_each(|part| part.check())?;
         // An empty file, so that there is room for it on a full disk.
         let marker = self.path.join(name);
         File::create(&marker).and_then(|file| file.sync_all()).at(&marker)?;
@@ -168,12 +180,30 @@ impl DataDir {
     }
 
     fn claim(&self) -> Result<(), Error> {
+        if let Some(name) = self.foreign_entry()? {
+            let why =
+                format!("it is no node's folder, and is not empty, for it holds {name:?}; {START_AFRESH}");
+            return Err(Error::Refused { path: self.path.clone(), why });
+        }
         // First, for a start that finds the identity takes the folder to be durable.
         files::sync_folder(&self.path.join(".."))?;
         self.mark_damaged()?;
         let Owner { cluster, shard, node } = &self.owner;
         let identity = format!("format {FORMAT}\ncluster {cluster}\nshard {shard}\nnode {node}\n");
         files::replace(&self.path, IDENTITY, identity.as_bytes())
+    }
+
+    /// A name in the folder that neither a new volume has, nor an interrupted [`claim`](Self::claim) leaves.
+    fn foreign_entry(&self) -> Result<Option<OsString>, Error> {
+        let entries: Vec<_> = fs::read_dir(&self.path).and_then(Iterator::collect).at(&self.path)?;
+        let is_expected = |entry: &fs::DirEntry| {
+            let is_empty_file = || entry.metadata().is_ok_and(|file| file.is_file() && file.len() == 0);
+            let name = entry.file_name();
+            name == "lost+found"
+                || name == files::draft_of(IDENTITY.as_ref())
+                || (name == REBUILD && is_empty_file())
+        };
+        Ok(entries.into_iter().find(|entry| !is_expected(entry)).map(|entry| entry.file_name()))
     }
 
     fn swap_if_asked(&self) -> Result<(), Error> {
@@ -190,6 +220,8 @@ impl DataDir {
             quarantine.admit(&self.path, &PARTS, is_foreign)?;
             // What comes back is no copy from the peers, so it replaces none of the others.
             quarantine.keep_all()?;
+            // Nor need it be of the noted origin, and it may be too damaged to say so.
+            self.keep_note(ORIGIN_NOTE, "unknown")?;
             tracing::warn!("putting back the log and the store in `{RESTORE}`");
             restore
         } else if is_foreign || files::exists(&self.path.join(REBUILD))? {

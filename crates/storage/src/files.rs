@@ -52,11 +52,23 @@ pub(crate) fn sync_folder(folder: &Path) -> Result<(), Error> {
 
 /// Gives `folder/name` these contents, durably. A crash leaves the old contents or the new.
 pub(crate) fn replace(folder: &Path, name: &str, contents: &[u8]) -> Result<(), Error> {
-    let draft = folder.join(format!("{name}.new"));
+    let path = folder.join(name);
+    let (draft, _) = write_draft(&path, contents)?;
+    fs::rename(&draft, path).at(&draft)?;
+    sync_folder(folder)
+}
+
+/// Where the next contents of `path` are written, before they take its place.
+pub(crate) fn draft_of(path: &Path) -> PathBuf {
+    path.with_added_extension("new")
+}
+
+/// Writes and syncs the [draft](draft_of) of `path`.
+pub(crate) fn write_draft(path: &Path, contents: &[u8]) -> Result<(PathBuf, File), Error> {
+    let draft = draft_of(path);
     let mut file = File::create(&draft).at(&draft)?;
     file.write_all(contents).and_then(|()| file.sync_all()).at(&draft)?;
-    fs::rename(&draft, folder.join(name)).at(&draft)?;
-    sync_folder(folder)
+    Ok((draft, file))
 }
 
 /// Moves a file or a folder, durably. The system refuses to put a folder in the place of one that is not empty.
@@ -80,10 +92,16 @@ pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// The checksum that [`seal`] gave these bytes, unless they have changed.
+pub(crate) fn checksum_of(bytes: &[u8]) -> Option<u64> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    Some(xxh3_64(body)).filter(|&found| found == u64::from_le_bytes(*checksum))
+}
+
 /// Undoes [`seal`], unless the bytes have changed.
 pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let (body, checksum) = bytes.split_last_chunk()?;
-    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(body).ok())?
+    checksum_of(bytes)
+        .and_then(|checksum| postcard::from_bytes(bytes.strip_suffix(&checksum.to_le_bytes())?).ok())
 }
 
 /// As [`seal`], followed by its length, so that it can be found at the end of other bytes.
@@ -158,7 +176,7 @@ pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
 
 /// Removes a file that nothing refers to. A failure only wastes space until the next start.
 pub(crate) fn remove(path: &Path) {
-    match shrink(path).and_then(|()| fs::remove_file(path)) {
+    match unlink_and_shrink(path) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => {
             tracing::warn!(path = %path.display(), %error, "cannot remove a file that is no longer needed");
         }
@@ -183,9 +201,11 @@ pub(crate) fn remove_tree(folder: &Path) -> Result<(), Error> {
 
 /// Frees a file's blocks a few at a time. A file system that tells the disk of freed blocks holds up every
 /// other request meanwhile.
-fn shrink(path: &Path) -> io::Result<()> {
+fn unlink_and_shrink(path: &Path) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;
     let metadata = file.metadata()?;
+    // First, for by the end the path may be another file's.
+    fs::remove_file(path)?;
     // A second link is somebody's backup.
     let mut bytes = if metadata.nlink() == 1 { metadata.len() } else { 0 };
     while bytes > SHRINK_STEP_BYTES {

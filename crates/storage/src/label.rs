@@ -49,7 +49,7 @@ pub(crate) struct Label {
     /// Drawn at random when an empty log and store are made, which ties the two together.
     copy: u64,
     /// The origin that the log had saved when the file was written.
-    origin: Option<Origin>,
+    pub origin: Option<Origin>,
 }
 
 impl fmt::Display for Label {

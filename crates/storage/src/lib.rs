@@ -30,13 +30,14 @@ mod error;
 #[cfg(test)]
 mod faults;
 mod files;
+mod folder;
 mod label;
 mod log;
 mod quarantine;
 mod reserve;
 mod store;
 
-pub use data_dir::{DataDir, Loaded};
+pub use data_dir::{DataDir, Loaded, ORIGIN_NOTE};
 pub use error::Error;
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};

@@ -8,16 +8,20 @@
 //! trash/    one that is being deleted
 //! ```
 //!
-//! A copy is only ever renamed, so it needs no room, and nothing here depends on how the log and the store lay out
-//! their files.
+//! A copy is only ever renamed, so it needs no room.
 
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 
 use skein_env::fs;
+use skein_protocol::Origin;
 
 use crate::error::{At, Error};
-use crate::files;
+use crate::{files, log, store};
+
+/// The two folders of a copy, in quarantine or in use.
+pub(crate) const LOG: &str = "log";
+pub(crate) const STORE: &str = "store";
 
 const KEEP: &str = "keep";
 const FOREIGN: &str = "foreign";
@@ -41,6 +45,11 @@ pub struct Quarantined {
 }
 
 impl Quarantined {
+    /// The origin of its data, if its log or else its store can still tell. This reads the whole log.
+    pub fn origin(&self) -> Option<Origin> {
+        log::last_origin(&self.path.join(LOG)).or_else(|| store::label_in(&self.path.join(STORE))?.origin)
+    }
+
     /// Whether it holds files that are not this node's.
     pub fn is_foreign(&self) -> bool {
         self.path.extension().is_some_and(|extension| extension == FOREIGN)

@@ -48,6 +48,28 @@ fn only_its_owner_may_use_a_folder() {
 }
 
 #[test]
+fn a_folder_with_other_files_is_not_claimed() {
+    for name in ["draft/timetable", "reserve", "rebuild", ".profile"] {
+        let folder = TempDir::new().unwrap();
+        let file = folder.path().join(name);
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(&file, "the only copy").unwrap();
+        assert!(refusal(folder.path(), "c1", "s0a").contains("is not empty"));
+        assert_eq!(fs::read_to_string(file).unwrap(), "the only copy");
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn a_new_volume_is_claimed_even_after_a_crash_in_the_first_start() {
+    let folder = TempDir::new().unwrap();
+    fs::create_dir(folder.path().join("lost+found")).unwrap();
+    fs::write(folder.path().join("rebuild"), "").unwrap();
+    fs::write(folder.path().join("identity.new"), "form").unwrap();
+    load(&open(folder.path())).unwrap();
+}
+
+#[test]
 fn half_a_folder_is_damaged() {
     for lost in ["log", "store"] {
         let folder = TempDir::new().unwrap();

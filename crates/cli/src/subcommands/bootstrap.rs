@@ -21,8 +21,9 @@ pub struct Args {
     /// Reinitialize this shard of an existing cluster with no data, because every copy is permanently lost
     #[arg(long, value_name = "SHARD", requires = "accept_data_loss")]
     lost_shard: Option<ShardId>,
-    /// With --lost-shard: its keys read as missing, and its transactions with other shards may be half applied
-    #[arg(long, requires = "lost_shard")]
+    /// With --lost-shard: its keys read as missing, and its transactions with other shards may be half applied.
+    /// Without: start on empty data folders even from a copy of the folder, which cannot tell whether the cluster has served
+    #[arg(long)]
     accept_data_loss: bool,
 }
 
@@ -49,7 +50,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          them back (is a volume not mounted?); only if they are all permanently lost, see --lost-shard"
     );
     let advice = "the cluster is not initialized yet; fix this, and run the command again";
-    wait_until(&cluster, args.wait, advice, |status| cluster.bootstrap(&args.dir, status))?;
+    wait_until(&cluster, args.wait, advice, |status| {
+        cluster.bootstrap(&args.dir, status, args.accept_data_loss)
+    })?;
     let advice = "the cluster is initialized, and will serve by itself once this is fixed";
     wait_until(&cluster, args.wait, advice, |status| Ok(status.is_healthy()))?;
     say!("Every shard is initialized, and serves. This is never needed again.");

@@ -75,6 +75,35 @@ fn an_early_copy_of_the_folder_does_not_replace_a_live_shard() {
     assert_eq!(cluster.ask("s0a", &[format!("GET {key}")]), text("ada"));
 }
 
+/// No node can tell.
+#[test]
+fn an_early_copy_of_the_folder_does_not_start_a_cluster_whose_volumes_are_all_missing() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let (ids, dir) = (cluster.ids(), cluster.local.dir());
+    cluster.unmount(&ids);
+    fails_saying(&mut skein(&early, "bootstrap"), "may have served");
+    // Nor does its marker, when a backup brings that back into the original folder.
+    fs::copy(early.join("uninitialized"), dir.join("uninitialized")).unwrap();
+    fails_saying(&mut skein(dir, "bootstrap"), "may have served");
+    cluster.assert_uninitialized(&ids);
+    ids.iter().for_each(|id| cluster.mount(id));
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
+}
+
+/// A bootstrap that is interrupted before its last step leaves the marker, and shards that serve.
+#[test]
+fn the_marker_of_an_unfinished_bootstrap_does_not_start_the_cluster_twice() {
+    let cluster = Cluster::start_after(Spec::default(), 1, |local, scratch| {
+        fs::hard_link(local.dir().join("uninitialized"), scratch.join("marker")).unwrap();
+        local
+    });
+    fs::rename(cluster.scratch.path().join("marker"), cluster.local.dir().join("uninitialized")).unwrap();
+    cluster.make_new();
+    fails_saying(&mut skein(cluster.local.dir(), "bootstrap"), "may have served");
+    cluster.assert_uninitialized(&cluster.ids());
+}
+
 /// No other shard can tell, but the folders themselves can.
 #[test]
 fn a_lone_shard_whose_logs_are_all_in_quarantine_is_not_new() {
@@ -104,7 +133,9 @@ fn a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished() {
         }
         ids.iter().for_each(|id| cluster.fault(Fault::Restart, id));
         disk::copy(&early, &again).unwrap();
-        succeeds(&mut skein(&again, "bootstrap --wait 120s"));
+        // Until every node is enrolled, only the original folder shows that the cluster is new.
+        let flag = if done < ids.len() { " --accept-data-loss" } else { "" };
+        succeeds(&mut skein(&again, &format!("bootstrap --wait 120s{flag}")));
         assert_eq!(cluster.ask("s0a", &[format!("SET {} ada", cluster.key(1, "seat"))]), ok());
     }
 }

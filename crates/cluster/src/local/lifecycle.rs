@@ -48,7 +48,8 @@ impl LocalCluster {
         let ready = |status: &ClusterStatus| {
             carry_on()?;
             started.iter().try_for_each(|id| self.check_alive(id))?;
-            match self.remote.bootstrap(&self.dir, status) {
+            // The data folders lie in this one, so a copy of it is a cluster of its own.
+            match self.remote.bootstrap(&self.dir, status, true) {
                 Ok(false) | Err(Error::Unavailable { .. }) => return Ok(false),
                 done => done?,
             };

@@ -127,7 +127,7 @@ impl File {
     pub fn metadata(&self) -> io::Result<Metadata> {
         match &self.0 {
             Handle::Os(file) => file.metadata().map(Metadata::from),
-            Handle::Simulated(file) => Ok(Metadata::of(&file.disk.state().image.inodes[file.inode])),
+            Handle::Simulated(file) => Ok(Metadata::of(&file.disk.state().image, file.inode)),
         }
     }
 

@@ -10,12 +10,14 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 pub use self::file::{File, OpenOptions};
-use crate::sim::image::{Contents, PAGE_BYTES};
+use crate::sim::image::{Image, Inode, PAGE_BYTES};
 use crate::sim::mounts;
 
 /// Like [`std::fs::Metadata`].
 #[derive(Clone, Copy, Debug)]
 pub struct Metadata {
+    /// The device and the inode.
+    id: (u64, u64),
     bytes: u64,
     used_bytes: u64,
     links: u64,
@@ -25,10 +27,16 @@ pub struct Metadata {
 
 #[expect(clippy::len_without_is_empty, reason = "it has the names of `std::fs::Metadata`")]
 impl Metadata {
-    fn of(contents: &Contents) -> Self {
+    fn of(image: &Image, inode: Inode) -> Self {
+        let contents = &image.inodes[inode];
         let (bytes, used_bytes, is_dir) =
             (contents.current.len() as u64, contents.used_bytes(), contents.is_folder);
-        Self { bytes, used_bytes, links: 1, is_dir, is_file: !is_dir }
+        Self { id: (0, inode as u64), bytes, used_bytes, links: 1, is_dir, is_file: !is_dir }
+    }
+
+    /// Whether both are of one file, under whatever names.
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        self.id == other.id
     }
 
     /// Its length.
@@ -60,7 +68,8 @@ impl Metadata {
 impl From<os::Metadata> for Metadata {
     fn from(found: os::Metadata) -> Self {
         let (bytes, used_bytes, links) = (found.len(), found.blocks() * 512, found.nlink());
-        Self { bytes, used_bytes, links, is_dir: found.is_dir(), is_file: found.is_file() }
+        let id = (found.dev(), found.ino());
+        Self { id, bytes, used_bytes, links, is_dir: found.is_dir(), is_file: found.is_file() }
     }
 }
 
@@ -110,7 +119,7 @@ pub fn metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
         return os::metadata(path).map(Metadata::from);
     };
     let image = &disk.state().image;
-    Ok(Metadata::of(&image.inodes[image.find(inner).ok_or(ErrorKind::NotFound)?]))
+    Ok(Metadata::of(image, image.find(inner).ok_or(ErrorKind::NotFound)?))
 }
 
 /// Does not follow a link.

@@ -7,8 +7,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_disk::ORIGIN_NOTE;
-use skein_storage::DataDir;
+use skein_storage::{DataDir, ORIGIN_NOTE};
 use tokio::task::spawn_blocking;
 
 /// What the origin note says until the node has taken part in its shard, which overwrites it.

@@ -22,20 +22,22 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
 use skein_protocol::{Block, Save, Stored};
 
 use self::frame::{Body, Header};
 use self::pool::Pool;
+pub(crate) use self::recover::last_origin;
 use self::segment::Segment;
 use crate::files::Pages;
+use crate::folder::OwnFolder;
 use crate::label::{Label, OwnLabel, Owner};
 use crate::{Error, files};
 
 /// A replica's log on disk.
 pub struct Log {
-    folder: PathBuf,
     salt: u64,
     /// The header of the newest frame.
     newest: Header,
@@ -83,7 +85,6 @@ impl Log {
         }
         let current = segments.swap_remove(found.segment_at);
         let mut log = Self {
-            folder: folder.to_owned(),
             salt: pool.salt(),
             newest: found.newest,
             edits: found.edits,
@@ -105,7 +106,7 @@ impl Log {
     pub fn save(&mut self, save: &Save) -> Result<(), Error> {
         if self.health == Health::Poisoned {
             let source = io::Error::other("an earlier write to the log failed");
-            return Err(Error::Io { path: self.folder.clone(), source });
+            return Err(Error::Io { path: self.pool.folder.path().to_owned(), source });
         }
         let header = self.next_header(save);
         let blocks = &save.blocks;
@@ -129,6 +130,10 @@ impl Log {
     /// The label that this log's store writes into its files.
     pub(crate) fn label(&self) -> OwnLabel {
         self.pool.label.clone()
+    }
+
+    pub(crate) fn folder(&self) -> &Arc<OwnFolder> {
+        &self.pool.folder
     }
 
     /// Starts removing all spare segments but one, because the disk is full.

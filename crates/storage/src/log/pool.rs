@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skein_env::fs;
@@ -15,6 +16,7 @@ use skein_env::time::{Duration, Instant};
 
 use super::fill::PacedFill;
 use super::segment::Segment;
+use crate::folder::OwnFolder;
 use crate::label::{Label, OwnLabel, Owner};
 use crate::{Error, files};
 
@@ -33,15 +35,14 @@ struct List {
     sizes: BTreeMap<u64, u64>,
 }
 
-impl List {
-    fn save(&self, folder: &Path) -> Result<(), Error> {
-        files::replace(folder, LIST, &files::seal(self))
-    }
+/// The salt of the log in `folder`, which is not open.
+pub(super) fn salt_in(folder: &Path) -> Result<u64, Error> {
+    files::read_sealed(&folder.join(LIST)).map(|list: List| list.salt)
 }
 
 /// The segments that are not in use.
 pub(super) struct Pool {
-    folder: PathBuf,
+    pub folder: Arc<OwnFolder>,
     list: List,
     pub label: OwnLabel,
     next_number: u64,
@@ -57,20 +58,22 @@ impl Pool {
     pub fn create(folder: &Path, label: &Label) -> Result<(u64, Segment), Error> {
         let (segment, salt) = (Segment::create(folder, 0, label)?, skein_env::random_u64());
         segment.erase(0..FIRST_SEGMENT_BYTES, salt)?;
-        List { label: label.clone(), salt, sizes: [(0, FIRST_SEGMENT_BYTES)].into() }.save(folder)?;
+        let list = List { label: label.clone(), salt, sizes: [(0, FIRST_SEGMENT_BYTES)].into() };
+        files::replace(folder, LIST, &files::seal(&list))?;
         Ok((salt, segment))
     }
 
     /// Opens the pool, with all its segments handed out.
     pub fn open(folder: &Path, owner: &Owner) -> Result<(Self, Vec<Segment>), Error> {
-        let list: List = files::read_sealed(&folder.join(LIST))?;
-        list.label.check_owner(&folder.join(LIST), owner)?;
+        let own_folder = OwnFolder::open(folder, LIST)?;
+        let list: List = own_folder.read_index()?;
+        list.label.check_owner(own_folder.index_path(), owner)?;
         // The list that we read may be newer than the one that a power cut would leave.
         files::sync_folder(folder)?;
         let open = |(&number, &bytes)| Segment::open(folder, number, bytes);
         let segments = list.sizes.iter().map(open).collect::<Result<_, _>>()?;
         let pool = Self {
-            folder: folder.to_owned(),
+            folder: own_folder,
             next_number: list.sizes.keys().max().map_or(0, |number| number + 1),
             label: OwnLabel::new(list.label.clone()),
             list,
@@ -84,10 +87,10 @@ impl Pool {
 
     /// The segments that exist and are not listed, as a crash may leave them. They must be removed before the first save.
     pub fn orphans(&self) -> Result<Vec<PathBuf>, Error> {
-        let numbers = files::numbers(&self.folder)?.into_iter();
+        let numbers = files::numbers(self.folder.path())?.into_iter();
         let orphans = numbers.filter(|number| !self.list.sizes.contains_key(number));
         Ok(orphans
-            .map(|number| Segment::path(&self.folder, number))
+            .map(|number| Segment::path(self.folder.path(), number))
             .filter(|path| fs::metadata(path).is_ok())
             .collect())
     }
@@ -109,10 +112,11 @@ impl Pool {
     pub fn extend(&mut self, segment: &mut Segment, bytes: u64) -> Result<(), Error> {
         // The job saves its own copy of the list, which would undo this.
         self.settle();
+        self.folder.check()?;
         segment.erase(segment.bytes..bytes, self.salt())?;
         let mut list = self.list_to_save();
         list.sizes.insert(segment.number(), bytes);
-        list.save(&self.folder)?;
+        self.folder.save_index(&list)?;
         (self.list, segment.bytes) = (list, bytes);
         Ok(())
     }
@@ -176,13 +180,14 @@ impl Pool {
         let paced_fill = self.paced_fill.clone();
         self.start_job(move |folder| {
             list.sizes.insert(number, bytes);
-            let made = Segment::create(folder, number, &list.label).and_then(|mut segment| {
+            folder.check()?;
+            let made = Segment::create(folder.path(), number, &list.label).and_then(|mut segment| {
                 paced_fill.fill(&mut segment, bytes, list.salt)?;
-                files::sync_folder(folder)?;
-                list.save(folder).map(|()| Some(segment))
+                files::sync_folder(folder.path())?;
+                folder.save_index(&list).map(|()| Some(segment))
             });
             if let Err(Error::DiskFull { .. }) = made {
-                files::remove(&Segment::path(folder, number));
+                folder.remove(&Segment::path(folder.path(), number));
             }
             made
         });
@@ -194,17 +199,17 @@ impl Pool {
         self.list.sizes.retain(|listed, _| !numbers.contains(listed));
         let list = self.list_to_save();
         self.start_job(move |folder| {
-            list.save(folder)?;
-            numbers.into_iter().for_each(|number| files::remove(&Segment::path(folder, number)));
+            folder.save_index(&list)?;
+            numbers.into_iter().for_each(|number| folder.remove(&Segment::path(folder.path(), number)));
             Ok(None)
         });
     }
 
-    fn start_job(&mut self, job: impl FnOnce(&Path) -> Result<Option<Segment>, Error> + Send + 'static) {
+    fn start_job(&mut self, job: impl FnOnce(&OwnFolder) -> Result<Option<Segment>, Error> + Send + 'static) {
         let folder = self.folder.clone();
         match thread::Builder::new().name("log-pool".into()).spawn(move || job(&folder)) {
             Ok(thread) => self.job = Some(thread),
-            Err(source) => self.fail(&Error::Io { path: self.folder.clone(), source }),
+            Err(source) => self.fail(&Error::Io { path: self.folder.path().to_owned(), source }),
         }
     }
 

@@ -14,12 +14,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 
-use skein_protocol::Stored;
+use skein_protocol::{Origin, Stored};
 
 use super::frame::{self, Body, DecodeError, Frame, Header};
+use super::pool;
 use super::segment::Segment;
 use crate::Error;
-use crate::files::PAGE_BYTES;
+use crate::files::{self, PAGE_BYTES};
 use crate::label::Label;
 
 /// The state of a log that has been read.
@@ -88,6 +89,17 @@ pub(super) fn check_orphan(path: &Path, salt: u64, newest: Header) -> Result<(),
         return Err(Error::corrupt(path, "it is in use, and not on the list of segments"));
     }
     Ok(())
+}
+
+/// The origin in the newest frame that can still be read, of a log that is not open and may be damaged.
+pub(crate) fn last_origin(folder: &Path) -> Option<Origin> {
+    let salt = pool::salt_in(folder).ok()?;
+    let newest_in = |number| {
+        let mut found_frames = FrameScan::default();
+        drop(found_frames.scan(&Segment::read_file(&Segment::path(folder, number)).ok()?.1, salt, 0));
+        found_frames.intact.pop_last().map(|(number, found)| (number, found.body.hard.origin))
+    };
+    files::numbers(folder).ok()?.into_iter().filter_map(newest_in).max_by_key(|&(number, _)| number)?.1
 }
 
 impl FrameScan {

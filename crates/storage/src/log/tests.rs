@@ -1,4 +1,5 @@
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use proptest::prelude::*;
 use skein_env::fs::{self, File};

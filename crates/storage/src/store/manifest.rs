@@ -14,6 +14,7 @@ use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};
 use super::filter::{Group, Member};
 use super::run::Run;
 use super::table::{FileManager, LookupError, ReadMode, Table, TableMetadata};
+use crate::folder::OwnFolder;
 use crate::label::{Label, Owner};
 use crate::{Error, files};
 
@@ -66,11 +67,19 @@ struct SavedRun {
     tables: Vec<(u64, TableMetadata)>,
 }
 
+/// The label of the store in `folder`, unless that is damaged.
+pub(crate) fn label_in(folder: &Path) -> Option<Label> {
+    files::read_sealed(&folder.join(FILE)).ok().map(|saved_manifest: SavedManifest| saved_manifest.label)
+}
+
 /// Fails if the store in `folder` can be seen to be another node's. Damage is left for [`Manifest::load`] to find.
 pub(crate) fn check_owner(folder: &Path, owner: &Owner) -> Result<(), Error> {
-    let path = folder.join(FILE);
-    files::read_sealed(&path)
-        .map_or(Ok(()), |saved_manifest: SavedManifest| saved_manifest.label.check_owner(&path, owner))
+    label_in(folder).map_or(Ok(()), |label| label.check_owner(&folder.join(FILE), owner))
+}
+
+/// Opens the folder of a store.
+pub(super) fn open_folder(folder: &Path) -> Result<Arc<OwnFolder>, Error> {
+    OwnFolder::open(folder, FILE)
 }
 
 impl Manifest {
@@ -108,8 +117,14 @@ impl Manifest {
         Ok(manifest)
     }
 
-    pub fn save(&self, folder: &Path, label: Label) -> Result<(), Error> {
+    pub fn save(&self, folder: &OwnFolder, label: Label) -> Result<(), Error> {
         // The tables' names must be durable before anything lists them.
+        files::sync_folder(folder.path())?;
+        folder.save_index(&self.saved_manifest(label))
+    }
+
+    /// Saves it as the first manifest of a folder that has its tables.
+    pub fn save_first(&self, folder: &Path, label: Label) -> Result<(), Error> {
         files::sync_folder(folder)?;
         files::replace(folder, FILE, &files::seal(&self.saved_manifest(label)))
     }

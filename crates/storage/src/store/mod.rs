@@ -50,7 +50,7 @@ use skein_env::time::Instant;
 use skein_protocol::{Checkpoint, Stored};
 
 use self::manifest::Manifest;
-pub(crate) use self::manifest::check_owner;
+pub(crate) use self::manifest::{check_owner, label_in};
 use self::memtable::Memtable;
 pub use self::pinned::Pinned;
 pub use self::reader::Reader;
@@ -61,6 +61,7 @@ use self::table::FileManager;
 pub use self::table::{Direction, Skipped};
 use self::version_set::{Listener, VersionSet};
 use crate::error::{At, Error};
+use crate::folder::OwnFolder;
 use crate::label::{Label, OwnLabel};
 
 /// The parts of the memory budget, as divisors, that go to cached rows and to filters. The rest is for the
@@ -72,7 +73,7 @@ const MAX_ROW_CACHE_BYTES: u64 = 8 << 20;
 
 /// Makes an empty store in an empty folder.
 pub(crate) fn create(folder: &Path, label: Label) -> Result<(), Error> {
-    Manifest::empty().save(folder, label)
+    Manifest::empty().save_first(folder, label)
 }
 
 /// Opens the store in `folder` at its last checkpoint, which must go with the log that has this label and contents.
@@ -86,8 +87,9 @@ pub(crate) fn open(
     let row_cache_bytes = MAX_ROW_CACHE_BYTES.min(memory_bytes / ROW_CACHE_SHARE);
     let filters_bytes = memory_bytes / FILTER_SHARE;
     let hash_indexes_bytes = memory_bytes - row_cache_bytes - filters_bytes;
+    let own_folder = manifest::open_folder(folder)?;
     let file_manager = FileManager::new(
-        folder,
+        own_folder.clone(),
         label.clone(),
         hash_indexes_bytes,
         filters_bytes / (policy::FILTERS as u64 + 1),
@@ -95,7 +97,7 @@ pub(crate) fn open(
     let manifest = Manifest::load(&file_manager, log)?;
     let checkpoint = manifest.checkpoint.clone();
     let memtable = Memtable::new(row_cache_bytes, manifest.sequence);
-    let versions = VersionSet::new(folder, label, manifest, listener);
+    let versions = VersionSet::new(own_folder, label, manifest, listener);
     let store = Arc::new(Store {
         memtable,
         versions,
@@ -186,6 +188,10 @@ impl Writer {
         self.store.earliest_ms.store(0, SeqCst);
         self.mark_clean();
         Ok(())
+    }
+
+    pub(crate) fn folder(&self) -> &Arc<OwnFolder> {
+        &self.store.file_manager.own_folder
     }
 
     fn mark_clean(&mut self) {

@@ -41,7 +41,7 @@ impl Pinned {
             let link = folder.join(path.file_name().expect("a table has a name"));
             fs::hard_link(path, &link).at(&link)?;
         }
-        self.manifest.save(folder, self.store.file_manager.label.get())
+        self.manifest.save_first(folder, self.store.file_manager.label.get())
     }
 
     /// Calls `visit` with all that belongs to these slots, until it breaks: keys, tokens, pages, elements and deadlines. Keys come

@@ -146,6 +146,7 @@ impl Reader {
                 [ALREADY_HELD] => return local_tables.0.remove(&metadata.checksum).ok_or_else(missing),
                 _ => return Err(missing()),
             }
+            file_manager.own_folder.check()?;
             let table = file_manager.new_file();
             let path = &table.path;
             let mut file = File::create_new(path).at(path)?;

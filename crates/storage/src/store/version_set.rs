@@ -8,7 +8,6 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +21,7 @@ use super::memtable::{ImmutableMemtable, Memtable};
 use super::policy;
 use super::run::Run;
 use crate::Error;
+use crate::folder::OwnFolder;
 use crate::label::OwnLabel;
 
 const MAX_PENDING_CHECKPOINTS: usize = 2;
@@ -38,7 +38,7 @@ pub(super) struct PendingFlush {
 }
 
 pub(super) struct VersionSet {
-    folder: PathBuf,
+    folder: Arc<OwnFolder>,
     label: OwnLabel,
     listener: Listener,
     editing: Mutex<()>,
@@ -69,9 +69,9 @@ pub(super) enum Task {
 }
 
 impl VersionSet {
-    pub fn new(folder: &Path, label: OwnLabel, manifest: Manifest, listener: Listener) -> Self {
+    pub fn new(folder: Arc<OwnFolder>, label: OwnLabel, manifest: Manifest, listener: Listener) -> Self {
         Self {
-            folder: folder.to_owned(),
+            folder,
             label,
             listener,
             editing: Mutex::default(),

@@ -57,6 +57,7 @@ impl Builder {
     }
 
     pub fn new(file: TableFile, run_bytes: u64) -> Result<Self, Error> {
+        file.file_manager.own_folder.check()?;
         Ok(Self {
             handle: File::options()
                 .write(true)

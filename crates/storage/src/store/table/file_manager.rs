@@ -14,6 +14,7 @@ use skein_env::thread::{self, JoinHandle};
 
 use super::spares::{ObsoleteFile, Spares};
 use crate::error::{At, Error};
+use crate::folder::OwnFolder;
 use crate::label::OwnLabel;
 use crate::store::rate_limiter::RateLimiter;
 
@@ -28,7 +29,7 @@ pub(in crate::store) fn fresh_number() -> u64 {
 
 /// The folder of tables, and the memory and the disk time that they share.
 pub(in crate::store) struct FileManager {
-    folder: PathBuf,
+    pub own_folder: Arc<OwnFolder>,
     pub label: OwnLabel,
     pub rate_limiter: RateLimiter,
     /// The most that one filter may take.
@@ -55,20 +56,21 @@ impl Drop for Cleaner {
 
 impl FileManager {
     pub fn new(
-        folder: &Path,
+        own_folder: Arc<OwnFolder>,
         label: OwnLabel,
         memory_bytes: u64,
         filter_bytes: u64,
     ) -> Result<Arc<Self>, Error> {
         let (obsolete_files, arrivals) = mpsc::channel();
-        let spares = Arc::new(Spares::new(folder));
+        let spares = Arc::new(Spares::new(own_folder.clone()));
         let cleanup = {
             let spares = spares.clone();
             move || spares.run(&arrivals)
         };
-        let cleaner = thread::Builder::new().name("store-cleanup".into()).spawn(cleanup).at(folder)?;
+        let cleaner =
+            thread::Builder::new().name("store-cleanup".into()).spawn(cleanup).at(own_folder.path())?;
         Ok(Arc::new(Self {
-            folder: folder.to_owned(),
+            own_folder,
             label,
             rate_limiter: RateLimiter::new(),
             filter_bytes,
@@ -81,7 +83,7 @@ impl FileManager {
     }
 
     pub fn folder(&self) -> &Path {
-        &self.folder
+        self.own_folder.path()
     }
 
     /// A name for a file that is about to be written.

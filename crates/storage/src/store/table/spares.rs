@@ -5,7 +5,8 @@
 //!
 //! A spare keeps its name, and is one only in memory. After a crash it is an orphan like any other, and is removed.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use skein_env::fs;
 use skein_env::mpsc::{Receiver, RecvTimeoutError};
@@ -13,6 +14,7 @@ use skein_env::sync::Mutex;
 use skein_env::time::{Duration, Instant};
 
 use crate::files;
+use crate::folder::OwnFolder;
 
 /// With the log, this is what a node's disk holds besides its data.
 const MAX_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 128 << 20 };
@@ -36,18 +38,18 @@ struct Spare {
 }
 
 pub(super) struct Spares {
-    folder: PathBuf,
+    folder: Arc<OwnFolder>,
     /// Oldest first. Never held while the disk is waited for.
     kept: Mutex<Vec<Spare>>,
 }
 
 impl Spares {
-    pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.to_owned(), kept: Mutex::default() }
+    pub fn new(folder: Arc<OwnFolder>) -> Self {
+        Self { folder, kept: Mutex::default() }
     }
 
     pub fn path(&self, number: u64) -> PathBuf {
-        files::numbered(&self.folder, number, "table")
+        files::numbered(self.folder.path(), number, "table")
     }
 
     /// Hands over the spare that is nearest to this size, unless most of it would have to be cut off.
@@ -73,14 +75,14 @@ impl Spares {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.trim(0, Instant::now()),
             }
-            self.trim(files::free_bytes(&self.folder).unwrap_or(0), Instant::now());
+            self.trim(files::free_bytes(self.folder.path()).unwrap_or(0), Instant::now());
         }
     }
 
     fn receive(&self, &ObsoleteFile { number, reusable }: &ObsoleteFile) {
         match self.bytes_if_unshared(number).filter(|&bytes| reusable && bytes <= MAX_BYTES) {
             Some(bytes) => self.kept.lock().push(Spare { number, bytes, since: Instant::now() }),
-            None => files::remove(&self.path(number)),
+            None => self.folder.remove(&self.path(number)),
         }
     }
 
@@ -94,7 +96,7 @@ impl Spares {
                 || kept.iter().map(|spare| spare.bytes).sum::<u64>() > MAX_BYTES;
             is_surplus.then(|| kept.remove(0).number)
         };
-        std::iter::from_fn(take_surplus).for_each(|number| files::remove(&self.path(number)));
+        std::iter::from_fn(take_surplus).for_each(|number| self.folder.remove(&self.path(number)));
     }
 }
 
@@ -107,7 +109,8 @@ mod tests {
     /// Spares of these sizes, numbered from 0.
     fn spares(sizes: &[u64]) -> (Spares, TempDir) {
         let folder = TempDir::new().unwrap();
-        let spares = Spares::new(folder.path());
+        fs::write(folder.path().join("index"), "").unwrap();
+        let spares = Spares::new(OwnFolder::open(folder.path(), "index").unwrap());
         for (number, &bytes) in (0..).zip(sizes) {
             fs::write(spares.path(number), vec![1; bytes as usize]).unwrap();
             spares.receive(&ObsoleteFile { number, reusable: true });

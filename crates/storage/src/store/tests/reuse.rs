@@ -19,16 +19,17 @@ fn until_reused(rig: &mut Rig) {
     panic!("no file was ever reused");
 }
 
+fn file_manager_of(folder: &Path) -> Arc<FileManager> {
+    FileManager::new(manifest::open_folder(folder).unwrap(), OwnLabel::default(), 0, 0).unwrap()
+}
+
 #[test]
 fn files_are_reused_and_none_is_left_over() {
     let mut rig = Rig::new(0);
     until_reused(&mut rig);
     let only_listed = |folder: &Path| {
         let before = paths(folder);
-        drop(
-            Manifest::load(&FileManager::new(folder, OwnLabel::default(), 0, 0).unwrap(), &Stored::default())
-                .unwrap(),
-        );
+        drop(Manifest::load(&file_manager_of(folder), &Stored::default()).unwrap());
         assert_eq!(paths(folder), before);
     };
     rig.reopen(only_listed).unwrap().check();
@@ -51,7 +52,8 @@ fn a_file_with_a_second_link_is_never_written_over() {
 #[test]
 fn a_spare_that_gains_a_link_is_passed_over() {
     let folder = TempDir::new().unwrap();
-    let file_manager = FileManager::new(folder.path(), OwnLabel::default(), 0, 0).unwrap();
+    create(folder.path(), Label::default()).unwrap();
+    let file_manager = file_manager_of(folder.path());
     let (file, link) = (file_manager.new_file(), folder.path().join("backup"));
     let path = file.path.clone();
     fs::write(&path, "rows").unwrap();
