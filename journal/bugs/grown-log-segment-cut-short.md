@@ -19,10 +19,14 @@ that part may hold anything but a frame: a frame there shows that the list is an
 
 ## Test
 
-`a_segment_that_has_grown_and_is_cut_short_is_noticed` and `a_list_from_before_a_segment_grew_is_noticed`. Without the fix the log opens in both.
+In `crates/storage/src/log/tests.rs`: `a_segment_that_has_grown_and_is_cut_short_is_noticed` and `a_list_from_before_a_segment_grew_is_noticed`. Without the fix the log opens in both.
 `zeros_that_a_power_cut_leaves_in_an_extension_are_no_damage` and `a_save_that_found_no_room_to_extend_its_segment_can_be_repeated` guard the new steps.
 
 ## Cost
 
 A save that makes a segment grow writes its bytes twice, and syncs four times instead of once. That is a save that is larger than the next spare, or any save
 while the disk has no room for a spare. A save that finds the next spare unfinished now waits for it, which is at most 16 MiB of writing. Speed was not measured.
+
+## Attempts that failed
+
+None.

@@ -21,10 +21,14 @@ The simulator and `skein check` aimed their flipped bits at everything before a 
 
 ## Test
 
-`zeros_in_the_last_saves_are_not_taken_for_a_torn_write`. Without the fix the log opens, and lacks the last saves.
+In `crates/storage/src/log/tests.rs`: `zeros_in_the_last_saves_are_not_taken_for_a_torn_write`. Without the fix the log opens, and lacks the last saves.
 
 Two tests of torn writes put zeros where a sector had not arrived. They now put back what the log had there before.
 
 ## Cost
 
 The disk format changes. Filling writes as many bytes as before. A file system that compresses can no longer store free space as holes. Speed was not measured.
+
+## Attempts that failed
+
+None.

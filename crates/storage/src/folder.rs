@@ -78,20 +78,31 @@ impl OwnFolder {
         self.check_against(&self.index.lock())
     }
 
+    /// Fails if another index has been put in place. A copy in place also reaches the files that this process has open.
+    pub fn check_not_overwritten(&self) -> Result<(), Error> {
+        if self.is_overwritten(&self.index.lock()) { Err(self.replaced()) } else { Ok(()) }
+    }
+
     fn check_against(&self, index: &Index) -> Result<(), Error> {
-        // One that is damaged or cannot be read is nobody's, and the next save mends it.
-        let is_overwritten = || {
-            let found = fs::read(&self.index_path).ok().and_then(|sealed| files::checksum_of(&sealed));
-            found.is_some() && found != index.checksum
-        };
-        let is_same_file = || Ok(fs::metadata(&self.index_path)?.is_same_file(&index.file.metadata()?));
-        let source = match is_same_file() {
-            Ok(true) if !is_overwritten() => return Ok(()),
-            Err::<_, io::Error>(error) if error.kind() != io::ErrorKind::NotFound => error,
-            _ => io::Error::other(
-                "it was moved or replaced while the node ran, so the node leaves that folder alone",
-            ),
-        };
-        Err(Error::Io { path: self.index_path.clone(), source })
+        let is_same_file =
+            || io::Result::Ok(fs::metadata(&self.index_path)?.is_same_file(&index.file.metadata()?));
+        match is_same_file() {
+            Ok(true) if !self.is_overwritten(index) => Ok(()),
+            Err(source) if source.kind() != io::ErrorKind::NotFound => {
+                Err(Error::Io { path: self.index_path.clone(), source })
+            }
+            _ => Err(self.replaced()),
+        }
+    }
+
+    /// An index that is damaged or cannot be read is nobody's, and the next save mends it.
+    fn is_overwritten(&self, index: &Index) -> bool {
+        let found = fs::read(&self.index_path).ok().and_then(|sealed| files::checksum_of(&sealed));
+        found.is_some() && found != index.checksum
+    }
+
+    fn replaced(&self) -> Error {
+        let why = "it was moved or replaced while the node ran, so the node leaves that folder alone";
+        Error::Io { path: self.index_path.clone(), source: io::Error::other(why) }
     }
 }

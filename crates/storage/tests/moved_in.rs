@@ -96,7 +96,7 @@ fn check(part: &str, put: fn(&Path, &Path), work: impl Fn(&mut Node) -> Result<(
 
 #[test]
 fn a_log_is_not_written_to() {
-    [move_folder, move_files].into_iter().for_each(|put| check("log", put, Node::fill_log));
+    [move_folder, move_files, copy_files].into_iter().for_each(|put| check("log", put, Node::fill_log));
 }
 
 #[test]

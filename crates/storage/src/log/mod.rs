@@ -114,7 +114,10 @@ impl Log {
         let mut buffer = std::mem::take(&mut self.buffer);
         let frame = frame::encode(&mut buffer, self.salt, header, &body);
         let frame_bytes = frame.len() as u64;
-        let written = self.make_room(frame_bytes).and_then(|()| self.current.write(self.offset, frame));
+        let written = self
+            .make_room(frame_bytes)
+            .and_then(|()| self.pool.folder.check_not_overwritten())
+            .and_then(|()| self.current.write(self.offset, frame));
         self.buffer = buffer;
         self.health = match written {
             Ok(()) => Health::Good,

@@ -70,7 +70,10 @@ fn a_spare_that_gains_a_link_is_passed_over() {
     fs::hard_link(&path, &link).unwrap();
     assert_ne!(file_manager.file_for(4).path, path);
     drop(file_manager);
-    assert_eq!((paths(folder.path()), fs::read(&link).unwrap()), (vec![link], b"rows".to_vec()));
+    assert_eq!(
+        (paths(folder.path()), fs::read(&link).unwrap()),
+        (vec![link, folder.path().join("manifest")], b"rows".to_vec())
+    );
 }
 
 #[test]
