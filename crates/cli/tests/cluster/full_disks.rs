@@ -3,12 +3,11 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::harness::{Cluster, dated, eventually, ok, text};
+use crate::harness::{Cluster, as_root, dated, eventually, ok, text};
 
 const VALUE_BYTES: usize = 32 << 10;
 
@@ -19,13 +18,6 @@ struct Shard {
 }
 
 struct Disk(PathBuf);
-
-fn as_root(program: &str) -> Command {
-    let is_root = rustix::process::geteuid().is_root();
-    let mut command = Command::new(if is_root { "env" } else { "sudo" });
-    command.args((!is_root).then_some("-n")).arg(program);
-    command
-}
 
 impl Disk {
     fn mount(path: &Path, mib: usize) -> Option<Self> {

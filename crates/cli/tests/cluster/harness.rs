@@ -292,6 +292,14 @@ pub fn script(lines: &str, scratch: &Path) -> PathBuf {
     program
 }
 
+#[cfg(target_os = "linux")]
+pub fn as_root(program: impl AsRef<std::ffi::OsStr>) -> Command {
+    let is_root = rustix::process::geteuid().is_root();
+    let mut command = Command::new(if is_root { "env" } else { "sudo" });
+    command.args((!is_root).then_some("-n")).arg(program);
+    command
+}
+
 pub fn printed(output: &Output) -> String {
     String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
 }

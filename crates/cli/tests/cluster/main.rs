@@ -25,6 +25,8 @@ mod majority;
 mod operations;
 mod origins;
 mod pipelines;
+#[cfg(target_os = "linux")]
+mod power_cuts;
 mod quarantine;
 mod repair;
 mod replies;
