@@ -7,7 +7,7 @@
 //!
 //! For the keys that nobody touches, every deadline also has an entry in the shard's **expiry index**, the records of
 //! [`Space::Deadline`]. An entry is only a reminder. A plain `SET` does not read the old record and so leaves its
-//! entry behind, which in its time expires nothing and is removed.
+//! entry behind, which in its time expires nothing and is removed. A store may drop such a *stale* entry sooner.
 
 use serde::{Deserialize, Serialize};
 

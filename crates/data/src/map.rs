@@ -21,6 +21,8 @@ pub trait MapStore {
     fn write(&mut self, writes: Vec<Write>);
     /// Drops the pages that no collection needs, and returns whether there were any.
     fn drop_orphans(&mut self) -> bool;
+    /// Drops the entries of the expiry index whose keys no longer have those deadlines.
+    fn drop_stale_deadlines(&mut self);
     /// The expiry index, up to a time.
     fn due(&self, now_ms: u64) -> Vec<Due>;
     /// A leg that goes as far as the cursor `end`.
@@ -44,6 +46,16 @@ impl MapStore for Records {
             |key: &&Key| key.space == Space::Page && Collection::needs_page(&key.name, find) == Ok(false);
         let orphans: Vec<_> = self.keys().filter(is_orphan).cloned().collect();
         orphans.iter().filter_map(|key| self.remove(key)).count() > 0
+    }
+
+    fn drop_stale_deadlines(&mut self) {
+        for due in self.due(u64::MAX) {
+            let deadline_ms =
+                Self::get(self, &Key::data(due.name.clone())).and_then(|record| record.deadline_ms);
+            if deadline_ms != Some(due.deadline_ms) {
+                self.remove(&due.entry());
+            }
+        }
     }
 
     fn due(&self, now_ms: u64) -> Vec<Due> {

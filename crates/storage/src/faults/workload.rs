@@ -58,6 +58,23 @@ fn write(index: u64, rng: &mut Rng) -> Write {
     (key, (rng.u8(..4) > 0).then_some(record))
 }
 
+/// An entry of the expiry index goes with a write of its key, which sometimes leaves it stale.
+fn with_owner((key, record): Write, rng: &mut Rng) -> impl Iterator<Item = Write> + use<> {
+    let owner = (key.space == Space::Deadline).then(|| {
+        let (deadline_ms, name) = Due::in_entry(&key.name);
+        let deadline_ms = (rng.u8(..4) > 0).then_some(deadline_ms);
+        (Key::data(name), record.clone().map(|record| Record { deadline_ms, ..record }))
+    });
+    owner.into_iter().chain([(key, record)])
+}
+
+/// Whether the store is free to have dropped this entry of the expiry index.
+fn is_stale(key: &Key, state: &Records) -> bool {
+    key.space == Space::Deadline
+        && state.contains_key(key)
+        && state[&Key::data(Due::in_entry(&key.name).1)].deadline_ms.is_none()
+}
+
 impl History {
     pub fn new(blocks: u64, rng: &mut Rng) -> Self {
         let mut history = Self { blocks: Vec::new(), states: vec![Records::new()] };
@@ -65,7 +82,7 @@ impl History {
         for index in 1..=blocks {
             let count = if index == 1 { KEYS } else { rng.u64(..most_writes) };
             let mut writes = Vec::from_iter((rng.u8(..100) == 0).then(|| (Key::all(), None)));
-            writes.extend((0..count).map(|_| write(index, rng)));
+            writes.extend((0..count).flat_map(|_| with_owner(write(index, rng), rng)));
             let payload = postcard::to_stdvec(&writes).unwrap().into();
             history.blocks.push(Block { ballot: Ballot::default(), payload });
             state.write(writes);
@@ -83,7 +100,10 @@ impl History {
         let is_alive = |record: &Record| record.deadline_ms.is_none_or(|date| date + TOKEN_BLOCKS >= index);
         let check = |key: Key| {
             let expected = self.states[index as usize].get(&key).cloned().filter(is_alive);
-            assert_eq!(reader.get(&key)?.filter(is_alive), expected, "{key:?} after block {index}");
+            let found = reader.get(&key)?.filter(is_alive);
+            if found.is_some() || !is_stale(&key, &self.states[index as usize]) {
+                assert_eq!(found, expected, "{key:?} after block {index}");
+            }
             Ok(())
         };
         Vec::from_iter((0..KEYS).map(key).map(check)).into_iter().collect()
@@ -98,7 +118,9 @@ impl History {
         }
         walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
         assert_eq!(walked, state.walk(&whole, end, 0));
-        assert_eq!(reader.due(KEYS, usize::MAX)?, state.due(KEYS));
+        let (found, mut expected) = (reader.due(KEYS, usize::MAX)?, state.due(KEYS));
+        expected.retain(|due| found.contains(due) || !is_stale(&due.entry(), state));
+        assert_eq!(found, expected);
         let elements = state.iter().filter(|(key, _)| key.space == Space::Element);
         let elements =
             elements.map(|(key, record)| (Key::in_element_name(&key.name).1.into(), record.clone()));

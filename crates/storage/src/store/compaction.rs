@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use skein_data::{Collection, Key, Record, Space};
+use skein_data::{Collection, Due, Key, Record, Space};
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
 use super::manifest::Manifest;
@@ -33,7 +33,9 @@ pub(super) struct Compaction {
     reaches_bottom: bool,
     /// Tokens with an earlier deadline are dead.
     floor_ms: u64,
-    /// Whether it has found a token or a page dead, and whether it has left a key without any row.
+    /// Whether it looks for stale entries of the expiry index. That takes a lookup for each entry.
+    pub judges_deadlines: bool,
+    /// Whether it has found a token, a page or such an entry dead, and whether it has left a key without any row.
     has_judged: bool,
     has_erased: bool,
     /// The key that the last page was written for, and what it holds.
@@ -52,6 +54,7 @@ impl Compaction {
             reaches_bottom: chosen.end == runs.len(),
             inputs: runs[chosen].to_vec(),
             floor_ms: manifest.checkpoint.token_floor_ms,
+            judges_deadlines: true,
             has_judged: false,
             has_erased: false,
             owner: None,
@@ -90,9 +93,10 @@ impl Compaction {
     }
 
     /// A page is judged by a checkpoint that is no older than the inputs. If its hash has come to need a page of that
-    /// number since, it has written a new one, which lies above the inputs.
+    /// number since, it has written a new one, which lies above the inputs. So is an entry of the expiry index, which is
+    /// written anew whenever its key gets that deadline again.
     pub fn is_dead(&mut self, name: &[u8], value: &[u8], store: &Store) -> Result<bool, Error> {
-        let find = |key: &Key| {
+        let mut find = |key: &Key| {
             if self.owner.as_ref().is_none_or(|(owner, _)| owner != key) {
                 self.owner =
                     Some((key.clone(), store.versions.manifest().record(key, store.file_manager.folder())?));
@@ -102,6 +106,14 @@ impl Compaction {
         Ok(match self.space {
             Space::Token => encoding::deadline_ms(value) < self.floor_ms,
             Space::Page => value != TOMBSTONE && !Collection::needs_page(name, find)?,
+            Space::Deadline if self.judges_deadlines && value != TOMBSTONE => {
+                let (deadline_ms, owner) = Due::in_entry(name);
+                match find(&Key::data(owner)) {
+                    // A stale entry does no harm, so this need not wait for the repair.
+                    Err(Error::Damaged { .. }) => false,
+                    found => found?.and_then(|record| record.deadline_ms) != Some(deadline_ms),
+                }
+            }
             _ => false,
         })
     }
@@ -123,7 +135,7 @@ impl Compaction {
             }
             runs.insert(at, Run { id: self.id, ..output.clone() });
             runs.retain(|run| !run.tables.is_empty());
-            // Tokens and pages are judged by a checkpoint that may be later than the inputs.
+            // Tokens, pages and deadlines are judged by a checkpoint that may be later than the inputs.
             if self.has_judged {
                 manifest.raise_horizon(self.space, manifest.sequence);
             } else if self.reaches_bottom {

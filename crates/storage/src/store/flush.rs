@@ -334,7 +334,9 @@ impl Flusher<'_> {
             {
                 let bytes: u64 = runs[chosen.clone()].iter().map(Run::bytes).sum();
                 tracing::debug!(?space, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "compacting");
-                self.start(space, Compaction::new(&manifest, space, chosen), is_for_garbage)?;
+                let mut compaction = Compaction::new(&manifest, space, chosen);
+                compaction.judges_deadlines = is_for_garbage;
+                self.start(space, compaction, is_for_garbage)?;
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! Run sizes do not show how much is garbage. A newer run may hold only new keys or only overwrites, and a few bytes of
 //! tombstones can make gigabytes obsolete. So the store samples rows at random, weighted by their size on disk, and
-//! checks whether they are live. That sees overwrites, deletes, expired tokens and orphaned pages alike, and data that
+//! checks whether they are live. That sees overwrites, deletes, expired tokens, orphaned pages and stale deadlines alike, and data that
 //! only grows is never rewritten needlessly.
 
 use std::ops::Range;

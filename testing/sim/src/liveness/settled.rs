@@ -3,6 +3,7 @@
 use skein_data::Space;
 use skein_protocol::{NodeId, Role, Status};
 
+use super::stores;
 use crate::check::{CheckResult, Invariant, ensure};
 use crate::disk::StoreImage;
 use crate::world::World;
@@ -90,8 +91,11 @@ pub(crate) fn check_reaped(world: &World) -> CheckResult {
         world.nodes().filter_map(|node| Some((node, world.machine(node).process.as_ref()?)))
     {
         for (key, record) in &process.store.data {
-            let is_left =
-                key.space == Space::Deadline || (key.space == Space::Data && record.deadline_ms.is_some());
+            let is_left = match key.space {
+                // A leader whose store has dropped a stale entry never strikes it, so it stays in the model.
+                Space::Deadline => !stores::is_dropped(world, node.shard, key),
+                space => space == Space::Data && record.deadline_ms.is_some(),
+            };
             ensure!(!is_left, Invariant::Lifetimes, "{node:?} keeps {key:?} for good");
         }
     }

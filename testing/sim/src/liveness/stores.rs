@@ -1,6 +1,6 @@
 //! Conditions that the real stores must eventually meet once the faults have stopped.
 
-use skein_data::{MapStore, Records, SLOTS, Walk, WalkResult, cursor_at};
+use skein_data::{Key, MapStore, Records, SLOTS, ShardId, Walk, WalkResult, cursor_at};
 use skein_storage::{DataDir, Error, Reader};
 
 use crate::check::{CheckResult, Invariant, Violation};
@@ -23,9 +23,18 @@ pub(crate) fn check_stores(world: &World) -> CheckResult {
     Ok(())
 }
 
-/// Describes how the store differs from the model. It may also hold old tokens and pages that it has yet to drop.
+/// Whether some real store of the shard lacks `key`.
+pub(super) fn is_dropped(world: &World, shard: ShardId, key: &Key) -> bool {
+    world.nodes().filter(|node| world.has_real_storage() && node.shard == shard).any(|node| {
+        let key = key.clone();
+        matches!(world.inspect_storage(node, move |reader, _| reader.get(&key)), Some(Ok(None)))
+    })
+}
+
+/// Describes how the store differs from the model. It may also hold old tokens, pages and deadlines that it has yet to drop.
 fn find_flaw(reader: &Reader, dir: &DataDir, mut model: Records) -> Result<Option<String>, Error> {
     model.drop_orphans();
+    model.drop_stale_deadlines();
     for (key, expected) in &model {
         let found = reader.get(key)?;
         if found.as_ref() != Some(expected) {

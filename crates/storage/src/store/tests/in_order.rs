@@ -1,6 +1,9 @@
 //! What the store finds without being given its keys: walks, the expiry index, and pages that nobody needs.
 
-use skein_data::{HashOp, Op, Part, SLOTS, Timestamp, TokenWindow, Walk, WalkResult, apply_alone, cursor_at};
+use skein_data::{
+    Deadline, ExpiryOp, HashOp, Op, Part, SLOTS, Timestamp, TokenWindow, Walk, WalkResult, apply_alone,
+    cursor_at,
+};
 
 use super::*;
 
@@ -48,6 +51,44 @@ fn compactions_drop_the_pages_of_overwritten_hashes_and_no_others() {
     });
     assert!(pages.iter().any(|key| !rig.model.contains_key(key)));
     assert!(rig.model.iter().all(|(key, record)| rig.reader.get(key).unwrap().as_ref() == Some(record)));
+}
+
+/// A store in which nearly all entries of the expiry index are stale. Its model has only the other one.
+fn with_stale_deadlines() -> Rig {
+    let mut rig = Rig::new(0);
+    for number in 0..=500 {
+        let deadline = Some(Deadline::In(1_000 + number));
+        let hold = Op::from(ExpiryOp::Set { value: "held".into(), condition: None, deadline });
+        // The keys are left with no deadline, with another one, or deleted.
+        let name = ["seat", "berth", "table"][number as usize % 3];
+        rig.run(name, [Op::Set("sold".into()), hold].into_iter());
+    }
+    rig.run("seat", [Op::Set("sold".into())].into_iter());
+    rig.write(Key::data("berth"), None);
+    rig.checkpoint(0);
+    rig.settle();
+    rig.model.drop_stale_deadlines();
+    assert_eq!(rig.model.due(9_000).len(), 1);
+    rig
+}
+
+#[test]
+fn an_idle_store_drops_stale_deadlines_and_no_others() {
+    let rig = with_stale_deadlines();
+    eventually("their going", || rig.reader.due(9_000, usize::MAX).unwrap() == rig.model.due(9_000));
+}
+
+#[test]
+fn a_deadline_is_not_judged_by_a_write_that_a_crash_can_undo() {
+    let mut rig = with_stale_deadlines();
+    rig.run("table", [Op::Set("sold".into())].into_iter());
+    let manifest = rig.reader.store.versions.manifest();
+    let runs = 0..manifest.runs(Space::Deadline).len();
+    compaction::Compaction::new(&manifest, Space::Deadline, runs).run(&rig.reader.store).unwrap();
+    drop(manifest);
+    let mut rig = rig.reopen(|_| ()).unwrap();
+    rig.model.drop_stale_deadlines();
+    assert_eq!(rig.reader.due(9_000, usize::MAX).unwrap(), rig.model.due(9_000));
 }
 
 #[test]

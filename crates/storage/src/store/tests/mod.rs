@@ -187,7 +187,7 @@ enum Step {
     Checkpoint {
         floor_rise_ms: u64,
     },
-    /// Enters deadlines in the expiry index, or strikes them.
+    /// Writes keys and their entries in the expiry index, or deletes both.
     Schedule(Vec<(u64, bool)>),
     Flush,
     Reclaim(bool),
@@ -227,7 +227,11 @@ proptest! {
                 },
                 Step::Checkpoint { floor_rise_ms } => rig.checkpoint(rig.floor_ms() + floor_rise_ms),
                 Step::Schedule(entries) => for (deadline_ms, is_entered) in entries {
-                    rig.write(Due { deadline_ms, name: "k".into() }.entry(), is_entered.then(|| record(0, 0)));
+                    let name = format!("k{deadline_ms}");
+                    rig.write_all(vec![
+                        (Key::data(name.clone()), is_entered.then(|| record(deadline_ms, 0))),
+                        (Due { deadline_ms, name: name.into() }.entry(), is_entered.then(|| record(0, 0))),
+                    ]);
                 },
                 Step::Flush => rig.write(Key::all(), None),
                 Step::Reclaim(reclaiming) => rig.reader.set_reclaiming(reclaiming),

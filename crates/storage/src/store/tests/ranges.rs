@@ -58,6 +58,8 @@ fn slots_move_to_another_store_with_all_that_they_own() {
     for name in (0..20).map(|number| format!("{{{number}}}owner")) {
         source.fill_hash(&name, 100);
         source.write(Key::element(name.as_bytes(), b"element"), Some(record(1, 9)));
+        let owner = source.model[&Key::data(name.clone())].clone();
+        source.write(Key::data(name.clone()), Some(Record { deadline_ms: Some(7), ..owner }));
         source.write(Due { deadline_ms: 7, name: name.into() }.entry(), Some(record(0, 0)));
     }
     source.fill(1);
