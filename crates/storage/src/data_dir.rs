@@ -159,9 +159,9 @@ impl DataDir {
         Quarantine { folder: self.path.join(QUARANTINE) }
     }
 
-    /// The reserve of a node with this much memory.
-    pub fn reserve(&self, memory_bytes: u64) -> crate::Reserve {
-        crate::Reserve::new(&self.path, memory_bytes)
+    /// Its reserve of disk space.
+    pub fn reserve(&self) -> crate::Reserve {
+        crate::Reserve::new(&self.path)
     }
 
     /// Saves a text under `name`, durably. It outlasts the log and the store.

@@ -27,10 +27,13 @@ use crate::error::{At, Error};
 
 const FILE: &str = "reserve";
 
-/// The margin is a sixteenth of the node's memory within these bounds, and at most a sixteenth of its disk.
-const MARGIN_BYTES: [u64; 2] = [4 << 20, 64 << 20];
+/// The margin has room to log the largest transaction and to flush its writes. It is at most a sixteenth of the disk.
+const MARGIN_BYTES: u64 = 64 << 20;
 
-/// An empty node's file has this size. With the log's first segments, that is about the smallest margin.
+/// The log may write this much between two checkpoints however little is free.
+const LEAST_LOG_ALLOWANCE_BYTES: u64 = 1 << 20;
+
+/// An empty node's file has this size.
 const EMPTY_BYTES: u64 = 3 << 20;
 
 /// The file may grow by this many bytes for each byte of data, so a few megabytes of data get the whole reserve.
@@ -57,13 +60,12 @@ pub struct Reserve {
 
 impl Reserve {
     /// Removes the reserve of an earlier process, because starting may need the space.
-    pub(crate) fn new(folder: &Path, memory_bytes: u64) -> Self {
+    pub(crate) fn new(folder: &Path) -> Self {
         crate::files::remove(&folder.join(FILE));
         let disk = fs::space(folder).map(|disk| disk.total_bytes);
-        let [least, most] = MARGIN_BYTES;
         Self {
             folder: folder.to_owned(),
-            margin_bytes: (memory_bytes / 16).clamp(least, most).min(disk.unwrap_or(u64::MAX) / 16),
+            margin_bytes: MARGIN_BYTES.min(disk.unwrap_or(u64::MAX) / 16),
             free_bytes: u64::MAX,
             is_full: false,
             refused_at: None,
@@ -75,7 +77,8 @@ impl Reserve {
     /// How much the log may write between two checkpoints. The less is free, the less may be tied up in the log and in
     /// the reserve for what is not saved yet.
     pub fn log_allowance_bytes(&self) -> u64 {
-        (self.margin_bytes / 4).max(if self.is_full { 0 } else { self.free_bytes / 32 })
+        let least_bytes = LEAST_LOG_ALLOWANCE_BYTES.min(self.margin_bytes / 4);
+        least_bytes.max(if self.is_full { 0 } else { self.free_bytes / 32 })
     }
 
     /// Takes, resizes or gives up the reserve, and returns whether the disk is full. `data_bytes` is the size of the store,
@@ -133,15 +136,26 @@ fn allocate(path: &Path, bytes: u64) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use skein_data::limits::MAX_COST_BYTES;
     use skein_env::sim::{Disk, Fill};
 
     use super::*;
 
     #[test]
+    fn a_disk_is_full_while_the_largest_transaction_still_fits() {
+        let disk = Disk::new("/largest", 0);
+        disk.mount();
+        let mut reserve = Reserve::new(disk.root());
+        // Once in the log and once in a table.
+        disk.set_fill(Some(Fill::Leaving(2 * MAX_COST_BYTES)));
+        assert!(reserve.review(0, 0, false).unwrap());
+    }
+
+    #[test]
     fn the_file_grows_with_the_data_and_is_released_when_another_program_fills_the_disk() {
         let disk = Disk::new("/reserve", 0);
         disk.mount();
-        let mut reserve = Reserve::new(disk.root(), 1 << 30);
+        let mut reserve = Reserve::new(disk.root());
         let margin_bytes = reserve.margin_bytes;
         let mut review = |data_bytes| {
             let is_full = reserve.review(data_bytes, data_bytes, false).unwrap();

@@ -15,7 +15,7 @@ use crate::{Index, MAX_REPLICAS, Message, NodeId};
 /// A replica announces a full disk this many times per `quorum_us`. Each announcement is valid for one `quorum_us`.
 const REPEATS: u64 = 4;
 
-/// The most log that a full shard keeps ahead of its last checkpoint. It is a quarter of the smallest reserve's margin.
+/// The most log that a full shard keeps ahead of its last checkpoint.
 const LOG_BYTES: u64 = 1 << 20;
 
 /// What a block may take on the disk besides its contents, for a save fills whole pages.

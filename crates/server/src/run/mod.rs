@@ -133,7 +133,7 @@ async fn open(
 ) -> Result<(Replica, Disk, Reader), Error> {
     let membership = &host.connector.membership;
     let (host, memory_bytes) = (host.clone() as Arc<dyn Host>, membership.config.memory.as_u64());
-    let reserve = dir.reserve(memory_bytes);
+    let reserve = dir.reserve();
     let loading = tokio::task::spawn_blocking({
         let (host, dir) = (host.clone(), dir.clone());
         move || skein_disk::load(&host, &dir, memory_bytes)

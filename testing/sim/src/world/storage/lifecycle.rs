@@ -27,7 +27,7 @@ const FAILED_STARTS: u32 = 3;
 /// What a server does before it makes its replica.
 fn open(host: &Arc<dyn Host>, memory_bytes: u64) -> Result<Started, Error> {
     let dir = DataDir::open(&data_folder(), "simulated", host.me().shard, &host.name_of(host.me()))?;
-    let reserve = dir.reserve(memory_bytes);
+    let reserve = dir.reserve();
     let Loaded { log, stored, reader, writer, checkpoint } = skein_disk::load(host, &dir, memory_bytes)?;
     let disk = Disk::start(host, &dir, log, reader.clone(), writer, reserve, ForceApply::default());
     let (prefetcher, disk) =
