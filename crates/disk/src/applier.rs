@@ -171,6 +171,7 @@ impl Applier<'_> {
             }
             Err(error) => node.halt(error),
         };
+        node.state().space.install_failed.store(!is_installed, Relaxed);
         node.post(Event::Snapshot(is_installed.then_some(checkpoint)));
         is_installed
     }

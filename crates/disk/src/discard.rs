@@ -1,4 +1,4 @@
-//! Discarding an obsolete store, when a snapshot does not fit beside it.
+//! Discarding an obsolete store, when a snapshot does not fit beside it, or when it leaves no room for the log.
 //!
 //! A replica's data is **obsolete** once a majority of its shard, without it, have each saved a checkpoint that is more
 //! recent than the end of its log. A checkpoint holds only what is committed. So each of this replica's blocks is either in
@@ -13,22 +13,47 @@
 
 use std::sync::Arc;
 
-use skein_protocol::NodeId;
-use skein_storage::{DataDir, Error, Reader};
+use skein_protocol::{NodeId, Origin, Position, Save};
+use skein_storage::{DataDir, Error, Log, Reader};
 
 use crate::host::Host;
 use crate::load::when_there_is_room;
 use crate::replace::can_restart;
 use crate::snapshot::{self, Request};
 
+/// A replica whose log has no room discards only if its peers' stores are smaller than its own by this much.
+const LEAST_GAIN_BYTES: u64 = 256 << 10;
+
 /// Whether the replica that made `request` has a store that it may discard.
 pub(super) fn is_obsolete(node: &Arc<dyn Host>, reader: &Reader, request: Request) -> bool {
-    let Request { origin, tail, is_complete, .. } = request;
+    is_superseded(node, reader, request.origin, request.tail, request.is_complete, u64::MAX)
+}
+
+/// Whether a replica whose `log` has no room for `save` may discard its store, and would gain room by that. It cannot get the
+/// room by deleting, since the deletes come through the log.
+pub(super) fn is_in_the_way(node: &Arc<dyn Host>, reader: &Reader, log: &Log, save: &Save) -> bool {
+    let index = save.after.index + save.blocks.len() as u64;
+    let tail = save.blocks.last().map_or(save.after, |last| Position { ballot: last.ballot, index });
+    let most_bytes = reader.disk_bytes().checked_sub(LEAST_GAIN_BYTES);
+    // The peers of a new origin say nothing about what the disk still holds.
+    log.origin() == save.hard.origin
+        && most_bytes.is_some_and(|bytes| is_superseded(node, reader, log.origin(), tail, true, bytes))
+}
+
+/// Whether enough peers have a checkpoint beyond `tail`, of at most `most_bytes`.
+fn is_superseded(
+    node: &Arc<dyn Host>,
+    reader: &Reader,
+    origin: Option<Origin>,
+    tail: Position,
+    is_complete: bool,
+    most_bytes: u64,
+) -> bool {
     let needed = if is_complete { usize::from(node.replicas() / 2) + 1 } else { 1 };
     let is_ahead = |&peer: &NodeId| {
         let offered =
             snapshot::ask(node, peer, origin, Default::default()).and_then(|head| reader.peek(head));
-        offered.is_ok_and(|checkpoint| checkpoint.position > tail)
+        offered.is_ok_and(|(checkpoint, bytes)| checkpoint.position > tail && bytes <= most_bytes)
     };
     // An empty store makes no room, and the node would restart without end.
     reader.disk_bytes() > 0

@@ -1,6 +1,7 @@
 //! Fetching a peer's snapshot for a replica that the log cannot bring up to date, with a backoff after failures.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use skein_env::sync::Mutex;
 use skein_env::time::{Duration, Instant};
@@ -52,9 +53,17 @@ pub(super) fn fetch(
     if is_logged {
         tracing::info!(peer, attempt, "too far behind for the log; copying a snapshot");
     }
+    // A snapshot that needs no new table can be copied on a disk that has no room for its manifest.
+    let has_install_failed = node.state().space.install_failed.load(Relaxed);
+    if has_install_failed {
+        thread::sleep(PAUSE_AFTER_FAILURE);
+        if attempt >= DISCARD_FROM_ATTEMPT && discard::is_obsolete(&node, &store.reader, request) {
+            return node.end(discard::at_next_start(dir));
+        }
+    }
     let staged = stage(&node, &store.reader, from, origin);
     let is_of_use = staged.as_ref().is_ok_and(|staged| staged.checkpoint().position.index > beyond);
-    failures.set(if is_of_use { 0 } else { attempt });
+    failures.set(if is_of_use && !has_install_failed { 0 } else { attempt });
     match staged {
         Ok(staged) if is_of_use => {
             tracing::info!(peer, index = staged.checkpoint().position.index, "copied a snapshot");

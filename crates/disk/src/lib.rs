@@ -91,10 +91,10 @@ impl Disk {
         let watcher = thread::Builder::new()
             .name("disk-space".into())
             .spawn(move || space::run(&view.node, reserve, &view.reader))?;
-        let (node, (saves, save_queue)) = (node.clone(), mpsc::channel());
+        let (view, folder, (saves, save_queue)) = (store.clone(), dir.clone(), mpsc::channel());
         thread::Builder::new()
             .name("log-writer".into())
-            .spawn(move || log_writer::run(&node, log, &save_queue, watcher.thread()))?;
+            .spawn(move || log_writer::run(&view, &folder, log, &save_queue, watcher.thread()))?;
         let (jobs, job_queue) = mpsc::channel();
         let view = store.clone();
         let applier = thread::Builder::new()

@@ -30,7 +30,7 @@ const IDLE_CHECKPOINT_EVERY: Duration = Duration::from_secs(60);
 const QUIET_FOR: Duration = Duration::from_secs(10);
 
 pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
-    let DiskSpace { is_full, is_shard_full, is_reclaiming, log_allowance_bytes, write_failed } =
+    let DiskSpace { is_full, is_shard_full, is_reclaiming, log_allowance_bytes, write_failed, .. } =
         &node.state().space;
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());

@@ -46,6 +46,8 @@ pub struct DiskSpace {
     pub(crate) log_allowance_bytes: AtomicU64,
     /// The log has found no room.
     pub(crate) write_failed: AtomicBool,
+    /// The last snapshot that was copied found no room to be installed.
+    pub(crate) install_failed: AtomicBool,
 }
 
 /// What the scrub and repair threads share with the others.

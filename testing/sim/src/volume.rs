@@ -24,6 +24,8 @@ pub(crate) struct Volume {
     pub checkpointed: Index,
     /// Its replica has asked for a snapshot, and has had no answer.
     pub awaits_snapshot: bool,
+    /// Another program has filled it at some time.
+    pub has_been_filled: bool,
     /// The starts that have failed in a row.
     pub failed_starts: u32,
     /// Each with the time at which it ends.
@@ -57,6 +59,7 @@ impl Volume {
             checkpoint_asked: 0,
             checkpointed: 0,
             awaits_snapshot: false,
+            has_been_filled: false,
             failed_starts: 0,
             faults,
         }
@@ -90,7 +93,9 @@ impl Volume {
                 |volume_fault| if let VolumeFault::Hang(hang) = volume_fault { Some(hang) } else { None },
             );
         self.files.set_hang(hangs.max());
-        if !faults().any(|volume_fault| matches!(volume_fault, VolumeFault::Fill(_))) {
+        if faults().any(|volume_fault| matches!(volume_fault, VolumeFault::Fill(_))) {
+            self.has_been_filled = true;
+        } else {
             self.files.set_fill(None);
         }
     }
@@ -99,9 +104,9 @@ impl Volume {
 /// A copy on a healthy device, as a power cut would leave it.
 impl Clone for Volume {
     fn clone(&self) -> Self {
-        let (is_damaged, checkpointed) = (self.is_damaged, self.checkpointed);
+        let Self { is_damaged, checkpointed, has_been_filled, .. } = *self;
         let unfinished_save = self.unfinished_save.clone();
-        Self { is_damaged, unfinished_save, checkpointed, ..Self::on(self.files.copy()) }
+        Self { is_damaged, unfinished_save, checkpointed, has_been_filled, ..Self::on(self.files.copy()) }
     }
 }
 

@@ -249,6 +249,37 @@ fn check_the_discarding(shard: &Shard, end: usize) {
     shard.check([0, end - 1].into_iter());
 }
 
+/// `s0c` has less room than its peers, and uses all of it up. Then all keys are deleted.
+#[test]
+fn a_replica_whose_disk_is_full_of_deleted_keys_catches_up() {
+    let Some(shard) = Shard::start(3, 256) else { return };
+    let cluster = &shard.cluster;
+    cluster.make_leader("s0a");
+    let set = |number| assert_eq!(cluster.ask("s0a", &[format!("SET key:{number} {}", value(number))]), ok());
+    (0..600).for_each(set);
+    cluster.wait_until(ClusterStatus::is_healthy);
+    eventually("a checkpoint", || {
+        cluster.local.status().unwrap().shards[0].nodes[2]
+            .status
+            .as_ref()
+            .is_some_and(|node| node.store_bytes > 8 << 20)
+    });
+    let mut numbers = 600..;
+    eventually("a log without room", || {
+        shard.disks[2].fill();
+        set(numbers.next().unwrap() % 1_200);
+        cluster.log("s0c").lines().any(|line| line.contains("ERROR") && line.contains("log/"))
+    });
+    assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    let applied = |status: &ClusterStatus, at: usize| {
+        status.shards[0].nodes[at].status.as_ref().map(|node| node.applied_index)
+    };
+    cluster.wait_until(|status| status.is_healthy() && applied(status, 2) >= applied(status, 0));
+    cluster.fault(Fault::Kill, "s0b");
+    assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ann"));
+}
+
 #[test]
 fn replicas_that_share_a_disk_get_their_room_back_too() {
     let Some(shard) = Shard::start(1, 256) else { return };

@@ -25,7 +25,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use skein_protocol::{Block, Save, Stored};
+use skein_protocol::{Block, Origin, Save, Stored};
 
 use self::frame::{Body, Header};
 use self::pool::Pool;
@@ -128,6 +128,11 @@ impl Log {
         self.pool.label.set_origin(save.hard.origin);
         self.advance(header, frame_bytes);
         Ok(())
+    }
+
+    /// The origin in its last save.
+    pub fn origin(&self) -> Option<Origin> {
+        self.pool.label.get().origin
     }
 
     /// The label that this log's store writes into its files.

@@ -67,6 +67,12 @@ struct SavedRun {
     tables: Vec<(u64, TableMetadata)>,
 }
 
+impl SavedManifest {
+    pub fn table_bytes(&self) -> u64 {
+        self.runs.iter().flatten().flat_map(|run| &run.tables).map(|(_, metadata)| metadata.bytes).sum()
+    }
+}
+
 /// The label of the store in `folder`, unless that is damaged.
 pub(crate) fn label_in(folder: &Path) -> Option<Label> {
     files::read_sealed(&folder.join(FILE)).ok().map(|saved_manifest: SavedManifest| saved_manifest.label)

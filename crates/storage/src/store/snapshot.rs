@@ -162,9 +162,11 @@ impl Reader {
         Ok(StagedSnapshot { manifest: manifest.into(), file_manager })
     }
 
-    /// Reads only the head of a snapshot, and returns the checkpoint that it stands for.
-    pub fn peek(&self, mut source: impl Read) -> Result<Checkpoint, Error> {
-        self.receive_saved_manifest(&mut source).map(|saved_manifest| saved_manifest.checkpoint)
+    /// Reads only the head of a snapshot, and returns the checkpoint that it stands for and the size of its tables.
+    pub fn peek(&self, mut source: impl Read) -> Result<(Checkpoint, u64), Error> {
+        let saved_manifest = self.receive_saved_manifest(&mut source)?;
+        let bytes = saved_manifest.table_bytes();
+        Ok((saved_manifest.checkpoint, bytes))
     }
 
     fn receive_saved_manifest(&self, source: &mut impl Read) -> Result<SavedManifest, Error> {

@@ -92,13 +92,15 @@ impl World {
     }
 
     /// The log must be as its last save left it, or the save that was under way. Only a damaged disk may be given up,
-    /// and only a replica that waited for a snapshot may discard its blocks.
+    /// and only a replica that waited for a snapshot, or for room to save, may discard its blocks.
     fn check_log(&mut self, node: NodeId, stored: Stored) -> CheckResult {
         let (unfinished, is_damaged) =
             (self.volume(node).unfinished_save.take(), self.volume(node).is_damaged);
         let awaited_snapshot = std::mem::take(&mut self.volume(node).awaits_snapshot);
+        let awaited_room = unfinished.is_some() && self.volume(node).has_been_filled;
         let machine = self.machine_mut(node);
-        let is_discarded = |hard| awaited_snapshot && stored == Stored { hard, ..Stored::default() };
+        let is_discarded =
+            |hard| (awaited_snapshot || awaited_room) && stored == Stored { hard, ..Stored::default() };
         if stored == machine.disk.log {
             unfinished.inspect(|_| self.coverage.observe(Observation::SaveLost));
         } else if is_damaged && stored == Stored::default() {

@@ -1,0 +1,31 @@
+# A replica stayed stuck on a disk full of deleted data
+
+Status: fixed.
+
+## How it showed
+
+One replica had less room than its peers, and used up its reserve. After `FLUSHALL` it stayed stuck, also after a restart, so the next failure of a peer stopped the shard.
+
+## Cause
+
+Its log waited for room, so it never got the deletes. Only a snapshot that did not fit led to [discarding](../discarding.md), and a replica that cannot save asks for none.
+
+## Fix
+
+Every 5 s without room, the log's writer looks whether a majority of the shard, without this replica, has checkpoints beyond the end of the waiting save, under the origin that the disk has.
+If so, and if those stores are smaller than its own, it discards its store as before. With stores of the same size it would gain nothing, and lose the chance to go on from its log.
+A snapshot that was copied but found no room to be installed now counts as a failed copy too.
+
+## Test
+
+`a_replica_whose_disk_is_full_of_deleted_keys_catches_up` in `crates/cli/tests/cluster/full_disks.rs`. The failed install has no test of its own.
+
+The simulator now also lets a replica discard whose disk has been filled and whose save was unfinished.
+
+## Cost
+
+Such a replica restarts and copies a snapshot, even if room would have come a moment later.
+
+## Attempts that failed
+
+None.
