@@ -1,6 +1,6 @@
-# A few large writes used up the reserve, and the shard then refused deletes
+# On a disk of less than 1 GiB, a few large writes can use up the reserve
 
-Status: fixed.
+Status: open.
 
 ## How it showed
 

@@ -38,7 +38,7 @@ pub enum Error {
     #[error("its damaged store has been replaced by a peer's; this node restarts, and keeps its log")]
     Replaced,
     /// The store and the log's blocks are [to be discarded](crate::DataDir::mark_obsolete). Start again, to do that.
-    #[error("it has no room for a snapshot beside its obsolete store; this node restarts, and discards that")]
+    #[error("its obsolete store leaves it no room to catch up; this node restarts, and discards that")]
     Obsolete,
     /// There is no room. Nothing is lost, and the same call may be made again.
     #[error("the disk that holds {path} is full; free some space and the node will carry on")]
