@@ -25,6 +25,10 @@ pub trait ScriptHost {
     fn slot_map(&self) -> SlotMap;
     /// The wall clock.
     fn unix_us(&self) -> u64;
+    /// The wall clock, as the first of `count` microseconds that no other script of this node gets.
+    fn reserve_unix_us(&self, _count: u64) -> u64 {
+        self.unix_us()
+    }
     /// The CPU time that the calling thread has used. A host whose time is not real has none.
     fn cpu_us(&self) -> u64 {
         0

@@ -43,7 +43,7 @@ impl Plan {
 
     /// The seed for a command that picks elements at random. It travels in the step, so all replicas pick the same.
     pub fn random_seed(&self) -> u64 {
-        self.seed.unwrap_or_else(|| RandomState::new().hash_one(()))
+        self.seed.unwrap_or_else(draw_seed)
     }
 
     pub fn steps(&self) -> &[Step] {
@@ -104,6 +104,10 @@ impl Plan {
         self.transaction.token = Some(Token { key: Key::token(name(args[0])?), sent_ms, purpose });
         Ok(())
     }
+}
+
+pub(crate) fn draw_seed() -> u64 {
+    RandomState::new().hash_one(())
 }
 
 /// Copies a word out of the input. A shard may cache it for long, and must not pin the whole buffer.

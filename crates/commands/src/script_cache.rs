@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use parking_lot::RwLock;
 use skein_data::Blob;
 
+use crate::error::Error;
 use crate::limits::MAX_CACHED_SCRIPT_BYTES;
 
 /// What an entry takes besides its source.
@@ -34,10 +35,14 @@ impl ScriptCache {
         self.0.read().by_sha1.get(sha1).cloned()
     }
 
-    pub(crate) fn insert(&self, sha1: [u8; 20], source: &[u8], is_loaded: bool) -> Cached {
-        if let Some(known) = self.get(&sha1) {
-            return known;
-        }
+    /// Fails if another script has this SHA-1. Such pairs can be made, and the one must not run in place of the other.
+    pub(crate) fn insert(&self, sha1: [u8; 20], source: &[u8], is_loaded: bool) -> Result<Cached, Error> {
+        let cached = self.get(&sha1).unwrap_or_else(|| self.add(sha1, source, is_loaded));
+        let is_same = cached.source[..] == *source;
+        is_same.then_some(cached).ok_or(Error::Invalid("another script has the same SHA-1; change this one"))
+    }
+
+    fn add(&self, sha1: [u8; 20], source: &[u8], is_loaded: bool) -> Cached {
         let cached = Cached { source: Blob::new(source), has_written: false };
         let scripts = &mut *self.0.write();
         if scripts.by_sha1.insert(sha1, cached.clone()).is_none() {
@@ -71,9 +76,17 @@ mod tests {
     #[test]
     fn made_up_scripts_push_out_each_other_and_not_those_that_were_loaded() {
         let (cache, source) = (ScriptCache::default(), vec![b' '; MAX_CACHED_SCRIPT_BYTES / 10]);
-        cache.insert([0; 20], &source, true);
+        _ = cache.insert([0; 20], &source, true);
         (1..=50).for_each(|number| _ = cache.insert([number; 20], &source, false));
         let kept: Vec<_> = (0..=50).filter(|&number| cache.get(&[number; 20]).is_some()).collect();
         assert_eq!(kept, [0, 43, 44, 45, 46, 47, 48, 49, 50]);
+    }
+
+    #[test]
+    fn a_script_is_not_taken_for_another_with_the_same_sha1() {
+        let cache = ScriptCache::default();
+        assert!(cache.insert([0; 20], b"return 1", false).is_ok());
+        assert!(cache.insert([0; 20], b"return 2", false).is_err());
+        assert!(cache.insert([0; 20], b"return 1", false).is_ok());
     }
 }

@@ -67,10 +67,15 @@ impl<V: View> Executor<'_, V> {
     /// Runs a step whose output goes to a script, and so is under no limit on outputs. A record is paid for only once, but
     /// each output of it is made and hashed anew. So the cost is at least a multiple of those outputs.
     pub fn observed_step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {
-        let output = self.step(key, op)?;
-        self.seen_bytes += output.as_ref().map_or(0, Output::payload_bytes) as u64;
+        let result = self.step(key, op);
+        self.seen_bytes += match &result {
+            Ok(output) => output.as_ref().map_or(0, Output::payload_bytes),
+            // It may have made this much before it gave up.
+            Err(StepError::OutputTooLarge) => MAX_OUTPUT_BYTES,
+            Err(error) => return Err(*error),
+        } as u64;
         self.spent.bytes = self.spent.bytes.max(SEEN_FACTOR * self.seen_bytes);
-        self.afford(0).map(|()| output)
+        self.afford(0).and(result)
     }
 
     pub fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {

@@ -15,6 +15,8 @@ pub struct Eval {
     pub words: Vec<Blob>,
     /// How many of the words are keys.
     pub keys: usize,
+    /// Seeds its random numbers and picks. It is drawn once for the request, so every run on every node draws the same.
+    pub seed: u64,
     /// What its user may do.
     pub rights: Rights,
     /// It may not write, whatever its user may.
@@ -37,6 +39,7 @@ impl Eval {
             source: Some(command.into()),
             words,
             keys: 0,
+            seed: 0,
             rights: Rights::ReadWrite,
             is_read_only: !writes,
             is_merged: false,

@@ -6,8 +6,8 @@ use crate::guess::GuessCheck;
 use crate::limits::{CHEAP_COST_BYTES, MAX_VALUE_BYTES};
 use crate::record::{counter, string};
 use crate::{
-    Blob, Budget, Cost, Due, Key, Output, Record, ShardTime, StepError, Timestamp, Value, Version, View,
-    Write,
+    Blob, Budget, Cost, Deadline, Due, Key, Output, Record, ShardTime, StepError, Timestamp, Value, Version,
+    View, Write,
 };
 
 /// A record larger than this is read from the view, and paid for, only once.
@@ -32,6 +32,8 @@ pub(crate) struct Executor<'a, V> {
     pub flushed: bool,
     /// The keys that were found to be past their deadlines. If there are any, the run has no verdict.
     pub due: Vec<Due>,
+    /// The last deadline that a step has given each key.
+    pub given_deadlines: BTreeMap<Key, Deadline>,
     pub guess_check: GuessCheck,
     /// The keys on which a script saw other results.
     pub stale: BTreeSet<Key>,
@@ -102,6 +104,7 @@ impl<'a, V: View> Executor<'a, V> {
             is_exhausted: false,
             flushed: false,
             due: Vec::new(),
+            given_deadlines: BTreeMap::new(),
             guess_check: GuessCheck::default(),
             stale: BTreeSet::new(),
             output_bytes: 0,
@@ -161,7 +164,10 @@ impl<'a, V: View> Executor<'a, V> {
     #[inline]
     pub fn get(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
         let mut record = self.stored(key)?;
-        self.note_if_due(key, &mut record);
+        // A deadline that the transaction itself has given does not pass while it runs.
+        if !self.given_deadlines.contains_key(key) {
+            self.note_if_due(key, &mut record);
+        }
         Ok(record)
     }
 

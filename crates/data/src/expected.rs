@@ -1,9 +1,9 @@
 //! What a script saw when it ran, which certification checks again.
 
+use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use crate::{Output, StepError};
+use crate::{Deadline, Output, StepError};
 
 /// The longest string that an expectation holds in full.
 const MAX_EXPECTED_BYTES: usize = 32;
@@ -15,37 +15,40 @@ pub enum Expected {
     Unknown,
     /// A small output.
     Output(Output),
-    /// The 128-bit hash of a large one.
-    Digest([u8; 16]),
+    /// The SHA-256 of a large one. Clients choose the values, so the hash must resist collisions.
+    Digest([u8; 32]),
     /// The step failed, and changed nothing.
     StepError(StepError),
-    /// A time to live. That shrinks between the run and its certification, so the deadline is compared instead: the one
-    /// before the transaction, from which the script's own steps lead to the rest.
-    TimeToLive(Option<u64>),
+    /// A time to live. That shrinks between the run and its certification, so the deadline is compared instead. This is the
+    /// one from before the transaction, which no step has replaced.
+    StoredDeadline(Option<u64>),
+    /// A time to live that follows from an earlier step of the transaction, which gave the key this deadline.
+    GivenDeadline(Deadline),
 }
 
 impl Expected {
     pub(crate) fn of(result: &Result<Output, StepError>) -> Self {
         match result {
             Err(error) => Self::StepError(*error),
-            Ok(Output::String(value)) if value.len() > MAX_EXPECTED_BYTES => {
-                Self::Digest(xxh3_128(value).to_le_bytes())
-            }
-            Ok(output @ (Output::Fields { .. } | Output::Array(_))) => {
-                let mut hasher = Xxh3::new();
-                digest(output, &mut hasher);
-                Self::Digest(hasher.digest128().to_le_bytes())
-            }
+            Ok(output @ Output::String(value)) if value.len() > MAX_EXPECTED_BYTES => Self::digest_of(output),
+            Ok(output @ (Output::Fields { .. } | Output::Array(_))) => Self::digest_of(output),
             Ok(small) => Self::Output(small.clone()),
         }
+    }
+
+    fn digest_of(output: &Output) -> Self {
+        let mut hasher = Context::new(&SHA256);
+        digest(output, &mut hasher);
+        Self::Digest(hasher.finish().as_ref().try_into().expect("a SHA-256 has 32 bytes"))
     }
 }
 
 /// Feeds an output to `hasher`, so that no two outputs of one operation give the same bytes. This is a stored format.
-fn digest(output: &Output, hasher: &mut Xxh3) {
+fn digest(output: &Output, hasher: &mut Context) {
     let mut put = |tag: u8, number: u64, bytes: &[u8]| {
-        hasher.update(&[tag]);
-        hasher.update(&number.to_le_bytes());
+        let mut head = [tag; 9];
+        head[1..].copy_from_slice(&number.to_le_bytes());
+        hasher.update(&head);
         hasher.update(bytes);
     };
     match output {

@@ -47,11 +47,20 @@ pub enum ExpiryOp {
     Expire(u64),
     /// As [`Left`](Self::Left), but outputs the deadline as a Unix time in milliseconds.
     UnixTime,
+    /// As [`UnixTime`](Self::UnixTime), after moving the key's deadline, if it has one, to this time of the shard.
+    ///
+    /// A script cannot know the time that its transaction will get. So if it reads a deadline that the transaction has set by
+    /// a lifetime, the lifetime counts from the time of its run, and this step makes the deadline the one that it saw.
+    PinnedUnixTime(u64),
 }
 
 impl ExpiryOp {
     pub(crate) fn only_reads(&self) -> bool {
         matches!(self, Self::Left | Self::UnixTime)
+    }
+
+    pub(crate) fn outputs_deadline(&self) -> bool {
+        matches!(self, Self::Left | Self::UnixTime | Self::PinnedUnixTime(_))
     }
 }
 
@@ -76,6 +85,13 @@ impl<V: View> Executor<'_, V> {
                 let since_zero = |deadline_ms: u64| (deadline_ms as i64).saturating_sub(zero_ms).max(0);
                 return Ok(Output::Integer(old.map_or(-2, |old| old.deadline_ms.map_or(-1, since_zero))));
             }
+            ExpiryOp::PinnedUnixTime(deadline_ms) => {
+                if let Some(old) = self.get(key)?.filter(|old| old.deadline_ms.is_some()) {
+                    self.overwrite(key, old.value, Some(deadline_ms));
+                    self.reschedule(key, old.deadline_ms, Some(deadline_ms));
+                }
+                return self.expiry_step(key, &ExpiryOp::UnixTime);
+            }
             ExpiryOp::Set { ref value, ref condition, deadline } => {
                 // A blind write does not depend on the old record, so that need not be expired first.
                 let is_blind = condition.is_none() && deadline.is_some();
@@ -85,12 +101,14 @@ impl<V: View> Executor<'_, V> {
                     let old_ms = old.and_then(|old| old.deadline_ms);
                     let new_ms = deadline.map(|deadline| self.time_of(deadline)).or(old_ms);
                     self.limit(key, Value::String(value.clone()), old_ms, new_ms);
+                    self.given_deadlines.extend(deadline.map(|deadline| (key.clone(), deadline)));
                 }
                 holds
             }
             ExpiryOp::Limit(deadline, only) => {
                 let new_ms = self.time_of(deadline);
                 let old = self.get(key)?.filter(|old| only.allows(old.deadline_ms, new_ms));
+                self.given_deadlines.extend(old.is_some().then(|| (key.clone(), deadline)));
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, Some(new_ms))).is_some()
             }
             ExpiryOp::Persist => {
@@ -104,7 +122,7 @@ impl<V: View> Executor<'_, V> {
         Ok(Output::Integer(done.into()))
     }
 
-    fn time_of(&self, deadline: Deadline) -> u64 {
+    pub(crate) fn time_of(&self, deadline: Deadline) -> u64 {
         let time_ms = match deadline {
             Deadline::In(lifetime_ms) => self.time.now_ms.saturating_add(lifetime_ms),
             Deadline::At(unix_ms) => unix_ms.saturating_add_signed(self.time.offset_ms),

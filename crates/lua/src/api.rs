@@ -20,7 +20,7 @@ pub struct Budget {
 /// A script and its inputs.
 #[derive(Debug)]
 pub struct Invocation<'a, W: AsRef<[u8]>> {
-    /// The [`sha1`] of `source`. It is the key of the compile cache, and is not verified.
+    /// The [`sha1`] of `source`. It is the key of the compile cache, and names the script in errors.
     pub sha1: &'a [u8; 20],
     /// The script's text.
     pub source: &'a [u8],

@@ -37,8 +37,16 @@ pub fn with<T>(body: impl FnOnce(&mut Sandbox) -> T) -> T {
 }
 
 struct Script {
+    /// Two texts can have the same SHA-1.
+    text: Box<[u8]>,
     snapshot: Snapshot,
     compile_steps: u64,
+}
+
+impl Script {
+    fn size_bytes(&self) -> usize {
+        self.text.len() + self.snapshot.size()
+    }
 }
 
 pub struct Sandbox {
@@ -99,7 +107,7 @@ impl Sandbox {
 
     /// Compiles a script or finds it in the cache. Both cost the same steps.
     fn load(&mut self, sha1: &[u8; 20], text: &[u8], budget: &mut Budget) -> Result<Rc<Script>, Failure> {
-        if let Some(script) = self.scripts.get(sha1) {
+        if let Some(script) = self.scripts.get(sha1).filter(|script| *script.text == *text) {
             return spend(budget, script.compile_steps).map(|()| script.clone());
         }
         let (granted, compile_steps) = (Budget { is_hurried: false, ..*budget }, source::compile_steps(text));
@@ -118,12 +126,15 @@ impl Sandbox {
         if let Err(Failure::OutOfSteps) = prepared {
             budget.steps = 0;
         }
-        let script = Rc::new(Script { snapshot: prepared?, compile_steps });
-        self.cached_bytes += script.snapshot.size();
+        let script = Rc::new(Script { text: text.into(), snapshot: prepared?, compile_steps });
+        if self.scripts.contains_key(sha1) {
+            return Ok(script);
+        }
+        self.cached_bytes += script.size_bytes();
         while self.cached_bytes > CACHE_BYTES
             && let Some(oldest) = self.order.pop_front()
         {
-            self.cached_bytes -= self.scripts.remove(&oldest).map_or(0, |script| script.snapshot.size());
+            self.cached_bytes -= self.scripts.remove(&oldest).map_or(0, |script| script.size_bytes());
         }
         self.order.push_back(*sha1);
         self.scripts.insert(*sha1, script.clone());

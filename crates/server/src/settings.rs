@@ -1,10 +1,12 @@
 //! From the config to the timers and bounds of this node's replica.
 
-use skein_commands::script::rerun_by;
+use skein_commands::script::{rerun_by, times_needed};
 use skein_config::Config;
+use skein_data::Transaction;
+use skein_data::script::{Rerun, Source};
 use skein_protocol::{Limits, NodeId, Settings};
 
-use crate::clock::rough_thread_cpu_us;
+use crate::clock::{reserve_unix_us, rough_thread_cpu_us};
 use crate::membership::Membership;
 
 pub(crate) fn settings(membership: &Membership) -> Settings {
@@ -24,13 +26,17 @@ pub(crate) fn settings(membership: &Membership) -> Settings {
         rollback_tolerance: config.rollback_tolerance(),
         order: config.delivery,
         limits,
-        run_scripts: Some(|program, source, unix_us, allowance_bytes| {
-            rerun_by(Some(&rough_thread_cpu_us), program, source, unix_us, allowance_bytes)
-        }),
+        run_scripts: Some(run_scripts),
         keep_tokens_ms: config.keep_tokens.as_millis() as u64,
         trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
         ..usual
     }
+}
+
+/// Many scripts can run in one turn of the event loop, so the time of that turn will not do for their `TIME`.
+fn run_scripts(program: &Transaction, source: &dyn Source, _turn_us: u64, allowance_bytes: u64) -> Rerun {
+    let unix_us = reserve_unix_us(times_needed(program));
+    rerun_by(Some(&rough_thread_cpu_us), program, source, unix_us, allowance_bytes)
 }
 
 /// Varies a checkpoint interval by up to a quarter, depending on the node. A shard's replicas have the same log, so
@@ -39,4 +45,35 @@ fn stagger(me: NodeId, config: &Config, usual: u64) -> u64 {
     let ordinal = u64::from(me.shard) * config.replicas() as u64 + u64::from(me.replica);
     // Golden-ratio steps keep the values of neighbouring nodes far apart.
     usual * 3 / 4 + usual * (ordinal * 618 % 1_000) / 2_000
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::script::Eval;
+    use skein_data::{Key, Op, Record, ShardTime, Step};
+
+    use super::*;
+
+    struct Nothing;
+
+    impl Source for Nothing {
+        fn lookup(&self, _: &Key) -> Option<Option<Record>> {
+            None
+        }
+
+        fn time(&self, _: &Key) -> Option<ShardTime> {
+            None
+        }
+    }
+
+    #[test]
+    fn scripts_that_a_leader_runs_in_one_turn_see_different_times() {
+        let eval =
+            Eval { is_procedure: false, ..Eval::procedure("return redis.call('TIME')", Vec::new(), false) };
+        let step = Step { position: 0, key: Key::all(), op: Op::Eval(Box::new(eval)) };
+        let program = Transaction { steps: vec![step], token: None };
+        // A run that a busy machine has cut short leaves no steps.
+        let mut runs = (0..100).filter_map(|_| run_scripts(&program, &Nothing, 0, u64::MAX).steps);
+        assert_ne!(runs.next(), runs.next());
+    }
 }

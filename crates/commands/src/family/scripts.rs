@@ -8,7 +8,7 @@ use super::{Context, Subcommands};
 use crate::Args;
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_BYTES, STEPS_PER_US};
-use crate::plan::{Plan, integer, is};
+use crate::plan::{Plan, draw_seed, integer, is};
 use crate::reply::Shape;
 use crate::script_cache::ScriptCache;
 
@@ -47,7 +47,7 @@ impl Call {
             (sha1, cache.get(&sha1))
         } else {
             let sha1 = sha1_of(args[0])?;
-            (sha1, Some(cache.insert(sha1, args[0], false)))
+            (sha1, Some(cache.insert(sha1, args[0], false)?))
         };
         let has_written = cached.as_ref().is_some_and(|cached| cached.has_written);
         let source = cached.map(|cached| cached.source);
@@ -58,6 +58,7 @@ impl Call {
             source,
             words,
             keys,
+            seed: draw_seed(),
             rights,
             is_read_only,
             is_merged: false,
@@ -85,7 +86,7 @@ pub fn script(Context { client, node, out, work_bytes }: &mut Context, args: Arg
             if let Err(Failure::Error(text)) = checked {
                 return Err(Error::Script(String::from_utf8_lossy(&text).into_owned()));
             }
-            cache.insert(sha1, source, true);
+            cache.insert(sha1, source, true)?;
             out.bulk(sha1.map(|byte| format!("{byte:02x}")).concat());
         }
         (b"exists", sha1s @ [_, ..]) => {

@@ -97,9 +97,9 @@ impl<'r, 'a> Calls<'r, 'a> {
     fn run(&mut self, planner: Planner, args: Args, out: &mut Writer) -> Result<(), Error> {
         let Self { plan, recorder, outputs, .. } = self;
         plan.start_call(recorder.steps());
-        plan.seed = Some(
-            self.unix_us.rotate_left(32) ^ u64::from(self.position).rotate_left(16) ^ u64::from(self.count),
-        );
+        // Steps of the golden ratio keep the seeds of a script's calls far apart.
+        plan.seed =
+            Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
         outputs.clear();
         let shape = planner(plan, args)?;
         if !recorder.has_room(plan.steps()) {

@@ -8,15 +8,16 @@ mod position;
 mod read_cache;
 mod run;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skein_data::script::{Cause, Expected, ScriptFailure, ScriptRun};
+use skein_data::script::{Cause, ScriptFailure, ScriptRun};
 use skein_data::{Answer, Key, Op, Rejection, SlotMap, Step, Transaction};
 
 use self::position::{PROCEDURE_CALL, split_position};
 use self::read_cache::ReadCache;
 use self::run::{Limits, Run};
-pub use self::run::{rerun, rerun_by};
+pub use self::run::{rerun, rerun_by, times_needed};
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_FETCH_BYTES, MAX_SCRIPT_RUNS, SCRIPT_RETRY_US};
 pub use crate::node::ScriptHost;
@@ -33,20 +34,27 @@ pub struct Execution {
     runs: u32,
     /// The number of stale runs that were caused by a changed key, and not by a key that had to be fetched.
     conflicts: u32,
-    /// Whether the last run had to guess.
-    has_guessed: bool,
-    /// The last run had to guess, and its answer brought records that were unknown. A correct guess brings none.
+    /// The most steps that any run has made before its first guess.
+    furthest_guess: usize,
+    /// The last run got further than that.
+    has_advanced: bool,
+    /// The last answer brought records that were unknown, and no change of a key has held the request back.
     is_fetching: bool,
     /// See [`Progress::stuck_at`](read_cache::Progress::stuck_at).
     stuck_at: Option<Key>,
-    /// A key of which the last answer has left records out.
-    truncated_at: Option<Key>,
-    /// The last attempt went only to the shard that was stuck before it.
+    /// The last attempt went only to one shard, to fetch as much as an answer can hold.
     was_narrowed: bool,
+    /// The last attempt may be refused where the request need not be: a guess has led it to several shards, or it is a
+    /// read that counts as a write because it is offered to the leader.
+    asks_too_much: bool,
+    /// Such an attempt was refused, so guesses are now checked on one shard at a time, and reads stay reads.
+    was_refused: bool,
     /// No run has passed the quick limits.
     is_quick: bool,
     /// The script is too slow for a frontend thread.
     is_slow: bool,
+    /// It has passed the brief limits too.
+    is_long: bool,
     began_us: u64,
     /// What `TIME` says. It stands still while keys are fetched, because their names may depend on it.
     time_us: u64,
@@ -84,19 +92,23 @@ impl From<Transaction> for Attempt {
 
 impl Execution {
     /// For a transaction that has [scripts](Transaction::scripts).
-    pub fn new(program: Transaction, unix_us: u64) -> Self {
+    pub fn new(program: Transaction, host: &dyn ScriptHost) -> Self {
+        let unix_us = host.reserve_unix_us(times_needed(&program));
         Self {
             program: Arc::new(program),
             read_cache: ReadCache::default(),
             runs: 0,
             conflicts: 0,
-            has_guessed: false,
+            furthest_guess: 0,
+            has_advanced: false,
             is_fetching: false,
             stuck_at: None,
-            truncated_at: None,
             was_narrowed: false,
+            asks_too_much: false,
+            was_refused: false,
             is_quick: true,
             is_slow: false,
+            is_long: false,
             began_us: unix_us,
             time_us: unix_us,
         }
@@ -131,6 +143,14 @@ impl Execution {
         self.run_within(Limits::INLINE, host, work)
     }
 
+    /// As [`Execution::run_slow`], unless that takes more than about 20 ms.
+    pub fn run_briefly(&mut self, host: &dyn ScriptHost) -> Option<Next> {
+        let next = (!self.is_long).then(|| self.run_within(Limits::BRIEF, host, &mut 0));
+        let next = next.filter(|next| !matches!(next, Next::RunSlow));
+        self.is_long = next.is_none();
+        next
+    }
+
     /// Runs the scripts up to the limits that clients are told of.
     pub fn run_slow(&mut self, host: &dyn ScriptHost) -> Next {
         self.run_within(Limits::FULL, host, &mut 0)
@@ -139,11 +159,19 @@ impl Execution {
     /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
         let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
-        self.truncated_at = snapshots.iter().find_map(|snapshot| snapshot.truncated_at.clone());
         let progress = self.read_cache.insert(snapshots);
-        (self.is_fetching, self.stuck_at) = (self.has_guessed && progress.has_new_records, progress.stuck_at);
+        // A key that keeps changing can lead each run to new records, without any run getting further.
+        self.is_fetching = progress.has_new_records && (self.has_advanced || !progress.has_changed_records);
+        self.stuck_at = progress.stuck_at;
         self.conflicts += u32::from(!self.is_fetching && self.stuck_at.is_none());
         self.unknown_script()
+    }
+
+    /// Takes the refusal of a [`Next::Commit`]. Returns whether it wants another run, because the request may not need what
+    /// was refused. Otherwise the refusal is the request's own.
+    pub fn retries_refusal(&mut self) -> bool {
+        self.was_refused |= self.asks_too_much;
+        std::mem::take(&mut self.asks_too_much)
     }
 
     fn run_within(&mut self, limits: Limits, host: &dyn ScriptHost, work: &mut u64) -> Next {
@@ -155,7 +183,7 @@ impl Execution {
             return Next::Commit(self.transaction(run).into());
         }
         if self.runs > 0 && !self.is_fetching {
-            self.time_us = host.unix_us();
+            self.time_us = host.reserve_unix_us(times_needed(&self.program));
         }
         let source = self.read_cache.over(host);
         let Some(run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
@@ -170,15 +198,14 @@ impl Execution {
             return self.run_within(limits, host, work);
         }
         let is_confirmed = source.is_confirmed() && !run.has_missed;
-        self.has_guessed = source.has_missed() || run.has_missed;
-        self.runs += 1;
-        let only_reads = self.only_reads(&run);
+        let unknown_keys = source.into_unknown_keys();
+        (self.runs, self.asks_too_much) = (self.runs + 1, false);
         let is_over_limit =
             self.runs > MAX_SCRIPT_RUNS || self.read_cache.fetched_bytes > MAX_SCRIPT_FETCH_BYTES;
         let is_late =
             self.conflicts >= MIN_CONFLICTS && self.time_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
         let is_stuck = self.was_narrowed && self.stuck_at.is_some();
-        if only_reads && is_confirmed {
+        if self.only_reads(&run) && is_confirmed {
             Next::Answer(in_programs_terms(run.into_answer()))
         } else if is_stuck || (is_over_limit && !self.read_cache.has_changed) {
             let run = Run::failed(&self.program, Error::ScriptReadsTooMuch);
@@ -186,7 +213,7 @@ impl Execution {
         } else if is_over_limit || is_late {
             Next::GiveUp
         } else {
-            Next::Commit(self.attempt(run, only_reads, &host.slot_map()))
+            Next::Commit(self.attempt(run, &unknown_keys, &host.slot_map()))
         }
     }
 
@@ -198,49 +225,90 @@ impl Execution {
             && run.steps.iter().all(is_read)
     }
 
-    fn attempt(&mut self, mut run: Run, only_reads: bool, slots: &SlotMap) -> Attempt {
-        if run.has_missed && self.runs > 1 {
-            let whole = |key| Some((Op::read_all(self.read_cache.better_fetched_whole(&key)?), key));
-            run.fetch(run.missed_keys().into_iter().filter_map(whole));
+    fn attempt(&mut self, mut run: Run, unknown_keys: &BTreeSet<Key>, slots: &SlotMap) -> Attempt {
+        // A step that was too expensive is not among the steps, so no fetch of their keys could confirm its error.
+        let only_reads = self.only_reads(&run) && !run.is_too_expensive;
+        let first_guess = run.first_guess(unknown_keys);
+        self.has_advanced = first_guess.is_some_and(|at| at > self.furthest_guess);
+        self.furthest_guess = self.furthest_guess.max(first_guess.unwrap_or(0));
+        let first_guess = first_guess.map(|at| run.steps[at].key.clone());
+        // A request that is stuck needs all the room in the answer for its first guess.
+        if first_guess.is_some() && self.runs > 1 && self.stuck_at.is_none() {
+            self.fetch_ahead(&mut run);
         }
-        // An attempt on all shards would bring less of a key that did not fit even alone, and so undo that fetch.
-        let still_missed =
-            self.truncated_at.take().filter(|key| self.was_narrowed && run.missed_keys().contains(key));
-        self.was_narrowed =
-            self.stuck_at.take().or(still_missed).is_some_and(|key| run.narrow_to(&key, slots));
-        if self.was_narrowed {
+        let is_fetch = self.reduce_to_fetch(&mut run, first_guess.as_ref(), unknown_keys, slots);
+        self.asks_too_much = first_guess.is_some() && !run.has_one_shard(slots);
+        if is_fetch {
             return Transaction { steps: run.steps, token: None }.into();
         }
-        // A run that fails on a guess finds only one more key each time. The declared keys are likely to come next.
-        if self.has_guessed && self.runs > 1 && run.has_failed() {
-            let declared = self.program.scripts().flat_map(|eval| &eval.words[..eval.keys]);
-            let unknown =
-                declared.map(|name| Key::data(name.clone())).filter(|key| !self.read_cache.has(key));
-            run.fetch(unknown.map(|key| (Op::Exists, key)));
-        }
         let may_write = || self.program.scripts().any(|eval| eval.has_written && !eval.is_read_only);
-        let is_for_leader = !self.is_slow
-            && run.reads_one_shard(slots)
+        let suits_leader = !self.is_slow && run.reads_one_shard(slots);
+        let leader_may_write = suits_leader
             && match only_reads {
-                true => self.has_guessed && may_write(),
+                true => first_guess.is_some() && may_write(),
                 false => run.writes() || self.program.token.is_some() || run.has_one_shard(slots),
             };
         // Rather than validate a read, which a hot key would fail every time, fetch all its keys at one instant.
-        if only_reads && !is_for_leader && !self.read_cache.is_truncated {
+        if only_reads && !leader_may_write && !self.read_cache.is_truncated {
             run.steps.retain(|step| !matches!(step.op, Op::Return(_) | Op::Fail(_)));
-            for step in &mut run.steps {
-                if let Op::Expect(expected) = &mut step.op {
-                    *expected = Expected::Unknown;
-                }
-            }
+            run.ask_for(|_| true);
         }
         let script_run = Some(match self.runs {
             1 => ScriptRun::First,
             _ if self.conflicts < MIN_CONFLICTS => ScriptRun::Repeated,
             _ => ScriptRun::Starved,
         });
-        let program = is_for_leader.then(|| self.program.clone());
+        // If what it must read changes between fetches, only the leader can read it all at one instant.
+        let leader_may_read = suits_leader && only_reads && self.conflicts > 0 && !self.was_refused;
+        self.asks_too_much |= leader_may_read;
+        let program = (leader_may_write || leader_may_read).then(|| self.program.clone());
         Attempt { transaction: self.transaction(run), program, script_run }
+    }
+
+    /// Has a run that has guessed also fetch what the next runs are likely to need.
+    fn fetch_ahead(&self, run: &mut Run) {
+        let whole = |key| Some((Op::read_all(self.read_cache.better_fetched_whole(&key)?), key));
+        run.fetch(run.missed_keys().into_iter().filter_map(whole));
+        // A run that fails on a guess finds only one more key each time. The declared keys are likely to come next.
+        if run.has_failed() {
+            let declared = self.program.scripts().flat_map(|eval| &eval.words[..eval.keys]);
+            let unknown =
+                declared.map(|name| Key::data(name.clone())).filter(|key| !self.read_cache.has(key));
+            run.fetch(unknown.map(|key| (Op::Exists, key)));
+        }
+    }
+
+    /// Turns a run that must not be sent as it is into one that only fetches, and returns whether it has done so.
+    ///
+    /// All that follows a run's first guess may be wrong, even its choice of shards. If it wrote to a shard that has failed,
+    /// it would wait for that, and keep its keys locked on the others. So a guess goes to several shards only as a read.
+    fn reduce_to_fetch(
+        &mut self,
+        run: &mut Run,
+        first_guess: Option<&Key>,
+        unknown_keys: &BTreeSet<Key>,
+        slots: &SlotMap,
+    ) -> bool {
+        let (stuck_at, is_truncated) = (self.stuck_at.take(), self.read_cache.is_truncated);
+        let must_narrow = stuck_at.is_some() || self.was_refused;
+        let is_read = !run.writes() && self.program.token.is_none();
+        let may_go_whole = (is_read && !must_narrow && !is_truncated) || run.has_one_shard(slots);
+        self.was_narrowed = false;
+        if stuck_at.is_none() && may_go_whole {
+            return false;
+        }
+        let Some(first) = first_guess.or(stuck_at.as_ref()) else { return false };
+        run.ask_for(|key| unknown_keys.contains(key));
+        // Shards share the limit on an answer, and one that brings a key again replaces its pages. Nor can a read find the
+        // pages that a write needs.
+        let (written, mut readable) = (run.written_keys(), run.missed_keys());
+        readable.retain(|key| !self.read_cache.has(key) || !(is_truncated || written.contains(key)));
+        if !must_narrow && readable.contains(first) {
+            run.reduce_to_reads(&readable);
+            return true;
+        }
+        self.was_narrowed = run.narrow_to(first, slots);
+        self.was_narrowed
     }
 
     fn transaction(&self, run: Run) -> Transaction {

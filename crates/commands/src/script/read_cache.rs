@@ -1,7 +1,7 @@
 //! The records that shards have returned for the stale runs of one request.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 
 use skein_data::script::{Snapshot, Source};
 use skein_data::{Cost, Key, Record, ShardTime, Space, Value, ValueType};
@@ -40,6 +40,8 @@ struct CachedKey {
 pub(super) struct Progress {
     /// It has a key or a page that was unknown.
     pub has_new_records: bool,
+    /// It has a record that differs from the known one.
+    pub has_changed_records: bool,
     /// A snapshot ends at this key, and has nothing that was not known. The same attempt would get the same again.
     pub stuck_at: Option<Key>,
 }
@@ -53,6 +55,7 @@ impl ReadCache {
             let is_new = records().any(|(known, _)| known.is_none());
             let differs = records().any(|(known, record)| known.is_some_and(|known| known != record));
             progress.has_new_records |= is_new;
+            progress.has_changed_records |= differs;
             self.has_changed |= differs;
             self.is_truncated |= snapshot.truncated_at.is_some();
             self.fetched_bytes += snapshot.size_bytes();
@@ -97,7 +100,7 @@ impl ReadCache {
             read_cache: self,
             host,
             is_confirmed: true.into(),
-            has_missed: false.into(),
+            unknown_keys: RefCell::default(),
             has_used_store: false.into(),
         }
     }
@@ -107,7 +110,7 @@ pub(super) struct LayeredSource<'a> {
     read_cache: &'a ReadCache,
     host: &'a dyn ScriptHost,
     is_confirmed: Cell<bool>,
-    has_missed: Cell<bool>,
+    unknown_keys: RefCell<BTreeSet<Key>>,
     has_used_store: Cell<bool>,
 }
 
@@ -122,9 +125,9 @@ impl LayeredSource<'_> {
         self.has_used_store.get()
     }
 
-    /// Whether a lookup found its record neither in the cache nor in the store.
-    pub fn has_missed(&self) -> bool {
-        self.has_missed.get()
+    /// The keys that were found neither in the cache nor in the store, and so were guessed to be absent.
+    pub fn into_unknown_keys(self) -> BTreeSet<Key> {
+        self.unknown_keys.into_inner()
     }
 }
 
@@ -146,7 +149,9 @@ impl Source for LayeredSource<'_> {
         };
         let is_latest = answer.is_some_and(|answer| answer == *answers);
         self.is_confirmed.update(|so_far| so_far && found.is_some() && is_latest);
-        self.has_missed.update(|so_far| so_far || found.is_none());
+        if found.is_none() && key.space == Space::Data {
+            self.unknown_keys.borrow_mut().insert(key.clone());
+        }
         found
     }
 

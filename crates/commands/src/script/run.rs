@@ -33,6 +33,8 @@ impl Limits {
     /// About a millisecond's work. A run that needs more is stopped, and repeated on a background thread.
     pub const INLINE: Self =
         Self { steps: 150_000, memory_bytes: 1 << 20, cost_bytes: 512 << 10, is_hurried: false };
+    /// About 20 ms of Lua, and as many records as any run may use. A run that needs more is repeated with the full limits.
+    pub const BRIEF: Self = Self { steps: 4_000_000, memory_bytes: 8 << 20, ..Self::FULL };
     /// A run that needs more fails.
     pub const FULL: Self = Self {
         steps: MAX_SCRIPT_STEPS,
@@ -98,11 +100,17 @@ pub fn rerun_by(
     Rerun { steps: run.map(|run| run.steps), work_bytes: Eval::work_bytes(work) }
 }
 
-/// Adds the steps that it takes to `work`. Returns `None` if it passes limits that are not the full ones.
+/// How many microseconds a run of `program` needs from [`reserve_unix_us`](crate::script::ScriptHost::reserve_unix_us).
+pub fn times_needed(program: &Transaction) -> u64 {
+    program.scripts().filter(|eval| !eval.is_procedure).count() as u64
+}
+
+/// Each script gets its own microsecond, from `unix_us` on. Adds the steps that it takes to `work`. Returns `None` if it
+/// passes limits that are not the full ones.
 pub(super) fn run(
     program: &Transaction,
     source: &dyn Source,
-    (unix_us, clock): (u64, CpuClock),
+    (mut unix_us, clock): (u64, CpuClock),
     limits: Limits,
     work: &mut u64,
 ) -> Option<Run> {
@@ -120,6 +128,7 @@ pub(super) fn run(
             Op::Eval(eval) if eval.is_procedure => run_procedure(eval, position, &mut recorder),
             Op::Eval(eval) => {
                 let reply = evaluate(eval, position, &mut recorder, unix_us, &mut budget);
+                unix_us += 1;
                 // Otherwise each script of a transaction would have all the time again.
                 timed_steps = clock().saturating_sub(began_us) * STEPS_PER_US;
                 budget.steps = budget.steps.min(limits.steps.saturating_sub(timed_steps));
@@ -161,8 +170,7 @@ fn evaluate(
 ) -> Result<Step, Stopped> {
     let (keys, args) = eval.words.split_at(eval.keys);
     let source = eval.source.as_ref().ok_or(Error::NoSuchScript)?;
-    let random_seed = unix_us.wrapping_add(u64::from(position) << 32);
-    let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed };
+    let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: eval.seed };
     let (mut calls, mut reply) = (Calls::new(eval, position, recorder, unix_us), Vec::new());
     match skein_lua::run(&invocation, &mut calls, budget, &mut reply) {
         Ok(()) => Ok(Step { position, key: Key::all(), op: Op::Return(Output::String(reply.into())) }),
@@ -242,6 +250,36 @@ impl Run {
     pub fn missed_keys(&self) -> BTreeSet<Key> {
         let missed = self.steps.iter().filter(|step| step.op == Op::Expect(Expected::Unknown));
         missed.map(|step| step.key.clone()).collect()
+    }
+
+    /// The index of the first step whose result was a guess, given the keys that were `unknown` to the run.
+    pub fn first_guess(&self, unknown: &BTreeSet<Key>) -> Option<usize> {
+        self.steps.iter().position(|Step { key, op, .. }| match op {
+            Op::Expect(expected) => *expected == Expected::Unknown || unknown.contains(key),
+            _ => false,
+        })
+    }
+
+    /// Makes it stale on the keys that are `chosen`, so that its answer brings them.
+    pub fn ask_for(&mut self, chosen: impl Fn(&Key) -> bool) {
+        for step in self.steps.iter_mut().filter(|step| matches!(step.op, Op::Expect(_)) && chosen(&step.key))
+        {
+            step.op = Op::Expect(Expected::Unknown);
+        }
+    }
+
+    /// The keys that it may change.
+    pub fn written_keys(&self) -> BTreeSet<Key> {
+        self.steps.iter().filter(|step| step.op.writes()).map(|step| step.key.clone()).collect()
+    }
+
+    /// Turns it into a run that only reads, and only `keys`. Of a step that writes, it reads the key and no page.
+    pub fn reduce_to_reads(&mut self, keys: &BTreeSet<Key>) {
+        self.steps.retain(|step| keys.contains(&step.key) && !matches!(step.op, Op::Return(_) | Op::Fail(_)));
+        for step in self.steps.iter_mut().filter(|step| step.op.writes() || matches!(step.op, Op::Msetnx(_)))
+        {
+            step.op = Op::Exists;
+        }
     }
 
     /// Turns it into a run that is stale on `key` and has no other shard, so that the snapshot need not share the limit on

@@ -23,6 +23,9 @@ const LARGE_RESULT_BYTES: usize = 32 << 10;
 pub struct SlowScript {
     execution: Execution,
     result: RunResult,
+    follows_long_run: bool,
+    /// [`SlowScript::run_briefly`] was enough.
+    was_brief: bool,
 }
 
 /// The result of a run, and a permit that is released once the session has consumed it.
@@ -33,6 +36,17 @@ struct RunResult {
 }
 
 impl SlowScript {
+    /// Runs it, for up to about 20 ms. Returns false if it needs [`SlowScript::run`].
+    pub fn run_briefly(&mut self, host: &dyn ScriptHost) -> bool {
+        self.was_brief = self.execution.run_briefly(host).map(|next| self.result.next = next).is_some();
+        self.was_brief
+    }
+
+    /// Whether its connection's last slow run was not a brief one.
+    pub fn follows_long_run(&self) -> bool {
+        self.follows_long_run
+    }
+
     /// Runs it, for up to about a second.
     pub fn run(&mut self, host: &dyn ScriptHost) {
         self.result.next = self.execution.run_slow(host);
@@ -58,6 +72,8 @@ pub(super) struct Scripts {
     ready: VecDeque<(RequestId, Execution, Option<RunResult>)>,
     /// A connection has one slow run at a time, so that it cannot take all the threads for those.
     slow: Option<RequestId>,
+    /// The last slow run was refused, or was not a brief one.
+    has_run_long: bool,
     waiting_slow: VecDeque<(RequestId, Execution)>,
     /// The size of the records that they have fetched.
     pub fetched_bytes: usize,
@@ -71,7 +87,7 @@ pub(super) enum Need {
 
 impl Scripts {
     pub fn start(&mut self, id: RequestId, program: Transaction, node: &dyn NodeInfo) {
-        self.ready.push_back((id, Execution::new(program, node.unix_us()), None));
+        self.ready.push_back((id, Execution::new(program, node), None));
     }
 
     /// Runs scripts until one needs something, and takes the work from `budget_bytes`.
@@ -85,6 +101,8 @@ impl Scripts {
                 let slow = Box::new(SlowScript {
                     execution,
                     result: RunResult { next: Next::RunSlow, permit: None },
+                    follows_long_run: std::mem::replace(&mut self.has_run_long, true),
+                    was_brief: false,
                 });
                 return Some((id, Need::Request(Request::RunSlow(slow))));
             }
@@ -122,7 +140,9 @@ impl Scripts {
         }
     }
 
-    pub fn on_slow_run(&mut self, id: RequestId, SlowScript { execution, result }: SlowScript) {
+    pub fn on_slow_run(&mut self, id: RequestId, script: SlowScript) {
+        let SlowScript { execution, result, was_brief, .. } = script;
+        self.has_run_long = !was_brief;
         assert_eq!(self.slow.take(), Some(id), "each slow run comes back once");
         self.fetched_bytes += execution.fetched_bytes();
         self.ready.push_front((id, execution, Some(result)));
@@ -138,7 +158,11 @@ impl Scripts {
         let Some(mut execution) = self.committing.remove(&id) else { return Some(answer) };
         super::shrink_if_sparse(&mut self.committing);
         self.fetched_bytes -= execution.fetched_bytes();
-        let answer = answer.map(|answer| execution.on_answer(answer)).transpose();
+        let answer = match answer {
+            Ok(answer) => execution.on_answer(answer).map(Ok),
+            Err(Error::Refused(_)) if execution.retries_refusal() => None,
+            Err(error) => Some(Err(error)),
+        };
         if answer.is_none() {
             self.fetched_bytes += execution.fetched_bytes();
             self.ready.push_back((id, execution, None));

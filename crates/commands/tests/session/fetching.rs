@@ -9,7 +9,7 @@ use crate::memory::Memory;
 use crate::pipelines::encode;
 
 /// Returns the first line of the reply. `meanwhile` is called before each request is answered.
-fn ask_while(memory: &mut Memory, words: &[&str], mut meanwhile: impl FnMut(&mut Memory)) -> String {
+pub fn ask_while(memory: &mut Memory, words: &[&str], mut meanwhile: impl FnMut(&mut Memory)) -> String {
     let mut session = Session::new(1);
     session.receive(&encode(words));
     while let Some((id, request)) = session.poll_request(memory) {
@@ -19,11 +19,11 @@ fn ask_while(memory: &mut Memory, words: &[&str], mut meanwhile: impl FnMut(&mut
     String::from_utf8_lossy(session.output()).lines().next().expect("there is a reply").into()
 }
 
-fn ask(memory: &mut Memory, words: &[&str]) -> String {
+pub fn ask(memory: &mut Memory, words: &[&str]) -> String {
     ask_while(memory, words, |_| {})
 }
 
-fn eval(memory: &mut Memory, script: &str) -> String {
+pub fn eval(memory: &mut Memory, script: &str) -> String {
     ask(memory, &["EVAL", script, "0"])
 }
 

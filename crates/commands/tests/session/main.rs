@@ -2,6 +2,8 @@
 
 mod bounds;
 mod fetching;
+mod guesses;
 mod memory;
 mod pipelines;
+mod scripts;
 mod transcripts;

@@ -210,7 +210,9 @@ fn execute(
     let mut cost = executor.cost() + token_cost;
     let mut snapshot = None;
     if !executor.stale.is_empty() {
-        let (mut records, more) = part.snapshot(&executor.stale, window.time(), budget, view)?;
+        let (mut records, due, more) = part.snapshot(&executor.stale, window.time(), budget, view)?;
+        // A script may be answered from the snapshot, which can reach keys that the validation did not.
+        executor.due.extend(due);
         records.truncated_at =
             records.truncated_at.or(executor.stale.first().filter(|_| executor.is_exhausted).cloned());
         (snapshot, cost) = (Some(Box::new(records)), cost + more);

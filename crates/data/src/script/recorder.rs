@@ -6,8 +6,8 @@ use crate::executor::Executor;
 use crate::expected::Expected;
 use crate::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use crate::{
-    Budget, ExpiryOp, Key, Op, Output, Record, ShardTime, Step, StepError, Timestamp, Transaction, Value,
-    View,
+    Budget, Deadline, ExpiryOp, Key, Op, Output, Record, ShardTime, Step, StepError, Timestamp, Transaction,
+    Value, View,
 };
 
 /// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a collection must be from the same
@@ -119,20 +119,23 @@ impl<'a> Recorder<'a> {
 
     /// Runs a step and keeps it, with the expectation of the same result. One that is too expensive is not kept.
     pub fn observe(&mut self, step: Step) -> Result<Option<Output>, StepError> {
-        let Step { position, ref key, ref op } = step;
-        let time = self.source.time(key);
+        let Step { position, key, op } = step;
+        let time = self.source.time(&key);
         self.executor.time = time.unwrap_or(ShardTime { now_ms: self.unix_ms, offset_ms: 0 });
-        self.catch_up(key);
+        self.catch_up(&key);
+        let op = time.and_then(|_| self.pinned(&key, &op)).unwrap_or(op);
+        let step = Step { position, key, op };
+        let Step { key, op, .. } = &step;
         let result = if self.unreadable.contains(key) {
             Err(StepError::PageUnknown)
         } else {
             self.executor.observed_step(key, op)
         };
-        self.executor.afford(0)?;
+        self.executor.afford(0).inspect_err(|_| self.fetch_if_unknown(position, key))?;
         let seen = result.clone().map(|output| output.unwrap_or(Output::Nil));
         let expected = match self.executor.expectation(key, op, &seen) {
             Expected::StepError(StepError::PageUnknown) => Expected::Unknown,
-            Expected::TimeToLive(_) if time.is_none() => Expected::Unknown,
+            Expected::StoredDeadline(_) | Expected::GivenDeadline(_) if time.is_none() => Expected::Unknown,
             expected => expected,
         };
         self.has_missed |= expected == Expected::Unknown;
@@ -172,6 +175,23 @@ impl<'a> Recorder<'a> {
     /// All steps, in order.
     pub fn finish(self) -> Vec<Step> {
         self.steps
+    }
+
+    /// The operation to run in place of `op`, if that reads a deadline which depends on the transaction's time.
+    fn pinned(&self, key: &Key, op: &Op) -> Option<Op> {
+        let deadline @ Deadline::In(_) = *self.executor.given_deadlines.get(key)? else { return None };
+        matches!(op, Op::Expiry(op) if **op == ExpiryOp::UnixTime)
+            .then(|| ExpiryOp::PinnedUnixTime(self.executor.time_of(deadline)).into())
+    }
+
+    /// Asks for the key of a step that was too expensive, for it may have been so only on a guess.
+    fn fetch_if_unknown(&mut self, position: u32, key: &Key) {
+        if self.source.lookup(key).is_none() {
+            self.has_missed = true;
+            for op in [Op::Exists, Op::Expect(Expected::Unknown)] {
+                self.push(Step { position, key: key.clone(), op });
+            }
+        }
     }
 
     fn push(&mut self, step: Step) {

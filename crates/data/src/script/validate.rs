@@ -9,7 +9,7 @@ use crate::expected::Expected;
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::record::Snapshot;
 use crate::{Budget, Cost, Key, Op, Output, Part, Record, Rejection, Space, StepError, Timestamp};
-use crate::{ShardTime, Step, View};
+use crate::{Due, ShardTime, Step, View};
 
 impl Part {
     /// Whether it holds only if some results are those that a script saw.
@@ -28,7 +28,8 @@ impl Part {
         !executor.is_exhausted && !executor.stale.is_empty()
     }
 
-    /// The records that the steps on `keys` read, and what it cost to find them. `None` if it gives up for the allowance.
+    /// The records that the steps on `keys` read, the keys among them that are due, and what it cost to find them. `None` if it
+    /// gives up for the allowance.
     #[cold]
     pub(crate) fn snapshot(
         &self,
@@ -36,16 +37,17 @@ impl Part {
         time: ShardTime,
         budget: Budget,
         view: &impl View,
-    ) -> Option<(Snapshot, Cost)> {
+    ) -> Option<(Snapshot, Vec<Due>, Cost)> {
         // More than a script may read would be of no use to it.
         let budget = Budget { limit_bytes: budget.limit_bytes.min(Recorder::MAX_COST_BYTES), ..budget };
-        let view = RecordingView { view, seen: RefCell::default() };
+        let view = RecordingView { view, seen: RefCell::default(), seen_keys: RefCell::default() };
         let mut executor = Executor::new(&view, Timestamp::default(), time, budget);
-        let mut last_ops = BTreeMap::new();
+        let (mut last_ops, mut last_key) = (BTreeMap::new(), None);
         for Step { key, op, .. } in self.steps.iter().filter(|step| step.op.uses_key()) {
             if executor.is_exhausted {
                 break;
             } else if keys.contains(key) {
+                last_key = Some(key);
                 // The same read again would find no other records.
                 if last_ops.insert(key, op) != Some(op) || op.writes() {
                     _ = executor.get_before(key).and_then(|_| executor.observed_step(key, op));
@@ -54,11 +56,11 @@ impl Part {
                 _ = executor.step(key, op);
             }
         }
-        let (cost, is_exhausted) = (executor.cost(), executor.is_exhausted);
+        let (cost, is_exhausted, due) = (executor.cost(), executor.is_exhausted, executor.due);
         if is_exhausted && budget.allowance_bytes < budget.limit_bytes {
             return None;
         }
-        // In the order of keys, all pages come after all the keys that they belong to.
+        // What the run read first comes first: it may have read the rest only because that was a wrong guess.
         let mut seen = view.seen.into_inner().into_iter().peekable();
         let mut room_bytes = self.output_quota_bytes.map_or(MAX_OUTPUT_BYTES, |quota| quota as usize);
         let mut fits = |(key, record): &(Key, Option<Record>)| {
@@ -67,21 +69,23 @@ impl Part {
         };
         let records = std::iter::from_fn(|| seen.next_if(&mut fits)).collect();
         let omitted = seen.next().map(|(key, _)| Key::data(key.owner()));
-        let truncated_at = omitted.or_else(|| keys.first().filter(|_| is_exhausted).cloned());
-        Some((Snapshot { time, records, truncated_at }, cost))
+        let truncated_at = omitted.or_else(|| last_key.filter(|_| is_exhausted).cloned());
+        Some((Snapshot { time, records, truncated_at }, due, cost))
     }
 }
 
 /// A view that records every key that was read through it.
 struct RecordingView<'a, V> {
     view: &'a V,
-    seen: RefCell<BTreeMap<Key, Option<Record>>>,
+    /// In the order of their first reads, so a page comes after its key.
+    seen: RefCell<Vec<(Key, Option<Record>)>>,
+    seen_keys: RefCell<BTreeSet<Key>>,
 }
 
 impl<V> RecordingView<'_, V> {
     fn note(&self, key: &Key, record: Option<Record>) -> Option<Record> {
-        if matches!(key.space, Space::Data | Space::Page) {
-            self.seen.borrow_mut().insert(key.clone(), record.clone());
+        if matches!(key.space, Space::Data | Space::Page) && self.seen_keys.borrow_mut().insert(key.clone()) {
+            self.seen.borrow_mut().push((key.clone(), record.clone()));
         }
         record
     }
@@ -108,14 +112,17 @@ impl<V: View> Executor<'_, V> {
     pub(crate) fn validate(&mut self, steps: &[Step]) -> Result<Vec<(u32, Output)>, Rejection> {
         let (mut outputs, mut failure) = (Vec::new(), None);
         for (at, Step { position, key, op }) in steps.iter().enumerate() {
-            // No further value from a stale key can change the verdict.
-            if op.outputs_value() && !op.writes() && self.stale.contains(key) {
+            let next = steps.get(at + 1).map(|next| &next.op);
+            // No further value from a stale key can change the verdict. After a failure, only one that a script saw can.
+            let is_unwanted = failure.is_some() && !matches!(next, Some(Op::Expect(_)));
+            if op.outputs_value() && !op.writes() && (is_unwanted || self.stale.contains(key)) {
                 continue;
             }
-            let next = steps.get(at + 1).map(|next| &next.op);
             let result = match next {
                 _ if self.is_exhausted => Err(StepError::TooExpensive),
                 Some(Op::Expect(_)) => self.observed_step(key, op),
+                // The limit on outputs no longer ends the run, so they must count toward its cost.
+                _ if failure.is_some() => self.observed_step(key, op),
                 _ => self.step(key, op),
             };
             let result = self.afford(0).and(result);
@@ -139,9 +146,12 @@ impl<V: View> Executor<'_, V> {
     /// What a script that saw this result of `op` depends on.
     pub(super) fn expectation(&mut self, key: &Key, op: &Op, result: &Result<Output, StepError>) -> Expected {
         match (op, result) {
-            (Op::Expiry(op), Ok(Output::Integer(0..))) if op.only_reads() => {
+            (Op::Expiry(op), Ok(Output::Integer(0..))) if op.outputs_deadline() => {
+                if let Some(&deadline) = self.given_deadlines.get(key) {
+                    return Expected::GivenDeadline(deadline);
+                }
                 let before = self.get_before(key).ok().flatten();
-                Expected::TimeToLive(before.and_then(|record| record.deadline_ms))
+                Expected::StoredDeadline(before.and_then(|record| record.deadline_ms))
             }
             _ => Expected::of(result),
         }

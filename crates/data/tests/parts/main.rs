@@ -3,6 +3,7 @@
 mod claims;
 mod collections;
 mod costs;
+mod expectations;
 mod hashes;
 mod msetnx;
 mod steps;

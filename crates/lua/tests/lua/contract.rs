@@ -214,3 +214,14 @@ fn a_hurried_run_ends_soon_however_few_its_steps() {
     assert_eq!(outcome(source, LARGE), ":1");
     assert_eq!(outcome(source, Budget { steps: 4_000, is_hurried: true, ..SMALL }), "OutOfSteps");
 }
+
+#[test]
+fn a_script_is_not_taken_for_another_with_the_same_sha1() {
+    for (source, expected) in [("return 1", ":1\r\n"), ("return 2", ":2\r\n"), ("return 1", ":1\r\n")] {
+        let invocation =
+            Invocation { sha1: &[0; 20], source: source.as_bytes(), keys: &["k"], args: &[], random_seed: 1 };
+        let mut reply = Vec::new();
+        skein_lua::run(&invocation, &mut FakeHost::default(), &mut { SMALL }, &mut reply).unwrap();
+        assert_eq!(reply, expected.as_bytes());
+    }
+}

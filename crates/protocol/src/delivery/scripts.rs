@@ -55,7 +55,7 @@ struct Cached<'a, V> {
     predictor: Option<&'a Scheduler>,
     slots: SlotMap,
     shard: ShardId,
-    time: ShardTime,
+    time: Option<ShardTime>,
     has_missed: Cell<bool>,
 }
 
@@ -69,7 +69,7 @@ impl<V: View> Source for Cached<'_, V> {
     }
 
     fn time(&self, _: &Key) -> Option<ShardTime> {
-        Some(self.time)
+        self.time
     }
 }
 
@@ -83,7 +83,7 @@ impl Scheduler {
         if self.takes_requests(env.cx)
             && (predicts
                 || part.is_stale(time, limits.budget(limits.cheap_bytes), &self.overlay.over(&shortcut)))
-            && let Ok(parts) = self.rerun(&program, time, predicts, store, env)
+            && let Ok(parts) = self.rerun(&program, None, predicts, store, env)
         {
             request.replace_parts(parts);
         }
@@ -142,7 +142,7 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) -> Result<Arc<PreparedPart>, NoRerun> {
-        let mut parts = self.rerun(program, time, predicts, store, env)?;
+        let mut parts = self.rerun(program, Some(time), predicts, store, env)?;
         match parts.pop() {
             Some((shard, fresh)) if shard == env.cx.me.shard && parts.is_empty() => {
                 Ok(Arc::new(part.with_steps_of(fresh)))
@@ -151,11 +151,12 @@ impl Scheduler {
         }
     }
 
-    /// Runs a request's scripts on this leader's data, and cuts what they leave into parts.
+    /// Runs a request's scripts on this leader's data, and cuts what they leave into parts. They are told the time only if
+    /// this leader proposes them at that time: no expectation checks it, and the clock of a deposed leader may be behind.
     fn rerun(
         &mut self,
         program: &Transaction,
-        time: ShardTime,
+        time: Option<ShardTime>,
         predicts: bool,
         store: &impl View,
         env: &mut Env,

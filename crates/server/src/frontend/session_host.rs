@@ -10,7 +10,7 @@ use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 use skein_storage::Reader;
 use skein_trust::Keys;
 
-use crate::clock::{rough_thread_cpu_us, unix_us};
+use crate::clock::{reserve_unix_us, rough_thread_cpu_us, unix_us};
 use crate::membership::Membership;
 use crate::replica_handle::ReplicaHandle;
 use crate::stats::Stats;
@@ -46,6 +46,10 @@ impl ScriptHost for SessionHost {
 
     fn unix_us(&self) -> u64 {
         unix_us()
+    }
+
+    fn reserve_unix_us(&self, count: u64) -> u64 {
+        reserve_unix_us(count)
     }
 
     fn cpu_us(&self) -> u64 {

@@ -1,6 +1,9 @@
 //! Threads for the scripts that take more than about a millisecond.
 //!
 //! They run at a lower priority, and only while there is work. Each connection has one such run at a time.
+//!
+//! A run cannot be suspended. So each is first a **brief** one, of about 20 ms at most, and only a script that needs more
+//! starts again as a **long** run. Long runs never take all the threads, so runaway scripts do not keep others out.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -11,39 +14,90 @@ use parking_lot::Mutex;
 use skein_commands::SlowScript;
 use skein_commands::script::ScriptHost;
 
-/// A thread may hold a script's whole memory limit and several copies of its reply, so the number of threads follows
-/// the node's memory.
-const MEMORY_BYTES_PER_THREAD: u64 = 128 << 20;
-const THREADS: RangeInclusive<usize> = 2..=8;
+use crate::clock::monotonic_us;
 
-/// Runs are refused while this many large results per thread have not been taken by their connections.
-const PERMITS_PER_THREAD: usize = 8;
+/// A long run may hold a script's whole memory limit and several copies of its reply, so their number follows the node's
+/// memory.
+const MEMORY_BYTES_PER_LONG_RUN: u64 = 128 << 20;
+const LONG_RUNS: RangeInclusive<usize> = 2..=8;
+/// The threads that long runs leave to brief ones.
+const SPARE_THREADS: usize = 2;
 
-/// A run is refused if it has waited this long for a thread, or if no run has started for this long.
-const MAX_WAIT_US: u64 = 100_000;
+/// Runs are refused while this many large results per long run have not been taken by their connections.
+const PERMITS_PER_LONG_RUN: usize = 8;
+
+/// A run is refused once it has waited this long for a thread.
+const MAX_BRIEF_WAIT_US: u64 = 700_000;
+const MAX_LONG_WAIT_US: u64 = 100_000;
 
 /// Receives the script after its run, or `None` if it was refused.
 type Done = Box<dyn FnOnce(Option<Box<SlowScript>>) + Send>;
 
 pub(super) struct SlowScripts(Arc<Mutex<Pool>>);
 
-#[derive(Default)]
 struct Pool {
-    /// The waiting runs, each with its arrival time.
-    queue: VecDeque<(u64, Box<SlowScript>, Done)>,
-    threads: usize,
-    most_threads: usize,
-    /// When a run last began.
-    began_us: u64,
+    queues: Queues<(Box<SlowScript>, Done)>,
     /// Each large result holds a clone until its connection has taken it.
     permits: Arc<()>,
 }
 
+/// The waiting runs, each with its time of arrival.
+struct Queues<T> {
+    long: VecDeque<(u64, T)>,
+    brief: VecDeque<(u64, T)>,
+    /// Brief runs of connections whose last run was long. They come last, so that many runaways delay nobody else.
+    after_long: VecDeque<(u64, T)>,
+    threads: usize,
+    long_runs: usize,
+    most_long_runs: usize,
+}
+
+/// What a thread is to do with a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Turn {
+    Brief,
+    Long,
+    Refuse,
+}
+
+impl<T> Queues<T> {
+    fn new(most_long_runs: usize) -> Self {
+        let (long, brief, after_long) = Default::default();
+        Self { long, brief, after_long, threads: 0, long_runs: 0, most_long_runs }
+    }
+
+    fn most_threads(&self) -> usize {
+        self.most_long_runs + SPARE_THREADS
+    }
+
+    fn next(&mut self, now_us: u64) -> Option<(Turn, T)> {
+        // While threads are to spare, a run has waited only for the CPU, and refusing it would make room for nobody.
+        let (is_saturated, is_long_saturated) =
+            (self.threads >= self.most_threads(), self.long_runs + 1 >= self.most_long_runs);
+        let overdue = |queue: &mut VecDeque<(u64, T)>, is_full: bool, wait_us| {
+            queue.pop_front_if(|(arrived_us, _)| is_full && now_us > *arrived_us + wait_us)
+        };
+        let is_long_allowed = self.long_runs < self.most_long_runs;
+        let refused = overdue(&mut self.brief, is_saturated, MAX_BRIEF_WAIT_US)
+            .or_else(|| overdue(&mut self.after_long, is_saturated, MAX_BRIEF_WAIT_US))
+            .or_else(|| overdue(&mut self.long, is_long_saturated, MAX_LONG_WAIT_US));
+        if let Some((_, run)) = refused {
+            Some((Turn::Refuse, run))
+        } else if let Some((_, run)) = self.long.pop_front_if(|_| is_long_allowed) {
+            self.long_runs += 1;
+            Some((Turn::Long, run))
+        } else {
+            self.brief.pop_front().or_else(|| self.after_long.pop_front()).map(|(_, run)| (Turn::Brief, run))
+        }
+    }
+}
+
 impl SlowScripts {
     pub fn new(memory_bytes: u64) -> Self {
-        let most_threads =
-            ((memory_bytes / MEMORY_BYTES_PER_THREAD) as usize).clamp(*THREADS.start(), *THREADS.end());
-        Self(Arc::new(Mutex::new(Pool { most_threads, ..Pool::default() })))
+        let most_long_runs =
+            ((memory_bytes / MEMORY_BYTES_PER_LONG_RUN) as usize).clamp(*LONG_RUNS.start(), *LONG_RUNS.end());
+        let pool = Pool { queues: Queues::new(most_long_runs), permits: Arc::default() };
+        Self(Arc::new(Mutex::new(pool)))
     }
 
     pub fn run(
@@ -52,39 +106,44 @@ impl SlowScripts {
         host: Arc<impl ScriptHost + Send + Sync + 'static>,
         done: Done,
     ) {
-        let (now_us, mut pool) = (host.unix_us(), self.0.lock());
-        if pool.threads < pool.most_threads {
+        let mut pool = self.0.lock();
+        if pool.queues.threads < pool.queues.most_threads() {
             let shared = self.0.clone();
             let spawned = thread::Builder::new().name("script".into()).spawn(move || work(&shared, &*host));
-            pool.threads += usize::from(spawned.is_ok());
-            pool.began_us = now_us;
+            pool.queues.threads += usize::from(spawned.is_ok());
         }
-        if pool.threads == 0 || now_us.abs_diff(pool.began_us) > MAX_WAIT_US {
+        if pool.queues.threads == 0 {
             drop(pool);
             return done(None);
         }
-        pool.queue.push_back((now_us, script, done));
+        let Queues { brief, after_long, .. } = &mut pool.queues;
+        let queue = if script.follows_long_run() { after_long } else { brief };
+        queue.push_back((monotonic_us(), (script, done)));
     }
 }
 
-fn work(pool: &Mutex<Pool>, host: &dyn ScriptHost) {
+fn work(shared: &Mutex<Pool>, host: &dyn ScriptHost) {
     lower_priority();
     loop {
-        let (mut pool, now_us) = (pool.lock(), host.unix_us());
-        let Some((arrived_us, mut script, done)) = pool.queue.pop_front() else { return pool.threads -= 1 };
-        pool.began_us = now_us;
-        let is_saturated = pool.threads == pool.most_threads;
-        let (permits, most_permits) = (pool.permits.clone(), PERMITS_PER_THREAD * pool.most_threads);
+        let mut pool = shared.lock();
+        let Some((turn, (mut script, done))) = pool.queues.next(monotonic_us()) else {
+            return pool.queues.threads -= 1;
+        };
+        let permits = pool.permits.clone();
+        let has_room = Arc::strong_count(&permits) <= PERMITS_PER_LONG_RUN * pool.queues.most_long_runs;
         drop(pool);
-        if (is_saturated && now_us.abs_diff(arrived_us) > MAX_WAIT_US)
-            || Arc::strong_count(&permits) > most_permits
-        {
-            done(None);
-        } else {
-            script.run(host);
-            script.take_permit(&permits);
-            done(Some(script));
+        let is_refused = turn == Turn::Refuse || !has_room;
+        if turn == Turn::Long {
+            if !is_refused {
+                script.run(host);
+            }
+            shared.lock().queues.long_runs -= 1;
+        } else if !is_refused && !script.run_briefly(host) {
+            shared.lock().queues.long.push_back((monotonic_us(), (script, done)));
+            continue;
         }
+        script.take_permit(&permits);
+        done((!is_refused).then_some(script));
     }
 }
 
@@ -96,5 +155,41 @@ fn lower_priority() {
 
         // Relative to the main thread, for this one may have inherited a lowered priority.
         let _ = getpriority_process(Some(getpid())).and_then(|nice| setpriority_process(None, nice + 10));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runaway_scripts_leave_threads_to_other_connections_which_go_first() {
+        let mut queues = Queues::new(2);
+        queues.long.extend([(0, "runaway"); 30]);
+        queues.after_long.extend([(0, "next runaway"); 30]);
+        queues.brief.push_back((1, "ordinary"));
+        let turns: Vec<_> = (0..queues.most_threads()).filter_map(|_| queues.next(2)).collect();
+        let (long, brief) = ((Turn::Long, "runaway"), |name| (Turn::Brief, name));
+        assert_eq!(turns, [long, long, brief("ordinary"), brief("next runaway")]);
+    }
+
+    #[test]
+    fn a_brief_run_may_wait_longer_than_a_long_one() {
+        let mut queues = Queues { threads: 4, long_runs: 2, ..Queues::new(2) };
+        queues.long.push_back((0, "long"));
+        queues.brief.push_back((0, "brief"));
+        queues.after_long.push_back((0, "late"));
+        assert_eq!(queues.next(MAX_LONG_WAIT_US + 1), Some((Turn::Refuse, "long")));
+        assert_eq!(queues.next(MAX_LONG_WAIT_US + 1), Some((Turn::Brief, "brief")));
+        assert_eq!(queues.next(MAX_BRIEF_WAIT_US + 1), Some((Turn::Refuse, "late")));
+    }
+
+    #[test]
+    fn no_run_is_refused_while_threads_are_to_spare() {
+        let mut queues = Queues { threads: 2, ..Queues::new(2) };
+        queues.long.push_back((0, "long"));
+        queues.brief.push_back((0, "brief"));
+        assert_eq!(queues.next(u64::MAX), Some((Turn::Long, "long")));
+        assert_eq!(queues.next(u64::MAX), Some((Turn::Brief, "brief")));
     }
 }

@@ -198,6 +198,7 @@ pub fn eval(source: &str, keys: &[Key], args: &[String], has_written: bool) -> O
         source: Some(source.into()),
         words: names.chain(args.iter().map(|word| Blob::from(&word[..]))).collect(),
         keys: keys.len(),
+        seed: 0,
         rights: Rights::Admin,
         is_read_only: false,
         is_procedure: false,

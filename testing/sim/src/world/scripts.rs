@@ -40,12 +40,12 @@ impl World {
     /// Runs a request's scripts, and submits the attempt or answers the client.
     pub(super) fn run_scripts(&mut self, node: NodeId, request: Ticket) -> CheckResult {
         let unix_us = self.clocks(node).wall_us;
-        let program = &self.checkers.history.calls[request as usize].transaction;
-        let mut execution =
-            self.executions.remove(&request).unwrap_or_else(|| Execution::new(program.clone(), unix_us));
+        let execution = self.executions.remove(&request);
         let is_cached = !self.rng.percent(self.conditions.cold_cache_percent);
         let store = self.machine(node).process.as_ref().map(|process| &process.store.data);
         let host = Host { slots: self.settings.slots, node, unix_us, store: store.filter(|_| is_cached) };
+        let program = &self.checkers.history.calls[request as usize].transaction;
+        let mut execution = execution.unwrap_or_else(|| Execution::new(program.clone(), &host));
         let next = match execution.run(&host, &mut 0) {
             Next::RunSlow => execution.run_slow(&host),
             next => next,
@@ -99,7 +99,11 @@ impl World {
         };
         self.checkers.on_reply(ticket, reply.clone(), self.true_wall_us())?;
         let mut execution = self.executions.remove(&request).expect("an attempt has an execution");
-        if let Some(reply) = reply.map(|answer| execution.on_answer(answer)).transpose() {
+        let reply = match reply {
+            Ok(answer) => execution.on_answer(answer).map(Ok),
+            Err(refusal) => (!execution.retries_refusal()).then_some(Err(refusal)),
+        };
+        if let Some(reply) = reply {
             return self.answer(node, request, reply);
         }
         self.executions.insert(request, execution);

@@ -1,0 +1,192 @@
+//! What a script has guessed decides neither its answer nor the shards that it depends on.
+//!
+//! Keys with the tags `{b}`, `{c}` and `{a}` lie on shards 0, 1 and 2.
+
+use std::collections::BTreeSet;
+
+use skein_commands::script::{Attempt, ScriptHost};
+use skein_commands::{Request, Session};
+use skein_data::limits::MAX_VALUE_BYTES;
+
+use crate::fetching::{ask, ask_while, eval};
+use crate::memory::Memory;
+use crate::pipelines::encode;
+
+/// Returns the first line of the reply, and the attempts. `meanwhile` is called before each is answered.
+fn attempts(
+    memory: &mut Memory,
+    words: &[&str],
+    mut meanwhile: impl FnMut(&mut Memory),
+) -> (String, Vec<Attempt>) {
+    let (mut session, mut attempts) = (Session::new(1), Vec::new());
+    session.receive(&encode(words));
+    while let Some((id, request)) = session.poll_request(memory) {
+        if let Request::Run(attempt) = &request {
+            attempts.push(attempt.clone());
+            meanwhile(memory);
+        }
+        memory.answer(&mut session, id, request);
+    }
+    (String::from_utf8_lossy(session.output()).lines().next().expect("there is a reply").into(), attempts)
+}
+
+/// Adds members of 1,000 bytes, whose scores count from 0.
+fn fill_sorted_set(memory: &mut Memory, key: &str, thousands: usize) {
+    for first in (0..thousands).map(|thousand| 1_000 * thousand) {
+        let members = (first..first + 1_000).flat_map(|score| [score.to_string(), format!("{score:01000}")]);
+        let words: Vec<String> = ["ZADD".into(), key.into()].into_iter().chain(members).collect();
+        assert_eq!(ask(memory, &Vec::from_iter(words.iter().map(String::as_str))), ":1000");
+    }
+}
+
+fn fill_set(memory: &mut Memory, key: &str, thousands: usize) {
+    for thousand in 0..thousands {
+        eval(memory, &format!("for i = 1, 1000 do redis.call('SADD', '{key}', {thousand}000 + i) end"));
+    }
+}
+
+const COSTLY_CALL: &str = "local words = {}
+    for i = 0, 3899 do words[2 * i + 1], words[2 * i + 2] = i, ('0'):rep(1000 - #tostring(i)) .. i end
+    return redis.call('ZADD', '{a}', unpack(words))";
+
+#[test]
+fn a_first_call_that_is_too_expensive_is_an_error() {
+    let mut memory = Memory::default();
+    let reply = eval(&mut memory, COSTLY_CALL);
+    assert!(reply.starts_with("-ERR script is too expensive"), "{reply}");
+    assert!(memory.records.is_empty());
+}
+
+#[test]
+fn a_call_that_is_too_expensive_only_on_a_guess_is_no_error() {
+    let mut memory = Memory::default();
+    ask(&mut memory, &["SET", "{a}", "a string"]);
+    let reply = eval(&mut memory, COSTLY_CALL);
+    assert!(reply.starts_with("-WRONGTYPE"), "{reply}");
+}
+
+#[test]
+fn the_records_of_a_wrong_path_do_not_crowd_out_the_guess_that_led_there() {
+    let mut memory = Memory::default();
+    fill_sorted_set(&mut memory, "{a}events", 10);
+    eval(&mut memory, "for i = 1, 1000 do redis.call('HSET', '{a}positions', i, 9997) end");
+    let script = "local position = redis.call('HGET', '{a}positions', 5) or 0
+        return #redis.call('ZRANGEBYSCORE', '{a}events', '(' .. position, '+inf')";
+    assert_eq!(eval(&mut memory, script), ":2");
+}
+
+#[test]
+fn no_write_goes_to_a_shard_that_only_a_guess_has_led_to() {
+    let mut memory = Memory::default();
+    ask(&mut memory, &["SET", "{c}", "0"]);
+    for otherwise in ["redis.call('SET', '{a}', 1)", "redis.call('INCR', '{a}')"] {
+        let script =
+            format!("if redis.call('EXISTS', '{{c}}') == 0 then {otherwise} end redis.call('INCR', '{{c}}')");
+        let (reply, attempts) = attempts(&mut memory, &["EVAL", &script, "0"], |_| {});
+        let writes = attempts.into_iter().map(|attempt| attempt.transaction).filter(|sent| sent.writes());
+        let shards = writes.flat_map(|write| write.split(&memory.slot_map())).map(|(shard, _)| shard);
+        assert_eq!((&reply[..], shards.collect()), ("$-1", BTreeSet::from([1])));
+    }
+}
+
+#[test]
+fn a_script_is_refused_only_for_a_shard_that_it_needs() {
+    let mut memory = Memory::default();
+    ask(&mut memory, &["SET", "{c}", "0"]);
+    memory.down.insert(2);
+    for command in ["EXISTS", "INCR"] {
+        let script =
+            format!("return redis.call('{command}', redis.call('GET', KEYS[1]) and KEYS[1] or '{{a}}')");
+        assert_eq!(ask(&mut memory, &["EVAL", &script, "1", "{c}"]), ":1");
+        assert!(ask(&mut memory, &["EVAL", &script, "1", "{c}absent"]).starts_with("-REFUSED"));
+    }
+}
+
+#[test]
+fn guesses_on_all_shards_are_checked_in_one_round() {
+    let script = "for i = 1, 100 do redis.call('INCR', i) end";
+    let (reply, attempts) = attempts(&mut Memory::default(), &["EVAL", script, "0"], |_| {});
+    assert_eq!((&reply[..], attempts.len()), ("$-1", 2));
+}
+
+#[test]
+fn pages_that_exceed_a_shards_share_of_an_answer_are_not_fetched_in_circles() {
+    for (on_member, elsewhere) in [("'ZREM'", "'SET', i, 1"), ("'ZSCORE'", "'GET', i")] {
+        let mut memory = Memory::default();
+        fill_sorted_set(&mut memory, "{a}", 3);
+        let script = format!(
+            "local due = redis.call('ZRANGE', '{{a}}', 0, 999)
+             for i, member in ipairs(due) do redis.call({on_member}, '{{a}}', member) redis.call({elsewhere}) end
+             return #due"
+        );
+        let (reply, attempts) = attempts(&mut memory, &["EVAL", &script, "0"], |_| {});
+        assert!(reply == ":1000" && attempts.len() < 10, "{reply} after {} attempts", attempts.len());
+    }
+}
+
+#[test]
+fn a_read_whose_keys_keep_moving_is_offered_to_the_leader_and_ends_in_time() {
+    let (mut memory, mut member) = (Memory::default(), 0);
+    fill_set(&mut memory, "{a}all", 20);
+    let script = "for _, member in ipairs(redis.call('SMEMBERS', '{a}online')) do redis.call('SISMEMBER', '{a}all', member) end";
+    let (reply, attempts) = attempts(&mut memory, &["EVAL", script, "0"], |memory| {
+        for _ in 0..5 {
+            ask(memory, &["SREM", "{a}online", &member.max(5).to_string()]);
+            member += 1;
+            ask(memory, &["SADD", "{a}online", &(member + 5).to_string()]);
+        }
+        memory.window.now_ms += 100;
+    });
+    assert!(reply.starts_with("-REFUSED") && attempts.len() < 15, "{reply} after {}", attempts.len());
+    assert!(attempts.last().is_some_and(|attempt| attempt.program.is_some()));
+}
+
+/// A shard whose disks are full refuses whatever counts as a write.
+#[test]
+fn a_read_that_is_refused_as_a_write_is_sent_again_as_a_read() {
+    let (mut memory, mut session, mut refusals) = (Memory::default(), Session::new(1), 0);
+    let script = "return redis.call('EXISTS', '{a}' .. (redis.call('GET', '{a}next') or 0))";
+    session.receive(&encode(&["EVAL", script, "0"]));
+    while let Some((id, request)) = session.poll_request(&memory) {
+        if matches!(request, Request::Run(Attempt { program: Some(_), .. })) {
+            refusals += 1;
+            session.complete(id, Err("the disks are full"));
+            continue;
+        } else if refusals == 0 {
+            ask(&mut memory, &["INCR", "{a}next"]);
+        }
+        memory.answer(&mut session, id, request);
+    }
+    assert_eq!((refusals, session.output()), (1, &b":0\r\n"[..]));
+}
+
+#[test]
+fn a_long_fetch_that_advances_is_no_conflict_beside_a_hot_key() {
+    let mut memory = Memory::default();
+    eval(&mut memory, "for i = 1, 30 do redis.call('SET', '{a}' .. i, i + 1) end");
+    let script = "redis.call('GET', '{a}hot') local at = 1
+        for i = 1, 30 do at = redis.call('GET', '{a}' .. at) end return tonumber(at)";
+    let reply = ask_while(&mut memory, &["EVAL", script, "0"], |memory| {
+        ask(memory, &["INCR", "{a}hot"]);
+        memory.window.now_ms += 100;
+    });
+    assert_eq!(reply, ":31");
+}
+
+#[test]
+fn the_fetch_that_confirms_the_local_store_is_no_conflict() {
+    let mut memory = Memory { guesses: Some(Default::default()), ..Memory::default() };
+    let script = "return redis.call('EXISTS', table.concat(redis.call('TIME')))";
+    assert_eq!(ask_while(&mut memory, &["EVAL", script, "0"], |memory| memory.window.now_ms += 100), ":0");
+}
+
+#[test]
+fn a_key_past_its_deadline_is_not_shown_by_the_snapshot_of_a_run_that_was_too_expensive() {
+    let mut memory = Memory::default();
+    ask(&mut memory, &["SET", "{a}seats", &"x".repeat(MAX_VALUE_BYTES)]);
+    ask(&mut memory, &["SET", "{a}hold", "ann", "PX", "20"]);
+    memory.window.now_ms += 40;
+    let script = "for i = 1, 40 do if redis.call('BITCOUNT', '{a}seats') > 0 then break end end
+        return redis.call('GET', '{a}hold')";
+    assert_eq!(eval(&mut memory, script), "$-1");
+}
