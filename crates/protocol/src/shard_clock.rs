@@ -9,7 +9,7 @@
 //!   from an estimate that lagged, and the deadlines that it has set count from there.
 //!
 //! So the time never runs ahead of real time, and falls behind only by a message delay at each failover, and by the time
-//! for which no replica was running.
+//! for which no replica was running, unless a host can [tell how long](crate::Replica::resume_time) that was.
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,13 @@ pub struct TimeReading {
     pub ballot: Ballot,
     /// The time.
     pub time_us: u64,
+}
+
+impl TimeReading {
+    /// The lower bound once another clock than the leader's has counted `elapsed_us`.
+    pub fn after(self, elapsed_us: u64) -> Self {
+        Self { time_us: self.time_us + elapsed_us - elapsed_us / DRIFT, ..self }
+    }
 }
 
 /// One replica's knowledge of the shard's time. Every `now_us` here is on the host's monotonic clock.

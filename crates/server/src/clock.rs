@@ -5,12 +5,69 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use parking_lot::RwLock;
+use rustix::time::{ClockId, clock_gettime};
 use skein_protocol::Now;
+
+/// The two clocks are compared over this long, so that the delay between reading them does not add up.
+const SPAN_US: u64 = 1_000_000;
+/// The count is slower than the raw clock by at most one part in this many. A crystal is far more exact than that.
+const MAX_CORRECTION: u64 = 2_000;
+
+/// A reading of the kernel's two monotonic clocks.
+#[derive(Clone, Copy)]
+struct Readings {
+    /// NTP corrects its rate. But to correct the wall clock, it may also speed it up or slow it down by several percent.
+    adjusted_us: u64,
+    /// The hardware's own count.
+    raw_us: u64,
+}
+
+/// A count of elapsed time that goes by the slower of the two clocks. So neither a slew nor a fast crystal ends a lifetime early.
+#[derive(Clone, Copy)]
+struct SteadyClock {
+    /// The start of the current span, and the count then.
+    start: Readings,
+    start_us: u64,
+}
+
+impl Readings {
+    fn take() -> Self {
+        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        Self { adjusted_us: ORIGIN.elapsed().as_micros() as u64, raw_us: raw_us() }
+    }
+}
+
+impl SteadyClock {
+    fn count_us(&self, now: Readings) -> u64 {
+        let raw_us = now.raw_us.saturating_sub(self.start.raw_us);
+        let adjusted_us = now.adjusted_us.saturating_sub(self.start.adjusted_us);
+        self.start_us + adjusted_us.clamp(raw_us - raw_us / MAX_CORRECTION, raw_us)
+    }
+
+    fn start_span(&mut self, now: Readings) -> u64 {
+        *self = Self { start: now, start_us: self.count_us(now) };
+        self.start_us
+    }
+}
 
 /// Microseconds since the process first asked.
 pub(crate) fn monotonic_us() -> u64 {
-    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-    ORIGIN.elapsed().as_micros() as u64
+    static CLOCK: LazyLock<RwLock<SteadyClock>> =
+        LazyLock::new(|| RwLock::new(SteadyClock { start: Readings::take(), start_us: 0 }));
+    // The clocks are read under the lock, so that the count never goes back.
+    let clock = CLOCK.read();
+    let count_us = clock.count_us(Readings::take());
+    if count_us < clock.start_us + SPAN_US {
+        return count_us;
+    }
+    drop(clock);
+    CLOCK.write().start_span(Readings::take())
+}
+
+/// The hardware's count since the machine booted, which nothing adjusts.
+pub(crate) fn raw_us() -> u64 {
+    read_us(ClockId::MonotonicRaw)
 }
 
 pub(crate) fn now() -> Now {
@@ -52,8 +109,39 @@ pub(crate) fn rough_thread_cpu_us() -> u64 {
 
 /// The processor time that this thread has used. Unlike the other clocks, this takes a system call.
 pub(crate) fn thread_cpu_us() -> u64 {
-    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000
+    read_us(ClockId::ThreadCPUTime)
+}
+
+fn read_us(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The count after some seconds of the raw clock, in each of which the adjusted one advances by as much as given.
+    fn count_after(seconds: &[u64]) -> u64 {
+        let mut now = Readings { adjusted_us: 7, raw_us: 9_000 };
+        let mut clock = SteadyClock { start: now, start_us: 0 };
+        for adjusted_us in seconds {
+            now = Readings { adjusted_us: now.adjusted_us + adjusted_us, raw_us: now.raw_us + SPAN_US };
+            clock.start_span(now);
+        }
+        clock.count_us(now)
+    }
+
+    #[test]
+    fn a_slew_neither_speeds_the_count_up_nor_slows_it_much() {
+        assert_eq!(count_after(&[1_083_333; 3]), 3_000_000);
+        assert_eq!(count_after(&[916_667; 3]), 2_998_500);
+    }
+
+    #[test]
+    fn a_fast_crystal_is_corrected_also_after_a_slew() {
+        assert_eq!(count_after(&[1_083_333, 999_900, 999_900]), 2_999_800);
+    }
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ use crate::net::{LinkTask, PeerEvent, Peers};
 use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::shutdown::Shutdown;
 use crate::stats::{LoopStats, Stats};
+use crate::time_note::TimeNote;
 use crate::worker::{BatchingDelay, Inbox, Mailbox, Worker};
 
 /// How stale `/status` and `/metrics` may be on a busy node.
@@ -40,6 +41,7 @@ pub(crate) struct Handles {
     pub disk_state: Arc<DiskState>,
     pub prefetcher: Prefetcher,
     pub batching_delay: Arc<BatchingDelay>,
+    pub time_note: TimeNote,
     pub shutdown: Shutdown,
 }
 
@@ -181,6 +183,7 @@ impl EventLoop {
                 tracing::debug!(target: "skein::failover", "serves");
             }
             self.handles.disk_state.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
+            self.replica.time().into_iter().for_each(|time| self.handles.time_note.update(time));
             let readings = LoopStats::take(
                 &self.replica,
                 self.handles.connector.membership.config.slot_map().shards(),

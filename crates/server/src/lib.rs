@@ -39,6 +39,7 @@ mod security;
 mod settings;
 mod shutdown;
 mod stats;
+mod time_note;
 mod worker;
 
 pub use error::Error;

@@ -70,6 +70,18 @@ fn a_lifetime_runs_on_through_restarts_of_an_idle_shard() {
 }
 
 #[test]
+fn a_lifetime_runs_on_while_every_replica_is_down() {
+    let cluster = Cluster::start(1);
+    let hold = Hold::set(&cluster);
+    let has_note = |id: &&str| cluster.local.data_dir(id).join("time.note").exists();
+    eventually("the time to be noted", || cluster.ids().iter().all(has_note));
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    sleep(IDLE);
+    cluster.local.start().unwrap();
+    hold.check(&cluster, Duration::ZERO);
+}
+
+#[test]
 fn a_key_that_a_walk_has_left_out_stays_gone_after_a_crash() {
     let cluster = Cluster::start(1);
     let nothing = Reply::Array(vec![Reply::Text("0".into()), Reply::Array(Vec::new())]);

@@ -18,7 +18,9 @@ use crate::time::Stopwatch;
 use crate::{
     Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
 };
-use crate::{Inspection, Origin, Pending, Replicas, Status, Stored, Stuck, Ticket, TxnId, Waiting};
+use crate::{
+    Inspection, Origin, Pending, Replicas, Status, Stored, Stuck, Ticket, TimeReading, TxnId, Waiting,
+};
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
@@ -95,6 +97,19 @@ impl Replica {
             first_tail: None,
             sweep_us: 0,
             tidy_us: 0,
+        }
+    }
+
+    /// The shard's time as of the last [`Replica::advance`], and the history that it belongs to.
+    pub fn time(&self) -> Option<(Origin, TimeReading)> {
+        self.group.saved().origin.zip(self.cx.shard_clock.read(self.cx.monotonic_us))
+    }
+
+    /// Tells a new replica the [time](Replica::time) of an earlier process, [advanced](TimeReading::after) by no more than has
+    /// elapsed since. Calling this is optional.
+    pub fn resume_time(&mut self, origin: Origin, reading: TimeReading) {
+        if self.group.saved().origin == Some(origin) {
+            self.cx.shard_clock.hear(Some(reading), self.cx.monotonic_us);
         }
     }
 

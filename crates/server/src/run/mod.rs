@@ -29,6 +29,7 @@ use crate::security::Security;
 use crate::settings::settings;
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
+use crate::time_note::{self, TimeNote};
 use crate::worker::{Inbox, Poller, Spawner};
 use crate::{clock, http};
 
@@ -110,7 +111,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
-    start_threads(&host, replica, disk, reader.clone(), keys.clone(), pollers, inboxes)?;
+    let time_note = TimeNote::start(dir.clone());
+    start_threads(&host, (replica, time_note), disk, reader.clone(), keys.clone(), pollers, inboxes)?;
 
     let accepting =
         tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
@@ -145,7 +147,9 @@ async fn open(
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let settings = settings(membership);
-    let replica = Replica::new(membership.me, settings, stored, checkpoint, nonce, clock::now());
+    let time = time_note::read(dir);
+    let mut replica = Replica::new(membership.me, settings, stored, checkpoint, nonce, clock::now());
+    time.into_iter().for_each(|(origin, reading)| replica.resume_time(origin, reading));
     let path = Path::new(ForceApply::FILE);
     let force_apply = ForceApply::read(path)
         .map_err(|cause| Error::OperatorFile { path: folder.full_path(path), cause })?;
@@ -174,7 +178,7 @@ impl Pollers {
 /// Starts the I/O threads and the event loop.
 fn start_threads(
     host: &DiskHost,
-    replica: Replica,
+    (replica, time_note): (Replica, TimeNote),
     disk: Disk,
     store: Reader,
     keys: Option<Arc<Keys>>,
@@ -217,6 +221,7 @@ fn start_threads(
         disk_state: host.state.clone(),
         prefetcher,
         batching_delay: spawner.batching_delay.clone(),
+        time_note,
         shutdown: shutdown.clone(),
     };
     let peers = Peers::new(connector.clone(), pollers.event_loop.registry()?);
