@@ -14,15 +14,19 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::open::{OpenCollection, Result};
 use super::sample::Sample;
 use crate::layout::{Entry, FIRST_SLOT, Field, Page, Table};
-use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
+use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::{Blob, Fields, Output, StepError, Value, View};
 
 /// A table has about one page for this many bytes, and up to this size has none.
 const PAGE_BYTES: u64 = 1 << 10;
 /// A field whose name and value are longer than this together goes to an overflow record.
 const MAX_SMALL_FIELD_BYTES: usize = 512;
-/// A page has a few dozen fields at most, and two hardly ever share a cursor, unless their names were chosen to collide.
-const MAX_PAGE_FIELDS: usize = 256;
+/// A page usually has a few dozen fields. But a scan that removes what it finds leaves the rest in a narrow range of cursors,
+/// and linear hashing cannot split a chosen page. So a page may grow as large as a string.
+const MAX_PAGE_BYTES: usize = MAX_VALUE_BYTES;
+/// Two pages are not joined if they have more fields than this.
+const MAX_JOINED_FIELDS: usize = 256;
+/// Two fields hardly ever share a cursor, unless their names were chosen to collide.
 const MAX_FIELDS_PER_CURSOR: usize = 8;
 /// A scan stops at the end of the field that takes it past this.
 const SCAN_BYTES: usize = 256 << 10;
@@ -32,8 +36,6 @@ pub(super) const FIELD_WORK_BYTES: u64 = 128;
 pub(super) const CHANGE_WORK_BYTES: u64 = 256;
 /// The same for each member of a step that looks up many.
 const LOOKUP_WORK_BYTES: u64 = 64;
-/// Drawing one field at random takes about this many pages.
-const PAGES_PER_DRAW: u64 = 4;
 
 impl Table {
     /// The page at a cursor, and the cursor of the next page or else 0.
@@ -53,6 +55,26 @@ impl Table {
 
     fn wanted_pages(&self) -> u64 {
         self.bytes_in_pages.div_ceil(PAGE_BYTES).min(FIRST_SLOT.into())
+    }
+
+    /// No page has more fields than this, and some page has over half as many.
+    fn page_bound(&self) -> u64 {
+        1 << self.pages_by_size.len().saturating_sub(1)
+    }
+
+    /// Notes that pages with the numbers of fields `old` have been replaced by pages with `new`. It tolerates pages that
+    /// were never counted, as [`count_out`](Self::count_out) does.
+    fn recount_pages(&mut self, old: &[usize], new: &[usize]) {
+        let index = |fields: &usize| fields.next_power_of_two().ilog2() as usize;
+        let counts = &mut self.pages_by_size;
+        for at in new.iter().map(index) {
+            counts.resize(counts.len().max(at + 1), 0);
+            counts[at] += 1;
+        }
+        for at in old.iter().map(index) {
+            counts.get_mut(at).into_iter().for_each(|count| *count = count.saturating_sub(1));
+        }
+        while counts.pop_if(|count| *count == 0).is_some() {}
     }
 
     fn count_in(&mut self, field: &Field) {
@@ -149,9 +171,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         match found {
             Some(at) => self.discard_field(&page.entries[at].field)?,
             None if value.is_none() => return Ok(None),
-            None if page.entries.len() >= MAX_PAGE_FIELDS
-                || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR =>
-            {
+            None if page.size_bytes() >= MAX_PAGE_BYTES || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR => {
                 return Err(StepError::FieldsCollide);
             }
             None => {}
@@ -160,6 +180,9 @@ impl<V: View> OpenCollection<'_, '_, V> {
         if self.header.table.pages > 0 {
             // With no other copy left, the page changes in place.
             self.store_page(number, None)?;
+            let fields = page.entries.len();
+            let new_fields = fields + usize::from(field.is_some()) - usize::from(found.is_some());
+            self.header.table.recount_pages(&[fields], &[new_fields]);
         }
         let at = found.unwrap_or_else(|| page.seek(cursor));
         let replaced = at..at + usize::from(found.is_some());
@@ -184,11 +207,15 @@ impl<V: View> OpenCollection<'_, '_, V> {
             pages[self.header.table.page_at(entry.cursor).0 as usize].push(entry);
         }
         for (number, entries) in (0..).zip(pages) {
-            let mut cursors = entries.chunk_by(|one, next| one.cursor == next.cursor);
-            if entries.len() > MAX_PAGE_FIELDS || cursors.any(|same| same.len() > MAX_FIELDS_PER_CURSOR) {
+            let page = Page::from(entries);
+            let mut cursors = page.entries.chunk_by(|one, next| one.cursor == next.cursor);
+            if page.size_bytes() > MAX_PAGE_BYTES || cursors.any(|same| same.len() > MAX_FIELDS_PER_CURSOR) {
                 return Err(StepError::FieldsCollide);
             }
-            self.write_page(number, Arc::new(entries.into()))?;
+            if self.header.table.pages > 0 {
+                self.header.table.recount_pages(&[], &[page.entries.len()]);
+            }
+            self.write_page(number, Arc::new(page))?;
         }
         Ok(())
     }
@@ -219,6 +246,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         if self.header.table.pages == 0 && wanted > 1 {
             let page = std::mem::take(&mut self.header.table.inline);
             self.header.table.pages = 1;
+            self.header.table.recount_pages(&[], &[page.entries.len()]);
             self.write_page(0, page)?;
         }
         for _ in 0..2 {
@@ -237,6 +265,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         let page = self.read_page(parent(new))?;
         let (kept, moved) = page.entries.split_at(page.seek(new.reverse_bits()));
         self.header.table.pages += 1;
+        self.header.table.recount_pages(&[page.entries.len()], &[kept.len(), moved.len()]);
         self.write_page(parent(new), Arc::new(kept.to_vec().into()))?;
         self.write_page(new, Arc::new(moved.to_vec().into()))?;
         Ok(())
@@ -245,8 +274,10 @@ impl<V: View> OpenCollection<'_, '_, V> {
     fn join_pages(&mut self) -> Result<()> {
         let last = self.header.table.pages - 1;
         let (lower, upper) = (self.read_page(parent(last))?, self.read_page(last)?);
-        if lower.entries.len() + upper.entries.len() <= MAX_PAGE_FIELDS {
+        let fields = [lower.entries.len(), upper.entries.len()];
+        if fields[0] + fields[1] <= MAX_JOINED_FIELDS {
             self.header.table.pages = last;
+            self.header.table.recount_pages(&fields, &[fields[0] + fields[1]]);
             self.write_page(parent(last), Arc::new([&lower.entries[..], &upper.entries].concat().into()))?;
             self.store_page(last, None)?;
         }
@@ -296,8 +327,11 @@ impl<V: View> OpenCollection<'_, '_, V> {
         sample: Sample,
         mut take: impl FnMut(Blob, Blob) -> Result<()>,
     ) -> Result<()> {
-        let (pages, size) = (u64::from(self.header.table.pages), sample.size(self.len()));
-        let chosen = match pages <= size.saturating_mul(PAGES_PER_DRAW) {
+        // One field takes `pages * bound / len` draws, so this compares the numbers of pages that the two ways read.
+        let table = &self.header.table;
+        let chosen = match table.pages == 0
+            || self.len() <= sample.size(self.len()).saturating_mul(table.page_bound())
+        {
             true => self.sample_all_pages(sample)?,
             false => self.sample_random_pages(sample)?,
         };
@@ -319,17 +353,16 @@ impl<V: View> OpenCollection<'_, '_, V> {
         Ok(sample.ranks(all.len() as u64).map(|rank| all[rank as usize].clone()).collect())
     }
 
-    /// Rejection sampling: draws a page and an index below a bound that hardly any page reaches, and draws again if there
-    /// is no field at that index. So every field is equally likely, although some pages hold twice as many as others.
+    /// Rejection sampling: draws a page and an index below a bound that no page exceeds, and draws again if there
+    /// is no field at that index. So every field is equally likely, however uneven the pages are.
     fn sample_random_pages(&mut self, sample: Sample) -> Result<Vec<Field>> {
-        let pages = u64::from(self.header.table.pages);
-        let bound = PAGES_PER_DRAW * self.len() / pages + PAGES_PER_DRAW;
+        let (pages, bound) = (u64::from(self.header.table.pages), self.header.table.page_bound());
         let (mut below, mut drawn, mut chosen) = (sample.generator(), BTreeSet::new(), Vec::new());
         while (chosen.len() as u64) < sample.size(self.len()) {
             self.executor.charge(FIELD_WORK_BYTES)?;
             let number = below(pages) as u32;
             let page = self.read_page(number)?;
-            let index = below(bound.max(page.entries.len() as u64)) as usize;
+            let index = below(bound) as usize;
             let entry = page.entries.get(index).filter(|_| sample.repeats || drawn.insert((number, index)));
             chosen.extend(entry.map(|entry| entry.field.clone()));
         }

@@ -46,6 +46,8 @@ pub(crate) struct Table {
     /// The same, without what is in overflow records.
     pub bytes_in_pages: u64,
     pub pages: u32,
+    /// At index `i`, the number of pages whose fields, rounded up to a power of two, are 2<sup>i</sup>. The last is not 0.
+    pub pages_by_size: Vec<u32>,
     /// All fields, if there are no pages.
     pub inline: Arc<Page>,
 }

@@ -1,0 +1,30 @@
+# A set that a scan had drained refused ordinary members
+
+Status: fixed.
+
+## How it showed
+
+After a job had removed most of a large set with `SSCAN` and `SREM`, `SADD` failed with "too many of the hash's field names collide".
+
+## Cause
+
+A scan removes members in the order of their hashes, so the rest share a few pages. Linear hashing cannot split a chosen page, and a page
+refused its 257th field.
+
+## Fix
+
+A page may grow to 1 MiB, like a string. The limits on joins and on one cursor stay. A queue that is always scanned from cursor 0 can still
+reach the new limit, if its backlog is over 1 MiB and millions of members have passed through; the manual says so.
+
+## Test
+
+`crates/data/tests/parts/uneven_pages.rs`: `a_set_that_serves_as_a_work_queue_takes_every_ordinary_name`.
+`a_page_cannot_be_made_to_grow_without_end` now checks the new limit.
+
+## Cost
+
+A change to such a page writes all of it, up to 1 MiB. The cost limit and the throttle count that.
+
+## Attempts that failed
+
+None.
