@@ -192,6 +192,9 @@ impl From<StepError> for Error {
             StepError::ScoreIsNan => Self::Invalid("resulting score is not a number (NaN)"),
             StepError::FieldNotAFloat => Self::Invalid("hash value is not a float"),
             StepError::IncrementNotFinite => Self::Invalid("value is NaN or Infinity"),
+            StepError::WatchTooOld => {
+                Self::Invalid("a missing key was watched for too long; start again from WATCH")
+            }
             StepError::NoSuchKey => Self::Invalid("no such key"),
             StepError::IndexOutOfRange => Self::Invalid("index out of range"),
             StepError::PageUnknown => Self::ScriptReadsTooMuch,

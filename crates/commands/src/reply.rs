@@ -4,7 +4,7 @@
 //! saved answer, even in the other version of RESP: the resent commands supply the shapes again.
 
 use skein_data::script::{Cause, ScriptFailure};
-use skein_data::{Answer, Blob, Key, Output, Rejection, Score, ValueType};
+use skein_data::{Answer, Blob, Key, Output, Rejection, Score, StepError, ValueType};
 
 use crate::error::Error;
 use crate::filter::{Filter, kind_name};
@@ -102,6 +102,9 @@ impl ReplyFormat {
             (Self::Block(_), Rejection::Conflict) => out.null_array(),
             (Self::Block(queued), Rejection::Declined { position }) => {
                 out.error(&Error::Declined(command_at(queued, position)))
+            }
+            (Self::Block(_), Rejection::Failed { error: error @ StepError::WatchTooOld, .. }) => {
+                out.error(&Error::from(error).aborts())
             }
             (Self::Block(queued), Rejection::Failed { position, error }) => {
                 out.error(&Error::from(error).in_command(command_at(queued, position)).aborts())

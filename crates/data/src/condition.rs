@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::{counter, string};
-use crate::{Blob, Record, StepError, Version};
+use crate::{Blob, Record, StepError, Watched};
 
 /// A test of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,8 +20,8 @@ pub enum Condition {
     AtLeast(i64),
     /// The key, or 0 if it is missing, is at most this.
     AtMost(i64),
-    /// The key still has the version that [`Op::Version`] saw.
-    Unchanged(Option<Version>),
+    /// Nothing has written the key since [`Op::Version`] saw this. Only for guards.
+    Unchanged(Watched),
     /// The test holds for this field of a hash, as if the field were a key. Only for requirements.
     Field(Box<(Blob, Condition)>),
 }
@@ -35,7 +35,7 @@ impl Condition {
             Self::Differs(value) => string(record)? != Some(value),
             Self::AtLeast(bound) => counter(record)? >= *bound,
             Self::AtMost(bound) => counter(record)? <= *bound,
-            Self::Unchanged(version) => record.map(|record| record.version) == *version,
+            Self::Unchanged(_) => unreachable!("the executor also looks for deletions"),
             Self::Field(_) => unreachable!("the executor looks up the field, and applies the inner test"),
         })
     }

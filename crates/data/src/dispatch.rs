@@ -92,7 +92,7 @@ impl<V: View> Executor<'_, V> {
             Op::Exists => Output::Integer(self.get(key)?.is_some().into()),
             Op::Type => self.get(key)?.map_or(Output::Nil, |record| Output::Type(record.value.kind())),
             Op::Length => Output::Integer(string(self.get(key)?.as_ref())?.map_or(0, |s| s.len() as i64)),
-            Op::Version => Output::Version(self.get_before(key)?.map(|record| record.version)),
+            Op::Version => Output::Version(self.watch(key)?),
             Op::Set(value) => {
                 self.overwrite(key, Value::String(value.clone()), None);
                 return Ok(None);

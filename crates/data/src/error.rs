@@ -39,6 +39,8 @@ pub enum StepError {
     FieldNotAFloat,
     /// The increment for a field is infinite.
     IncrementNotFinite,
+    /// A missing key has been watched for longer than its shard remembers deletions.
+    WatchTooOld,
 }
 
 impl StepError {

@@ -17,6 +17,8 @@ pub(crate) struct Executor<'a, V> {
     view: &'a V,
     pub timestamp: Timestamp,
     pub time: ShardTime,
+    /// See [`TokenWindow::period`](crate::TokenWindow::period).
+    pub period: u64,
     pub written: WriteSet,
     /// Caches the lookups of large keys and records, hits and misses alike. Clients choose the keys, so this is not a
     /// hash table.
@@ -96,6 +98,7 @@ impl<'a, V: View> Executor<'a, V> {
             view,
             timestamp,
             time,
+            period: 0,
             written: WriteSet::default(),
             read: BTreeMap::new(),
             spent: Cost::default(),
@@ -133,7 +136,7 @@ impl<'a, V: View> Executor<'a, V> {
     }
 
     #[inline]
-    fn read_view(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
+    pub fn read_view(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
         if let Some(record) = self.read.get(key) {
             return Ok(record.clone());
         }
@@ -190,7 +193,7 @@ impl<'a, V: View> Executor<'a, V> {
 
     #[inline]
     pub fn overwrite(&mut self, key: &Key, value: Value, deadline_ms: Option<u64>) {
-        let version = Version { overwritten: self.timestamp, ..Version::default() };
+        let version = Version { latest: self.timestamp, adds: 0 };
         self.written.insert(key, Some(Record { value, version, deadline_ms }));
     }
 
@@ -218,7 +221,7 @@ impl<'a, V: View> Executor<'a, V> {
         let old = self.get(key)?;
         let sum = counter(old.as_ref())?.checked_add(n).ok_or(StepError::Overflow)?;
         let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
-        let version = Version { adds: before.adds + 1, added: before.added.wrapping_add(n), ..before };
+        let version = Version { latest: before.latest.max(self.timestamp), adds: before.adds + 1 };
         self.written
             .insert(key, Some(Record { value: Value::String(format_integer(sum)), version, deadline_ms }));
         Ok(())

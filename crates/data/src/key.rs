@@ -26,6 +26,8 @@ pub enum Space {
     Deadline,
     /// The elements of ordered collections. A store keeps those of one key in the order of their bytes.
     Element,
+    /// When keys were last deleted, for `WATCH`.
+    Deletion,
     /// Has no records, and one key that stands for a whole shard.
     All,
 }
@@ -34,6 +36,11 @@ impl Space {
     /// Whether a flush empties it. Tokens stay, so that a resend does not run again.
     pub fn is_flushed(self) -> bool {
         self != Self::Token
+    }
+
+    /// Whether its records have dates, and are forgotten from the oldest on instead of being deleted.
+    pub fn is_dated(self) -> bool {
+        matches!(self, Self::Token | Self::Deletion)
     }
 }
 
@@ -71,6 +78,17 @@ impl Key {
         rest.split_at(u32::from_be_bytes(*length) as usize)
     }
 
+    /// The key of the record of this key's last deletion. For [`Key::all`] that is the last flush, and has an empty name.
+    pub fn deletion(&self) -> Self {
+        let name = if self.space == Space::All { Vec::new() } else { [b"-", &self.name[..]].concat() };
+        Self { space: Space::Deletion, name: name.into() }
+    }
+
+    /// The deleted key's name in the name of a [`deletion`](Self::deletion).
+    pub fn in_deletion_name(name: &[u8]) -> &[u8] {
+        name.get(1..).unwrap_or_default()
+    }
+
     /// The name of the client's key that it belongs to, if it is that or one of its pages.
     pub fn owner(&self) -> &[u8] {
         if self.space == Space::Page { &self.name[..self.name.len() - size_of::<u32>()] } else { &self.name }
@@ -90,6 +108,7 @@ impl fmt::Debug for Key {
             Space::Page => "page ",
             Space::Deadline => "deadline ",
             Space::Element => "element ",
+            Space::Deletion => "deletion ",
             Space::All => "all keys",
         };
         write!(f, "{prefix}{}", self.name.escape_ascii())

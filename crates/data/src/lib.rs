@@ -15,6 +15,7 @@ mod claim;
 mod collection;
 mod condition;
 mod cost;
+mod deletion;
 mod dispatch;
 mod error;
 mod eval;
@@ -57,6 +58,7 @@ pub use collection::{
 };
 pub use condition::Condition;
 pub use cost::{Budget, Cost};
+pub use deletion::{KEPT_PERIODS, deletion_floor};
 pub use error::{Rejection, StepError};
 pub use execute::{Applied, apply, apply_alone, certify, replay, run_within};
 pub use expiry::{ExpireIf, ExpiryOp};
@@ -76,7 +78,7 @@ pub use string::{BitField, BitRange, OnOverflow, StringOp};
 pub use time::{Deadline, Due, ShardTime};
 pub use token::{Token, TokenUse, TokenWindow};
 pub use transaction::{Part, Transaction};
-pub use version::{Timestamp, Version};
+pub use version::{Timestamp, Version, Watched};
 pub use view::{View, Write};
 pub use walk::{CURSOR_BITS_IN_SLOT, Walk, cursor_at};
 

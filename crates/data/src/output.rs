@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{ELEMENT_OVERHEAD_BYTES, FIELD_OVERHEAD_BYTES};
-use crate::{Blob, Score, Version};
+use crate::{Blob, Score, Watched};
 
 /// The types of value that clients know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,8 +32,8 @@ pub enum Output {
     Integer(i64),
     /// A string.
     String(Blob),
-    /// A key's version; `None` if it does not exist.
-    Version(Option<Version>),
+    /// What `WATCH` needs to know of a key.
+    Version(Watched),
     /// The type of a key's value.
     Type(ValueType),
     /// Some or all of a hash table.

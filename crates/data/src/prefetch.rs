@@ -1,11 +1,14 @@
-//! Finds the pages that a part will read, so that a host can fetch them before the event loop needs them.
+//! Finds the pages and the deletion records that a part will read, so that a host can fetch them before the
+//! event loop needs them.
 //!
 //! Which page comes next depends on the pages before it. So the steps on collections are run, and their writes discarded.
 
 use std::cell::{Cell, RefCell};
 
 use crate::executor::Executor;
-use crate::{Budget, Condition, Key, Op, Part, Record, ShardTime, StepError, Timestamp, Value, View};
+use crate::{
+    Budget, Condition, Key, Op, Part, Record, ShardTime, StepError, Timestamp, Value, View, Watched,
+};
 
 /// A view of a store that may change between two lookups.
 struct Lookups<F> {
@@ -29,6 +32,14 @@ impl Part {
     #[inline]
     pub fn prefetch_pages(&self, limit_bytes: u64, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
         !self.steps.iter().any(|step| reads_pages(&step.op)) || self.dry_run(limit_bytes, look)
+    }
+
+    /// Calls `look` for the deletion records that its watches may read. Returns false as soon as that returns `None`.
+    #[inline]
+    pub fn prefetch_deletions(&self, mut look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
+        let mut watches = self.steps.iter().filter(|step| may_read_deletions(&step.op)).peekable();
+        let flush = watches.peek().map(|_| Key::all());
+        watches.map(|step| &step.key).chain(&flush).all(|key| look(&key.deletion()).is_some())
     }
 
     fn dry_run(&self, limit_bytes: u64, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
@@ -61,4 +72,8 @@ impl Part {
 
 fn reads_pages(op: &Op) -> bool {
     matches!(op, Op::Collection(_) | Op::Require(Condition::Field(_)))
+}
+
+fn may_read_deletions(op: &Op) -> bool {
+    matches!(op, Op::Version | Op::Guard(Condition::Unchanged(Watched::Missing { .. })))
 }

@@ -53,7 +53,8 @@ pub struct Record {
     /// The version that `WATCH` sees.
     pub version: Version,
     /// The shard's time at which the key is due to be expired. For a token, its date:
-    /// once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it.
+    /// once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it. For a deletion record, its
+    /// [period](crate::TokenWindow::period).
     pub deadline_ms: Option<u64>,
 }
 

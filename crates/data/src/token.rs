@@ -45,6 +45,9 @@ pub struct TokenWindow {
     pub wall_floor_ms: u64,
     /// The token's `SENT` is far ahead of the leader's wall clock.
     pub is_sent_in_future: bool,
+    /// The number of the shard's current period, by which deletions are dated. No transaction that takes effect later has a
+    /// period that is lower by more than one.
+    pub period: u64,
 }
 
 impl TokenWindow {

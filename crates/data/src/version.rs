@@ -21,17 +21,33 @@ impl fmt::Debug for Timestamp {
     }
 }
 
-/// What `WATCH` compares. It changes with every write.
+/// The version of a key that exists. It changes with every write, and a key never has the same one twice.
 ///
-/// Adds are counted, not named, because they commute: a new leader may deliver them in another order and
-/// must still arrive at the same version. Overwrites are named, so that they need not read the old record.
+/// Adds commute, so a new leader may deliver them in another order and must still arrive at the same version. A maximum and
+/// a count allow that. An overwrite follows all earlier writes in the order of timestamps, so it need not read the old record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Version {
-    /// The final timestamp of the last transaction that did anything but add to the key.
-    pub overwritten: Timestamp,
-    /// The adds since then.
+    /// The largest final timestamp of the transactions that have written the key.
+    pub latest: Timestamp,
+    /// The adds since the key was created or overwritten.
     pub adds: u64,
-    /// Their sum, wrapping. A key that is deleted and then made anew by adds has no overwrite to name it, and
-    /// can reach its old count again; with the sum, an equal version still means an equal value.
-    pub added: i64,
+}
+
+/// What `WATCH` saw of a key, and `EXEC` compares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Watched {
+    /// The key existed.
+    Present(Version),
+    /// The key was missing.
+    Missing {
+        /// The final timestamp of its last deletion, if the shard still remembered that.
+        deleted: Option<Timestamp>,
+        /// The shard's [period](crate::TokenWindow::period) at the time.
+        period: u64,
+    },
+}
+
+impl Watched {
+    /// What is seen of any key on a new shard.
+    pub const NEVER_WRITTEN: Self = Self::Missing { deleted: None, period: 0 };
 }

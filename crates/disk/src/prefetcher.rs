@@ -185,8 +185,9 @@ impl Prefetcher {
             cost += Cost::of(key, record.as_ref());
             (cost.total_bytes() <= CHEAP_COST_BYTES && cost.bytes <= MAX_CHEAP_BYTES).then_some(record)
         };
-        let is_done =
-            share.fetch(self.store.applied(), &mut look) && share.prefetch_pages(CHEAP_COST_BYTES, &mut look);
+        let is_done = share.fetch(self.store.applied(), &mut look)
+            && share.prefetch_deletions(&mut look)
+            && share.prefetch_pages(CHEAP_COST_BYTES, &mut look);
         if is_done { Ok(()) } else { Err(reason) }
     }
 }
@@ -227,7 +228,7 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
         });
         (is_intact && cost.total_bytes() <= MAX_COST_BYTES).then(|| record.clone())
     };
-    if share.lookups().all(|(_, key)| look(key).is_some()) {
+    if share.lookups().all(|(_, key)| look(key).is_some()) && share.prefetch_deletions(&mut look) {
         share.prefetch_pages(MAX_COST_BYTES, &mut look);
     }
     is_intact

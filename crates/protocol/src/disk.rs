@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use skein_data::Space;
 
 use crate::{Ballot, Epochs, Index, MAX_REPLICAS, Membership, Origin, Position};
 
@@ -58,4 +59,17 @@ pub struct Checkpoint {
     pub txn_table: Bytes,
     /// Later blocks read no token that is dated before this, so the store may drop those.
     pub token_floor_ms: u64,
+    /// The same for the records of deletions, which are dated by periods.
+    pub deletion_floor: u64,
+}
+
+impl Checkpoint {
+    /// The date before which the store may drop the records of a [dated](Space::is_dated) space.
+    pub fn floor(&self, space: Space) -> u64 {
+        match space {
+            Space::Token => self.token_floor_ms,
+            Space::Deletion => self.deletion_floor,
+            _ => 0,
+        }
+    }
 }

@@ -18,6 +18,7 @@ use crate::workload::{Intent, Workload, unix_ms};
 /// Outlasts any pause, so that what a node says on waking is heard.
 const LONG_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const SLOW_READ_MS: u64 = 40;
 
 /// What the clients of one cluster share.
 pub struct ClientContext {
@@ -107,7 +108,9 @@ impl<'a> Client<'a> {
         let workload = &self.context.workload;
         let (id, reads) = (workload.next_id(), workload.reads(&intent));
         let mut operation = Operation { id, client: self.number, intent, exchanges: Vec::new() };
-        if !reads.is_empty() {
+        if matches!(operation.intent, Intent::Take { .. }) {
+            self.read_slowly(&mut operation, &reads, timeout);
+        } else if !reads.is_empty() {
             self.exchange(&mut operation, &reads, timeout);
         }
         let seen = match operation.values() {
@@ -120,6 +123,10 @@ impl<'a> Client<'a> {
             self.settle(&mut operation, &block, sent_ms, timeout);
             self.context.commits.fetch_add((operation.ending() == Ending::Done).into(), Relaxed);
         }
+        // A watch that no block has used would guard the next operation.
+        if operation.intent.watches() && operation.exchanges.last().is_some_and(|last| last.verb() == "GET") {
+            self.connection = None;
+        }
         let ending = operation.ending();
         if !operation.exchanges.is_empty() {
             self.operations.push(operation);
@@ -127,12 +134,23 @@ impl<'a> Client<'a> {
         ending
     }
 
+    /// Leaves other clients time to act after each command. It stops if the connection, and with it a `WATCH`, is gone.
+    fn read_slowly(&mut self, operation: &mut Operation, reads: &[String], timeout: Duration) {
+        for read in reads {
+            self.exchange(operation, std::slice::from_ref(read), timeout);
+            if self.connection.is_none() {
+                return;
+            }
+            sleep(Duration::from_millis(self.rng.u64(..SLOW_READ_MS)));
+        }
+    }
+
     /// Sends a transaction, and goes on until its fate is known.
     fn settle(&mut self, operation: &mut Operation, block: &[String], sent_ms: u64, mut timeout: Duration) {
         let token = self.context.workload.token(operation.id, &operation.intent, sent_ms);
         let outcome = [format!("OUTCOME {token}")];
         // A `WATCH` ends with its connection or its `EXEC`, and without it a resend would run unguarded.
-        let may_resend = !matches!(operation.intent, Intent::Rewrite { .. });
+        let may_resend = !operation.intent.watches();
         self.exchange(operation, block, timeout);
         while !self.context.over.load(Relaxed) {
             let commands = match operation.ending() {

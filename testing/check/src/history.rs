@@ -55,6 +55,8 @@ pub enum Answer<'a> {
     Lost,
     /// `REFUSED`: this attempt never takes effect.
     Refused,
+    /// A `WATCH` that was sent alone is in place.
+    Watching,
     /// What a read or a script outside `MULTI` found, one reply for each key.
     Values(&'a [Reply]),
     /// `EXEC`'s replies, or `None` if it was `OUTCOME` that said so.
@@ -104,6 +106,7 @@ impl Exchange {
         let keys = self.sent[earlier.len()].split(' ').count() - 1;
         match (self.verb(), last) {
             _ if last.is_error("REFUSED") => Answer::Refused,
+            ("WATCH", Reply::Status(status)) if status == "OK" => Answer::Watching,
             ("GET", Reply::Text(_) | Reply::Null) => Answer::Values(std::slice::from_ref(last)),
             ("MGET", Reply::Array(values)) if values.len() == keys => Answer::Values(values),
             ("HKEYS", Reply::Array(names)) => Answer::Values(names),

@@ -11,6 +11,9 @@
 //!
 //! **Queues** are each two Redis lists, a set and a sorted set, which lie on several shards and must always agree.
 //!
+//! **Tickets** are keys that come and go. One client offers a ticket, and others watch its key, look at it a little later, and
+//! take it by deleting the key.
+//!
 //! **Scripts** make some of the bookings, and read and rewrite the same lists as the other clients.
 //!
 //! All move on to fresh keys as they go, which keeps contention high and the record small.
@@ -39,6 +42,9 @@ const VISITS_PER_SEAT: u64 = 40;
 const FIELDS_PER_HASH: u64 = 40;
 /// A hash needs pages from about its eighth addition on.
 const FIELD_BYTES: usize = 80;
+
+/// Offers and takes that go to one ticket's key.
+const VISITS_PER_TICKET: u64 = 200;
 
 const OPERATIONS_PER_QUEUE: u64 = 60;
 /// A queue's keys need pages from about its eighth element on.
@@ -102,6 +108,10 @@ pub enum Intent {
     ListFields { hash: u64 },
     /// A `MULTI` block on a queue.
     Queue { queue: u64, op: QueueOp },
+    /// Sets a ticket's key to the operation's id.
+    Offer { ticket: u64 },
+    /// Watches a ticket's key, waits, and reads it. If there is an offer, waits again and deletes the key.
+    Take { ticket: u64 },
 }
 
 /// Hands out intents to all clients.
@@ -114,14 +124,16 @@ pub struct Workload {
     visits: AtomicU64,
     additions: AtomicU64,
     queue_operations: AtomicU64,
+    ticket_visits: AtomicU64,
 }
 
 impl Workload {
     pub fn new(map: SlotMap) -> Self {
         let tag = |shard| (0..).find(|tag: &u32| map.shard_of(tag.to_string().as_bytes()) == shard);
         let tags = (0..map.shards()).filter_map(tag).collect();
-        let [operations, elements, bookings, visits, additions, queue_operations] = Default::default();
-        Self { tags, operations, elements, bookings, visits, additions, queue_operations }
+        let [operations, elements, bookings, visits, additions, queue_operations, ticket_visits] =
+            Default::default();
+        Self { tags, operations, elements, bookings, visits, additions, queue_operations, ticket_visits }
     }
 
     pub fn next_id(&self) -> u64 {
@@ -133,7 +145,8 @@ impl Workload {
         let mut lists: Vec<_> = (0..rng.usize(1..=4)).map(|_| self.draw_list(rng, home)).collect();
         let element = || self.elements.fetch_add(1, Relaxed);
         let seat = |rng: &mut Rng| self.visits.fetch_add(1, Relaxed) / VISITS_PER_SEAT + rng.u64(..4);
-        match rng.u8(..165) {
+        let ticket = || self.ticket_visits.fetch_add(1, Relaxed) / VISITS_PER_TICKET;
+        match rng.u8(..185) {
             0..40 => {
                 let step = |list| match rng.bool() {
                     true => Step::Read { list },
@@ -172,6 +185,8 @@ impl Workload {
                     QueueOp::Read,
                 ][rng.usize(..6)],
             },
+            165..170 => Intent::Offer { ticket: ticket() },
+            170..185 => Intent::Take { ticket: ticket() },
             _ => Intent::Script(self.draw_script(rng)),
         }
     }
@@ -264,6 +279,7 @@ impl Workload {
                 vec![format!("MGET{seats}{wallets} points:{departure} sold:{{d{departure}}}")]
             }
             Intent::Look { seat } => vec![format!("GET hold:{seat}")],
+            Intent::Take { ticket } => vec![format!("WATCH ticket:{ticket}"), format!("GET ticket:{ticket}")],
             Intent::ListFields { hash } => vec![format!("HKEYS hash:{hash}")],
             Intent::Script(script) if !script.has_token => vec![script.command(&self.keys(&script.lists))],
             Intent::Transact { .. }
@@ -271,6 +287,7 @@ impl Workload {
             | Intent::Book(_)
             | Intent::Queue { .. }
             | Intent::Hold { .. }
+            | Intent::Offer { .. }
             | Intent::AddField { .. } => Vec::new(),
         }
     }
@@ -294,7 +311,7 @@ impl Workload {
         format!("{}:{id}", first.map_or("token".to_owned(), |list| self.key(list)))
     }
 
-    /// The `MULTI` block of operation `id`, if it has one. `seen` is what it read of its first list.
+    /// The `MULTI` block of operation `id`, if it has one. `seen` is what it read of its first key.
     pub fn block(&self, id: u64, intent: &Intent, seen: &str, sent_ms: u64) -> Option<Vec<String>> {
         let command = |step: &Step| match *step {
             Step::Read { list } => format!("GET {}", self.key(list)),
@@ -327,7 +344,10 @@ impl Workload {
                 vec![format!("HSET hash:{hash} {id} {id:0FIELD_BYTES$}"), format!("HLEN hash:{hash}")]
             }
             Intent::Queue { queue, op } => op.commands(*queue, id),
+            Intent::Offer { ticket } => vec![format!("SET ticket:{ticket} {id}")],
+            Intent::Take { ticket } if !seen.is_empty() => vec![format!("DEL ticket:{ticket}")],
             Intent::Read { .. }
+            | Intent::Take { .. }
             | Intent::Script(_)
             | Intent::Ledger { .. }
             | Intent::Look { .. }
@@ -343,6 +363,12 @@ impl Workload {
 /// The time of day, as `SENT` takes it.
 pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+impl Intent {
+    pub fn watches(&self) -> bool {
+        matches!(self, Self::Rewrite { .. } | Self::Take { .. })
+    }
 }
 
 impl QueueOp {

@@ -72,11 +72,11 @@ impl StoreImage {
         self.deliveries += 1;
     }
 
-    /// Drops the tokens that the checkpoint says nobody will look at again, and returns whether there were any.
-    pub fn drop_old_tokens(&mut self, checkpoint: &Checkpoint) -> bool {
-        let before = self.data.len();
-        let floor_ms = Some(checkpoint.token_floor_ms);
-        self.data.retain(|key, record| key.space != Space::Token || record.deadline_ms >= floor_ms);
+    /// Drops the records of a dated space that the checkpoint says nobody will look at again, and returns whether there
+    /// were any.
+    pub fn drop_old(&mut self, space: Space, checkpoint: &Checkpoint) -> bool {
+        let (before, floor) = (self.data.len(), Some(checkpoint.floor(space)));
+        self.data.retain(|key, record| key.space != space || record.deadline_ms >= floor);
         self.data.len() < before
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Condition, Key, Op, Output, Version};
+use skein_data::{Condition, Key, Op, Output, Watched};
 
 use crate::error::Error;
 use crate::plan::Plan;
@@ -11,7 +11,7 @@ use crate::reply::Outputs;
 
 #[derive(Default)]
 pub(super) struct Watches {
-    versions: BTreeMap<Key, Option<Version>>,
+    versions: BTreeMap<Key, Watched>,
     key_bytes: usize,
     /// The reply to the next `EXEC`, if a `WATCH` has failed. The client may have pipelined that `EXEC` without seeing
     /// the error, and it must not run unguarded.
@@ -40,7 +40,7 @@ impl Watches {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.key_bytes + self.versions.len() * size_of::<(Key, Option<Version>)>()
+        self.key_bytes + self.versions.len() * size_of::<(Key, Watched)>()
     }
 
     pub fn fail(&mut self, reply: Error) {

@@ -10,7 +10,7 @@ use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Due, Key, MapStore, Output, Part, Record, Records, RetryReason, Rights, ShardId, SlotMap,
+    Answer, Due, Key, MapStore, Output, Part, Record, Records, RetryReason, Rights, ShardId, SlotMap, Space,
     Timestamp, TokenWindow, Transaction, Value, apply, certify,
 };
 
@@ -180,5 +180,9 @@ fn converse(input: &[u8], chunk_bytes: usize, down: Option<ShardId>) -> (Vec<u8>
     session.end_input();
     memory.serve(&mut session);
     assert!(session.is_closing(), "the session hangs");
+    // Nobody reads the deletion record of a key that exists again, and one transaction that does both writes none.
+    let unread: Vec<_> =
+        memory.records.keys().filter(|key| key.space == Space::Data).map(Key::deletion).collect();
+    memory.records.retain(|key, _| !unread.contains(key));
     (session.output().into(), memory.records.into_iter().map(|(key, record)| (key, record.value)).collect())
 }

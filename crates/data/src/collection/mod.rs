@@ -107,6 +107,8 @@ impl<V: View> Executor<'_, V> {
                 debug_assert!(error.is_fatal(), "{error:?} came after a change");
                 self.written.insert(key, None);
             }
+            // Nothing replaces nothing, which must not count as a deletion for `WATCH`.
+            Ok(_) if is_blind && header.elements() == 0 && self.stored(key)?.is_none() => {}
             Ok(_) if header.elements() == 0 => {
                 self.written.insert(key, None);
                 self.reschedule(key, deadline_ms, None);
@@ -125,10 +127,11 @@ impl<V: View> Executor<'_, V> {
     /// Whether a guard or a requirement holds. It must be called before any step has run.
     #[inline]
     pub(crate) fn holds_before(&mut self, key: &Key, condition: &Condition) -> Result<bool> {
-        let Condition::Field(test) = condition else {
-            return condition.holds(self.get_before(key)?.as_ref());
+        let (name, condition) = match condition {
+            Condition::Field(test) => &**test,
+            Condition::Unchanged(watched) => return self.is_unchanged(key, *watched),
+            _ => return condition.holds(self.get_before(key)?.as_ref()),
         };
-        let (name, condition) = &**test;
         let value = self.collection_step(key, &CollectionOp::Hash(HashOp::Get(name.clone())))?;
         condition.holds(value.string().map(|value| Value::String(value.clone()).unversioned()).as_ref())
     }

@@ -2,6 +2,7 @@
 
 mod batch;
 
+use crate::deletion;
 use crate::executor::{Executor, look};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{
@@ -53,6 +54,16 @@ impl Applied {
     #[inline]
     fn without_writes(verdict: Verdict, cost: Cost, output_bytes: u64) -> Self {
         Self { verdict, writes: Vec::new(), cost, output_bytes, member_writes: Vec::new() }
+    }
+
+    /// Takes the writes of its steps, and adds the records of its deletions. Those do not count toward the cost limit.
+    fn with_writes(mut self, executor: Executor<impl View>) -> Self {
+        self.writes = executor.written.writes;
+        for (key, record) in deletion::records(&self.writes, executor.timestamp, executor.period) {
+            self.cost += Cost::of(&key, record.as_ref());
+            self.writes.push((key, record));
+        }
+        self
     }
 
     /// Turns the writes of a part that was run into those to make, given the verdicts of all its shards.
@@ -162,8 +173,11 @@ fn replay_one(
     if applied.verdict != *voted {
         let mut executor =
             Executor::new(view, timestamp, window.time(), Budget { allowance_bytes: u64::MAX, ..budget });
-        executor.voted = Some(outputs);
-        applied.writes = executor.run(part).map(|_| executor.written.writes).unwrap_or_default();
+        (executor.voted, executor.period) = (Some(&outputs[..]), window.period);
+        applied.writes.clear();
+        if executor.run(part).is_ok() {
+            applied = applied.with_writes(executor);
+        }
     }
     Some(applied)
 }
@@ -191,7 +205,7 @@ fn execute(
         }
     }
     let mut executor = Executor::new(view, timestamp, window.time(), budget);
-    executor.voted = voted;
+    (executor.voted, executor.period) = (voted, window.period);
     let ran = match part.steps.iter().filter_map(|step| unmet_condition(step, &mut executor)).min() {
         Some(failure @ Rejection::Failed { .. }) if !executor.is_exhausted => {
             Err(executor.run(part).err().map_or(failure, |own| own.min(failure)))
@@ -225,18 +239,18 @@ fn conclude(
     ran: Result<Vec<(u32, Output)>, Rejection>,
     snapshot: Option<Box<Snapshot>>,
     cost: Cost,
-    executor: Executor<impl View>,
+    mut executor: Executor<impl View>,
 ) -> Applied {
     let output_bytes = executor.output_bytes as u64;
     let without_effect = |verdict| Applied::without_writes(verdict, cost, output_bytes);
-    let mut due = executor.due;
+    let mut due = std::mem::take(&mut executor.due);
     if !due.is_empty() {
         due.sort_unstable();
         due.dedup();
         return without_effect(Verdict::Due(due.into()));
     }
     // Even a failure may be caused by a wrong guess.
-    if let Some(guesses) = executor.guess_check.wrong_guesses() {
+    if let Some(guesses) = std::mem::take(&mut executor.guess_check).wrong_guesses() {
         return without_effect(Verdict::WrongGuess(guesses));
     }
     if let Some(snapshot) = snapshot {
@@ -253,7 +267,7 @@ fn conclude(
         {
             without_effect(Verdict::sizes_of(&outputs))
         }
-        Ok(outputs) => Applied { writes: executor.written.writes, ..without_effect(Verdict::Yes(outputs)) },
+        Ok(outputs) => without_effect(Verdict::Yes(outputs)).with_writes(executor),
     }
 }
 

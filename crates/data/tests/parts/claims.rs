@@ -78,7 +78,11 @@ proptest! {
         let mut backward = forward.clone();
         let [x, y] = ops.map(|ops| transaction(ops.into_iter().map(|op| ("a", op))));
         let answers = (forward.run(x.clone()), forward.run(y.clone()));
-        prop_assert_eq!((answers.1, answers.0), (backward.run(y), backward.run(x)));
+        // Each keeps its timestamp.
+        backward.clock += 1;
+        prop_assert_eq!(answers.1, backward.run(y));
+        backward.clock -= 2;
+        prop_assert_eq!(answers.0, backward.run(x));
         prop_assert_eq!(forward.records, backward.records);
     }
 }

@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use skein_data::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
 use skein_data::{
     Answer, Blob, Budget, Condition, Cost, Deadline, Due, ExpiryOp, HashOp, Key, MapStore, Op, Part, Record,
-    Records, Rejection, Step, StepError, Timestamp, Transaction, Verdict, View, apply_alone, certify, replay,
-    run_within,
+    Records, Rejection, Space, Step, StepError, Timestamp, Transaction, Verdict, View, apply_alone, certify,
+    replay, run_within,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -90,10 +90,10 @@ fn a_large_record_is_read_and_written_once_however_many_steps_use_it() {
     assert!(value.len() == MAX_VALUE_BYTES && value.ends_with(&[b'x'; MAX_STEPS]));
 }
 
-/// Names that all land in the first page of the hash `a`, until it has 1,024 pages.
+/// Names that all land in the first page of the hash `a`, until it has 4,096 pages.
 fn colliding_names() -> impl Iterator<Item = Blob> {
     let names = (0..).map(|number: u64| Blob::from(number.to_string()));
-    names.filter(|name| xxh3_64_with_seed(name, xxh3_64(b"a")).is_multiple_of(1_024))
+    names.filter(|name| xxh3_64_with_seed(name, xxh3_64(b"a")).is_multiple_of(4_096))
 }
 
 #[test]
@@ -109,10 +109,14 @@ fn a_small_field_costs_nothing_for_its_large_neighbours() {
 
 #[test]
 fn a_page_cannot_be_made_to_grow_without_end() {
-    let mut database = Database::default();
-    let sets = colliding_names().take(300).map(|name| ("a", HashOp::Set(name, "v".into()).into()));
-    let failure = Rejection::Failed { position: 256, error: StepError::FieldsCollide };
-    assert_eq!(database.run(transaction(sets)), Answer::Rejected(failure));
+    let (mut database, mut names) = (Database::default(), colliding_names());
+    // Each field takes 544 bytes of its page.
+    let field = |name: Blob| HashOp::Set(name.clone(), large(512 - name.len())).into();
+    let mut add = || database.run(transaction([("a", field(names.next().unwrap()))]));
+    let refusal =
+        (0..5_000).map(|_| add()).enumerate().find(|(_, answer)| !matches!(answer, Answer::Committed(_)));
+    let failure = Rejection::Failed { position: 0, error: StepError::FieldsCollide };
+    assert_eq!(refusal, Some((MAX_VALUE_BYTES.div_ceil(544), Answer::Rejected(failure))));
 }
 
 #[test]
@@ -124,7 +128,7 @@ fn expiring_more_than_the_limit_allows_still_makes_progress() {
     for _ in 0..7 {
         database.run_on(1, Due::expire(database.records.due(database.window.now_ms)));
     }
-    assert!(database.records.is_empty());
+    assert!(database.records.keys().all(|key| key.space == Space::Deletion));
 }
 
 #[test]

@@ -8,6 +8,8 @@ mod hashes;
 mod msetnx;
 mod steps;
 mod tokens;
+mod uneven_pages;
+mod watches;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -16,7 +18,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpiryOp, HashOp, Key, MapStore, Op, Part, Record, ShardId, SlotMap,
-    Step, Timestamp, TokenWindow, Transaction, View, apply, certify, replay,
+    Step, Timestamp, TokenWindow, Transaction, View, Watched, apply, certify, replay,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -94,7 +96,7 @@ fn any_op() -> impl Strategy<Value = Op> {
     let value = || select(&["0", "1", "x", "9223372036854775807"]).prop_map(Blob::from);
     let condition = || {
         prop_oneof![
-            select(&[Condition::Exists, Condition::Absent, Condition::Unchanged(None)]),
+            select(&[Condition::Exists, Condition::Absent]),
             value().prop_map(Condition::Equals),
             value().prop_map(Condition::Differs),
             (-2..3_i64).prop_map(Condition::AtLeast),
@@ -103,7 +105,7 @@ fn any_op() -> impl Strategy<Value = Op> {
     };
     prop_oneof![
         4 => select(&[Op::Get, Op::Exists, Op::Length, Op::Version, Op::Delete]),
-        1 => condition().prop_map(Op::Guard),
+        1 => prop_oneof![condition(), Just(Condition::Unchanged(Watched::NEVER_WRITTEN))].prop_map(Op::Guard),
         2 => condition().prop_map(Op::Require),
         3 => value().prop_map(Op::Set),
         1 => (condition(), value()).prop_map(|(condition, value)| Op::SetIf(condition.into(), value)),

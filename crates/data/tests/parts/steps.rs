@@ -53,15 +53,6 @@ fn values_and_outputs_stay_within_their_limits() {
 }
 
 #[test]
-fn a_counter_made_anew_does_not_repeat_its_version() {
-    let mut database = Database::default();
-    database.run(transaction([("a", Op::Add(5))]));
-    let watched = Condition::Unchanged(database.record("a").map(|record| record.version));
-    database.run(transaction([("a", Op::Delete), ("a", Op::Add(7))]));
-    assert_eq!(database.run(transaction([("a", Op::Guard(watched))])), Answer::Rejected(Rejection::Conflict));
-}
-
-#[test]
 fn an_integer_has_one_spelling() {
     for n in [0, 7, -7, i64::MIN, i64::MAX] {
         assert_eq!(parse_integer(n.to_string().as_bytes()), Some(n));

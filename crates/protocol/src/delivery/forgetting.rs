@@ -102,6 +102,8 @@ impl Forgetting {
 
         self.remind_delegates(env);
         let horizons: Vec<_> = self.unlogged.drain(..).map(|issuer| self.horizons[&issuer].clone()).collect();
+        env.cx.count_steps(env.txn_table.open.len());
+        timekeeper.advance_period(env.txn_table.oldest_period());
         let window = timekeeper.window(env.cx);
         // A replica truncates its log only with its next save, so a full disk needs an entry soon.
         let needs_save = env.group.must_stop_growth(env.cx);

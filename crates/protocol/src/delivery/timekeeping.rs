@@ -10,6 +10,10 @@
 //! clock, and otherwise only by an occasional tick. A token's date is the later of its `SENT` and the token clock at
 //! its delivery. The floor is the value that the token clock had `keep_tokens_ms` ago in the shard's time, and tokens
 //! dated below it are forgotten. A sample is never above the date of a token that has yet to commit.
+//!
+//! Deletions are remembered for `WATCH` for some **periods**. A transaction is dated when it is proposed, and may take effect
+//! much later. So a period ends only once it is in the committed log, and all transactions of earlier periods have ended there.
+//! Whatever is delivered after a `WATCH`, by any leader, is then dated at most one period before it.
 
 use std::collections::VecDeque;
 
@@ -29,6 +33,9 @@ const MAX_SENT_AHEAD_MS: u64 = 7 * 24 * 3_600_000;
 
 /// The leader's offset from Unix time changes only by this much or more, so that equal Unix times give equal deadlines.
 const OFFSET_STEP_US: u64 = 2_000;
+
+/// A period ends after the shard's time has passed a multiple of this.
+const PERIOD_MS: u64 = 10_000;
 
 /// Samples of the token clock, as pairs of the shard's time and the token clock, the oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,17 +65,19 @@ pub(super) struct Timekeeper {
     history: TokenHistory,
     /// The blocks with tokens that have yet to commit, each with the earliest of their dates.
     uncommitted: VecDeque<(Index, u64)>,
+    /// When the period is due to end.
+    period_end_ms: u64,
 }
 
 impl Timekeeper {
     pub fn new(logged: TokenWindow, history: TokenHistory) -> Self {
         let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..logged };
-        Self { window, history, uncommitted: VecDeque::new() }
+        Self { window, history, uncommitted: VecDeque::new(), period_end_ms: end_of_period(logged.now_ms) }
     }
 
     /// The times for the next entry.
     pub fn window(&mut self, cx: &Context) -> TokenWindow {
-        let Self { window, history, uncommitted } = self;
+        let Self { window, history, uncommitted, .. } = self;
         let (keep_ms, wall_ms) = (cx.settings.keep_tokens_ms, cx.wall_us / 1_000);
         window.now_ms = window.now_ms.max(time_us(cx) / 1_000);
         let offset_us = time_us(cx) as i64 - cx.wall_us as i64;
@@ -82,6 +91,14 @@ impl Timekeeper {
             window.floor_ms.max(history.record(window.now_ms, sample_ms, keep_ms).min(wall_floor_ms));
         window.wall_floor_ms = wall_floor_ms;
         *window
+    }
+
+    /// Begins the next period, if that is due and safe. `oldest` is the lowest period that has not ended in the committed log.
+    pub fn advance_period(&mut self, oldest: u64) {
+        if self.window.now_ms >= self.period_end_ms && oldest == self.window.period {
+            self.window.period += 1;
+            self.period_end_ms = end_of_period(self.window.now_ms);
+        }
     }
 
     /// The times for a proposal, given its token's `SENT` if it has one.
@@ -106,6 +123,10 @@ impl Timekeeper {
     pub fn on_committed(&mut self, commit: Index) {
         while self.uncommitted.pop_front_if(|(index, _)| *index <= commit).is_some() {}
     }
+}
+
+fn end_of_period(now_ms: u64) -> u64 {
+    (now_ms / PERIOD_MS + 1) * PERIOD_MS
 }
 
 fn time_us(cx: &Context) -> u64 {

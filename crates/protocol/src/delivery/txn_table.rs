@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{ShardId, TokenWindow};
+use skein_data::{ShardId, TokenWindow, deletion_floor};
 
 use super::ended::{Ended, EndedTxns};
 use super::timekeeping::TokenHistory;
@@ -97,7 +97,13 @@ impl TxnTable {
             position: self.position,
             txn_table: postcard::to_io(self, buffer).expect("a txn_table can be encoded").into(),
             token_floor_ms: floors.fold(self.window.floor_ms, u64::min),
+            deletion_floor: deletion_floor(self.oldest_period()),
         }
+    }
+
+    /// No transaction that the table has yet to deliver has a lower [period](TokenWindow::period).
+    pub fn oldest_period(&self) -> u64 {
+        self.open.values().map(|proposed| proposed.window.period).fold(self.window.period, u64::min)
     }
 
     /// The last time logged.

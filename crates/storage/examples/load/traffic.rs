@@ -126,6 +126,6 @@ fn archive_key(number: u64) -> Key {
 }
 
 fn set(key: Key, value: impl Into<Blob>, counter: u64) -> Write {
-    let version = Version { overwritten: Timestamp { counter, shard: 0 }, ..Version::default() };
+    let version = Version { latest: Timestamp { counter, shard: 0 }, ..Version::default() };
     (key, Some(Record { value: Value::String(value.into()), version, deadline_ms: None }))
 }

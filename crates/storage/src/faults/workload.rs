@@ -29,6 +29,7 @@ pub fn checkpoint(index: u64) -> Checkpoint {
         position: position(index),
         txn_table: Default::default(),
         token_floor_ms: index.saturating_sub(TOKEN_BLOCKS),
+        deletion_floor: 0,
     }
 }
 

@@ -31,8 +31,8 @@ pub(super) struct Compaction {
     inputs: Vec<Run>,
     /// Whether no older run lies beneath the inputs, in which a dropped key could show through.
     reaches_bottom: bool,
-    /// Tokens with an earlier deadline are dead.
-    floor_ms: u64,
+    /// In a dated space, records with an earlier date are dead.
+    floor: u64,
     /// Whether it looks for stale entries of the expiry index. That takes a lookup for each entry.
     pub judges_deadlines: bool,
     /// Whether it has found a token, a page or such an entry dead, and whether it has left a key without any row.
@@ -53,7 +53,7 @@ impl Compaction {
             repairs: manifest.repairs,
             reaches_bottom: chosen.end == runs.len(),
             inputs: runs[chosen].to_vec(),
-            floor_ms: manifest.checkpoint.token_floor_ms,
+            floor: manifest.checkpoint.floor(space),
             judges_deadlines: true,
             has_judged: false,
             has_erased: false,
@@ -104,7 +104,7 @@ impl Compaction {
             Ok::<_, Error>(self.owner.as_ref().and_then(|(_, record)| record.clone()))
         };
         Ok(match self.space {
-            Space::Token => encoding::deadline_ms(value) < self.floor_ms,
+            Space::Token | Space::Deletion => encoding::deadline_ms(value) < self.floor,
             Space::Page => value != TOMBSTONE && !Collection::needs_page(name, find)?,
             Space::Deadline if self.judges_deadlines && value != TOMBSTONE => {
                 let (deadline_ms, owner) = Due::in_entry(name);

@@ -10,8 +10,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::Error;
 
 /// Each space has its own runs, because each has its own order, or its own way for records to die.
-pub(super) const SPACES: [Space; 5] =
-    [Space::Data, Space::Token, Space::Page, Space::Deadline, Space::Element];
+pub(super) const SPACES: [Space; 6] =
+    [Space::Data, Space::Token, Space::Page, Space::Deadline, Space::Element, Space::Deletion];
 
 /// The value of a deleted key, in memtables and in tables. No record's encoding is empty.
 pub(super) const TOMBSTONE: &[u8] = &[];
@@ -45,6 +45,7 @@ impl SortPrefix {
             Space::Page => spread(Self::of_key(Collection::in_page_name(name).0), 16),
             Space::Deadline => spread(Self::at_time(Due::in_entry(name).0), Self::BITS_IN_TIME),
             Space::Element => Self::of_key(Key::in_element_name(name).0),
+            Space::Deletion => Self::of_key(Key::in_deletion_name(name)),
             _ => Self::of_key(name),
         }
     }

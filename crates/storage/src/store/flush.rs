@@ -318,7 +318,7 @@ impl Flusher<'_> {
                 let first = runs.iter().position(|run| run.id == ids[0])?;
                 let end = 1 + runs.iter().position(|run| Some(&run.id) == ids.last())?;
                 // Runs that have come since the estimate may have killed more.
-                Some(if space == Space::Token { first } else { 0 }..end)
+                Some(if space.is_dated() { first } else { 0 }..end)
             });
             let (chosen, is_for_garbage) = match wasteful {
                 Some(chosen) if !runs[chosen.clone()].iter().any(|run| self.is_busy(run)) => {

@@ -69,7 +69,7 @@ pub(super) fn estimate(
                         _ if key.prefix < run.first => ((!is_compacting(run)).then_some(at), 0),
                         Some(bytes) => (Some(at), bytes),
                         None if value == TOMBSTONE => {
-                            (Some(if space == Space::Token { at } else { runs.len() - 1 }), 0)
+                            (Some(if space.is_dated() { at } else { runs.len() - 1 }), 0)
                         }
                         None => (rules.is_dead(&key.name, &value, store)?.then_some(at), 0),
                     };
@@ -84,11 +84,11 @@ pub(super) fn estimate(
     let choose = |mut samples: Vec<usize>, tolerance: Tolerance| {
         let allowed = (tolerance.of(bytes) / step_bytes) as usize;
         samples.sort_unstable();
-        // Tokens expire, oldest runs first. Any other row is made obsolete by a newer one, which the compaction must
+        // Dated rows expire, oldest runs first. Any other row is made obsolete by a newer one, which the compaction must
         // include.
-        (samples.len() > allowed).then(|| match space {
-            Space::Token => samples[allowed / 3]..runs.len(),
-            _ => 0..samples[samples.len() - 1 - allowed / 3] + 1,
+        (samples.len() > allowed).then(|| match space.is_dated() {
+            true => samples[allowed / 3]..runs.len(),
+            false => 0..samples[samples.len() - 1 - allowed / 3] + 1,
         })
     };
     let chosen = [choose(dead, Tolerance::ANY), choose(deleted, for_deleted)].into_iter().flatten();

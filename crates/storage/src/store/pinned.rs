@@ -44,7 +44,7 @@ impl Pinned {
         self.manifest.save_first(folder, self.store.file_manager.label.get())
     }
 
-    /// Calls `visit` with all that belongs to these slots, until it breaks: keys, tokens, pages, elements and deadlines. Keys come
+    /// Calls `visit` with all that belongs to these slots, until it breaks: keys, tokens, pages, elements, deadlines and deletions. Keys come
     /// before what they own.
     ///
     /// To import the slots is to [write](super::Writer::write) these records to another store, and to remove them is to

@@ -29,7 +29,7 @@ pub(super) const BACKLOG_LIMIT: usize = 24;
 
 /// Whether the space is mostly read a key at a time. Reading a range costs a search in every run, and no filter helps it.
 pub(super) fn wants_filters(space: Space) -> bool {
-    matches!(space, Space::Data | Space::Token | Space::Page)
+    matches!(space, Space::Data | Space::Token | Space::Page | Space::Deletion)
 }
 
 /// A run is compacted with all newer ones once they are this many times its size. Where filters stand for the newest

@@ -30,7 +30,7 @@ fn flaw(operation: &Operation, answers: &[Answer]) -> Option<&'static str> {
     let verdicts: Vec<_> = answers.iter().copied().filter(|answer| answer.is_verdict()).collect();
     // With nothing watched, only an `OUTCOME` that closed the token explains a null.
     let before_any_outcome = operation.exchanges.iter().take_while(|sent| sent.verb() != "OUTCOME").count();
-    let watches = matches!(operation.intent, Intent::Rewrite { .. });
+    let watches = operation.intent.watches();
     if answers.iter().any(impossible) {
         Some("unexpected reply")
     } else if operation.ending() == Ending::Unknown && !operation.is_bare_script() {

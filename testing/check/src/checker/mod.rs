@@ -9,6 +9,7 @@ mod logs;
 mod queues;
 #[cfg(test)]
 mod tests;
+mod tickets;
 mod violation;
 
 pub use self::violation::Violation;
@@ -17,8 +18,16 @@ pub use lists::elle_history;
 pub use logs::check_log;
 
 pub fn check(operations: &[Operation]) -> Vec<Violation> {
-    [answers::check, lists::check, bookings::check, holds::check, hashes::check, queues::check]
-        .iter()
-        .flat_map(|check| check(operations))
-        .collect()
+    [
+        answers::check,
+        lists::check,
+        bookings::check,
+        holds::check,
+        hashes::check,
+        queues::check,
+        tickets::check,
+    ]
+    .iter()
+    .flat_map(|check| check(operations))
+    .collect()
 }

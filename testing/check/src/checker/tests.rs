@@ -107,6 +107,14 @@ impl HistoryBuilder {
         self.begin(Intent::Book(Booking { departure: 0, seat, wallet: 0, fare, is_script: false }))
     }
 
+    /// Takes the offer that it has read, and its `DEL` finds this many keys.
+    fn take(&mut self, offer: &str, deleted: i64) -> &mut Self {
+        let intent = Intent::Take { ticket: 0 };
+        self.begin(intent.clone()).found(Reply::Text(offer.into()));
+        let block = self.workload.block(0, &intent, offer, 0).unwrap();
+        self.exchange(block, Reply::Array(vec![status("OK"), Reply::Integer(deleted)]))
+    }
+
     fn ledger(&mut self, seats: [&str; 2], [wallet, points, sold]: [&str; 3]) -> &mut Self {
         let all = [&seats[..], &[""; SEATS - 2], &[wallet, "", "", points, sold]].concat();
         self.begin(Intent::Ledger { departure: 0 }).found(values(&all))
@@ -182,6 +190,12 @@ fn a_resend_that_runs_twice_is_caught() {
         .exec(committed(1))
         .read("1,2,4,4,", "3,")
         .is_caught_as("duplicate");
+}
+
+#[test]
+fn a_watch_that_misses_a_ticket_coming_and_going_is_caught() {
+    HistoryBuilder::honest().take("7", 1).take("8", 1).take("7", 1).is_caught_as("ticket taken twice");
+    HistoryBuilder::honest().take("7", 0).is_caught_as("watched key changed");
 }
 
 #[test]

@@ -143,6 +143,11 @@ impl History {
         self.attempts.get(&id).copied()
     }
 
+    /// When the request behind `id` was asked. An expiry counts as asked before all others.
+    pub fn asked(&self, id: TxnId) -> u64 {
+        self.ticket(id).map_or(0, |ticket| self.calls[ticket as usize].asked)
+    }
+
     pub fn last_attempt(&self, ticket: Ticket) -> Option<TxnId> {
         self.last_attempts.get(&ticket).copied()
     }

@@ -5,7 +5,7 @@
 
 use skein_data::script::Expected;
 use skein_data::{Answer, Deadline, ExpiryOp, Key, Map, Op, Output, ShardId, SlotMap, Space};
-use skein_data::{Transaction, Version, Write};
+use skein_data::{Transaction, Version, Watched, Write};
 use skein_protocol::{Delivery, Ticket};
 
 use super::{CheckResult, Invariant, ensure};
@@ -90,7 +90,7 @@ impl Lifetimes {
             // A token may repeat an old answer.
             Answer::Committed(outputs) if asked.token.is_none() => {
                 for (position, output) in outputs {
-                    let Output::Version(Some(version)) = output else { continue };
+                    let Output::Version(Watched::Present(version)) = output else { continue };
                     let step = asked.steps.iter().find(|step| step.position == *position);
                     seen.push((&step.expect("an output names its step").key, version));
                 }

@@ -14,6 +14,7 @@ mod scripts;
 pub(crate) mod serializability;
 pub(crate) mod tokens;
 pub(crate) mod verdicts;
+pub(crate) mod watches;
 
 use skein_data::{Answer, Transaction};
 use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket, TxnId};
@@ -27,6 +28,7 @@ use self::order::Order;
 use self::replication::Replication;
 use self::tokens::Tokens;
 use self::verdicts::Verdicts;
+use self::watches::Watches;
 
 /// A property that every run must have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +48,8 @@ pub enum Invariant {
     /// The clients' history is that of a single node that ran each request at some instant between its submission and its
     /// reply.
     StrictSerializability,
+    /// A guarded transaction does not commit if its key has been written since the `WATCH`.
+    Watches,
     /// A token runs at most once, always gets the same answer, and does not expire early.
     Tokens,
     /// A key with a lifetime does not end early, is not seen late, and leaves nothing behind.
@@ -107,6 +111,7 @@ pub(crate) struct Checkers {
     pub replication: Replication,
     pub tokens: Tokens,
     pub verdicts: Verdicts,
+    pub watches: Watches,
 }
 
 impl Checkers {
@@ -121,6 +126,7 @@ impl Checkers {
             replication: Replication::new(settings.slots.shards()),
             tokens: Tokens::new(settings.keep_tokens_ms),
             verdicts: Verdicts::new(settings),
+            watches: Watches::default(),
         }
     }
 
@@ -177,7 +183,9 @@ impl Checkers {
                 self.agreement.on_read_answered(id)?;
             }
         }
-        self.history.on_reply(ticket, reply)
+        self.history.on_reply(ticket, reply)?;
+        self.watches.on_answered(&self.history.calls[ticket as usize]);
+        Ok(())
     }
 
     pub fn on_event(&mut self, node: NodeId, event: &Event) -> CheckResult {
@@ -241,16 +249,17 @@ impl Checkers {
         }
     }
 
-    /// `node` applies a delivery to a store that reflects `earlier` others.
+    /// `node` applies a delivery to a store that reflects `earlier` others. Returns whether it is the first to do so.
     pub fn on_applied(
         &mut self,
         node: NodeId,
         earlier: usize,
         delivery: &Delivery,
         true_wall_us: u64,
-    ) -> CheckResult {
+    ) -> CheckResult<bool> {
         self.on_outcome(node, delivery.id, &Outcome::Decided(delivery.decision.clone()))?;
-        if self.replication.on_applied(node, earlier, delivery.id)? {
+        let is_first = self.replication.on_applied(node, earlier, delivery.id)?;
+        if is_first {
             self.history.on_applied(delivery);
             self.order.on_delivery(node.shard, delivery)?;
             self.lifetimes.on_delivery(
@@ -260,6 +269,6 @@ impl Checkers {
                 true_wall_us,
             )?;
         }
-        Ok(())
+        Ok(is_first)
     }
 }

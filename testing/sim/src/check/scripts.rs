@@ -18,14 +18,18 @@ use skein_data::{Transaction, Value, Verdict, Version, Write};
 use skein_lua::{Budget, Failure, Host, Invocation, Stop};
 
 use super::history::Call;
-use super::procedures;
+use super::{hidden, procedures};
 
 /// What a request writes in `state`, if it gets its client's answer there. If all its shards have applied it, `applied` has
 /// the steps from their logs, and those must leave the same data.
 pub(super) fn writes(call: &Call, applied: Option<&[Step]>, state: &Records) -> Option<Vec<Write>> {
     let timestamp = call.decided.map(|decided| decided.timestamp).unwrap_or_default();
     let Transaction { steps, token } = &call.transaction;
-    let is_told = |answer: &Answer| call.reply.as_ref().is_none_or(|reply| reply.as_ref() == Ok(answer));
+    let is_told = |answer: &Answer| {
+        call.reply
+            .as_ref()
+            .is_none_or(|reply| reply.as_ref().is_ok_and(|told| hidden::is_same_answer(told, answer)))
+    };
     let token_alone = Part::from(Transaction { steps: Vec::new(), token: token.clone() });
     let (answer, after) = match skein_data::certify(&token_alone, TokenWindow::default(), state) {
         Verdict::DecidedByToken(answer) => return is_told(&answer).then(Vec::new),

@@ -122,7 +122,7 @@ impl<'a> Candidate<'a> {
         let verdict = self.shards.and_then(|shards| shards.if_too_expensive(transaction, state));
         let verdict =
             verdict.unwrap_or_else(|| vec![skein_data::certify(whole, TokenWindow::default(), state)]);
-        answer.is_none_or(|answer| *answer == Answer::of(&verdict)).then_some(verdict)
+        answer.is_none_or(|answer| hidden::is_same_answer(answer, &Answer::of(&verdict))).then_some(verdict)
     }
 
     /// What it writes in `state`, if it fits.

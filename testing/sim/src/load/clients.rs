@@ -303,7 +303,8 @@ impl Clients {
                 [(_, Output::String(text)), (_, Output::Version(version))] => {
                     (String::from_utf8_lossy(text).parse().expect("an account holds a number"), *version)
                 }
-                _ => (0, None),
+                [_, (_, Output::Version(version))] => (0, *version),
+                _ => unreachable!("a read outputs a value and a version for each account"),
             };
             if self.workload.balance + value + change < 0 {
                 return None;

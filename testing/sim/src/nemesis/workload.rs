@@ -1,7 +1,7 @@
 //! What the clients ask for. The keys are few, so that nearly everything conflicts.
 
 use skein_data::{
-    Answer, Blob, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Version,
+    Answer, Blob, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Watched,
 };
 use skein_data::{Cost, Deadline, ExpireIf, ExpiryOp, HashOp, MsetnxOp, Walk};
 use skein_protocol::{NodeId, Settings};
@@ -52,6 +52,8 @@ enum_with_all! {
         ReadElements,
         /// A procedure or a script that takes elements from one collection to another.
         Transfer,
+        /// Creates a key or deletes it, so that watches often find it missing.
+        Toggle,
     }
 }
 
@@ -354,8 +356,9 @@ impl Workload {
         let bound = Op::Require(rng.pick(&[Condition::AtLeast, Condition::AtMost])(near_base));
         match (kind, rng.up_to(5)) {
             (Kind::Read | Kind::ReadSeveral, _) => vec![Op::Get, Op::Version],
-            (Kind::Write, 0) => vec![Op::Delete],
-            (Kind::Write, _) => vec![Op::Set(value)],
+            (Kind::Write, 0) | (Kind::Toggle, 0..=2) => vec![Op::Delete],
+            (Kind::Toggle, _) if counts => vec![Op::Add(1)],
+            (Kind::Write | Kind::Toggle, _) => vec![Op::Set(value)],
             (Kind::Append, _) => vec![Op::Append(value)],
             (Kind::Guarded, roll) => {
                 let guard = Op::Guard(Condition::Unchanged(seen_version(key, calls, rng)));
@@ -417,6 +420,7 @@ fn draw_mix(rng: &mut Rng) -> Vec<Kind> {
         7 => &[Script, Script, ReadScript, Count, Append, Resend],
         8 => &[Script, Script, ReadScript, Limit, Fields],
         9 => &[Batch, Batch, Count, Resend],
+        10 => &[Toggle, Toggle, Read, Guarded],
         21 => &[Elements, Elements, ReadElements],
         22 => &[Elements, Transfer, Transfer, ReadElements, Resend],
         _ => return rng.mix(&Kind::ALL[..PLAIN_KINDS]),
@@ -474,7 +478,7 @@ fn again(mut request: Transaction, kind: Kind, rng: &mut Rng) -> Transaction {
 }
 
 /// A version of `key` that some client has read, most likely the latest.
-fn seen_version(key: &Key, calls: &[Call], rng: &mut Rng) -> Option<Version> {
+fn seen_version(key: &Key, calls: &[Call], rng: &mut Rng) -> Watched {
     let mut seen = calls.iter().rev().filter(|call| call.is_from_client()).filter_map(|call| {
         let Some(Ok(Answer::Committed(outputs))) = &call.reply else { return None };
         outputs.iter().find_map(|(position, output)| match output {
@@ -484,5 +488,5 @@ fn seen_version(key: &Key, calls: &[Call], rng: &mut Rng) -> Option<Version> {
             _ => None,
         })
     });
-    seen.nth(rng.pick(&[0, 0, 0, 1])).flatten()
+    seen.nth(rng.pick(&[0, 0, 0, 1])).unwrap_or(Watched::NEVER_WRITTEN)
 }

@@ -1,6 +1,6 @@
 //! Carries out a replica's effects as a server would, and models the disk work that they start.
 
-use skein_data::MapStore;
+use skein_data::{MapStore, Space};
 use skein_protocol::{Checkpoint, Delivery, Effect, Event, Index, NodeId, Save};
 
 use super::machine::{Process, StoreJob};
@@ -156,9 +156,14 @@ impl World {
         let (number, true_wall_us) = (self.number(node), self.true_wall_us());
         let Some(process) = &mut self.machines[number].process else { return Ok(()) };
         for delivery in deliveries {
-            self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
+            let is_first =
+                self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
             let writes = self.checkers.verdicts.apply(node, delivery, &process.store.data)?;
             self.checkers.lifetimes.on_stored(&writes);
+            if is_first {
+                let asked = self.checkers.history.asked(delivery.id);
+                self.checkers.watches.on_delivery(delivery, asked, &writes, &process.store.data)?;
+            }
             process.store.write(writes);
         }
         process.applied = index;
@@ -168,7 +173,8 @@ impl World {
 
     /// Drops what a store may drop at a checkpoint, and returns what is left.
     pub(super) fn checkpoint_model(&mut self, node: NodeId, checkpoint: &Checkpoint) -> StoreImage {
-        if self.process(node).store.drop_old_tokens(checkpoint) {
+        self.process(node).store.drop_old(Space::Deletion, checkpoint);
+        if self.process(node).store.drop_old(Space::Token, checkpoint) {
             self.coverage.observe(Observation::TokenDropped);
         }
         if self.process(node).store.data.drop_orphans() {

@@ -1,7 +1,9 @@
 //! A readable trace of a run. It costs nothing unless it is turned on.
 
 use skein_data::script::Expected;
-use skein_data::{Answer, Condition, Deadline, ExpiryOp, Op, Output, Step, TokenUse, Transaction, Verdict};
+use skein_data::{
+    Answer, Condition, Deadline, ExpiryOp, Op, Output, Step, TokenUse, Transaction, Verdict, Watched,
+};
 use skein_protocol::{
     Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message, PeerState, Promise,
 };
@@ -153,10 +155,12 @@ pub(super) fn reply(ticket: Ticket, reply: &Result<Answer, Refusal>) -> String {
 
 fn outputs(outputs: &[(u32, Output)]) -> String {
     let told = list(outputs, |(_, output)| match output {
-        Output::Nil | Output::Version(None) => "nil".into(),
+        Output::Nil | Output::Version(Watched::Missing { .. }) => "nil".into(),
         Output::Integer(n) => n.to_string(),
         Output::String(value) => format!("\"{}\"", value.escape_ascii()),
-        Output::Version(Some(version)) => format!("version {:?}+{}", version.overwritten, version.adds),
+        Output::Version(Watched::Present(version)) => {
+            format!("version {:?}+{}", version.latest, version.adds)
+        }
         other => format!("{other:?}"),
     });
     if outputs.is_empty() { told } else { format!(" [{told}]") }

@@ -100,6 +100,7 @@ impl TestCluster {
                 let deadline = Some(if how == "for" { Deadline::In } else { Deadline::At }(ms.parse()?));
                 (name, ExpiryOp::Set { value: value.into(), condition: None, deadline }.into())
             }
+            ["watch", name] => (name, Op::Version),
             ["delete", name] => (name, Op::Delete),
             ["flush"] => return Ok(Step { position, key: Key::all(), op: Op::Flush }),
             ["append", name, value] => (name, Op::Append(value.to_owned().into())),
@@ -119,7 +120,7 @@ impl TestCluster {
         Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
     }
 
-    fn key(&self, name: &str) -> TestResult<Key> {
+    pub fn key(&self, name: &str) -> TestResult<Key> {
         let shard: u16 = name[name.len() - 1..].parse()?;
         let mut names = ('a'..='z').map(|tag| format!("{name}{{{tag}}}"));
         let name = names.find(|name| self.slots.shard_of(name.as_bytes()) == shard).ok_or("no such shard")?;

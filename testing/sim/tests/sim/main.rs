@@ -38,3 +38,4 @@ mod tolerance;
 mod unchecked;
 mod unsafe_recovery;
 mod verdicts;
+mod watches;

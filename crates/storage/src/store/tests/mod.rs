@@ -109,7 +109,12 @@ impl Rig {
     fn checkpoint(&mut self, token_floor_ms: u64) {
         let index = self.history.len() as u64;
         let position = Position { index, ..Position::default() };
-        let checkpoint = Checkpoint { position, txn_table: index.to_string().into(), token_floor_ms };
+        let checkpoint = Checkpoint {
+            position,
+            txn_table: index.to_string().into(),
+            token_floor_ms,
+            deletion_floor: token_floor_ms / 10,
+        };
         self.history.push((checkpoint.clone(), self.model.clone()));
         self.writer.checkpoint(checkpoint);
     }

@@ -60,6 +60,7 @@ fn slots_move_to_another_store_with_all_that_they_own() {
         source.write(Key::element(name.as_bytes(), b"element"), Some(record(1, 9)));
         let owner = source.model[&Key::data(name.clone())].clone();
         source.write(Key::data(name.clone()), Some(Record { deadline_ms: Some(7), ..owner }));
+        source.write(Key::data(name.clone()).deletion(), Some(record(1, 0)));
         source.write(Due { deadline_ms: 7, name: name.into() }.entry(), Some(record(0, 0)));
     }
     source.fill(1);
@@ -68,6 +69,7 @@ fn slots_move_to_another_store_with_all_that_they_own() {
         let name = match key.space {
             Space::Deadline => Due::in_entry(&key.name).1,
             Space::Element => Key::in_element_name(&key.name).0,
+            Space::Deletion => Key::in_deletion_name(&key.name),
             _ => &key.name,
         };
         slots.contains(&slot_of(name))

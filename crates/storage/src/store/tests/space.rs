@@ -92,3 +92,22 @@ fn values_that_compress_take_less_room_and_still_count_as_large() {
     assert_eq!(rig.reader.get_if_small(&key(1)).unwrap(), Err(Skipped::Large));
     rig.check();
 }
+
+#[test]
+fn deletion_records_go_once_they_are_below_the_floor() {
+    let mut rig = Rig::new(0);
+    let key = |number: u64| Key::data(format!("{number}")).deletion();
+    let period = |number| if number < 900 { 4 } else { 5 };
+    rig.writer.write(
+        (0..1_000)
+            .map(|number| (key(number), Some(record(period(number), 100 + number as usize % 9))))
+            .collect(),
+    );
+    rig.checkpoint(0);
+    rig.settle();
+    rig.writer.write(vec![(key(1_000), Some(record(5, 0)))]);
+    // The rig's floor for deletions is a tenth of this.
+    rig.checkpoint(50);
+    eventually("a compaction", || (0..900).all(|number| rig.reader.get(&key(number)).unwrap().is_none()));
+    assert!((900..=1_000).all(|number| rig.reader.get(&key(number)).unwrap().is_some()));
+}

@@ -1,0 +1,73 @@
+//! Watches on missing keys, through restarts and for longer than deletions are remembered.
+
+use skein_data::{Answer, Condition, Op, Output, Rejection, Step, StepError, Transaction};
+
+use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+
+const SECOND_US: u64 = 1_000_000;
+const CONFLICT: Answer = Answer::Rejected(Rejection::Conflict);
+const TOO_OLD: Answer = Answer::Rejected(Rejection::Failed { position: 0, error: StepError::WatchTooOld });
+
+impl TestCluster {
+    /// Returns a transaction that has only the guard.
+    fn watch(&mut self, name: &str) -> TestResult<Transaction> {
+        let ticket = self.ask("s0b", &format!("watch {name}"))?;
+        self.run(SECOND_US / 10)?;
+        let Some(Ok(Answer::Committed(outputs))) = self.world.reply(ticket) else { Err("no answer")? };
+        let [(_, Output::Version(watched))] = outputs[..] else { Err("no version")? };
+        let guard = Step { position: 0, key: self.key(name)?, op: Op::Guard(Condition::Unchanged(watched)) };
+        Ok(Transaction { steps: vec![guard], token: None })
+    }
+
+    fn expect_guard(&mut self, guard: &Transaction, expected: Answer) -> TestResult {
+        let ticket = self.world.submit(node("s0b")?, guard.clone()).ok_or("it is down")?;
+        self.run(SECOND_US / 10)?;
+        ensure(self.world.reply(ticket) == Some(&Ok(expected)), self.world.reply(ticket))
+    }
+
+    fn keep_busy(&mut self, seconds: u64) -> TestResult {
+        (0..seconds / 2).try_for_each(|_| {
+            self.ask("s0b", "set other0 1, delete other0")?;
+            self.lines.clear();
+            self.run(2 * SECOND_US)
+        })
+    }
+}
+
+#[test]
+fn a_deletion_is_remembered_through_restarts_for_five_minutes_and_then_the_watch_fails() -> TestResult {
+    let mut settings = settings(1);
+    settings.limits.checkpoint_bytes = 1_000;
+    let mut cluster = TestCluster::new(settings)?;
+    let (visited, untouched) = (cluster.watch("x0")?, cluster.watch("y0")?);
+    for text in ["set x0 1", "delete x0"] {
+        cluster.ask("s0a", text)?;
+        cluster.keep_busy(10)?;
+    }
+    cluster.world.nodes().for_each(|node| cluster.world.crash(node, 0));
+    cluster.world.nodes().for_each(|node| cluster.world.start(node));
+    cluster.keep_busy(280)?;
+    cluster.expect_guard(&visited, CONFLICT)?;
+    cluster.expect_guard(&untouched, Answer::Committed(Vec::new()))?;
+
+    cluster.keep_busy(70)?;
+    cluster.expect_guard(&visited, TOO_OLD)?;
+    let fresh = cluster.watch("x0")?;
+    cluster.expect_guard(&fresh, Answer::Committed(Vec::new()))
+}
+
+/// The deletion is dated by its proposal. If periods went on meanwhile, it would be forgotten as soon as it was made.
+#[test]
+fn a_deletion_that_was_long_in_doubt_is_remembered() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    let guard = cluster.watch("x0")?;
+    let followers = [node("s1b")?, node("s1c")?];
+    followers.iter().for_each(|&follower| cluster.world.pause(follower, 360 * SECOND_US));
+    let ticket = cluster.ask("s0a", "set x0 1, delete x0, set z1 1")?;
+    cluster.keep_busy(370)?;
+    ensure(
+        matches!(cluster.world.reply(ticket), Some(Ok(Answer::Committed(_)))),
+        cluster.world.reply(ticket),
+    )?;
+    cluster.expect_guard(&guard, CONFLICT)
+}
