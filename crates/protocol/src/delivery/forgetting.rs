@@ -58,7 +58,9 @@ impl Forgetting {
 
     pub fn on_release(&mut self, horizon: Horizon) {
         let issuer = horizon.next.issuer();
-        if self.horizons.get(&issuer).is_none_or(|old| horizon.is_after(old)) {
+        let old = self.horizons.get(&issuer);
+        let horizon = old.map(|old| old.union(&horizon)).unwrap_or(horizon);
+        if old != Some(&horizon) {
             self.horizons.insert(issuer, horizon);
             if !self.unlogged.contains(&issuer) {
                 self.unlogged.push(issuer);

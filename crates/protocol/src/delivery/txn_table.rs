@@ -186,9 +186,8 @@ impl TxnTable {
 
     fn forget(&mut self, horizons: Vec<Horizon>, ended_everywhere: &[TxnId]) {
         for horizon in horizons {
-            if self.horizons.get(&horizon.next.issuer()).is_none_or(|old| horizon.is_after(old)) {
-                self.horizons.insert(horizon.next.issuer(), horizon);
-            }
+            let kept = self.horizons.entry(horizon.next.issuer());
+            kept.and_modify(|old| *old = old.union(&horizon)).or_insert(horizon);
         }
         for id in ended_everywhere {
             if let Some(ended) = self.ended.get_mut(*id) {

@@ -66,8 +66,30 @@ impl Horizon {
         id < self.next && !awaited
     }
 
-    /// Whether the delegate sent this after `other`. A later horizon covers all that an earlier one does.
-    pub(crate) fn is_after(&self, other: &Self) -> bool {
-        (self.next, other.awaited.len()) > (other.next, self.awaited.len())
+    /// The horizon that covers what either does. A lower one can still add to a higher one, if a later process sends it for
+    /// what a former one awaited.
+    pub(crate) fn union(&self, other: &Self) -> Self {
+        let (low, high) = if self.next < other.next { (self, other) } else { (other, self) };
+        let mut awaited = high.awaited.clone();
+        awaited.retain(|&sequence| !low.covers(TxnId { sequence, ..high.next }));
+        Self { next: high.next, awaited }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+
+    #[test]
+    fn a_lower_horizon_releases_what_a_higher_one_awaits() {
+        let delegate = NodeId { shard: 0, replica: 0 };
+        let id = |sequence| TxnId { delegate, origin: OriginTag::default(), incarnation: 1, sequence };
+        let (high, low) =
+            (Horizon { next: id(9), awaited: vec![5, 7] }, Horizon { next: id(6), awaited: vec![] });
+        assert_eq!(
+            [high.union(&low), low.union(&high)],
+            [(); 2].map(|()| Horizon { next: id(9), awaited: vec![7] })
+        );
     }
 }
