@@ -142,11 +142,6 @@ mod tests {
     fn a_fast_crystal_is_corrected_also_after_a_slew() {
         assert_eq!(count_after(&[1_083_333, 999_900, 999_900]), 2_999_800);
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
 
     #[test]
     fn reserved_times_do_not_repeat_and_follow_a_clock_that_is_set_back() {
