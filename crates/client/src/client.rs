@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use skein_data::limits::MAX_TRANSACTION_BYTES;
 use skein_data::{ShardId, slot_of};
 use smallvec::SmallVec;
 
@@ -20,6 +21,9 @@ pub const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_millis(800);
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(4);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(256);
+
+/// Far more than a node takes, yet less than what makes it close the connection.
+const MAX_REQUEST_BYTES: usize = 8 * MAX_TRANSACTION_BYTES;
 
 /// A handle on a cluster. Clones share their connections: one to each shard that has been used.
 ///
@@ -108,8 +112,11 @@ impl Client {
 
     /// Runs a command that changes nothing, and so may be sent twice without a token.
     pub async fn read(&self, command: Command) -> Result<Reply, Error> {
+        if let Some(flaw) = command.flaw(false) {
+            return Err(Error::Rejected(flaw.into()));
+        }
         let shards = self.shards_of(command.key_slots.slots.iter().copied());
-        match self.request(|encoding, output| command.encode(encoding, output), false, shards).await {
+        match self.request(|encoding, output| command.encode(encoding, output), None, shards).await {
             error @ Reply::Error(_) => Err(Error::of(error)),
             reply => Ok(reply),
         }
@@ -134,16 +141,21 @@ impl Client {
     }
 
     /// Runs `transaction` unless `token` has been used, in which case it gives the first use's outcome.
+    ///
+    /// It gives [`Error::Refused`] only if no other call can have applied the token.
     pub async fn commit_as(&self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
+        if let Some(flaw) = transaction.flaw {
+            return Err(Error::Rejected(flaw.into()));
+        }
         let encode = |encoding, output: &mut _| transaction.encode(token, encoding, output);
         let slots = transaction.key_slots.slots.iter().copied().chain([slot_of(token.name())]);
-        Outcome::of(self.request(encode, true, self.shards_of(slots)).await)
+        Outcome::of(self.request(encode, Some(token), self.shards_of(slots)).await)
     }
 
     /// Whether the transaction under `token` committed. If it has not, it now never will.
     pub async fn settle(&self, token: &Token) -> Result<bool, Error> {
         let encode = |_, output: &mut _| token.encode(b"OUTCOME", output);
-        match self.request(encode, false, self.shards_of([slot_of(token.name())])).await {
+        match self.request(encode, None, self.shards_of([slot_of(token.name())])).await {
             Reply::Status(status) if status == "COMMITTED" => Ok(true),
             Reply::Status(status) if status == "ABORTED" => Ok(false),
             other => Err(Error::of(other)),
@@ -168,11 +180,12 @@ impl Client {
         shards
     }
 
-    /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused.
+    /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused. One that writes has a
+    /// `token`.
     async fn request(
         &self,
         encode: impl Fn(ScriptEncoding, &mut Vec<u8>),
-        writes: bool,
+        token: Option<&Token>,
         shards: SmallVec<[ShardId; 8]>,
     ) -> Reply {
         let encode = |encoding| {
@@ -181,6 +194,10 @@ impl Client {
             Bytes::from(output)
         };
         let (mut encoding, mut encoded) = (ScriptEncoding::Digest, encode(ScriptEncoding::Digest));
+        if encoded.len() > MAX_REQUEST_BYTES {
+            return Reply::Error("ERR the request is too large".into());
+        }
+        let writes = token.inspect(|token| token.begin_call()).is_some();
         let spawn =
             || Route::spawn(self.map().replicas(shards[0]).clone(), self.map().credentials().cloned());
         let route = self.shard(shards[0]).route.get_or_init(spawn);
@@ -201,7 +218,8 @@ impl Client {
                 return response.reply;
             }
             let pause = backoff.mul_f32(0.5 + fastrand::f32() / 2.0);
-            if !(in_doubt || Instant::now() + pause < deadline && RetryBudget::spend(budgets())) {
+            let goes_on = in_doubt || Instant::now() + pause < deadline && RetryBudget::spend(budgets());
+            if !goes_on && token.is_none_or(Token::end_sole_call) {
                 return response.reply;
             }
             tokio::time::sleep(pause).await;

@@ -1,10 +1,14 @@
 //! Commands, and the slots of their keys.
 
+use skein_data::limits::MAX_STEPS;
 use skein_data::slot_of;
 use smallvec::SmallVec;
 
 use crate::encode::{put_length, put_word};
 use crate::script::{Script, ScriptEncoding};
+
+/// The most words that a node takes in a command.
+const MAX_WORDS: usize = 3 * MAX_STEPS + 1;
 
 /// One command. The client knows no command's grammar: you tell it which arguments are keys.
 ///
@@ -63,6 +67,21 @@ impl Command {
             self.encoded = [script.head(ScriptEncoding::Source), &self.encoded].concat();
         }
         self
+    }
+
+    /// Why a [`Client`](crate::Client) must not send it. It could make the node close or misread the connection that all
+    /// requests share, and would be sent again on the next one.
+    pub(crate) fn flaw(&self, is_in_block: bool) -> Option<&'static str> {
+        let name = self.encoded.split(|&byte| byte == b'\n').nth(1).filter(|_| self.script.is_none());
+        let is =
+            |other: &str| name.is_some_and(|it| it.trim_ascii_end().eq_ignore_ascii_case(other.as_bytes()));
+        if self.words > MAX_WORDS {
+            Some("ERR the command has too many words")
+        } else if ["MULTI", "EXEC", "DISCARD", "ONCE", "ASYNC", "POST", "Host:"].into_iter().any(is) {
+            Some("ERR this command cannot be sent on a shared connection")
+        } else {
+            (!is_in_block && is("REQUIRE")).then_some("ERR REQUIRE can only be a step of a transaction")
+        }
     }
 
     pub(crate) fn encode(&self, encoding: ScriptEncoding, output: &mut Vec<u8>) {

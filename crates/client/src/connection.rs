@@ -70,12 +70,17 @@ impl Connection {
     /// Sends `transaction` once, guarded by whatever this connection watches.
     ///
     /// After an error that [`is_no_script`](Error::is_no_script), send it [`with_sources`](Transaction::with_sources).
-    /// That is left to you, because the failed `EXEC` has ended any `WATCH`.
+    /// After that or [`Error::Refused`], the watches still guard the same transaction. A refusal speaks only of this attempt.
     pub async fn commit(&mut self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
         let mut output = Vec::new();
         transaction.encode(token, ScriptEncoding::Digest, &mut output);
+        token.begin_call();
         // Whatever is wrong with a queued command, `EXEC` says so too.
-        Outcome::of(self.exchange(&output, transaction.replies(), |_, later| later).await?)
+        let reply = self.exchange(&output, transaction.replies(), |_, later| later).await?;
+        if reply.is_refusal() || reply.is_no_script() {
+            token.end_sole_call();
+        }
+        Outcome::of(reply)
     }
 
     pub(crate) fn into_stream(self) -> Stream {

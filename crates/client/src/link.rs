@@ -26,6 +26,8 @@ const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// A link on which nothing at all arrives for this long after a check is given up.
 const DEAD_AFTER: Duration = Duration::from_secs(2);
+/// A check waits behind the requests before it, so it gets this much longer for each of their bytes.
+const UPLOAD_PER_BYTE: Duration = Duration::from_micros(10);
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -38,6 +40,9 @@ pub(crate) struct Link {
     output: BytesMut,
     checked_at: Instant,
     check_unanswered: bool,
+    /// The bytes of the requests between the last two checks, and after the last one.
+    bytes_before_check: u32,
+    bytes_after_check: u32,
     heard_at: Instant,
 }
 
@@ -51,6 +56,8 @@ impl Link {
             output: BytesMut::new(),
             checked_at: now,
             check_unanswered: false,
+            bytes_before_check: 0,
+            bytes_after_check: 0,
             heard_at: now,
         }
     }
@@ -63,6 +70,7 @@ impl Link {
     pub fn queue(&mut self, id: u64, request: &[u8]) {
         put_command(&mut self.output, &[b"ASYNC", itoa::Buffer::new().format(id).as_bytes()]);
         self.output.extend_from_slice(request);
+        self.bytes_after_check = self.bytes_after_check.saturating_add(request.len() as u32);
     }
 
     /// Writes and reads what is possible, and waits if nothing is. Safe to cancel.
@@ -113,7 +121,8 @@ impl Link {
     /// Sends a health check if one is due. Returns false if the link seems dead.
     pub fn check(&mut self, now: Instant) -> bool {
         self.ask_if_due(now);
-        !self.check_unanswered || now < self.heard_at.max(self.checked_at) + DEAD_AFTER
+        let patience = DEAD_AFTER + UPLOAD_PER_BYTE * self.bytes_before_check;
+        !self.check_unanswered || now < self.heard_at.max(self.checked_at) + patience
     }
 
     /// Before requests, so that a link which has lain idle is checked as soon as it is used.
@@ -121,10 +130,32 @@ impl Link {
         if !self.check_unanswered && now >= self.checked_at + CHECK_EVERY {
             put_command(&mut self.output, &[b"INFO"]);
             (self.checked_at, self.check_unanswered) = (now, true);
+            self.bytes_before_check = std::mem::take(&mut self.bytes_after_check);
         }
     }
 }
 
 fn moved(bytes: io::Result<usize>) -> io::Result<()> {
     if bytes? == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Connection;
+
+    #[tokio::test]
+    async fn a_check_behind_a_large_request_gets_time_for_its_upload() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        for (request_bytes, alive_s) in [(100, 1), (7 << 20, 60)] {
+            let status = NodeStatus::of(&Reply::String("skein_role:leader\nskein_ballot:1".into())).unwrap();
+            let start = Instant::now();
+            let mut link =
+                Link::new(Found { connection: Connection::open(&address).await.unwrap(), status }, start);
+            link.queue(0, &vec![0; request_bytes]);
+            let mut is_alive = |seconds| link.check(start + CHECK_EVERY + Duration::from_secs(seconds));
+            assert_eq!([0, alive_s, 3 * alive_s].map(&mut is_alive), [true, true, false]);
+        }
+    }
 }

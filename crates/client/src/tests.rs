@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -82,6 +83,57 @@ async fn a_write_in_doubt_is_never_called_refused() {
     // The link is made first, or the zero timeout could refuse the write before it is ever sent.
     client.read(Command::new("PING")).await.unwrap();
     assert_eq!(count(&client.with_retry_timeout(Duration::ZERO), "n").await.unwrap(), Reply::Integer(1));
+}
+
+#[tokio::test]
+async fn a_token_that_an_earlier_call_may_have_applied_is_never_called_refused() {
+    for is_restored in [false, true] {
+        let (mut attempts, applied) = (0, Arc::new(Notify::new()));
+        let notify = applied.clone();
+        let cluster = FakeCluster::start(1, move |node, store, transaction| {
+            attempts += 1;
+            match attempts {
+                1 => (store.run(&transaction), notify.notify_one(), Response::Withhold).2,
+                2..5 => Response::Refuse,
+                _ => correct(node, store, transaction),
+            }
+        });
+        let cluster = cluster.unwrap();
+        let client = connect(&cluster).await;
+        let (add, token) = (Transaction::new().add("n", 1), Token::new("order"));
+        let copy = if is_restored { Token::restore(token.name(), token.sent_ms()) } else { token.clone() };
+        tokio::select! {
+            ended = client.commit_as(&add, &token) => panic!("{ended:?}"),
+            () = applied.notified() => {}
+        }
+        let again = client.with_retry_timeout(Duration::ZERO).commit_as(&add, &copy).await;
+        assert_eq!(again.unwrap(), Outcome::Committed(vec![Reply::Ok]));
+    }
+}
+
+#[tokio::test]
+async fn a_token_that_has_only_been_refused_can_be_refused_again() {
+    let cluster = FakeCluster::start(1, |_, _, _| Response::Refuse).unwrap();
+    let client = connect(&cluster).await.with_retry_timeout(Duration::ZERO);
+    let (add, token) = (Transaction::new().add("n", 1), Token::new("order"));
+    for _ in 0..3 {
+        let ended = timeout(Duration::from_secs(30), client.commit_as(&add, &token)).await;
+        assert!(matches!(ended, Ok(Err(Error::Refused(_)))), "{ended:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_command_that_would_break_every_link_is_rejected_unsent() {
+    let cluster = FakeCluster::start(1, correct).unwrap();
+    let client = connect(&cluster).await;
+    let long = (0..1_100_000).fold(Command::new("SADD").key("set"), Command::integer);
+    for command in [long, Command::new("multi"), Command::new("ASYNC").integer(1), Command::new("POST")] {
+        let both = async { [client.read(command.clone()).await, client.write(command).await] };
+        let both = timeout(Duration::from_secs(30), both).await.unwrap();
+        assert!(both.iter().all(|ended| matches!(ended, Err(Error::Rejected(_)))), "{both:?}");
+    }
+    assert!(client.read(Command::new("REQUIRE").key("n").arg("ABSENT")).await.is_err());
+    assert_eq!(count(&client, "n").await.unwrap(), Reply::Integer(1));
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Transactions, the tokens that make them safe to resend, and how they end.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::SystemTime;
 
 use smallvec::SmallVec;
@@ -18,12 +20,14 @@ pub struct Transaction {
     /// The scripts, each with the place in `encoded` where those words belong.
     scripts: SmallVec<[(usize, Script); 1]>,
     pub(crate) key_slots: KeySlots,
+    /// Why one of its commands must not be sent.
+    pub(crate) flaw: Option<&'static str>,
 }
 
 impl Default for Transaction {
     fn default() -> Self {
         let encoded = Vec::with_capacity(768);
-        Self { steps: 0, encoded, scripts: SmallVec::new(), key_slots: KeySlots::default() }
+        Self { steps: 0, encoded, scripts: SmallVec::new(), key_slots: KeySlots::default(), flaw: None }
     }
 }
 
@@ -85,6 +89,7 @@ impl Transaction {
     #[must_use]
     pub fn command(mut self, command: Command) -> Self {
         self.steps += 1;
+        self.flaw = self.flaw.or(command.flaw(true));
         self.key_slots.extend(&command.key_slots);
         put_length(&mut self.encoded, b'*', command.words);
         self.scripts.extend(command.script.map(|script| (self.encoded.len(), script)));
@@ -136,23 +141,37 @@ impl Transaction {
 ///
 /// [`Client::commit`](crate::Client::commit) makes one up. Make your own, and save it first, if you must
 /// learn the outcome even after your own process has crashed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// A token and its clones know whether they may have been sent. If so, [`Client::commit_as`](crate::Client::commit_as)
+/// waits for the outcome, since a refusal says nothing about the earlier attempt.
+#[derive(Clone, Debug)]
 pub struct Token {
     name: SmallVec<[u8; 64]>,
     sent_ms: u64,
+    /// How many calls have begun to send it, and have not ended in a refusal.
+    calls: Arc<AtomicU64>,
 }
+
+impl PartialEq for Token {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, self.sent_ms) == (&other.name, other.sent_ms)
+    }
+}
+
+impl Eq for Token {}
 
 impl Token {
     /// A token that is about to be sent for the first time. It is placed like a key, so give it the `{tag}`
     /// of a key in the transaction, or it involves one more shard.
     pub fn new(name: impl AsRef<[u8]>) -> Self {
         let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        Self::restore(name, since_epoch.as_millis() as u64)
+        let sent_ms = since_epoch.as_millis() as u64;
+        Self { name: SmallVec::from_slice(name.as_ref()), sent_ms, calls: Arc::default() }
     }
 
-    /// A token that was saved as its [`name`](Self::name) and [`sent_ms`](Self::sent_ms).
+    /// A token that was saved as its [`name`](Self::name) and [`sent_ms`](Self::sent_ms), and may have been sent.
     pub fn restore(name: impl AsRef<[u8]>, sent_ms: u64) -> Self {
-        Self { name: SmallVec::from_slice(name.as_ref()), sent_ms }
+        Self { name: SmallVec::from_slice(name.as_ref()), sent_ms, calls: Arc::new(1.into()) }
     }
 
     /// Its name.
@@ -163,6 +182,15 @@ impl Token {
     /// When it was first sent, in Unix milliseconds.
     pub fn sent_ms(&self) -> u64 {
         self.sent_ms
+    }
+
+    pub(crate) fn begin_call(&self) {
+        self.calls.fetch_add(1, SeqCst);
+    }
+
+    /// Ends a call that has applied nothing, unless another call may have. Returns whether it did.
+    pub(crate) fn end_sole_call(&self) -> bool {
+        self.calls.compare_exchange(1, 0, SeqCst, SeqCst).is_ok()
     }
 
     pub(crate) fn encode(&self, command: &[u8], output: &mut Vec<u8>) {
