@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub wall_us: u64,
     pub shard_clock: ShardClock,
     pub peer_clocks: PeerClocks,
+    /// For how long each replica of the shard last said that it keeps tokens.
+    pub peers_keep_tokens_ms: [u64; crate::MAX_REPLICAS],
     /// The monotonic time of the last ping. Unlike `now_us` it counts a pause, during which the answer gets old.
     ping_monotonic_us: u64,
     pub stalls: ProcessStalls,
@@ -67,6 +69,9 @@ impl Context {
             measurements,
             is_learner: settings.starts_as_learner,
             is_draining: false,
+            peers_keep_tokens_ms: std::array::from_fn(|replica| {
+                if replica < settings.replicas.into() { settings.keep_tokens_ms } else { 0 }
+            }),
             settings,
             now_us: 0,
             monotonic_us: now.monotonic_us,
@@ -92,6 +97,11 @@ impl Context {
         self.now_us < self.cooldown_until_us
     }
 
+    /// The longest of the replicas' settings, so that one stale configuration cannot make the shard forget tokens early.
+    pub fn keep_tokens_ms(&self) -> u64 {
+        self.peers_keep_tokens_ms.into_iter().fold(self.settings.keep_tokens_ms, u64::max)
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.leaving || self.is_draining
     }
@@ -106,7 +116,9 @@ impl Context {
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         let mut message = message.into();
         if let Message::Group(header, _) = &mut message {
-            *header = GroupHeader { time: self.shard_clock.read(self.monotonic_us), ..self.header.clone() };
+            let (time, keep_tokens_ms) =
+                (self.shard_clock.read(self.monotonic_us), self.settings.keep_tokens_ms);
+            *header = GroupHeader { time, keep_tokens_ms, ..self.header.clone() };
         }
         if to == self.me && matches!(message, Message::Group(..)) {
             // This is for its predecessor or its successor.

@@ -130,7 +130,7 @@ impl ApplyQueue {
             // After a power cut the time jumps as earlier leaders' blocks are replayed, which would make a sample look
             // too old.
             if position.ballot == group.promised() {
-                token_history.record(now_ms, window.token_clock_ms, cx.settings.keep_tokens_ms);
+                token_history.record(now_ms, window.token_clock_ms, cx.keep_tokens_ms());
             }
         }
         let index = self.txn_table.position.index;

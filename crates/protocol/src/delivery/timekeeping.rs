@@ -78,7 +78,7 @@ impl Timekeeper {
     /// The times for the next entry.
     pub fn window(&mut self, cx: &Context) -> TokenWindow {
         let Self { window, history, uncommitted, .. } = self;
-        let (keep_ms, wall_ms) = (cx.settings.keep_tokens_ms, cx.wall_us / 1_000);
+        let (keep_ms, wall_ms) = (cx.keep_tokens_ms(), cx.wall_us / 1_000);
         window.now_ms = window.now_ms.max(time_us(cx) / 1_000);
         let offset_us = time_us(cx) as i64 - cx.wall_us as i64;
         if offset_us.abs_diff(window.offset_ms * 1_000) >= OFFSET_STEP_US {

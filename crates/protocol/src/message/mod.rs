@@ -68,6 +68,8 @@ pub struct GroupHeader {
     pub origin: Option<Origin>,
     /// The shard's time, as the sender knows it.
     pub time: Option<TimeReading>,
+    /// The sender's [`Settings::keep_tokens_ms`](crate::Settings).
+    pub keep_tokens_ms: u64,
 }
 
 /// The gossiped state: who leads each shard.

@@ -165,6 +165,7 @@ impl Replica {
         if !group.meet(from, *header.epochs, cx) {
             return;
         }
+        cx.peers_keep_tokens_ms[usize::from(from.replica)] = header.keep_tokens_ms;
         if header.origin == cx.header.origin {
             cx.shard_clock.hear(header.time, cx.monotonic_us);
         }

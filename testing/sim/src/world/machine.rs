@@ -347,6 +347,11 @@ impl World {
         self.rollback_tolerances[usize::from(shard)] = tolerance;
     }
 
+    /// Changes the setting for the processes that start from now on. The checkers go by the first one.
+    pub fn set_keep_tokens(&mut self, keep_ms: u64) {
+        self.settings.keep_tokens_ms = keep_ms;
+    }
+
     /// The replicas whose disks may lack something, and do not show it.
     pub(crate) fn rolled_back_disks(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
         self.replicas_of(shard)

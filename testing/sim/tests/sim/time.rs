@@ -220,3 +220,32 @@ fn a_token_is_kept_from_when_its_entry_commits_after_a_power_cut() -> TestResult
     assert_eq!(shard.once("first", None)?, Some(1));
     Ok(())
 }
+
+#[test]
+fn tokens_are_kept_for_the_longest_time_that_any_replica_is_set_to() -> TestResult {
+    let mut shard = Shard::new()?;
+    let stale = shard.leader()?;
+    let others: Vec<_> =
+        shard.0.world.nodes().filter(|&node| node != stale).map(|it| format!("{it:?}")).collect();
+    let set_others = |shard: &mut Shard, keep_ms| {
+        shard.0.world.set_keep_tokens(keep_ms);
+        others.iter().try_for_each(|name| shard.restart(&[name], 100))
+    };
+    let pass_time = |shard: &mut Shard, name: &str| -> TestResult {
+        for number in 0..6 {
+            shard.run(KEEP_MS / 2)?;
+            shard.once(&format!("{name}{number}"), Some(shard.now_ms()))?;
+        }
+        ensure(shard.leader()? == stale, "another replica leads")
+    };
+    set_others(&mut shard, 100 * KEEP_MS)?;
+    let sent_ms = shard.now_ms();
+    assert_eq!(shard.once("first", Some(sent_ms))?, Some(1));
+    pass_time(&mut shard, "raised")?;
+    assert_eq!(shard.once("first", Some(sent_ms))?, Some(1));
+
+    set_others(&mut shard, KEEP_MS)?;
+    pass_time(&mut shard, "lowered")?;
+    assert_eq!(shard.once("first", Some(sent_ms))?, None, "the setting cannot be lowered");
+    Ok(())
+}
