@@ -3,10 +3,10 @@
 //! Commands are planned as they are queued. Guards, from `EXEC`'s conditions and then from `WATCH`, go after
 //! all of them, so a command's positions are the same in a resend that has lost its watches.
 
+use ring::digest::{Context, SHA256};
 use skein_data::TokenUse;
 use skein_data::limits::MAX_STEPS;
 use skein_data::script::Eval;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Args;
 use crate::error::Error;
@@ -20,7 +20,8 @@ const USUAL_COMMANDS: usize = 10;
 pub(crate) struct Block {
     plan: Plan,
     queued: Vec<Queued>,
-    fingerprint: u64,
+    /// Of the commands so far, without `ONCE`.
+    hash: Context,
     /// The first error, which `EXEC` will return. Once there is one, further commands are discarded.
     error: Option<Error>,
 }
@@ -28,7 +29,7 @@ pub(crate) struct Block {
 impl Block {
     pub fn new() -> Self {
         let (plan, queued) = (Plan::for_block(USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
-        Self { plan, queued, fingerprint: 0, error: None }
+        Self { plan, queued, hash: Context::new(&SHA256), error: None }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -40,10 +41,24 @@ impl Block {
         if self.error.is_some() {
             return;
         }
-        // The fingerprint is updated before planning, when there is no token yet. That keeps `ONCE` and its `SENT` out
-        // of it.
-        self.fingerprint(name, args);
+        self.hash(name, args);
         self.plan_next(plan);
+    }
+
+    /// Queues a command that the node answers by itself. A token does not save such a reply, so under one it must follow
+    /// from the command's words.
+    pub fn queue_local(&mut self, name: &str, args: Args, answer: impl FnOnce() -> Result<Vec<u8>, Error>) {
+        self.queue(name, args, |plan| {
+            if plan.transaction.token.is_some() && !matches!(name, "ping" | "echo" | "select") {
+                return Err(Error::Misplaced(
+                    name.to_ascii_uppercase(),
+                    "under ONCE, which cannot save its reply",
+                ));
+            }
+            let reply = answer()?;
+            plan.reserve(0, reply.len())?;
+            Ok(Shape::Written(reply.into()))
+        });
     }
 
     /// Queues a script. It has the same fingerprint whether it is sent in full or by its SHA-1.
@@ -52,8 +67,8 @@ impl Block {
             return;
         }
         if let Ok(eval) = &eval {
-            self.fingerprint("script", &[&eval.sha1]);
-            self.fingerprint("eval", &args[1..]);
+            self.hash("script", &[&eval.sha1]);
+            self.hash("eval", &args[1..]);
         }
         self.plan_next(|plan| scripts::plan(plan, eval?));
     }
@@ -74,9 +89,11 @@ impl Block {
         if !self.queued.is_empty() {
             return Err(Error::Invalid("ONCE must be the first command after MULTI"));
         }
-        self.queue("once", args, |plan| {
-            plan.set_token(args, TokenUse::Once { fingerprint: 0 }).map(|()| Shape::Ok)
-        });
+        if self.error.is_none() {
+            self.plan_next(|plan| {
+                plan.set_token(args, TokenUse::Once { fingerprint: 0 }).map(|()| Shape::Ok)
+            });
+        }
         Ok(())
     }
 
@@ -93,18 +110,22 @@ impl Block {
             return Err(reply);
         }
         conditions::exec(&mut self.plan, args).map_err(Error::aborts)?;
-        self.fingerprint("exec", args);
+        self.hash("exec", args);
+        let digest = self.hash.finish();
+        self.plan.fingerprint = u128::from_be_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes"));
         if let Some(token) = &mut self.plan.transaction.token {
-            token.purpose = TokenUse::Once { fingerprint: self.fingerprint };
+            token.purpose = TokenUse::Once { fingerprint: self.plan.fingerprint };
         }
         Ok((self.plan, ReplyFormat::Block(self.queued)))
     }
 
     /// Fingerprints are saved with tokens and compared by other nodes and later releases: this must not change.
-    fn fingerprint(&mut self, name: &str, args: Args) {
-        if self.plan.transaction.token.is_some() {
-            let head = xxh3_64_with_seed(name.as_bytes(), self.fingerprint.wrapping_add(args.len() as u64));
-            self.fingerprint = args.iter().fold(head, |hash, arg| xxh3_64_with_seed(arg, hash));
+    /// Clients choose the words, so the hash must resist collisions.
+    fn hash(&mut self, name: &str, args: Args) {
+        self.hash.update(&(args.len() as u32).to_le_bytes());
+        for word in [name.as_bytes()].iter().chain(args) {
+            self.hash.update(&(word.len() as u32).to_le_bytes());
+            self.hash.update(word);
         }
     }
 }

@@ -38,6 +38,8 @@ pub(crate) enum Error {
     HelloOption(String),
     #[error("ERR {0} can not be used {1}")]
     Misplaced(String, &'static str),
+    #[error("ERR nothing runs after ONCE or REQUIRE outside MULTI, until EXEC, DISCARD or RESET")]
+    MultiMissing,
     #[error("NOAUTH Authentication required.")]
     NoAuth,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]

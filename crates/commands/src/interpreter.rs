@@ -65,6 +65,9 @@ pub(crate) struct Unit {
 pub(crate) struct Interpreter {
     client: Client,
     block: Option<Block>,
+    /// `ONCE` or `REQUIRE` has come without `MULTI`. What follows is the rest of a block that a library replays after a lost
+    /// connection, and must not run without them.
+    lacks_multi: bool,
     /// The id of the `ASYNC` unit that is being read.
     tag: Option<u64>,
     commands_before_login: usize,
@@ -80,6 +83,7 @@ impl Interpreter {
         Self {
             client: Client::new(client_id, login),
             block: None,
+            lacks_multi: false,
             tag: None,
             commands_before_login: 0,
             visible_slots: None,
@@ -88,7 +92,7 @@ impl Interpreter {
     }
 
     pub fn is_between_units(&self) -> bool {
-        self.block.is_none() && self.tag.is_none()
+        self.block.is_none() && self.tag.is_none() && !self.lacks_multi
     }
 
     pub fn awaits_login(&self) -> bool {
@@ -140,6 +144,12 @@ impl Interpreter {
     }
 
     fn admit(&self, command: &Command, args: Args) -> Result<(), Error> {
+        use Control::{Async, Discard, Exec, Quit, Reset};
+        if self.lacks_multi
+            && !matches!(command.action, Action::Control(Async | Discard | Exec | Quit | Reset))
+        {
+            return Err(Error::MultiMissing);
+        }
         command.check_arity(args.len() + 1)?;
         let place = match (command.scope, self.block.is_some()) {
             (Scope::NotAsync | Scope::TopLevel, _) if self.tag.is_some() => "with ASYNC",
@@ -167,10 +177,8 @@ impl Interpreter {
                 Work::Run(plan, ReplyFormat::Command(shape))
             }
             (Action::Local(local), Some(block)) => {
-                block.queue(command.name, args, |plan| {
-                    let reply = answer(local, &mut self.client, args, node, &mut self.written_bytes)?;
-                    plan.reserve(0, reply.len())?;
-                    Ok(Shape::Written(reply.into()))
+                block.queue_local(command.name, args, || {
+                    answer(local, &mut self.client, args, node, &mut self.written_bytes)
                 });
                 Work::Reply(QUEUED)
             }
@@ -215,6 +223,15 @@ impl Interpreter {
                 Work::Reply(OK)
             }
             (Control::Multi, Some(_)) => self.non_fatal_error("MULTI calls can not be nested")?,
+            (Control::Exec, None) if self.lacks_multi => {
+                self.lacks_multi = false;
+                // Not `EXECABORT`: the first copy of the block may have committed.
+                Work::Unwatch(encode_error(&Error::Invalid("EXEC without MULTI")))
+            }
+            (Control::Discard, None) if self.lacks_multi => {
+                self.lacks_multi = false;
+                Work::Unwatch(OK)
+            }
             (Control::Exec, block) => {
                 match block.take().ok_or(Error::Invalid("EXEC without MULTI"))?.finish(args) {
                     Ok((plan, format)) => Work::Run(plan, format),
@@ -245,7 +262,7 @@ impl Interpreter {
             }
             (Control::Reset, _) => {
                 self.client = Client::new(self.client.id, self.client.login.reset());
-                self.block = None;
+                (self.block, self.lacks_multi) = (None, false);
                 Work::Unwatch(RESET)
             }
             (Control::Quit, _) => Work::Quit(OK),
@@ -262,6 +279,8 @@ impl Interpreter {
     /// Answers an invalid command, and makes the block or the `EXEC` that depends on it fail.
     fn fail(&mut self, command: Option<&Command>, error: Error) -> Option<Work> {
         let action = command.map(|command| command.action);
+        let needs_block = command.is_some_and(|command| command.scope == Scope::InBlock);
+        self.lacks_multi |= needs_block && self.block.is_none() && !self.awaits_login();
         Some(match &mut self.block {
             Some(_) if matches!(action, Some(Action::Control(Control::Exec))) => {
                 self.block = None;

@@ -15,6 +15,8 @@ pub(crate) struct Plan {
     /// The plan belongs to a `MULTI` block, so a command such as `MSETNX` must not reject the whole transaction just to
     /// reply 0.
     pub is_block: bool,
+    /// A hash of a block's commands and conditions, by which its resend is known.
+    pub fingerprint: u128,
     /// The first and the last slot that `SCAN` and the like cover, unless they cover all.
     pub visible_slots: Option<(u16, u16)>,
     payload_bytes: usize,

@@ -176,8 +176,7 @@ pub(crate) fn take_before<'a>(outputs: &mut Outputs<'a>, end: u32) -> Outputs<'a
 }
 
 impl Shape {
-    /// Writes one well-formed reply whatever the outputs are. Fingerprints can be made to collide, so a
-    /// saved answer may have come from other commands.
+    /// Writes one well-formed reply whatever the outputs are, since a saved answer comes from another request.
     pub fn write(&self, outputs: Outputs, out: &mut Writer) {
         let first = outputs.first().map_or(&Output::Nil, |(_, output)| output);
         let yes = |output: &Output| matches!(output, Output::Integer(1));

@@ -62,7 +62,7 @@ pub struct Record {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TokenRecord {
     /// The commands that it was used for; `None` if it was closed unused.
-    pub fingerprint: Option<u64>,
+    pub fingerprint: Option<u128>,
     /// The answer that every resend gets.
     pub answer: Answer,
 }

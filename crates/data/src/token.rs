@@ -24,7 +24,7 @@ pub enum TokenUse {
     /// `ONCE`: run the steps unless the token is known, and save the answer.
     Once {
         /// A hash of the commands, to tell a resend from a misuse.
-        fingerprint: u64,
+        fingerprint: u128,
     },
     /// `OUTCOME`: answer as the token's transaction was answered, or else close the token with a conflict.
     Outcome,

@@ -1,6 +1,7 @@
 //! The state machine of one client connection: which request runs next, and when to stop reading.
 
 mod combine;
+mod overdue;
 mod pages;
 mod pipeline;
 mod scripts;

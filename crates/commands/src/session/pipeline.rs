@@ -11,7 +11,8 @@ use skein_data::{Answer, Rejection};
 
 use super::Request;
 use super::combine::{Combination, Combined};
-use super::watches::Watches;
+use super::overdue::{Delay, Started};
+use super::watches::{Watches, invites_resend};
 use super::window::Window;
 use crate::NodeInfo;
 use crate::error::Error;
@@ -29,6 +30,7 @@ struct Entry {
     size_bytes: usize,
     /// Nothing after this entry may share its transaction, because that has been tried and has failed.
     is_last: bool,
+    delay: Delay,
 }
 
 impl Entry {
@@ -48,7 +50,12 @@ pub(super) struct Pipeline {
     running: usize,
     window: Window,
     size_bytes: usize,
+    /// Those for the next block.
     watches: Watches,
+    /// Those that have become guards of the block at the front.
+    guarding: Watches,
+    /// Set from the start of an entry that runs alone while others wait, until the next one starts.
+    started: Option<Started>,
 }
 
 impl Pipeline {
@@ -79,7 +86,7 @@ impl Pipeline {
     }
 
     pub fn watched_bytes(&self) -> usize {
-        self.watches.size_bytes()
+        self.watches.size_bytes() + self.guarding.size_bytes()
     }
 
     pub fn push(&mut self, work: Work, protocol: Protocol, output: &mut Buffer) {
@@ -88,12 +95,13 @@ impl Pipeline {
         }
         let size_bytes = work.size_bytes();
         self.size_bytes += size_bytes;
-        self.queue.push_back(Entry { work, protocol, size_bytes, is_last: false });
+        self.queue.push_back(Entry { work, protocol, size_bytes, is_last: false, delay: Delay::default() });
     }
 
     fn pop(&mut self) -> Entry {
         let entry = self.queue.pop_front().expect("there is an entry to answer");
         self.size_bytes -= entry.size_bytes;
+        self.guarding = Watches::default();
         if self.queue.is_empty() {
             self.queue.shrink_to(KEPT_ENTRIES);
         }
@@ -103,6 +111,9 @@ impl Pipeline {
     /// Answers the entries at the front that need no shard, and starts the first that does. Call it only once all input
     /// has been read, or the queue is full or [ready](Self::is_ready).
     pub fn advance(&mut self, node: &dyn NodeInfo, output: &mut Buffer) -> Option<Request> {
+        if let Some(started) = self.started.take_if(|_| self.running == 0) {
+            started.charge(self.queue.iter_mut().map(|entry| (&entry.work, &mut entry.delay)), node);
+        }
         while self.running == 0 {
             let Some(entry) = self.queue.front_mut() else {
                 self.window = Window::default();
@@ -119,14 +130,22 @@ impl Pipeline {
                     out.error(error);
                     self.watches.fail(error.clone().aborts());
                 }
-                Work::Run(plan, format @ ReplyFormat::Block(_)) => {
-                    match std::mem::take(&mut self.watches).guard(plan) {
-                        Err(error) => _ = out.error(&error),
-                        Ok(()) if plan.is_empty() => format.write_commit(&[], &mut out),
-                        Ok(()) => return Some(self.start(node)),
+                Work::Run(plan, format) => {
+                    let mut error = None;
+                    if matches!(format, ReplyFormat::Block(_)) && !self.watches.is_empty() {
+                        self.guarding = std::mem::take(&mut self.watches);
+                        error = self.guarding.guard(plan).err();
+                    }
+                    match error.or_else(|| entry.delay.refusal().cloned()) {
+                        Some(error) => {
+                            self.answer_first(&Err(error), output);
+                            continue;
+                        }
+                        None if plan.is_empty() => format.write_commit(&[], &mut out),
+                        None => return Some(self.start(node)),
                     }
                 }
-                Work::Run(..) | Work::Topology(_) => return Some(self.start(node)),
+                Work::Topology(_) => return Some(self.start(node)),
                 Work::Drop => unreachable!("the session disconnects at once"),
             }
             self.pop();
@@ -142,8 +161,12 @@ impl Pipeline {
             return Request::Run(transaction.into());
         }
         self.running = 1;
+        let waiting = self.queue.len() - 1;
         match &mut self.queue[0].work {
-            Work::Run(plan, _) => Request::Run(std::mem::take(plan).transaction.into()),
+            Work::Run(plan, _) => {
+                self.started = (waiting > 0).then(|| Started::new(plan, waiting, node));
+                Request::Run(std::mem::take(plan).transaction.into())
+            }
             _ => Request::FindLeaders,
         }
     }
@@ -153,7 +176,7 @@ impl Pipeline {
         self.window.widen_if_due(node);
         let mut combination = Combination::new(self.window.units(), !self.watches.is_empty());
         for entry in &self.queue {
-            if !combination.add(&entry.work) || entry.is_last {
+            if entry.delay.refusal().is_some() || !combination.add(&entry.work) || entry.is_last {
                 break;
             }
         }
@@ -170,6 +193,7 @@ impl Pipeline {
             }
             _ if entries == 1 => {
                 self.window.on_answered(0);
+                self.started.iter_mut().for_each(|started| started.on_answer(answer));
                 self.answer_first(answer, output);
             }
             Ok(answer @ Answer::Batch(answers)) => {
@@ -211,16 +235,13 @@ impl Pipeline {
     }
 
     fn answer_first(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
+        if !self.guarding.is_empty() && invites_resend(answer) {
+            self.watches = std::mem::take(&mut self.guarding);
+        }
         let entry = self.pop();
         let Work::Run(_, format) = &entry.work else { panic!("this request is not for a transaction") };
-        match (format, answer) {
-            (ReplyFormat::Command(Shape::Watch(keys)), Ok(Answer::Committed(outputs))) => {
-                self.watches.note(keys, outputs)
-            }
-            (ReplyFormat::Command(Shape::Watch(_)), _) => {
-                self.watches.fail(Error::Refused("a WATCH was refused; start again from WATCH".into()));
-            }
-            _ => {}
+        if let ReplyFormat::Command(Shape::Watch(keys)) = format {
+            self.watches.on_answer(keys, answer);
         }
         format.write(answer, &mut entry.writer(output));
     }

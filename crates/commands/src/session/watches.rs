@@ -1,13 +1,19 @@
 //! The keys that a connection watches, with the versions at which it saw them.
+//!
+//! `EXEC` ends them, unless its reply tells the client to send the block again. Then they guard that resend, but no other
+//! block: a pool may have given the connection to another user, who would get a false conflict.
 
 use std::collections::BTreeMap;
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Condition, Key, Op, Output, Watched};
+use skein_data::script::Cause;
+use skein_data::{Answer, Condition, Key, Op, Output, Rejection, Watched};
 
 use crate::error::Error;
 use crate::plan::Plan;
 use crate::reply::Outputs;
+
+const WATCH_REFUSED: &str = "a WATCH was refused; start again from WATCH";
 
 #[derive(Default)]
 pub(super) struct Watches {
@@ -16,11 +22,23 @@ pub(super) struct Watches {
     /// The reply to the next `EXEC`, if a `WATCH` has failed. The client may have pipelined that `EXEC` without seeing
     /// the error, and it must not run unguarded.
     error: Option<Error>,
+    /// The fingerprint of the block that they have guarded.
+    block: Option<u128>,
 }
 
 impl Watches {
+    /// Takes any answer to a `WATCH`.
+    pub fn on_answer(&mut self, keys: &[Key], answer: &Result<Answer, Error>) {
+        match answer {
+            Ok(Answer::Committed(outputs)) => self.note(keys, outputs),
+            Ok(Answer::Rejected(Rejection::Failed { error, .. })) => self.fail(Error::from(*error).aborts()),
+            _ => self.fail(Error::Refused(WATCH_REFUSED.into())),
+        }
+    }
+
     /// Notes what a `WATCH` found. A key that is watched already keeps its earlier version.
     pub fn note(&mut self, keys: &[Key], outputs: Outputs) {
+        self.drop_if_used();
         assert_eq!(keys.len(), outputs.len(), "every watched key has a version");
         for (key, (_, output)) in keys.iter().zip(outputs) {
             let Output::Version(version) = output else { panic!("WATCH found {output:?}, not a version") };
@@ -44,15 +62,39 @@ impl Watches {
     }
 
     pub fn fail(&mut self, reply: Error) {
+        self.drop_if_used();
         self.error.get_or_insert(reply);
     }
 
+    fn drop_if_used(&mut self) {
+        if self.block.is_some() {
+            *self = Self::default();
+        }
+    }
+
     /// Makes `plan` depend on the watched keys.
-    pub fn guard(self, plan: &mut Plan) -> Result<(), Error> {
-        self.error.map_or(Ok(()), Err)?;
-        let mut versions = self.versions.into_iter();
+    pub fn guard(&mut self, plan: &mut Plan) -> Result<(), Error> {
+        if self.block.is_some_and(|block| block != plan.fingerprint) {
+            *self = Self::default();
+        }
+        self.block = Some(plan.fingerprint);
+        if let Some(error) = &mut self.error {
+            // No resend can make up for the `WATCH`, so it is not refused again.
+            return Err(std::mem::replace(error, Error::Invalid(WATCH_REFUSED).aborts()));
+        }
+        let mut versions = self.versions.iter();
         versions
-            .try_for_each(|(key, version)| plan.push_key(key, Op::Guard(Condition::Unchanged(version))))
+            .try_for_each(|(key, &version)| {
+                plan.push_key(key.clone(), Op::Guard(Condition::Unchanged(version)))
+            })
             .map_err(Error::aborts)
+    }
+}
+
+/// Whether a client is meant to send a block again after this answer.
+pub(super) fn invites_resend(answer: &Result<Answer, Error>) -> bool {
+    match answer {
+        Ok(Answer::ScriptFailed(failure)) => matches!(failure.cause, Cause::NoSuchScript),
+        other => matches!(other, Err(Error::Refused(_))),
     }
 }

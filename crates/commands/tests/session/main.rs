@@ -5,5 +5,6 @@ mod fetching;
 mod guesses;
 mod memory;
 mod pipelines;
+mod resends;
 mod scripts;
 mod transcripts;

@@ -13,7 +13,7 @@ fn with_token(purpose: TokenUse, sent_ms: Option<u64>, transaction: Transaction)
     Transaction { token: Some(Token { key: Key::token("b"), sent_ms, purpose }), ..transaction }
 }
 
-fn add_once(fingerprint: u64, sent_ms: Option<u64>) -> Transaction {
+fn add_once(fingerprint: u128, sent_ms: Option<u64>) -> Transaction {
     with_token(TokenUse::Once { fingerprint }, sent_ms, transaction([("a", Op::Add(1))]))
 }
 

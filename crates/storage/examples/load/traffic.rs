@@ -85,7 +85,7 @@ impl Shard {
             assert!(present.is_none_or(|present| present == found), "{key:?}");
         }
         let [seat, sold, wallet, points, token, _] = keys;
-        let answer = TokenRecord { fingerprint: Some(id), answer: Answer::Committed(Vec::new()) };
+        let answer = TokenRecord { fingerprint: Some(id.into()), answer: Answer::Committed(Vec::new()) };
         let answer = Record {
             value: Value::Token(answer.into()),
             version: Version::default(),

@@ -1,0 +1,27 @@
+# A block committed after OUTCOME had said ABORTED
+
+Status: fixed.
+
+## How it showed
+
+A node that had been away for longer than `keep_tokens` passed on a block whose token had been closed and forgotten.
+
+## Cause
+
+`SENT` was optional, and a token without it that the shard had forgotten looked new.
+
+## Fix
+
+`Plan::set_token` requires `SENT`. The examples keep it with the order, and the checkers, the fuzzer and the benchmarks send it.
+
+## Test
+
+`crates/commands/tests/transcripts/tokens` (`transcripts::tokens`, "Without SENT").
+
+## Cost
+
+The interface changes: `ONCE` and `OUTCOME` without `SENT` get an error.
+
+## Attempts that failed
+
+None.
