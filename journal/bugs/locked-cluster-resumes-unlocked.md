@@ -22,3 +22,7 @@ issues a certificate or fails, and `skein node` refuses to run without `--keys`,
 ## Cost
 
 One more setting in `cluster.toml`. `skein down` and `skein status --dir` also need the credentials of a locked cluster, as they did while it had `keys/`.
+
+## Attempts that failed
+
+None.

@@ -23,3 +23,7 @@ sticky bit, because a node that root starts in `/tmp` must not close that to eve
 ## Cost
 
 A backup must run as the node's account, or as root.
+
+## Attempts that failed
+
+None.

@@ -23,3 +23,7 @@ the stem of a successor's id to fit.
 ## Cost
 
 Ids of 26 to 64 characters are refused. Those that Skein makes have 15 at most.
+
+## Attempts that failed
+
+None.

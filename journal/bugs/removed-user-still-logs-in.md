@@ -21,3 +21,7 @@ A command holds a lock on `keys/` from reading the list until it has written it,
 ## Cost
 
 One more sync for each file that `skein init` and `skein user` write. Not measured.
+
+## Attempts that failed
+
+None.

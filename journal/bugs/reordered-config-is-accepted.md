@@ -22,3 +22,7 @@ count, so a config from after `skein replace` is accepted, and is noted in turn.
 ## Cost
 
 One more small file in a data folder, `order.note`.
+
+## Attempts that failed
+
+None.

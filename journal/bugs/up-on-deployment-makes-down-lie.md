@@ -21,3 +21,7 @@ Before it makes `run/`, `skein up` refuses a folder that has none and whose conf
 ## Cost
 
 None. A folder in which the mistake was made earlier stays wrong until its `run/` is deleted.
+
+## Attempts that failed
+
+None.

@@ -23,3 +23,7 @@ without `Host` passes, since browsers always send one and load balancers' checks
 ## Cost
 
 An unlocked node can no longer be reached over HTTP by an alias from `/etc/hosts`, or through a proxy that passes on its own name.
+
+## Attempts that failed
+
+None.

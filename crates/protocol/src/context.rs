@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 
+use crate::arrivals::Arrivals;
 use crate::clock_skew::PeerClocks;
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
@@ -50,6 +51,7 @@ pub(crate) struct Context {
     pub cooldown_until_us: u64,
     /// Until then the leader may be busy with a large request, so its silence does not start an election.
     pub bulk_until_us: u64,
+    pub arrivals: Arrivals,
     pub effects: VecDeque<Effect>,
     /// Messages to itself, such as a part for a destination that the delegate happens to lead.
     pub loopback: VecDeque<Message>,
@@ -85,6 +87,7 @@ impl Context {
             store_lags: false,
             cooldown_until_us: 0,
             bulk_until_us: 0,
+            arrivals: Arrivals::default(),
             effects,
             loopback,
             outbox: Outbox::default(),

@@ -29,6 +29,7 @@
 
 mod active_expiry;
 mod admission;
+mod arrivals;
 mod clock_skew;
 mod committed;
 mod context;

@@ -171,6 +171,7 @@ impl EventLoop {
                 }
             }
             PeerEvent::Unsent(message) => replica.handle_unsent(peer, message),
+            PeerEvent::Arriving(read) => replica.handle_arriving(peer, read),
             PeerEvent::Lost => replica.handle_peer_lost(peer),
         });
     }

@@ -312,9 +312,14 @@ impl Delegate {
                 attempt.stranded = true;
                 self.windows.on_ended(&attempt.job, None, cx);
             }
-            if attempt.job.is_harmless() && cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us {
+            let leaders = || attempt.job.shards().map(|shard| directory.leader(shard));
+            if !attempt.job.writes && leaders().any(|leader| cx.is_reply_arriving(leader, id)) {
+                // However long that takes, another attempt would take as long.
+            } else if attempt.job.is_harmless() && cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us {
                 given_up.push(id);
             } else if let Some(urgency) = attempt.resend.urgency(cx.now_us)
+                // A reply that is queued behind a large message is not lost.
+                && !(attempt.is_decided && leaders().any(|leader| cx.is_arriving(leader)))
                 // Otherwise it is sent when a leader is found.
                 && attempt.job.shards().any(|shard| directory.suspected_us(shard, cx).is_none())
             {

@@ -142,6 +142,8 @@ struct Open {
     /// Its end is logged but has not committed. It keeps its lock until then.
     is_ending: bool,
     opened_us: u64,
+    /// Its deadline counts from then: when it was opened, or another destination was last known to be receiving its part.
+    counted_us: u64,
     /// When it was last voted on, or else opened.
     progress_us: u64,
     /// Before this the other nodes are not late with it. It is after `opened_us` only if this leader has been passive.
@@ -224,6 +226,7 @@ impl Scheduler {
             },
             Request::QueryStatus(id) => self.on_status_query(from, id, env),
             Request::TooOld(id) => self.on_too_old(id, env),
+            Request::Arriving(id) => self.on_part_arriving(id, env),
             Request::Release(horizon) => self.forgetting.on_release(horizon),
             Request::AskEnded(ids) => forgetting::answer_ended(from, ids, env),
             Request::Ended(ids) => self.forgetting.on_ended(from.shard, ids),

@@ -34,6 +34,7 @@ impl Open {
             outcome: None,
             is_ending: false,
             opened_us: cx.now_us,
+            counted_us: cx.now_us,
             progress_us: cx.now_us,
             due_us: cx.now_us,
             next_query: Backoff::new(cx.now_us, cx.timing.retry_us),

@@ -1,11 +1,12 @@
 //! Status queries, which finish a transaction whose messages were lost or whose delegate has died.
 //!
 //! A leader that has waited too long for a transaction sends the other destinations all that it knows of it, and asks
-//! for the same. A leader that is asked about a part that it never received [abandons](super::abandoning) it.
+//! for the same. A leader that is asked about a part that it never received [abandons](super::abandoning) it, unless
+//! the part may still be [arriving](crate::arrivals).
 
 use super::{Ending, Env, Open, Scheduler};
 use crate::context::Context;
-use crate::time::most_urgent;
+use crate::time::{Backoff, most_urgent};
 use crate::{Destinations, Evidence, Mark, NodeId, QuorumAck, Request, TxnId};
 use skein_data::ShardId;
 
@@ -43,7 +44,11 @@ impl Scheduler {
             self.send_status(id, from, env);
         } else if env.txn_table.is_released(id) {
             env.cx.send(from, Request::TooOld(id));
-        } else if !self.throttle.holds(id) {
+        } else if self.throttle.holds(id) {
+            // It is proposed or rejected when its turn comes.
+        } else if env.cx.is_arriving(id.delegate) {
+            env.cx.send(from, Request::Arriving(id));
+        } else {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
             self.reject(id, from, &[], Mark::AbandonedUnknown, env);
         }
@@ -52,14 +57,24 @@ impl Scheduler {
         }
     }
 
+    /// Another destination may be receiving its part. That is no reason to give the transaction up, unless it is in the way.
+    pub(super) fn on_part_arriving(&mut self, id: TxnId, env: &Env) {
+        if let Some(open) = self.open.get_mut(&id) {
+            (open.counted_us, open.next_query) =
+                (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
+        }
+    }
+
     pub(super) fn query_overdue(&mut self, env: &mut Env) {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
         let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
         for (&id, open) in &self.open {
+            // The throttle lets a large part vote only once the followers have it. An abandon entry would commit no sooner.
+            let is_replicating = || open.index > env.group.commit() && self.throttle.holds(id);
             if to_abandon.len() == OVERDUE_PER_SWEEP {
                 break;
-            } else if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
+            } else if open.may_be_abandoned() && now_us - open.counted_us > refuse_us && !is_replicating() {
                 to_abandon.push(id);
             } else if open.is_final && self.conflicts.waits_for(open.lock).is_some() {
                 // It needs nothing from the others until its turn comes.

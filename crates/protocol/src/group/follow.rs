@@ -13,6 +13,8 @@ pub(super) struct Follower {
     matched: Index,
     /// The leader's latest round.
     round: u64,
+    /// That round said that the shard is [idle](super::idle).
+    is_idle: bool,
     /// If an ack is due, the listeners that get it besides the leader.
     ack_due: Option<Vec<NodeId>>,
     /// Missing blocks are not fetched again before this time.
@@ -36,6 +38,7 @@ impl Follower {
         Self {
             matched: 0,
             round: 0,
+            is_idle: false,
             ack_due: None,
             fetch_us: 0,
             pre_vote_us,
@@ -118,6 +121,18 @@ impl Follower {
 }
 
 impl Group {
+    /// Part of a large message has come from a peer. If that is the leader, its heartbeats may be queued behind the message.
+    /// So this counts as one, and the ack is repeated, or else the leader would give up for lack of a majority.
+    pub fn on_arriving(&mut self, from: NodeId, cx: &Context) {
+        if let Phase::Follower(follower) = &mut self.phase
+            && follower.round > 0
+            && self.hard.promised.owner == Some(from.replica)
+        {
+            follower.watch_leader(LeaderWatch::new(from, follower.is_idle, cx), cx);
+            follower.ack_due.get_or_insert_default();
+        }
+    }
+
     pub(super) fn on_append(&mut self, from: NodeId, append: Append, cx: &mut Context) {
         if matches!(self.phase, Phase::Recovering(_)) {
             return self.saving.send_after(from, GroupMessage::CannotAck(append.ballot));
@@ -140,7 +155,7 @@ impl Group {
         let Phase::Follower(follower) = &mut self.phase else { unreachable!("two leaders share a ballot") };
         follower.watch_leader(LeaderWatch::new(from, append.is_idle, cx), cx);
         add_listeners(follower.ack_due.get_or_insert_default(), append.listeners);
-        follower.round = follower.round.max(append.round);
+        (follower.round, follower.is_idle) = (follower.round.max(append.round), append.is_idle);
         if let Some(matched) = matched.filter(|&matched| matched > follower.matched) {
             (follower.matched, follower.fetch_us) = (matched, 0);
         }

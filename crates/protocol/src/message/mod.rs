@@ -94,6 +94,13 @@ impl Message {
         }
     }
 
+    /// If these are the first bytes of an encoded [`Message::ReadReply`], the read that it answers.
+    pub fn answered_read(start: &[u8]) -> Option<TxnId> {
+        let ((variant, id), _) = postcard::take_from_bytes::<(u8, TxnId)>(start).ok()?;
+        let reply = postcard::to_stdvec(&Self::ReadReply(id, Verdict::Yes(Vec::new()))).ok()?;
+        (variant == reply[0]).then_some(id)
+    }
+
     /// A short name for the kind of message, for metrics.
     pub fn kind(&self) -> &'static str {
         match self {
@@ -110,7 +117,7 @@ impl Message {
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Read(..)) | Self::ReadReply(..) => "read",
             Self::Contended(..) => "contention",
-            Self::Request(Request::QueryStatus(_) | Request::TooOld(_)) => "status",
+            Self::Request(Request::QueryStatus(_) | Request::TooOld(_) | Request::Arriving(_)) => "status",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::AskRelease(_) => "forget",
             Self::WhoLeads

@@ -26,6 +26,8 @@ pub enum Request {
     QueryStatus(TxnId),
     /// An answer to `QueryStatus`: the sender has no record of the transaction, and will never propose it.
     TooOld(TxnId),
+    /// An answer to `QueryStatus`: the sender lacks its part, but a large message is arriving from the delegate.
+    Arriving(TxnId),
     /// From a delegate: it will not ask about these transactions again.
     Release(Horizon),
     /// From another destination: which of these transactions has your majority seen end?

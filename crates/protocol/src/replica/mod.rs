@@ -58,6 +58,7 @@ enum Input {
     Submit(Ticket, Prepared),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
+    Arriving(NodeId, Option<TxnId>),
     PeerLost(NodeId),
     LeaderNeeded,
     Alive { asked_us: u64 },
@@ -126,6 +127,12 @@ impl Replica {
     /// A message has come from another node of this cluster.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         self.inbox.push_back(Input::Message(from, message));
+    }
+
+    /// Part of a large message has come from another node. `read` is the read that it [answers](Message::answered_read), if
+    /// any. This is only a hint, without which a slow link looks like a broken one.
+    pub fn handle_arriving(&mut self, from: NodeId, read: Option<TxnId>) {
+        self.inbox.push_back(Input::Arriving(from, read));
     }
 
     /// The host returns a message that was never sent, and never will be. Calling this is optional.

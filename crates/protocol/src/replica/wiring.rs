@@ -29,6 +29,12 @@ impl Replica {
                 self.delegate.submit(ticket, transaction, &mut self.directory, cx)
             }
             Input::Message(from, message) => self.receive(from, message),
+            Input::Arriving(from, read) => {
+                cx.arrivals.insert(from, (cx.now_us, read));
+                if from.shard == cx.me.shard && from != cx.me {
+                    self.group.on_arriving(from, cx);
+                }
+            }
             Input::LeaderNeeded => self.group.on_leader_needed(cx),
             Input::Alive { asked_us } => self.group.on_alive(asked_us, cx),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),

@@ -268,7 +268,7 @@ fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Ve
         ),
         ("skein_peer_frames_sent", "Batches of messages sent to other nodes.", peers.frames_sent),
         ("skein_peer_sent_bytes", "Bytes sent to other nodes.", peers.bytes_sent),
-        ("skein_peer_messages_dropped", "Messages dropped because a peer was slow.", peers.dropped),
+        ("skein_peer_messages_dropped", "Messages dropped because a link was slow.", peers.dropped),
     ]
 }
 

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use skein_protocol::Message;
+use skein_protocol::{Message, TxnId};
 
 const HEADER_BYTES: usize = 8;
 
@@ -47,22 +47,53 @@ impl Framer {
 
 /// Buffers a partly received frame.
 #[derive(Default)]
-pub(super) struct Deframer(Vec<u8>);
+pub(super) struct Deframer {
+    partial: Vec<u8>,
+    /// What is still to come of a frame that is dropped.
+    skipped_bytes: usize,
+}
 
 impl Deframer {
     /// Takes bytes from the stream, and delivers the messages of every frame that they complete.
     pub fn receive(&mut self, bytes: &[u8], deliver: impl FnMut(Message)) -> io::Result<()> {
-        if self.0.is_empty() {
-            self.0.extend_from_slice(decode(bytes, deliver)?);
+        let (skipped, bytes) = bytes.split_at(self.skipped_bytes.min(bytes.len()));
+        self.skipped_bytes -= skipped.len();
+        if self.partial.is_empty() {
+            self.partial.extend_from_slice(decode(bytes, deliver)?);
         } else {
-            self.0.extend_from_slice(bytes);
-            let used = self.0.len() - decode(&self.0, deliver)?.len();
+            self.partial.extend_from_slice(bytes);
+            let used = self.partial.len() - decode(&self.partial, deliver)?.len();
             if used > 0 {
-                self.0.drain(..used);
-                self.0.shrink_to(KEPT_BYTES);
+                self.partial.drain(..used);
+                self.partial.shrink_to(KEPT_BYTES);
             }
         }
         Ok(())
+    }
+
+    /// The whole size of the partly received frame, or 0 if there is none or its header has yet to come.
+    pub fn frame_bytes(&self) -> usize {
+        self.partial
+            .first_chunk::<HEADER_BYTES>()
+            .map_or(0, |&[a, b, c, d, ..]| HEADER_BYTES + u32::from_le_bytes([a, b, c, d]) as usize)
+    }
+
+    /// The read that the first message of that frame answers, if it does.
+    pub fn answered_read(&self) -> Option<TxnId> {
+        Message::answered_read(self.partial.get(HEADER_BYTES..)?)
+    }
+
+    /// Keeps no more memory than `room_bytes`, and none between frames. Returns false if it had to drop a frame for that.
+    pub fn fit(&mut self, room_bytes: usize) -> bool {
+        let fits = self.frame_bytes() <= room_bytes;
+        if !fits {
+            self.skipped_bytes = self.frame_bytes() - self.partial.len();
+            self.partial.clear();
+        }
+        if self.partial.is_empty() {
+            self.partial = Vec::new();
+        }
+        fits
     }
 }
 

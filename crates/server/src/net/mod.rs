@@ -1,5 +1,6 @@
 //! Sockets, and the links to other nodes.
 
+mod bulk;
 pub(crate) mod connector;
 pub(crate) mod delay;
 mod frame;

@@ -21,6 +21,7 @@ use skein_commands::script::Execution;
 use skein_data::{Answer, Map, ShardId, Transaction};
 use skein_protocol::{
     Index, Message, NodeId, Origin, Receipt, Refusal, Replicas, Role, ScanChunk, Settings, Status, Ticket,
+    TxnId,
 };
 
 pub use self::conditions::Conditions;
@@ -116,6 +117,7 @@ enum Input {
     RunScripts(Ticket),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
+    Arriving(NodeId, Option<TxnId>),
     PeerLost(NodeId),
     Alive {
         asked_us: u64,
@@ -294,6 +296,11 @@ impl World {
     /// What the client has been told, if anything yet.
     pub fn reply(&self, ticket: Ticket) -> Option<&Result<Answer, Refusal>> {
         self.checkers.history.calls[ticket as usize].reply.as_ref()
+    }
+
+    /// The last attempt at a request, if there has been one.
+    pub fn last_attempt(&self, ticket: Ticket) -> Option<TxnId> {
+        self.checkers.history.last_attempt(ticket)
     }
 
     /// Runs the next event, if one is due by `until_us`. If none is, it moves the time there and returns false.

@@ -1,10 +1,16 @@
 //! The network, which delays, drops, duplicates and holds back messages.
 
-use skein_protocol::{Message, NodeId};
+use skein_protocol::{Message, NodeId, TxnId};
 
 use super::{Event, Input, Topic, World, trace};
 use crate::check::CheckResult;
 use crate::coverage::Observation;
+
+/// A request or an answer larger than this takes the bulk link.
+const BULK_BYTES: u64 = 8 << 10;
+
+/// How often more of a large message comes.
+const ARRIVING_EVERY_US: usize = 10_000;
 
 /// One direction between two nodes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -13,6 +19,8 @@ pub(super) struct Link {
     cut_until_us: u64,
     /// What arrives before then waits, as it would in a connection that stalls.
     held_until_us: u64,
+    /// The same for large requests and answers only, which have a connection of their own.
+    bulk_held_until_us: u64,
     /// Something has been sent over it, so there is a connection to break.
     used: bool,
 }
@@ -37,6 +45,20 @@ impl World {
     pub fn hold(&mut self, from: NodeId, to: NodeId, for_us: u64) {
         let link = self.link_number(from, to);
         self.links[link].held_until_us = self.links[link].held_until_us.max(self.now_us + for_us);
+    }
+
+    /// The same for large requests and answers only.
+    pub fn hold_bulk(&mut self, from: NodeId, to: NodeId, for_us: u64) {
+        let link = self.link_number(from, to);
+        self.links[link].bulk_held_until_us = self.now_us + for_us;
+    }
+
+    /// For a while, keeps telling `to` that part of a large message has come from `from`, whether or not it has. `read` is the
+    /// read that the message answers.
+    pub fn hint_arriving(&mut self, from: NodeId, to: NodeId, read: Option<TxnId>, for_us: u64) {
+        for after_us in (0..for_us).step_by(ARRIVING_EVERY_US) {
+            self.input(after_us, to, Input::Arriving(from, read));
+        }
     }
 
     /// Tells `node` that its connection with `peer` broke, whether or not it did.
@@ -104,7 +126,10 @@ impl World {
         to: NodeId,
         message: Message,
     ) -> CheckResult {
-        let held_until_us = self.links[self.link_number(from, to)].held_until_us;
+        let Link { mut held_until_us, bulk_held_until_us, .. } = self.links[self.link_number(from, to)];
+        if bulk_held_until_us > held_until_us && message.payload_bytes() > BULK_BYTES {
+            held_until_us = bulk_held_until_us;
+        }
         if held_until_us > self.now_us {
             self.event_queue.add(held_until_us, Event::Arrival { from, process_id, to, message });
             return Ok(());

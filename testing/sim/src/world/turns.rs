@@ -241,6 +241,7 @@ impl World {
             Input::Disk(event) => event.deliver(replica),
             Input::Message(from, message) => replica.handle_message(from, message),
             Input::Unsent(to, message) => replica.handle_unsent(to, message),
+            Input::Arriving(from, read) => replica.handle_arriving(from, read),
             Input::PeerLost(peer) => replica.handle_peer_lost(peer),
             Input::Alive { asked_us } => replica.handle_alive(asked_us),
             Input::Saved(receipt) => {

@@ -30,6 +30,7 @@ mod script;
 mod seeds;
 mod shard;
 mod slow_leaders;
+mod slow_links;
 mod stalls;
 mod throttle;
 mod time;

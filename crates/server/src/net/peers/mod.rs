@@ -4,17 +4,21 @@
 //! than queued without bound.
 //!
 //! Large requests and answers take a second, one-way connection, the **bulk link**, so that heartbeats and small
-//! requests do not wait behind them. It is dialled when the first large message is sent. Until it is up they take the
-//! main link, and its failure does not count as losing the peer.
+//! requests do not wait behind them. They wait for it in a [queue](super::bulk). It is dialled when the first large message
+//! is sent. If that fails they take the main link, and its failure does not count as losing the peer.
+
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;
 
 use skein_data::Map;
-use skein_protocol::{Message, NodeId};
+use skein_protocol::{Message, NodeId, TxnId};
 use skein_trust::Channel;
 use slab::Slab;
 
+use super::bulk::{BACKLOG_BYTES, BulkQueues};
 use super::connector::{Connector, Purpose};
 use super::delay::DelayLine;
 use super::frame::{Deframer, Framer};
@@ -24,11 +28,19 @@ use crate::clock;
 use crate::stats::PeerTraffic;
 use crate::worker::Token;
 
-/// The most bytes that are queued for one connection.
-const BACKLOG_BYTES: usize = 32 << 20;
-
 /// A request or an answer larger than this takes the bulk link.
 const BULK_BYTES: u64 = 8 << 10;
+
+/// So does one larger than this, while the main link has a backlog of [`CONGESTED_BYTES`].
+const CONGESTED_BULK_BYTES: u64 = 1 << 10;
+const CONGESTED_BYTES: usize = 64 << 10;
+
+/// How much the kernel may hold that it has not sent. It would take megabytes, which is a queue that nobody sees.
+#[cfg(target_os = "linux")]
+const KERNEL_BACKLOG_BYTES: u32 = 128 << 10;
+
+/// The most bytes of frames that are being received on all bulk links together. Further ones are dropped.
+const ARRIVING_BYTES: usize = 256 << 20;
 
 /// The most messages that are queued while a link is being dialled.
 const DIALLING_MESSAGES: usize = 4096;
@@ -51,10 +63,16 @@ pub(crate) struct Peers {
     registry: mio::Registry,
     links: Map<NodeId, Link>,
     bulk_links: Map<NodeId, BulkLink>,
+    bulk_queues: BulkQueues,
+    bulk_framer: Framer,
+    /// The sum of the frames that are partly received on bulk links.
+    arriving_bytes: usize,
     connections: Slab<Connection>,
     readable: Vec<usize>,
     writable: Vec<usize>,
     delayed: DelayLine<(usize, u64, Vec<u8>)>,
+    /// Large messages are delayed before their queue, so that the delay takes nothing out of it.
+    delayed_bulk: DelayLine<(NodeId, Message)>,
     /// Messages that could not be sent, and peers whose link has closed, until they are reported.
     unsent: Vec<(NodeId, Message)>,
     lost: Vec<NodeId>,
@@ -67,6 +85,8 @@ pub(crate) enum PeerEvent {
     Message(Message),
     /// A message for the peer was certainly not sent.
     Unsent(Message),
+    /// Part of a large message has come. If that is the reply to a read, this is the read.
+    Arriving(Option<TxnId>),
     Lost,
 }
 
@@ -84,6 +104,7 @@ enum BulkLink {
     Dialling,
     Up(usize),
     Down { redial_us: u64 },
+    Redialling,
 }
 
 struct Connection {
@@ -99,10 +120,14 @@ impl Peers {
     pub fn new(connector: Arc<Connector>, registry: mio::Registry) -> Self {
         Self {
             delayed: DelayLine::new(connector.membership.config.delay),
+            delayed_bulk: DelayLine::new(connector.membership.config.delay),
             connector,
             registry,
             links: Map::default(),
             bulk_links: Map::default(),
+            bulk_queues: BulkQueues::default(),
+            bulk_framer: Framer::default(),
+            arriving_bytes: 0,
             connections: Slab::new(),
             readable: Vec::new(),
             writable: Vec::new(),
@@ -114,7 +139,8 @@ impl Peers {
     }
 
     pub fn traffic(&self) -> PeerTraffic {
-        PeerTraffic { connections: self.connections.len(), ..self.traffic.clone() }
+        let dropped = self.traffic.dropped + self.bulk_queues.dropped;
+        PeerTraffic { connections: self.connections.len(), dropped, ..self.traffic.clone() }
     }
 
     pub fn on_ready(&mut self, events: &mio::Events) {
@@ -139,7 +165,7 @@ impl Peers {
     pub fn run(&mut self, task: LinkTask, now_us: u64) {
         match task {
             LinkTask::Send(to, message) => self.send(to, message, now_us),
-            LinkTask::Accepted(peer, stream) => self.adopt(peer, *stream, false),
+            LinkTask::Accepted(peer, stream) => self.adopt(peer, *stream, false, now_us),
             LinkTask::Dialled(peer, stream) => self.on_dialled(peer, stream.map(|stream| *stream), now_us),
             LinkTask::BulkAccepted(peer, stream) => _ = self.register(peer, *stream, false, true),
             LinkTask::BulkDialled(peer, stream) => {
@@ -152,7 +178,7 @@ impl Peers {
     }
 
     fn on_dialled(&mut self, peer: NodeId, stream: Option<Channel>, now_us: u64) {
-        stream.into_iter().for_each(|stream| self.adopt(peer, stream, true));
+        stream.into_iter().for_each(|stream| self.adopt(peer, stream, true, now_us));
         if let Some(Link::Dialling(waiting)) = self.links.get_mut(&peer) {
             self.unsent.extend(waiting.drain(..).map(|message| (peer, message)));
             self.links.insert(peer, Link::Down { redial_us: now_us + REDIAL_US });
@@ -170,6 +196,11 @@ impl Peers {
     fn register(&mut self, peer: NodeId, stream: Channel, dialled: bool, is_bulk: bool) -> Option<usize> {
         let key = self.connections.vacant_key();
         self.traffic.connections_opened += 1;
+        // The log's blocks are sent only once, and flow better if the kernel has them during a long turn.
+        #[cfg(target_os = "linux")]
+        if is_bulk || peer.shard != self.connector.membership.me.shard {
+            _ = socket2::SockRef::from(&stream.tcp).set_tcp_notsent_lowat(KERNEL_BACKLOG_BYTES);
+        }
         let socket = Socket::new(stream, &self.registry, Token::Peer(key), self.traffic.connections_opened)
             .inspect_err(|error| tracing::warn!("cannot use a peer's connection: {error}"))
             .ok()?;
@@ -179,7 +210,7 @@ impl Peers {
         Some(key)
     }
 
-    fn adopt(&mut self, peer: NodeId, stream: Channel, dialled: bool) {
+    fn adopt(&mut self, peer: NodeId, stream: Channel, dialled: bool, now_us: u64) {
         let Some(key) = self.register(peer, stream, dialled, false) else { return };
         // If both sides dialled, both use the connection that the lower id dialled. Otherwise the newest wins.
         if let Some(&Link::Up(old)) = self.links.get(&peer)
@@ -189,8 +220,7 @@ impl Peers {
             return;
         }
         if let Some(Link::Dialling(waiting)) = self.links.insert(peer, Link::Up(key)) {
-            waiting.iter().for_each(|message| self.connections[key].framer.push(message));
-            self.writable.push(key);
+            waiting.into_iter().for_each(|message| self.send(peer, message, now_us));
         }
     }
 
@@ -200,14 +230,16 @@ impl Peers {
         }
         match self.links.get_mut(&to) {
             Some(&mut Link::Up(key)) => {
-                let is_large = message.payload_bytes() > BULK_BYTES;
-                let key = is_large.then(|| self.bulk_link(to, now_us)).flatten().unwrap_or(key);
-                let Connection { socket, framer, is_bulk, .. } = &mut self.connections[key];
+                let Connection { socket, framer, .. } = &mut self.connections[key];
+                let is_congested = socket.backlog_bytes() - socket.delayed_bytes > CONGESTED_BYTES;
+                // Reporting a message as unsent makes the replica suspect the peer, which would hurt small requests
+                // too. So a bulk message is only ever dropped silently.
+                if message.payload_bytes() > if is_congested { CONGESTED_BULK_BYTES } else { BULK_BYTES } {
+                    return self.delayed_bulk.push((to, message), now_us);
+                }
                 if socket.backlog_bytes() + framer.len() > BACKLOG_BYTES {
                     self.traffic.dropped += 1;
-                    // Reporting a message as unsent makes the replica suspect the peer, which would hurt small requests
-                    // too. So a bulk message is dropped silently.
-                    return self.unsent.extend((!*is_bulk).then_some((to, message)));
+                    return self.unsent.push((to, message));
                 }
                 if framer.len() == 0 {
                     self.writable.push(key);
@@ -229,23 +261,41 @@ impl Peers {
         }
     }
 
-    /// The connection for large messages to `peer`, if it is up. Otherwise it is dialled.
-    fn bulk_link(&mut self, peer: NodeId, now_us: u64) -> Option<usize> {
-        let link = self.bulk_links.entry(peer).or_insert(BulkLink::Down { redial_us: 0 });
-        match *link {
-            BulkLink::Up(key) => return Some(key),
-            BulkLink::Down { redial_us } if now_us >= redial_us => {
-                *link = BulkLink::Dialling;
-                self.connector.runtime.spawn(dial(
-                    self.connector.clone(),
-                    peer,
-                    Purpose::Bulk,
-                    LinkTask::BulkDialled,
-                ));
+    /// The connection for large messages to `peer`. They wait for the first dial, since probes would be stuck behind them on
+    /// the `main` link, and the peer would seem to be gone.
+    fn bulk_link(&mut self, peer: NodeId, main: usize, now_us: u64) -> Option<usize> {
+        let (link, meanwhile) = match self.bulk_links.get(&peer) {
+            Some(&BulkLink::Up(key)) => return Some(key),
+            Some(BulkLink::Dialling) => return None,
+            Some(&BulkLink::Down { redial_us }) if now_us >= redial_us => (BulkLink::Redialling, Some(main)),
+            Some(BulkLink::Down { .. } | BulkLink::Redialling) => return Some(main),
+            None => (BulkLink::Dialling, None),
+        };
+        self.bulk_links.insert(peer, link);
+        self.connector.runtime.spawn(dial(
+            self.connector.clone(),
+            peer,
+            Purpose::Bulk,
+            LinkTask::BulkDialled,
+        ));
+        meanwhile
+    }
+
+    /// Writes the large messages for `peer`, for as long as the kernel takes each whole.
+    fn write_bulk(&mut self, peer: NodeId, now_us: u64) {
+        let Some(&Link::Up(main)) = self.links.get(&peer) else { return self.bulk_queues.clear(peer) };
+        let Some(key) = self.bulk_link(peer, main, now_us) else { return };
+        let socket = &mut self.connections[key].socket;
+        while socket.backlog_bytes() == socket.delayed_bytes
+            && let Some(message) = self.bulk_queues.pop(peer, now_us)
+        {
+            self.bulk_framer.push(&message);
+            self.traffic.frames_sent += 1;
+            self.traffic.bytes_sent += self.bulk_framer.len() as u64;
+            if let Err(error) = self.bulk_framer.finish(|frame| socket.write(frame)) {
+                return self.close(key, &error);
             }
-            BulkLink::Down { .. } | BulkLink::Dialling => {}
         }
-        None
     }
 
     /// Reads the links that are ready, and reports every event.
@@ -254,15 +304,19 @@ impl Peers {
         let turned = readable.len().min(1);
         readable.rotate_left(turned);
         for key in readable {
-            let Some(Connection { peer, socket, deframer, .. }) = self.connections.get_mut(key) else {
+            let Some(Connection { peer, is_bulk, socket, deframer, .. }) = self.connections.get_mut(key)
+            else {
                 continue;
             };
             let cut = self.connector.is_cut_from(*peer);
-            let (mut result, mut has_message) = (Ok(()), false);
+            let (mut result, mut has_message, mut has_bytes) = (Ok(()), false, false);
             let mut link_began_us = None;
             for _ in 0..READS_PER_FRAME {
+                let frame_bytes = deframer.frame_bytes();
                 result = socket.read(&mut self.buffer).and_then(|bytes| {
-                    deframer.receive(bytes.ok_or(io::ErrorKind::UnexpectedEof)?, |message| {
+                    let bytes = bytes.ok_or(io::ErrorKind::UnexpectedEof)?;
+                    has_bytes |= !bytes.is_empty();
+                    deframer.receive(bytes, |message| {
                         has_message = true;
                         if !cut {
                             *self.traffic.received.entry(message.kind()).or_default() += 1;
@@ -272,6 +326,12 @@ impl Peers {
                         }
                     })
                 });
+                if *is_bulk {
+                    self.arriving_bytes -= frame_bytes;
+                    let fits = result.is_err() || deframer.fit(ARRIVING_BYTES - self.arriving_bytes);
+                    self.traffic.dropped += u64::from(!fits);
+                    self.arriving_bytes += deframer.frame_bytes();
+                }
                 if result.is_err() || !socket.readable {
                     break;
                 }
@@ -281,6 +341,9 @@ impl Peers {
                 if (has_message && link_us >= LINK_READING_US) || turn_us - link_us >= TURN_READING_US {
                     break;
                 }
+            }
+            if has_bytes && !cut && (*is_bulk || deframer.frame_bytes() as u64 > BULK_BYTES) {
+                tell(*peer, PeerEvent::Arriving(deframer.answered_read()));
             }
             match result {
                 Ok(()) if socket.readable => self.readable.push(key),
@@ -318,20 +381,27 @@ impl Peers {
             });
             result.unwrap_or_else(|error| self.close(key, &error));
         }
+        while let Some((to, message)) = self.delayed_bulk.pop(now_us) {
+            self.bulk_queues.push(to, message, now_us);
+        }
+        self.bulk_queues.peers().into_iter().for_each(|peer| self.write_bulk(peer, now_us));
         let idle = self.readable.is_empty() && self.unsent.is_empty() && self.lost.is_empty();
-        if idle { self.delayed.due_us() } else { now_us }
+        if idle { self.delayed.due_us().min(self.delayed_bulk.due_us()) } else { now_us }
     }
 
     fn close(&mut self, key: usize, error: &io::Error) {
-        let peer = self.connections.remove(key).peer;
+        let Connection { peer, is_bulk, deframer, .. } = self.connections.remove(key);
+        self.arriving_bytes -= if is_bulk { deframer.frame_bytes() } else { 0 };
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::warn!(peer = self.connector.membership.config_of(peer).id, "dropped a link: {error}");
         }
         if matches!(self.links.get(&peer), Some(&Link::Up(used)) if used == key) {
             self.links.remove(&peer);
+            self.bulk_queues.clear(peer);
             self.lost.push(peer);
         } else if self.bulk_links.get(&peer) == Some(&BulkLink::Up(key)) {
             self.bulk_links.remove(&peer);
+            self.bulk_queues.clear(peer);
         }
     }
 }

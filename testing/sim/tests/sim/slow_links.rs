@@ -1,0 +1,159 @@
+//! A large message on a slow link is not taken for a lost one, nor its sender for dead.
+//!
+//! The simulator's links have no speed. So a test holds back what would be queued, and says that something is arriving.
+
+use skein_protocol::{Settings, Ticket, TxnId};
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+const MS: u64 = 1_000;
+
+/// Longer than every timer.
+const TRANSFER_US: u64 = 3_000 * MS;
+
+fn count(cluster: &TestCluster, text: &str) -> usize {
+    cluster.lines.iter().filter(|line| line.text.starts_with(text)).count()
+}
+
+/// All that the leader s0a sends to `follower` waits behind a large block.
+fn send_block(cluster: &mut TestCluster, follower: &str, for_us: u64) -> TestResult {
+    cluster.world.hold(node("s0a")?, node(follower)?, for_us);
+    cluster.world.hint_arriving(node("s0a")?, node(follower)?, None, for_us);
+    Ok(())
+}
+
+/// The bulk link from `from` to `to` is busy with one message, which may answer a `read`.
+fn transfer(cluster: &mut TestCluster, from: &str, to: &str, read: Option<TxnId>, for_us: u64) -> TestResult {
+    cluster.world.hold_bulk(node(from)?, node(to)?, for_us);
+    cluster.world.hint_arriving(node(from)?, node(to)?, read, for_us);
+    Ok(())
+}
+
+/// A shard whose leader has begun to send a write of 7 MB to its followers.
+fn replicating() -> TestResult<(TestCluster, Ticket)> {
+    let (mut cluster, value) =
+        (TestCluster::new(Settings::new(settings(2).slots, 3))?, "v".repeat(1_000_000));
+    let steps = Vec::from_iter((0..7).map(|n| format!("set k{n}x0 {value}")));
+    let ticket = cluster.ask("s1b", &steps.join(", "))?;
+    for follower in ["s0b", "s0c"] {
+        send_block(&mut cluster, follower, TRANSFER_US)?;
+    }
+    Ok((cluster, ticket))
+}
+
+#[test]
+fn a_block_that_is_long_on_its_way_causes_no_election() -> TestResult {
+    let (mut cluster, _) = replicating()?;
+    cluster.run(TRANSFER_US + 500 * MS)?;
+    ensure(count(&cluster, "(Campaigned)") + count(&cluster, "(QuorumLost)") == 0, "an election")
+}
+
+#[test]
+fn a_write_is_not_refused_because_its_block_is_long_on_its_way() -> TestResult {
+    let (mut cluster, ticket) = replicating()?;
+    cluster.run(TRANSFER_US + 500 * MS)?;
+    cluster.committed_after_us(ticket).map(drop)
+}
+
+#[test]
+fn a_leader_that_dies_in_the_middle_of_a_block_is_replaced() -> TestResult {
+    let (mut cluster, leader) = (TestCluster::new(settings(1))?, node("s0a")?);
+    for (follower, other) in [("s0b", "s0c"), ("s0c", "s0b")] {
+        send_block(&mut cluster, follower, 500 * MS)?;
+        // What comes from anybody else is no heartbeat.
+        cluster.world.hint_arriving(node(other)?, node(follower)?, None, TRANSFER_US);
+    }
+    cluster.run(500 * MS)?;
+    cluster.world.crash(leader, 0);
+    cluster.run(500 * MS)?;
+    ensure(cluster.world.leader(0).is_some_and(|new| new != leader), cluster.world.leader(0))
+}
+
+/// Submits a write at s2b, with a large part for shard 1.
+fn write(cluster: &mut TestCluster) -> TestResult<Ticket> {
+    cluster.ask("s2b", &format!("set x0 a, set x1 {}", "v".repeat(10_000)))
+}
+
+#[test]
+fn a_transaction_is_not_abandoned_while_its_part_arrives() -> TestResult {
+    for for_us in [300 * MS, TRANSFER_US] {
+        let mut cluster = TestCluster::new(settings(3))?;
+        transfer(&mut cluster, "s2b", "s1a", None, for_us)?;
+        let ticket = write(&mut cluster)?;
+        cluster.run(for_us + 100 * MS)?;
+        ensure(count(&cluster, "(Abandoned") == 0, for_us)?;
+        cluster.committed_after_us(ticket)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_is_abandoned_once_its_part_stops_arriving() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    transfer(&mut cluster, "s2b", "s1a", None, 300 * MS)?;
+    cluster.world.cut(node("s2b")?, node("s1a")?, TRANSFER_US);
+    write(&mut cluster)?;
+    cluster.run(300 * MS)?;
+    cluster.world.crash(node("s2b")?, 0);
+    cluster.run(400 * MS)?;
+    ensure(count(&cluster, "(AbandonedUnknown)") == 1, "that it still waits")
+}
+
+#[test]
+fn a_transaction_whose_part_arrives_holds_up_nobody() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    transfer(&mut cluster, "s2b", "s1a", None, TRANSFER_US)?;
+    write(&mut cluster)?;
+    cluster.run(200 * MS)?;
+    let other = cluster.ask("s0b", "set x0 b")?;
+    cluster.run(250 * MS)?;
+    cluster.committed_after_us(other).map(drop)
+}
+
+fn with_large_value() -> TestResult<TestCluster> {
+    let mut cluster = TestCluster::new(settings(3))?;
+    write(&mut cluster)?;
+    cluster.run(100 * MS)?;
+    Ok(cluster)
+}
+
+/// Submits a read at s2b, and returns its first attempt.
+fn read(cluster: &mut TestCluster, steps: &str) -> TestResult<(Ticket, TxnId)> {
+    let ticket = cluster.ask("s2b", steps)?;
+    cluster.run(DELAY_US / 2)?;
+    Ok((ticket, cluster.world.last_attempt(ticket).ok_or("nothing was sent")?))
+}
+
+#[test]
+fn a_read_is_not_given_up_while_its_reply_arrives() -> TestResult {
+    for steps in ["get x1", "get x0, get x1"] {
+        let mut cluster = with_large_value()?;
+        let (ticket, id) = read(&mut cluster, steps)?;
+        transfer(&mut cluster, "s1a", "s2b", Some(id), TRANSFER_US)?;
+        cluster.run(TRANSFER_US + 100 * MS)?;
+        cluster.committed_after_us(ticket)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_decided_read_is_not_repeated_while_its_reply_may_be_queued() -> TestResult {
+    let mut cluster = with_large_value()?;
+    let (ticket, id) = read(&mut cluster, "get x0, get x1")?;
+    transfer(&mut cluster, "s1a", "s2b", None, 400 * MS)?;
+    cluster.run(500 * MS)?;
+    ensure(cluster.committed_after_us(ticket)? > 400 * MS, "that the reply was not held")?;
+    ensure(cluster.world.last_attempt(ticket) == Some(id), "another attempt")
+}
+
+#[test]
+fn a_read_is_refused_in_time_while_other_replies_arrive() -> TestResult {
+    for steps in ["get x1", "get x0, get x1"] {
+        let mut cluster = with_large_value()?;
+        let (ticket, id) = read(&mut cluster, steps)?;
+        transfer(&mut cluster, "s1a", "s2b", Some(TxnId { sequence: id.sequence + 100, ..id }), TRANSFER_US)?;
+        cluster.run(900 * MS)?;
+        ensure(matches!(cluster.world.reply(ticket), Some(Err(_))), cluster.world.reply(ticket))?;
+    }
+    Ok(())
+}
