@@ -13,7 +13,7 @@ Each link could queue 32 MiB, in a buffer that grew to twice that, and nothing b
 ## Fix
 
 All links share a budget of 128 MiB for the replies to reads, and one of 256 MiB for other large messages. A link gets more only while it holds less than is free.
-Only the message that is leaving is encoded. Heartbeats, acks and blocks count against neither budget. The frames that are being received on bulk links share 256 MiB; one that
+Only the message that is leaving is encoded. Heartbeats, acks and appends count against neither budget. The frames that are being received on bulk links share 256 MiB; one that
 does not fit is skipped, and its sender repeats it.
 
 ## Test
@@ -26,4 +26,4 @@ A vote of 8 MiB for more than 32 shards, or more than 32 parts of that size that
 
 ## Attempts that failed
 
-None. Messages of up to 1 KiB, and those within a shard, still have only each link's own limit; the delegates' windows bound the former.
+None. Messages of up to 1 KiB, and appends, still have only each link's own limit; the delegates' windows bound the former.

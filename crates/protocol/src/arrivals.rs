@@ -4,13 +4,8 @@
 //! lost, or its sender for dead, wait for as long as the host reports that bytes keep coming. That only delays what the
 //! protocol is free to delay.
 
-use skein_data::Map;
-
 use crate::context::Context;
 use crate::{NodeId, TxnId};
-
-/// For each node, when part of a large message last came from it, and the read that this answers, if any.
-pub(crate) type Arrivals = Map<NodeId, (u64, Option<TxnId>)>;
 
 impl Context {
     /// Whether a large message is arriving from `node`, so that others may be queued behind it.

@@ -2,15 +2,14 @@
 
 use std::collections::VecDeque;
 
-use skein_data::ShardId;
+use skein_data::{Map, ShardId};
 
-use crate::arrivals::Arrivals;
 use crate::clock_skew::PeerClocks;
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::ProcessStalls;
-use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Settings, Timing};
+use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Settings, Timing, TxnId};
 
 /// A large message is not considered lost or late until a link of this speed could have carried it.
 pub(crate) const SLOW_LINK_BYTES_PER_US: u64 = 32;
@@ -51,7 +50,8 @@ pub(crate) struct Context {
     pub cooldown_until_us: u64,
     /// Until then the leader may be busy with a large request, so its silence does not start an election.
     pub bulk_until_us: u64,
-    pub arrivals: Arrivals,
+    /// For each node, when part of a large message last came from it, and the read that this answers, if any.
+    pub arrivals: Map<NodeId, (u64, Option<TxnId>)>,
     pub effects: VecDeque<Effect>,
     /// Messages to itself, such as a part for a destination that the delegate happens to lead.
     pub loopback: VecDeque<Message>,
@@ -87,7 +87,7 @@ impl Context {
             store_lags: false,
             cooldown_until_us: 0,
             bulk_until_us: 0,
-            arrivals: Arrivals::default(),
+            arrivals: Map::default(),
             effects,
             loopback,
             outbox: Outbox::default(),

@@ -76,7 +76,8 @@ impl Group {
     /// A follower, whose log ends at `tail`, has passed on a complaint.
     pub fn on_complaint(&mut self, from: NodeId, complaint: Complaint, tail: Position, cx: &mut Context) {
         // A leader that is backlogged is silent on purpose, or because of a load that its successor would get too.
-        let is_answering = self.start().is_some() && !self.is_backlogged(cx);
+        // And a node whose large message is arriving does reach it. The probes are only slowed by that message.
+        let is_answering = self.start().is_some() && !self.is_backlogged(cx) && !cx.is_arriving(complaint.by);
         if is_answering && complaint.ballot == self.hard.promised && self.complaints.is_upheld(complaint, cx)
         {
             self.complaints.start_cooldown(cx);

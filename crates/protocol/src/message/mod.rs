@@ -81,8 +81,8 @@ pub struct LeaderMap {
 }
 
 impl Message {
-    /// The approximate size of the request or reply that it carries, if any. Only its own transaction waits for a
-    /// large one, so a host may let other messages overtake it.
+    /// The approximate size of the request or reply that it carries, if any. Only its own transaction, or the
+    /// replica that has asked for blocks, waits for a large one, so a host may let other messages overtake it.
     pub fn payload_bytes(&self) -> u64 {
         match self {
             Self::Request(Request::Part { part, .. } | Request::Read(_, part)) => part.packed().len() as u64,
@@ -90,6 +90,9 @@ impl Message {
                 verdict.size_bytes() as u64
             }
             Self::Evidence(Evidence::Outcome(_, outcome)) => outcome.size_bytes(),
+            Self::Group(_, GroupMessage::Blocks { blocks, .. }) => {
+                blocks.iter().map(|block| block.payload.len() as u64).sum()
+            }
             _ => 0,
         }
     }

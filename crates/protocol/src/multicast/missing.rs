@@ -58,7 +58,9 @@ impl MissingLeaders {
     /// The probe for a replica whose leader, that of `ballot`, has been suspected since `since_us`.
     pub fn probe(&mut self, to: NodeId, ballot: Ballot, since_us: u64, cx: &Context) -> Message {
         let timing = &cx.timing;
-        if to.shard == cx.me.shard || cx.now_us - since_us < timing.retry_us {
+        // A leader whose large message is arriving is in reach. Its answers are only slowed by that message.
+        let is_in_reach = cx.is_arriving(NodeId { replica: ballot.owner.unwrap_or(0), ..to });
+        if to.shard == cx.me.shard || cx.now_us - since_us < timing.retry_us || is_in_reach {
             return Message::WhoLeads;
         }
         let missed_leaders = self.0.len() as u64;

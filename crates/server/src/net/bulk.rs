@@ -15,7 +15,7 @@
 use std::collections::{HashSet, VecDeque};
 
 use skein_data::{Map, Timestamp};
-use skein_protocol::{Ballot, Evidence, Message, NodeId, Request, TxnId};
+use skein_protocol::{Ballot, Evidence, GroupMessage, Message, NodeId, Position, Request, TxnId};
 
 /// The most bytes that are queued for one connection.
 pub(super) const BACKLOG_BYTES: usize = 32 << 20;
@@ -58,6 +58,7 @@ enum Subject {
     Reply(TxnId),
     Vote(TxnId, Ballot, Timestamp),
     Outcome(TxnId),
+    Blocks { nonce: u64, after: Position },
 }
 
 impl Subject {
@@ -67,6 +68,7 @@ impl Subject {
             Message::ReadReply(id, _) => Self::Reply(*id),
             Message::Evidence(Evidence::Vote(vote)) => Self::Vote(vote.id, vote.ballot, vote.timestamp),
             Message::Evidence(Evidence::Outcome(id, _)) => Self::Outcome(*id),
+            &Message::Group(_, GroupMessage::Blocks { nonce, after, .. }) => Self::Blocks { nonce, after },
             _ => unreachable!("no other message has a payload"),
         }
     }

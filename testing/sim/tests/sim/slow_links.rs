@@ -48,6 +48,22 @@ fn a_block_that_is_long_on_its_way_causes_no_election() -> TestResult {
     ensure(count(&cluster, "(Campaigned)") + count(&cluster, "(QuorumLost)") == 0, "an election")
 }
 
+/// Probes share the link with the large message, and where that has deep buffers they are late.
+#[test]
+fn a_node_that_exchanges_a_large_message_with_a_leader_does_not_depose_it() -> TestResult {
+    let (delegate, leader) = (node("s2b")?, node("s1a")?);
+    for (from, to) in [(delegate, leader), (leader, delegate)] {
+        let mut cluster = TestCluster::new(settings(3))?;
+        cluster.world.hold(from, to, TRANSFER_US);
+        cluster.world.hint_arriving(from, to, None, TRANSFER_US);
+        let ticket = cluster.ask("s2b", "set x1 a")?;
+        cluster.run(TRANSFER_US + 500 * MS)?;
+        ensure(count(&cluster, "(Campaigned)") == 0, (from, to))?;
+        cluster.committed_after_us(ticket)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_write_is_not_refused_because_its_block_is_long_on_its_way() -> TestResult {
     let (mut cluster, ticket) = replicating()?;

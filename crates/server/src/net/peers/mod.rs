@@ -265,6 +265,8 @@ impl Peers {
     /// the `main` link, and the peer would seem to be gone.
     fn bulk_link(&mut self, peer: NodeId, main: usize, now_us: u64) -> Option<usize> {
         let (link, meanwhile) = match self.bulk_links.get(&peer) {
+            // A server cannot dial its learner.
+            _ if peer == self.connector.membership.me => return Some(main),
             Some(&BulkLink::Up(key)) => return Some(key),
             Some(BulkLink::Dialling) => return None,
             Some(&BulkLink::Down { redial_us }) if now_us >= redial_us => (BulkLink::Redialling, Some(main)),

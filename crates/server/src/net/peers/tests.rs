@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use skein_config::Config;
 use skein_data::{Key, Op, Output, Part, Step, Verdict};
-use skein_protocol::{Evidence, Request, Vote};
+use skein_protocol::{Block, Evidence, GroupMessage, Request, Vote};
 use skein_storage::DataDir;
 use tempfile::TempDir;
 
@@ -58,6 +58,12 @@ fn vote(sequence: u64, counter: u64, bytes: usize) -> Message {
     Evidence::Vote(vote).into()
 }
 
+fn blocks(nonce: u64, bytes: usize) -> Message {
+    let blocks = vec![Block { ballot: Default::default(), payload: vec![0; bytes].into() }];
+    let (after, tail) = Default::default();
+    GroupMessage::Blocks { nonce, after, blocks, tail, commit: 0 }.into()
+}
+
 fn frame(message: &Message) -> Vec<u8> {
     let mut framer = Framer::default();
     framer.push(message);
@@ -70,6 +76,7 @@ fn sequences(messages: &[Message]) -> Vec<u64> {
         Message::Request(Request::Part { id, .. })
         | Message::ReadReply(id, _)
         | Message::Evidence(Evidence::Vote(Vote { id, .. })) => Some(id.sequence),
+        Message::Group(_, GroupMessage::Blocks { nonce, .. }) => Some(*nonce),
         _ => None,
     };
     messages.iter().filter_map(sequence).collect()
@@ -197,6 +204,12 @@ fn a_part_is_not_sent_again_while_it_is_queued() {
 #[test]
 fn a_reply_is_not_sent_again_while_it_is_queued() {
     is_not_sent_again_while_it_is_queued(reply);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_blocks_for_a_recovering_replica_are_not_sent_again_while_they_are_queued() {
+    is_not_sent_again_while_it_is_queued(blocks);
 }
 
 #[test]
