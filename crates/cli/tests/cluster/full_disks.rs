@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use skein_cluster::resp::Reply;
-use skein_cluster::{ClusterStatus, Fault, Spec};
+use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
 
 use crate::harness::{Cluster, as_root, dated, eventually, ok, text};
 
@@ -278,6 +278,22 @@ fn a_replica_whose_disk_is_full_of_deleted_keys_catches_up() {
     cluster.wait_until(|status| status.is_healthy() && applied(status, 2) >= applied(status, 0));
     cluster.fault(Fault::Kill, "s0b");
     assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ann"));
+}
+
+/// The snapshot of an empty store has no table, so only its manifest does not fit.
+#[test]
+fn a_replica_without_room_to_install_a_snapshot_discards_its_store() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let cluster = &shard.cluster;
+    leave_a_full_replica_behind(&shard);
+    assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+    let is_empty = |node: &NodeReport| node.status.as_ref().is_some_and(|node| node.store_bytes < 1 << 20);
+    cluster.wait_until(|status| status.shards[0].nodes[..2].iter().all(is_empty));
+    drop(fs::remove_file(cluster.local.data_dir("s0c").join("reserve")));
+    shard.disks[2].fill();
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask("s0c", &["DBSIZE"]), Reply::Integer(0));
 }
 
 #[test]
