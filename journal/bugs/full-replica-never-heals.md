@@ -18,7 +18,7 @@ A snapshot that was copied but found no room to be installed now counts as a fai
 
 ## Test
 
-`a_replica_whose_disk_is_full_of_deleted_keys_catches_up` in `crates/cli/tests/cluster/full_disks.rs`. The failed install has no test of its own.
+`a_replica_whose_disk_is_full_of_deleted_keys_catches_up` and `a_replica_without_room_to_install_a_snapshot_discards_its_store`, in `crates/cli/tests/cluster/full_disks.rs`.
 
 The simulator now also lets a replica discard whose disk has been filled and whose save was unfinished.
 

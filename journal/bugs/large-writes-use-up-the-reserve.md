@@ -12,8 +12,8 @@ The reserve's margin was a sixteenth of the memory, down to 4 MiB. But what one 
 
 ## Fix
 
-The margin is 64 MiB. **It is still capped at a sixteenth of the disk, so the bug remains on a disk of less than 1 GiB.** There the leader would have to refuse a transaction by what it will write,
-which was not built.
+The margin is 64 MiB. **It is still capped at a sixteenth of the disk, so the bug remains on a disk of less than 1 GiB.** It was seen again on disks of 128 MiB.
+There the leader would have to refuse a transaction by what it will write, which it knows only at its vote. A new leader must repeat that vote, so it may not depend on a disk. This was not built.
 
 ## Test
 
