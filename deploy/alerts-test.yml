@@ -24,6 +24,20 @@ tests:
           - { labels: '{alertname="SkeinShardNotServing", job="skein", shard="1"}', value: 1 }
           - { labels: '{alertname="SkeinShardHasNoSpare", job="skein", shard="0"}', value: 1 }
 
+  - name: a wait names the absent replica and the command, once for all who wait
+    interval: 1m
+    input_series:
+      - series: 'skein_waits_for_replica{job="skein", shard="0", node="s0a", absent="s0c", command="confirm-not-restored"}'
+        values: 1x5
+      - series: 'skein_waits_for_replica{job="skein", shard="0", node="s0b", absent="s0c", command="confirm-not-restored"}'
+        values: 1x5
+    alert_rule_test:
+      - alertname: SkeinShardWaitsForReplica
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: page, job: skein, shard: "0", absent: s0c, command: confirm-not-restored }
+            exp_annotations: { summary: "Shard 0 waits for s0c; bring it back, or see `skein confirm-not-restored`." }
+
   - name: a node that is cut off is named, unless it is recovering or its whole shard is down
     interval: 1m
     input_series:

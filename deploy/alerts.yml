@@ -13,6 +13,13 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} has no leader; requests that need it are refused.
 
+      - alert: SkeinShardWaitsForReplica
+        expr: max by (job, shard, absent, command) (skein_waits_for_replica) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} waits for {{ $labels.absent }}; bring it back, or see `skein {{ $labels.command }}`.
+
       - alert: SkeinShardLostCommits
         # A shard cannot detect this itself. Other shards' nodes do, so `regressed_shard` names the damaged one, and `shard` the reporter's.
         expr: max by (job, regressed_shard) (skein_log_regressed) == 1

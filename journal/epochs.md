@@ -22,7 +22,7 @@ None of the losers was built.
 ## Why it is safe
 
 Let N be a process that recovers, and O any process of the same replica with a lower epoch. N's *witnesses* are the peers whose answers it used, and every majority that includes the
-replica includes one of them ([(W)](five-replicas.md#why-three-do), and [exclusion](exclusion.md)).
+replica includes one of them ([(W)](five-replicas.md#why-three-do)).
 
 1. **A witness ignores O from N's first question on**, for that carries N's epoch. It answers every round in one life, and any save of the fence or a higher ballot includes the epoch, so the epoch is as durable as the fence.
 2. **The leader of any ballot above N's fence knows N's epoch or a higher one**, unless the replica is in none of its quorums. The fence is above all that the witnesses had promised when they first
@@ -39,7 +39,7 @@ No clock is trusted. The number is the Unix time in milliseconds or one above th
 ## What it does not cover
 
 - Step 4 needs a second witness. If one of three replicas is excluded, N has only one. Should that lose its disk while O still runs and neither O nor the excluded one has heard of N, nothing that
-  answers knows of N, and no rule could tell this from a world without it. `skein replace` has the same limit. Waiting for the excluded peer would close it, and undo exclusion. The promises name it.
+  answers knows of N, and no rule could tell this from a world without it. `skein replace` has the same limit. This was closed by [removing exclusion](counting-every-replica.md).
 - A shard of one replica has no witness.
 - Two processes that take the same number and the same 32 bits.
 

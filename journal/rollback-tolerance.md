@@ -1,5 +1,8 @@
 # Serving with a majority
 
+**Since this was written,** exclusion, answers from memory, the electorate and the exception for when all have answered were [removed](counting-every-replica.md). The inequality and its proof stand,
+with every replica a member.
+
 **Problem.** A new operator ran the manual's drills, and found five cases in which a majority was up and the shard waited: two of three replicas back
 from a power cut; four of five; a restart within 7 s of a peer's death; an excluded replica that returns after a second one has died; and two restarts with
 only the link between them broken. Raft serves in all five. We waited because every restarted disk might be an old copy. The only ways out were `replace`, and a command that accepts the loss of data.
@@ -104,9 +107,7 @@ If *all* disks of a shard are rolled back, only other shards can tell. Their lea
 
 ## What is not covered
 
-**A true statement can lose a commit. This is a defect, and is not mended.** An independent check found it on real processes, in two runs of two. Cut off A, hang B's disk, and replace A at once. B promises the successor's fence and epoch from memory.
-C and the successor commit a write. Kill B, C and the successor, restart B with its old config, and reconnect the old A. B's disk is no copy, but it is behind what B promised, and the command makes it count as verified. A and B then serve without the write, and nothing reports it.
-`answers_from_memory` cannot decide this, because every disk at tolerance 1 has it. The cure is probably that a promise from memory never counts for a new server, at the price of a replacement waiting for a hung disk. Until then the manual says to stop the old server first.
+A true statement could lose a commit, because of answers from memory. That is [mended](bugs/confirm-loses-write-after-hung-disk.md).
 
 Rot in the very last save before a crash [looks like a torn write](log-on-disk.md), and so is a rollback of one save. At *r* = 0, or after the statement, it can lose a commit if the other replica that has it is away. Treating every torn write as a possible rollback would make *r* = 0 wait after the power cuts that it is meant for.
 

@@ -70,14 +70,17 @@ pub enum Error {
     MustAnswer { node: String, problem: String },
     #[error(
         "shard {0} has no majority of intact disks among the nodes that answer, so confirming them cannot help; start its \
-         other nodes, or see `skein replace --help` and `skein unsafe-recover --help`"
+         other nodes, or see `skein unsafe-recover --help`"
     )]
     TooFewDisks(ShardId),
     #[error(
         "the disk of {node} is an old copy, as its peers have shown, so shard {shard} was not confirmed; start its other \
-         nodes, or see `skein replace --help` and `skein unsafe-recover --help`"
+         nodes. If a majority of intact disks is left without {node}, stop it, confirm, and start it again. Otherwise see \
+         `skein unsafe-recover --help`"
     )]
     RolledBack { node: String, shard: ShardId },
+    #[error("the nodes are running, but {node} is {problem}")]
+    AwaitsConfirmation { node: String, problem: String },
     #[error("shard {0} serves, so there is nothing to recover")]
     NothingToRecover(ShardId),
     #[error(

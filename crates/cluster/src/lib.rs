@@ -26,7 +26,7 @@ pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Stuck, resp};
 pub use replacement::{Start, add_successor, cancel_learner, promote_learner};
 pub use skein_config::{Address, Config, MAX_ID_BYTES, NodeConfig, ShardConfig};
-pub use skein_monitoring::NodeStatus;
+pub use skein_monitoring::{NodeStatus, Origin};
 pub use skein_protocol::{LearnerState, NodeId, Order, Role};
 pub use skein_trust::{Authority, Credentials};
 pub use target::Target;

@@ -200,7 +200,7 @@ impl RemoteCluster {
     }
 
     /// The nodes' numbers within their shard, one digit each.
-    pub(crate) fn replica_numbers(&self, nodes: &[&NodeReport]) -> Result<String, Error> {
+    fn replica_numbers(&self, nodes: &[&NodeReport]) -> Result<String, Error> {
         nodes.iter().map(|node| Ok(self.config.find(&node.id)?.0.replica.to_string())).collect()
     }
 

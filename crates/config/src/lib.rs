@@ -305,9 +305,9 @@ impl Config {
         self.shards[0].nodes.len()
     }
 
-    /// How many rolled-back disks a shard survives. The default is one, except that a sole replica can survive none.
+    /// How many rolled-back disks a shard survives. The default is the largest minority of its replicas.
     pub fn rollback_tolerance(&self) -> u8 {
-        self.rollback_tolerance.unwrap_or(u8::from(self.replicas() > 1))
+        self.rollback_tolerance.unwrap_or((self.replicas() / 2) as u8)
     }
 
     /// Which shard owns which slots.

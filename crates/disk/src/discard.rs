@@ -4,7 +4,7 @@
 //! recent than the end of its log. A checkpoint holds only what is committed. So each of this replica's blocks is either in
 //! all those stores or can never be committed, and every quorum has a member that stands for it in an election.
 //!
-//! The replica keeps its promises, its clock and what it knows of the members. So it does not count as a lost disk, and the
+//! The replica keeps its promises, its clock and the rest of its hard state. So it does not count as a lost disk, and the
 //! shard can bear one as before. With less evidence it waits: were a peer gone, it might be one of the last two copies.
 //!
 //! A replica that is still being rebuilt has acked nothing, and counts as a lost disk already. For it one such peer is enough.

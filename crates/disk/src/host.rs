@@ -90,6 +90,8 @@ pub enum Transfer {
     Snapshot(Option<Origin>),
     /// A range of keys.
     Repair(Origin),
+    /// Whether it can save, and whether it has recovered. Any origin will do.
+    Condition,
 }
 
 /// Something that a disk thread tells the replica.

@@ -183,6 +183,7 @@ pub fn serve(
     match transfer {
         Transfer::Snapshot(origin) => snapshot::send(node, reader, origin, stream),
         Transfer::Repair(origin) => repair::answer(node, reader, from, origin, stream)?,
+        Transfer::Condition => replace::tell_condition(&*node, stream),
     }
     Ok(())
 }

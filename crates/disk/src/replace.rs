@@ -7,12 +7,13 @@
 //! The read that waits may be the event loop's, which can neither be answered from the new store nor called off. So the
 //! snapshot is saved as the store for the next start, and the process restarts.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use skein_protocol::NodeId;
+use skein_protocol::{NodeId, Role, Stall};
 use skein_storage::{Error, Reader};
 
-use crate::host::{Host, Transfer};
+use crate::host::{Host, Stream, Transfer};
 use crate::snapshot;
 
 /// Why a store has not been replaced.
@@ -51,18 +52,36 @@ pub(super) fn replace_store(node: &Arc<dyn Host>, reader: &Reader, from: NodeId)
     })
 }
 
-/// Whether enough peers are up for this replica to recover after a restart. A dead one that it would wait for is excluded
-/// within seconds, but only while this replica's log makes up the majority, so it must not go before.
+/// Whether enough peers would answer for this replica to recover after a restart. Otherwise it would wait for an operator, and a
+/// shard that serves with its log would stop.
+///
+/// A peer whose disk is empty counts, for it may be waiting for this replica, which can answer only after the restart.
 pub(super) fn can_restart(node: &Arc<dyn Host>) -> bool {
-    let Some((origin, status)) = node.status().and_then(|status| Some((status.origin?, status))) else {
-        return false;
-    };
-    let members: Vec<_> =
-        node.peers().into_iter().filter(|peer| !status.excluded.contains(peer.replica)).collect();
-    let is_up = |&&peer: &&NodeId| node.clone().dial(peer, Transfer::Repair(origin)).is_ok();
-    // The members that are down and the disks that may be old must be a minority, and the rest a majority.
-    let minority = usize::from(node.replicas() / 2);
-    let may_be_down = minority.saturating_sub(status.rollback_tolerance.into());
-    let needed = members.len().saturating_sub(may_be_down).max(minority);
-    members.iter().filter(is_up).take(needed).count() == needed
+    let Some(status) = node.status().filter(|status| status.origin.is_some()) else { return false };
+    let (mut silent, mut recovering) = (0, 1);
+    for peer in node.peers() {
+        match ask_condition(node, peer) {
+            // Two replicas that cannot save must not wait for each other, and their shard has no use for their logs.
+            Ok([can_save, is_recovering]) if can_save || status.stall == Some(Stall::Log) => {
+                recovering += u8::from(is_recovering)
+            }
+            _ => silent += 1,
+        }
+    }
+    silent + recovering.min(status.rollback_tolerance) <= node.replicas() / 2
+}
+
+/// Whether the peer can save, and whether it is recovering.
+fn ask_condition(node: &Arc<dyn Host>, peer: NodeId) -> io::Result<[bool; 2]> {
+    let mut answer = [0; 2];
+    node.clone().dial(peer, Transfer::Condition)?.read_exact(&mut answer)?;
+    Ok(answer.map(|byte| byte != 0))
+}
+
+/// Two bytes fit in the buffer of a new connection, so this needs no thread.
+pub(crate) fn tell_condition(node: &dyn Host, mut stream: Box<dyn Stream>) {
+    let Some(status) = node.status() else { return };
+    let answer = [status.stall != Some(Stall::Log), status.role == Role::Recovering];
+    // The asker may have gone.
+    stream.write_all(&answer.map(u8::from)).ok();
 }

@@ -42,10 +42,10 @@ pub struct NodeStatus {
     pub was_initialized: bool,
     /// Whether its disk has caught up with its peers since it was last empty.
     pub complete: bool,
-    /// The replicas that have long been silent, and that it could restart without.
-    pub excluded: Vec<String>,
-    /// The replicas that the last ballot in its log excludes, and that therefore cannot elect it.
-    pub non_voters: Vec<String>,
+    /// The silent or empty replicas that it waits for, if `skein confirm-not-restored` would let it go on without them.
+    pub confirmable: Vec<String>,
+    /// Whether its log has stalled, so that it answers no peer's recovery.
+    pub cannot_save: bool,
     /// How many rolled-back disks it was configured to tolerate.
     pub rollback_tolerance: u8,
     /// What it has found to be missing from the disk that it started with.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skein_data::Space;
 
-use crate::{Ballot, Epochs, Index, MAX_REPLICAS, Membership, Origin, Position};
+use crate::{Ballot, Epochs, Index, MAX_REPLICAS, Origin, Position};
 
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,18 +13,18 @@ pub struct HardState {
     pub promised: Ballot,
     /// No later leader that counts its promise will propose a timestamp at or below this.
     pub clock: u64,
-    /// False from the moment the disk is found empty until the replica has caught up with its peers.
+    /// False from the moment the disk is found empty, or [out of date](Self::filled), until the replica has caught up with its
+    /// peers.
     pub complete: bool,
-    /// The replica last recovered with a rollback tolerance above 0, so it may have promised fences that it never saved.
-    pub answers_from_memory: bool,
     /// The latest known process of each replica. Messages from earlier ones are ignored.
     pub epochs: Epochs,
     /// The history of the shard that this disk belongs to. `None` until it is initialized, or starts to copy a peer.
     pub origin: Option<Origin>,
     /// The origin before an unsafe recovery. It is cleared when the log next changes.
     pub former_origin: Option<Origin>,
-    /// Which peers are excluded, so that the replica may restart without their answers.
-    pub membership: Membership,
+    /// For each replica, the round of the last fence with which it is known to have begun to fill a disk. The replica's own
+    /// entry is the one with which it filled this disk, so a higher one at a peer shows that it has since run on another.
+    pub filled: [u32; MAX_REPLICAS],
     /// How far each peer is known to have saved the committed log. The replica's own entry is the furthest that its log
     /// has ever reached. This only serves to notice a rollback, and is written whenever something else is.
     pub acked: [Index; MAX_REPLICAS],

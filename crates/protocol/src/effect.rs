@@ -123,6 +123,8 @@ pub enum Event {
     Superseded,
     /// It has found that its disk lacks blocks which it had acked.
     DiskLoss(DiskLoss),
+    /// It has found that its replica has filled another disk since it last ran on this one, which now counts as lost.
+    OtherDiskFilled,
     /// It has found that a shard has lost committed blocks.
     LogRegression(LogRegression),
     /// The learner is taking its predecessor's place. The host should tell the other nodes where this replica now is.

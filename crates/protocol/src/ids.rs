@@ -92,11 +92,6 @@ impl Replicas {
         self.0.count_ones() as usize
     }
 
-    /// Those that are not among `others`.
-    pub fn without_all(self, others: Self) -> Self {
-        Self(self.0 & !others.0)
-    }
-
     /// Their numbers, in order.
     pub fn iter(self) -> impl Iterator<Item = u8> {
         (0..MAX_REPLICAS as u8).filter(move |replica| self.0 >> replica & 1 == 1)
@@ -104,10 +99,6 @@ impl Replicas {
 
     pub(crate) fn with(self, replica: u8) -> Self {
         Self(self.0 | 1 << replica)
-    }
-
-    pub(crate) fn without(self, replica: u8) -> Self {
-        Self(self.0 & !(1 << replica))
     }
 }
 
@@ -131,25 +122,14 @@ pub struct Ballot {
     pub round: u32,
     /// The replica that may lead under it. A *fence* has none: it exists only to end older ballots.
     pub owner: Option<u8>,
-    /// The replicas that are part of no quorum under it, because they have long been silent.
-    pub excluded: Replicas,
     /// Drawn at random by the process that may lead under it.
     pub tiebreak: [u8; 4],
 }
 
 impl Ballot {
     /// The next ballot that the process `boot_id` of `replica` can lead under.
-    pub(crate) fn next_for(self, replica: u8, excluded: Replicas, boot_id: BootId) -> Self {
-        Self {
-            round: self.round + 1,
-            owner: Some(replica),
-            excluded,
-            tiebreak: (boot_id as u32).to_le_bytes(),
-        }
-    }
-
-    pub(crate) fn includes(self, replica: u8) -> bool {
-        !self.excluded.contains(replica)
+    pub(crate) fn next_for(self, replica: u8, boot_id: BootId) -> Self {
+        Self { round: self.round + 1, owner: Some(replica), tiebreak: (boot_id as u32).to_le_bytes() }
     }
 
     /// A number that sorts as the ballots of one history do, for operators and clients.
@@ -160,8 +140,7 @@ impl Ballot {
 
 impl fmt::Debug for Ballot {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "b{}{}", self.round, self.owner.map_or('!', letter))?;
-        if self.excluded.is_empty() { Ok(()) } else { write!(f, "-{:?}", self.excluded) }
+        write!(f, "b{}{}", self.round, self.owner.map_or('!', letter))
     }
 }
 

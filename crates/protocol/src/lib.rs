@@ -44,7 +44,6 @@ mod inspection;
 mod lanes;
 mod mark;
 mod measurements;
-mod membership;
 mod message;
 mod multicast;
 mod outbox;
@@ -70,7 +69,6 @@ pub use ids::{
 use inspection::Pending;
 pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;
-pub use membership::Membership;
 pub use message::{
     Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, Fitness, GroupHeader, GroupMessage,
     Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Request, Trust, Vote,

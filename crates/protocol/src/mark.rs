@@ -51,20 +51,14 @@ marks! {
     WrongGeneration,
     /// A replica ignored a message from a peer whose disk is empty, or belongs to another history of the shard.
     WrongOrigin,
-    /// A leader excluded a replica that had long been silent.
-    Excluded,
-    /// A leader readmitted a replica that had been excluded.
-    Readmitted,
-    /// A replica recovered without the answer of a peer that was excluded.
-    RecoveredWithoutExcluded,
     /// A replica recovered only because an operator had confirmed that the disks were not restored from copies.
     RecoveredOnConfirmation,
-    /// A replica was elected by the replicas that an operator had named, in place of the members.
-    ElectedByElectorate,
     /// A replica started with an empty disk, and a peer showed that it had acked blocks before.
     DiskWasEmpty,
     /// A replica started with an old copy of its disk, and a peer showed it.
     DiskWasRolledBack,
+    /// A replica started with a disk that it had left, and a peer showed that it had since filled another.
+    OtherDiskFilled,
     /// A replica dropped blocks that a deposed leader had sent.
     LogTruncated,
     /// A leader ran a stale script again.
@@ -75,7 +69,7 @@ marks! {
     GapFetched,
     /// A recovering replica copied blocks from a peer.
     RecoveryCopied,
-    /// A replica recovered without the answer of a peer that was not excluded.
+    /// A replica recovered without the answer of some peer.
     PeerOverlooked,
     /// A replica installed a snapshot.
     SnapshotInstalled,

@@ -62,7 +62,7 @@ impl Settings {
         Self {
             slots,
             replicas,
-            rollback_tolerance: (replicas / 2).min(1),
+            rollback_tolerance: replicas / 2,
             generation: 0,
             starts_as_learner: false,
             order: Order::ConflictAware,
@@ -77,12 +77,6 @@ impl Settings {
 
     pub(crate) fn majority(&self) -> usize {
         usize::from(self.replicas) / 2 + 1
-    }
-
-    /// Whether a leader excludes dead peers. Where no disk is ever rolled back, restarts do not need that, and an excluded
-    /// replica could not stand in for another.
-    pub(crate) fn excludes_replicas(&self) -> bool {
-        self.rollback_tolerance > 0
     }
 }
 
@@ -110,8 +104,6 @@ pub struct Timing {
     pub election_us: u64,
     /// A leader or candidate that no majority answers for this long gives up. See also `group/health.rs`.
     pub quorum_us: u64,
-    /// A replica that does not answer its leader for this long is excluded, so that its peers can restart without it.
-    pub exclusion_us: u64,
     /// How long a promoted learner gives its predecessor to transfer leadership and drain its clients.
     pub drain_us: u64,
     /// The retry interval of messages that a whole shard waits for, such as pre-votes.
@@ -149,7 +141,6 @@ impl Default for Timing {
             noise_half_life_us: 60_000 * MS,
             election_us: 150 * MS,
             quorum_us: 1_000 * MS,
-            exclusion_us: 7_000 * MS,
             drain_us: 2_000 * MS,
             probe_us: 10 * MS,
             retry_us: 50 * MS,

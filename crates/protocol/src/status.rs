@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 
-use crate::{Ballot, Index, NodeId, Origin, Replicas};
+use crate::{Ballot, Index, NodeId, Origin};
 
 /// A summary of a replica's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,7 +16,7 @@ pub struct Status {
     pub waiting: Option<Waiting>,
     /// The disk work that has long made no progress, if any.
     pub stall: Option<Stall>,
-    /// Whether it has had no leader for far longer than a failover takes. It cannot tell whether it is cut off or its shard is down.
+    /// Whether it has had no leader that hears it for far longer than a failover takes. It cannot tell whether it is cut off or its shard is down.
     pub is_cut_off: bool,
     /// Whether a successor copies from it, or still needs its answers.
     pub has_successor: bool,
@@ -30,8 +30,6 @@ pub struct Status {
     pub former_origin: Option<Origin>,
     /// Whether its disk has caught up with its peers since it was last empty.
     pub complete: bool,
-    /// The replicas that its disk says are excluded, and that it could restart without.
-    pub excluded: Replicas,
     /// See [`Settings::rollback_tolerance`](crate::Settings::rollback_tolerance).
     pub rollback_tolerance: u8,
     /// What it has found to be missing from the disk that it started with.
@@ -166,14 +164,16 @@ impl fmt::Display for LogRegression {
 pub enum Waiting {
     /// These peers have not answered, and those that have are not enough for this reason.
     Peers(Vec<NodeId>, Shortfall),
+    /// All have answered, but the disks of these replicas are lost. The others would be enough if an operator confirmed them.
+    Confirmation(Vec<NodeId>),
     /// It is copying the log of a peer.
     Log(NodeId),
     /// It is copying a snapshot.
     Snapshot,
     /// It already acks, but its store is still replaying the log. As leader it would make the shard wait for that.
     Store,
-    /// Most of the shard's disks are empty, so commits may be lost. Only an operator can accept that.
-    Operator,
+    /// The disks of these replicas, which are most, are empty or known to be old, so commits may be lost. Only an operator can accept that.
+    Operator(Vec<NodeId>),
     /// All of the shard's disks are empty. Either it is new, or they were all lost.
     Initialization,
     /// Its disk belongs to another history of the shard than the disks of these peers.
@@ -209,7 +209,18 @@ pub enum Shortfall {
     Disks,
 }
 
+/// What an operator states with `skein confirm-not-restored`.
+const STATEMENT: &str = "no running node is on a copy of its disk, and no copy of its disk has run";
+
 impl Waiting {
+    /// The replicas that it would go on without if an operator confirmed the disks of the others. Empty in any other wait.
+    pub fn confirmable(&self) -> &[NodeId] {
+        match self {
+            Self::Peers(replicas, Shortfall::Confirmation) | Self::Confirmation(replicas) => replicas,
+            _ => &[],
+        }
+    }
+
     /// This in words for an operator, who knows the nodes by `name`.
     pub fn explain(&self, name: impl Fn(NodeId) -> String) -> String {
         let names = |peers: &[NodeId]| peers.iter().map(|&peer| name(peer)).collect::<Vec<_>>().join(" and ");
@@ -218,15 +229,22 @@ impl Waiting {
             Self::Peers(peers, Shortfall::Answers) => format!("waiting for {} to answer", names(peers)),
             Self::Peers(peers, Shortfall::Confirmation) => format!(
                 "waiting for {} to answer, which may have commits that the others lack if one of their disks was restored \
-                 from a copy; if none was, and no replaced server of the shard still runs, run `skein confirm-not-restored {}`, and otherwise see \
-                 `skein replace` and `skein unsafe-recover`",
+                 from a copy; bring it back if you can, or if {STATEMENT}, run `skein confirm-not-restored {}`; otherwise \
+                 see `skein unsafe-recover`",
                 names(peers),
                 peers[0].shard
             ),
             Self::Peers(peers, Shortfall::Disks) => format!(
                 "waiting for {} to answer, which may have commits that were lost with another disk; if it is gone for \
-                 good, see `skein replace` and `skein unsafe-recover`",
+                 good, see `skein unsafe-recover`",
                 names(peers)
+            ),
+            Self::Confirmation(lost) => format!(
+                "waiting for {} to get its data back, which may have had commits that the others lack if one of their disks \
+                 was restored from a copy; put it back if you can (is a volume not mounted?), or if {STATEMENT}, run \
+                 `skein confirm-not-restored {}`",
+                names(lost),
+                lost[0].shard
             ),
             Self::Log(peer) => format!("copying the log of {}", name(*peer)),
             Self::Learner(state) => match state {
@@ -234,17 +252,23 @@ impl Waiting {
                 LearnerState::BadDisk => "learner; its disk is full or hangs, so it is not promoted",
                 LearnerState::Copying => "learner; copying from the server that it is to replace",
                 LearnerState::CaughtUp => "learner; caught up, and waiting for `skein replace` to promote it",
-                LearnerState::Promoted => "learner; promoted, and waiting for the old server to drain its clients",
+                LearnerState::Promoted => {
+                    "learner; promoted, and waiting for the old server to drain its clients"
+                }
             }
             .into(),
             Self::Snapshot => "copying a snapshot".into(),
             Self::Store => "replaying its log".into(),
-            Self::Operator => {
-                "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein unsafe-recover`".into()
-            }
-            Self::Initialization => "all of this shard's data folders are empty; if it has ever served, stop its nodes and \
+            Self::Operator(bad) => format!(
+                "most of this shard's disks were lost or rolled back ({}), and commits may be with them; put one back, or see \
+                 `skein unsafe-recover`",
+                names(bad)
+            ),
+            Self::Initialization => {
+                "all of this shard's data folders are empty; if it has ever served, stop its nodes and \
                 put them back (is a volume not mounted?); if the cluster is new, run `skein bootstrap`"
-                .into(),
+                    .into()
+            }
             Self::Foreign(peers) => format!(
                 "its data comes from another initialization or unsafe recovery of this shard than that of {}, and \
                  neither will overwrite the other; move the folder that you do not want aside",

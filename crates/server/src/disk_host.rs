@@ -79,6 +79,7 @@ impl Host for DiskHost {
         let purpose = match transfer {
             Transfer::Snapshot(origin) => Purpose::Snapshot(origin),
             Transfer::Repair(origin) => Purpose::Repair(origin),
+            Transfer::Condition => Purpose::Condition,
         };
         let channel = self.connector.runtime.block_on(self.connector.dial(peer, purpose))?;
         self.blocking_stream(channel)

@@ -227,7 +227,7 @@ impl EventLoop {
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
             Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
             Mail::UnsafeRecover(origin, left_out) => self.replica.unsafe_recover(origin, left_out),
-            Mail::ConfirmNotRestored(electorate) => self.replica.confirm_not_restored(electorate),
+            Mail::ConfirmNotRestored => self.replica.confirm_not_restored(),
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
@@ -264,14 +264,15 @@ impl EventLoop {
                 }
                 Effect::Report(Event::Retired) => self.handles.connector.end_after_handover(Error::Retired),
                 Effect::Report(Event::Elected(ballot)) => {
-                    let name = |replica| membership.config_of(NodeId { replica, ..membership.me }).id;
-                    let excluded = ballot.excluded.iter().map(name).reduce(|one, other| one + "," + &other);
-                    tracing::info!(ballot = ballot.number(), excluded, "elected")
+                    tracing::info!(ballot = ballot.number(), "elected")
                 }
                 Effect::Report(Event::SteppedDown(ballot)) => {
                     tracing::info!(ballot = ballot.number(), "stepped down")
                 }
                 Effect::Report(Event::DiskLoss(loss)) => tracing::warn!("{loss}"),
+                Effect::Report(Event::OtherDiskFilled) => tracing::warn!(
+                    "has run on another disk since it last used this one, which counts as lost until it has caught up"
+                ),
                 Effect::Report(Event::LogRegression(regression)) => tracing::error!("{regression}"),
                 Effect::Report(Event::Skipped(id, shards)) => tracing::error!(
                     "skipped its part of transaction {id:?} of shards {shards:?}, which may be half applied: it was \

@@ -22,6 +22,7 @@ mod fuzz;
 mod history;
 mod load;
 mod nemesis;
+mod operator;
 mod report;
 mod round;
 mod scenario;

@@ -209,6 +209,7 @@ impl RunningRound<'_> {
             if done(self, &status) {
                 return Ok(status);
             }
+            self.nemesis.confirm_beside_lost_disks(&status);
             if started.elapsed() > LIVENESS_TIMEOUT || self.nemesis.crashes.len() > 10 {
                 let problem =
                     status.first_problem().unwrap_or_else(|| "no node reports a problem".to_owned());

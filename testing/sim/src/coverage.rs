@@ -64,12 +64,10 @@ enum_with_all! {
 /// A reason for which the promises allow a shard to be unavailable. A sweep need not reach these.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum AllowedWait {
-    /// A replica has restarted, and a silent peer was not yet excluded.
-    SilentPeer,
-    /// A member cannot save the readmission of an excluded replica.
-    NoReadmission,
-    /// One replica is dead, another was emptied, and the third has restarted.
-    TooFewDisks,
+    /// A replica has restarted beside one that is silent or has lost its disk. A true statement ends this.
+    Confirmation,
+    /// One replica is dead, and another has a disk that it cannot mend without it. The dead one's return ends this.
+    DeadPeer,
 }
 
 /// What the simulated file systems must count in a sweep of storage runs.

@@ -26,7 +26,7 @@ enum_with_all! {
         Stop,
         /// The leader crashes, just as a follower loses its disk.
         CrashLeaderAndWipe,
-        /// The node stays down for so long that its peers exclude it.
+        /// The node stays down for longer than most timers.
         Outage,
         /// Every disk is copied, for a later `OldDisk`.
         BackUp,
@@ -38,8 +38,6 @@ enum_with_all! {
         PowerCutAndOldDisks,
         /// The shard loses power, one node stays down for long, and an operator confirms the disks of the others.
         ConfirmAfterPowerCut,
-        /// An excluded node returns just as a member dies, and an operator confirms the disks.
-        ConfirmAfterExclusion,
         /// An operator changes the shard's rollback tolerance, and restarts its nodes.
         ChangeTolerance,
         Pause,
@@ -115,7 +113,7 @@ enum_with_all! {
         HungAll,
         Damage,
         CrashAndDamage,
-        /// The same, after a replica with a healthy disk has been down for long enough to be excluded.
+        /// The same, after a replica with a healthy disk has been down for long.
         DamageWithPeerDead,
         /// The same, but that replica dies only once the damaged one has restarted.
         DamageBeforePeerDies,

@@ -17,11 +17,11 @@ const WAIT: Duration = Duration::from_secs(10);
 pub struct Args {
     #[command(flatten)]
     target: TargetArgs,
-    /// The shards of whose running nodes you know that none was started on a snapshot, backup or other copy of its disk.
-    /// First make sure that none of them has been replaced, or was also started elsewhere: commits could be lost
+    /// The shards of which you know that no running node is on a snapshot, backup or other copy of its disk, and that no copy
+    /// of its disk has run. Both count from when the node last caught up on that disk. If either is false, commits can be lost
     #[arg(required_unless_present = "all", value_name = "SHARD")]
     shards: Vec<ShardId>,
-    /// State it for every shard that does not serve
+    /// State it for every shard that waits
     #[arg(long, conflicts_with = "shards")]
     all: bool,
 }
@@ -37,7 +37,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         args.shards.iter().map(find).collect::<Result<Vec<_>, _>>()?
     };
-    let waiting: Vec<_> = named.into_iter().filter(|shard| !shard.is_serving()).collect();
+    let waiting: Vec<_> = named
+        .into_iter()
+        .filter(|shard| !shard.is_serving() || shard.awaiting_confirmation().is_some())
+        .collect();
     if waiting.is_empty() {
         say!("Nothing was done, because no such shard is waiting.");
         return Ok(());
@@ -69,14 +72,6 @@ fn confirm(cluster: &RemoteCluster, shard: &ShardStatus) -> anyhow::Result<()> {
         shard.id,
         NodeReport::names(&plan.present)
     );
-    if !plan.readmitted.is_empty() {
-        say!(
-            "This readmits {} without the knowledge of {absent}. Until {absent} is back or replaced, do not restore, wipe or \
-             replace any other node of this shard: commits could be lost.",
-            NodeReport::names(&plan.readmitted),
-            absent = NodeReport::names(&plan.absent)
-        );
-    }
     Ok(())
 }
 

@@ -25,7 +25,7 @@ pub struct Args {
     /// The client port of each host's first node. Each node takes four ports from there up
     #[arg(long, default_value_t = 6379)]
     port: u16,
-    /// How many of a shard's disks may be restored from old copies at once. With 0, any majority serves [default: 1]
+    /// How many of a shard's disks may be restored from old copies at once. With 0, any majority serves [default: 1 of 3 replicas, 2 of 5]
     #[arg(long, value_name = "N")]
     rollback_tolerance: Option<u8>,
     /// Cache memory per node [default: 1GiB]

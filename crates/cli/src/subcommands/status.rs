@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use skein_cluster::{ClusterStatus, Confirmation, NodeReport, ShardStatus, Target};
+use skein_cluster::{ClusterStatus, NodeReport, ShardStatus, Target};
 
 use crate::options::QueryArgs;
 use crate::output::print;
@@ -56,7 +56,7 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
     let lag =
         seen.and_then(|follower| follower.lag_blocks).map(|blocks| blocks.to_string()).unwrap_or_default();
     let role = node.role.map_or("down".to_owned(), |role| role.to_string());
-    let note = note(shard, node);
+    let note = note(node);
     [
         id,
         slots,
@@ -74,24 +74,16 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
     ]
 }
 
-fn note(shard: &ShardStatus, node: &NodeReport) -> String {
+fn note(node: &NodeReport) -> String {
     let disk_loss = node.status.as_ref().and_then(|status| status.disk_loss).map(|loss| loss.to_string());
     let has_successor = node.status.as_ref().is_some_and(|status| status.has_successor);
     let successor = has_successor.then(|| "a learner copies from it".to_owned());
-    let problem =
-        node.problem.iter().chain(&disk_loss).chain(&successor).cloned().collect::<Vec<_>>().join("; ");
-    let Some(leader) = shard.leader().and_then(|leader| leader.status.as_ref()) else { return problem };
-    if !problem.is_empty() && leader.excluded.contains(&node.id) {
-        problem + " (excluded, so its peers can restart without it)"
-    } else {
-        problem
-    }
+    node.problem.iter().chain(&disk_loss).chain(&successor).cloned().collect::<Vec<_>>().join("; ")
 }
 
 /// The nodes' own warnings, causes before symptoms, except those that the table already shows.
 fn warnings(status: &ClusterStatus) -> String {
-    let mut lines =
-        Vec::from_iter(cluster_warnings(status).into_iter().map(|text| (false, format!("! {text}\n"))));
+    let mut lines = Vec::from_iter(tolerance_warning(status).map(|text| (false, format!("! {text}\n"))));
     for node in status.nodes() {
         let warnings = node.status.iter().flat_map(|status| &status.warnings);
         for warning in warnings.filter(|warning| Some(&warning.text) != node.problem.as_ref()) {
@@ -103,20 +95,15 @@ fn warnings(status: &ClusterStatus) -> String {
 }
 
 /// What no single node can tell, because it takes the statuses of several.
-fn cluster_warnings(status: &ClusterStatus) -> Vec<String> {
-    let waiting = status.shards.iter().filter(|shard| !shard.is_serving());
-    let mut warnings: Vec<_> =
-        waiting.filter_map(|shard| Confirmation::plan(shard).ok()?.explain_exclusion(shard)).collect();
+fn tolerance_warning(status: &ClusterStatus) -> Option<String> {
     let started = || status.nodes().filter_map(|node| node.status.as_ref()).filter(|node| node.has_started());
-    if let Some(least) = started().min_by_key(|node| node.rollback_tolerance)
-        && started().any(|node| node.rollback_tolerance != least.rollback_tolerance)
-    {
-        let (id, tolerance) = (&least.id, least.rollback_tolerance);
-        warnings.push(format!(
+    let least = started().min_by_key(|node| node.rollback_tolerance)?;
+    let (id, tolerance) = (&least.id, least.rollback_tolerance);
+    started().any(|node| node.rollback_tolerance != tolerance).then(|| {
+        format!(
             "the nodes differ in `rollback_tolerance`, and a shard has its smallest; {id} has {tolerance}"
-        ));
-    }
-    warnings
+        )
+    })
 }
 
 fn summary(status: &ClusterStatus) -> String {
@@ -141,7 +128,7 @@ fn summary(status: &ClusterStatus) -> String {
     } else if !unavailable.is_empty() {
         format!(
             "Unavailable: shard {}. Requests that need it wait or are refused; others are served. Start its \
-             nodes, or see `skein replace --help` if one is permanently lost.",
+             nodes that are down, and see the notes on those that are recovering.",
             unavailable.join(", ")
         )
     } else if absent > 0 {

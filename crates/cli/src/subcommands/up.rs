@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use bytesize::ByteSize;
 use humantime::parse_duration;
-use skein_cluster::{LocalCluster, Order, Spec};
+use skein_cluster::{Error, LocalCluster, Order, Spec};
 
 use crate::interrupt::Interrupt;
 use crate::options::delivery_parser;
@@ -33,7 +34,7 @@ pub struct Args {
     /// Which transactions wait for one another: those that conflict, or all [default: conflict-aware]
     #[arg(long, value_parser = delivery_parser())]
     delivery: Option<Order>,
-    /// How many of a shard's disks may be restored from old copies at once. With 0, any majority serves [default: 1]
+    /// How many of a shard's disks may be restored from old copies at once. With 0, any majority serves [default: 1 of 3 replicas, 2 of 5]
     #[arg(long, value_name = "N")]
     rollback_tolerance: Option<u8>,
     /// Cache memory per node [default: 1GiB]
@@ -82,12 +83,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = LocalCluster::create(&dir, &spec)?;
     // If this command fails, it must not stop nodes that were already running.
     let mut guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };
-    cluster.start_unless(|| interrupt.happened())?;
+    let wait = match cluster.start_unless(|| interrupt.happened()) {
+        // The operator can confirm only while the nodes run.
+        Err(wait @ Error::AwaitsConfirmation { .. }) => Some(wait),
+        started => started.map(|_| None)?,
+    };
 
     let (config, dir) = (cluster.config(), dir.display());
     let (shards, replicas, took_s) =
         (config.shards.len(), config.replicas(), started.elapsed().as_secs_f64());
-    say!("Serving after {took_s:.1} s: {shards} × {replicas} (shards × replicas).");
+    match &wait {
+        None => say!("Serving after {took_s:.1} s: {shards} × {replicas} (shards × replicas)."),
+        Some(wait) => say!("Not serving yet: {wait}."),
+    }
     let first = &config.shards[0].nodes[0];
     let (port, http) = (first.client.port, &first.http);
     if cluster.credentials().is_some() {
@@ -102,6 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if detach {
         say!("  stop:     skein down --dir {dir}");
         guard.into_iter().for_each(|guard| guard.release());
+        ensure!(wait.is_none(), "a shard waits for an operator, and the nodes were left running");
         return Ok(());
     }
     let guard = guard.take().map_or_else(|| cluster.guard(), Ok)?;

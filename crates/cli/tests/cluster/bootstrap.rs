@@ -127,7 +127,7 @@ fn a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished() {
     for done in 1..=steps.len() {
         cluster.make_new();
         steps[..done].iter().for_each(|(id, path)| assert!(cluster.post(id, path).contains(" 200 ")));
-        if done >= ids.len() + 2 {
+        if done >= ids.len() + 3 {
             // The first shard goes ahead, and even takes writes.
             assert_eq!(cluster.ask("s0a", &[format!("SET {} ada", cluster.key(0, "seat"))]), ok());
         }

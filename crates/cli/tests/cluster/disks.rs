@@ -41,7 +41,11 @@ fn a_forgetful_majority_waits_for_the_leader(spoil_disk: impl Fn(&Cluster, &str)
         }
     }
 
+    let is_empty = cluster.wait_until(|_| true).nodes().any(|node| node.id == a && node.has_lost_disk());
     cluster.fault(Fault::Restart, leader);
+    if is_empty {
+        cluster.confirm_without(&a);
+    }
     assert_eq!(cluster.ask(&a, &[format!("GET {key}")]), text("kept"));
     cluster.audit(load);
 }

@@ -57,6 +57,7 @@ fn a_stand_in_that_still_runs_is_no_follower_of_the_real_folders() {
     fails_saying(&mut skein(dir, "bootstrap --lost-shard 0 --accept-data-loss"), "shard 0 serves");
     cluster.mount("s0a");
     cluster.mount("s0b");
+    cluster.confirm_without("s0c");
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
     let is_reported = |status: &ClusterStatus| {
         let stand_in = &status.shards[0].nodes[2];
@@ -65,10 +66,8 @@ fn a_stand_in_that_still_runs_is_no_follower_of_the_real_folders() {
             && stand_in.problem.as_ref().is_some_and(|problem| problem.contains("another initialization"))
     };
     cluster.wait_until(is_reported);
-    let is_excluded = |status: &ClusterStatus| {
-        status.leader(0).and_then(|leader| leader.status.as_ref()).is_some_and(|it| !it.excluded.is_empty())
-    };
-    cluster.wait_until(|status| is_excluded(status) && is_reported(status));
+    eventually("the stand-in to notice", || cluster.get("s0c", "/health").0 == 503);
+    cluster.wait_until(is_reported);
     assert_eq!(["s0a", "s0c"].map(|id| cluster.get(id, "/health").0), [200, 503]);
 }
 

@@ -45,7 +45,7 @@ fn foreign_files_are_quarantined_and_no_peer_copies_them() {
     for (number, (from, parts, whose)) in (1..).zip(cases) {
         cluster.local.stop().unwrap();
         parts.iter().for_each(|part| disk::copy(&from.join(part), &own.join(part)).unwrap());
-        cluster.local.start().unwrap();
+        cluster.start_and_confirm_without("s0c");
         cluster.wait_until(ClusterStatus::is_healthy);
         assert_eq!(cluster.ask("s0c", &[format!("GET {key}")]), text("ada"), "with {parts:?} of {whose}");
 

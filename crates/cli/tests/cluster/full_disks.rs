@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
 
-use crate::harness::{Cluster, as_root, dated, eventually, ok, text};
+use crate::harness::{Cluster, as_root, dated, eventually, ok, skein, succeeds, text};
 
 const VALUE_BYTES: usize = 32 << 10;
 
@@ -233,6 +233,8 @@ fn a_store_is_not_discarded_while_only_one_peer_has_a_better_one() {
     fs::write(&ballast, vec![0; 64 << 20]).unwrap();
     let behind = ["s0b", "s0c"];
     behind.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until_asked("s0b", "confirm-not-restored 0");
+    succeeds(&mut skein(cluster.local.dir(), "confirm-not-restored 0"));
     for id in behind {
         eventually("many copies that do not fit", || cluster.log(id).contains("attempt=16"));
         assert!(!cluster.log(id).contains("obsolete"), "{id}");
@@ -340,7 +342,13 @@ fn a_full_replica_does_not_keep_the_lead(values: usize, complaint: &str) {
         assert_eq!(cluster.ask("s0b", &[format!("SET key:{number} {number}")]), ok());
         std::thread::sleep(std::time::Duration::from_millis(100));
     }
-    cluster.fault(Fault::Restart, "s0c");
+    if complaint.contains("log") {
+        cluster.wait_until_stalled("s0a", complaint);
+        cluster.fault(Fault::Restart, "s0c");
+        cluster.confirm_without("s0a");
+    } else {
+        cluster.fault(Fault::Restart, "s0c");
+    }
     cluster.wait_until(|status| status.leader(0).is_some_and(|leader| leader.id != "s0a"));
     assert_eq!(cluster.ask("s0b", &["GETSET key:59 new"]), text(59));
     cluster.wait_until_stalled("s0a", complaint);

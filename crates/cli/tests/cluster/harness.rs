@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use skein_check::{Load, unix_ms};
 use skein_cluster::resp::{Connection, Reply};
-use skein_cluster::{ClusterStatus, Fault, Guard, LocalCluster, NodeConfig, Ports, Role, Spec};
+use skein_cluster::{
+    ClusterStatus, Error, Fault, Guard, LocalCluster, NodeConfig, NodeReport, Ports, Role, Spec,
+};
 use skein_data::ShardId;
 use tempfile::TempDir;
 
@@ -93,6 +95,48 @@ impl Cluster {
         let status = self.wait_until(|status| status.node(place).role.is_some());
         assert_eq!(status.node(place).role, Some(Role::Recovering), "{id} went on alone");
         status.node(place).problem.clone().unwrap()
+    }
+
+    /// Checks that the shard of `absent` refuses, and that the status and the metrics name that replica and the command. Then an
+    /// operator runs that, and the shard must serve.
+    #[track_caller]
+    pub fn confirm_without(&self, absent: &str) {
+        let shard = self.local.config().find(absent).unwrap().0.shard;
+        let command = format!("confirm-not-restored {shard}");
+        let asker = self.wait_until_asked(absent, &command);
+        assert!(self.wait_until_waiting(&asker).contains(&command));
+        let answer = self.connect(&asker).call(&format!("GET {}", self.key(shard, "any"))).unwrap();
+        assert!(answer.is_error("REFUSED"), "{answer:?}");
+        succeeds(&mut skein(self.local.dir(), &command));
+        self.wait_until(|status| status.shards[usize::from(shard)].is_serving());
+    }
+
+    /// Starts the nodes that are down, which must then wait because `lost` has lost its disk, and confirms.
+    #[track_caller]
+    pub fn start_and_confirm_without(&self, lost: &str) {
+        let started = self.local.start().map(drop);
+        assert!(matches!(started, Err(Error::AwaitsConfirmation { .. })), "{started:?}");
+        self.confirm_without(lost);
+    }
+
+    /// Waits until a node says in the status and in its metrics that it needs `absent` or else `command`, and returns that node.
+    #[track_caller]
+    pub fn wait_until_asked(&self, absent: &str, command: &str) -> String {
+        let names_both = |text: &str| text.contains(absent) && text.contains(&format!("`skein {command}`"));
+        let labels = format!("absent=\"{absent}\",command=\"{}\"", command.split(' ').next().unwrap());
+        let asks = |node: &&NodeReport| {
+            node.problem.as_deref().is_some_and(names_both)
+                && self.metric(&node.id, "skein_waits_for_replica", |found| found.contains(&labels)) == 1
+        };
+        let mut asker = None;
+        self.wait_until(|status| {
+            asker = status.nodes().find(asks).map(|node| node.id.clone());
+            asker.is_some()
+        });
+        eventually("the reason in the status", || {
+            succeeds(&mut skein(self.local.dir(), "status")).lines().any(names_both)
+        });
+        asker.unwrap()
     }
 
     /// Waits until the cluster is healthy, and returns the replicas of `shard`, leader first.

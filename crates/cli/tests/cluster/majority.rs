@@ -7,12 +7,15 @@ use std::time::Duration;
 use skein_check::disk;
 use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
 
-use crate::harness::{Cluster, SKEIN, eventually, fails_saying, ok, script, skein, succeeds, text};
+use crate::harness::{Cluster, SKEIN, fails_saying, ok, script, skein, succeeds, text};
 
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 
 /// The table's columns: the number of replicas, and the rollback tolerance. `None` is the default.
-const COLUMNS: [(u8, Option<u8>); 5] = [(3, Some(0)), (3, None), (5, Some(0)), (5, None), (5, Some(2))];
+const COLUMNS: [(u8, Option<u8>); 5] = [(3, Some(0)), (3, None), (5, Some(0)), (5, Some(1)), (5, None)];
+
+/// Longer than any timer after which a shard might stop counting on a replica.
+const LONG: Duration = Duration::from_secs(10);
 
 /// Shard 0 of a cluster, in one cell of the table.
 struct Cell {
@@ -49,19 +52,32 @@ impl Cell {
         skein(self.cluster.local.dir(), words)
     }
 
-    /// Checks that the shard stays down, and that the status names one of `awaited` together with `advice`.
-    fn assert_waits_for(&self, awaited: &[String], advice: &str) {
-        let says_so = || {
-            let status = succeeds(&mut self.run("status"));
-            let names_one = |line: &str| awaited.iter().any(|id| line.contains(&format!("waiting for {id}")));
-            status.lines().any(|line| names_one(line) && line.contains(advice))
-        };
-        eventually("the reason in the status", says_so);
+    /// Checks that the shard stays down, and that the status and the metrics name one of `awaited` together with `command`.
+    fn assert_waits_for(&self, awaited: &[String], command: &str) {
+        self.cluster.wait_until_asked(&awaited[0], command);
         // Longer than any timer after which a replica might go on.
         sleep(Duration::from_secs(2));
         assert!(!self.cluster.local.status().unwrap().shards[0].is_serving());
         let answer = self.cluster.connect(self.last()).call(&format!("GET {}", self.key)).unwrap();
         assert!(answer.is_error("REFUSED"), "{answer:?}");
+    }
+
+    /// Restarts these nodes. Their disks may be copies too, so beside a lost disk the shard may need a confirmation after all.
+    fn bring_back(&self, ids: &[String]) {
+        self.fault(Fault::Restart, ids);
+        let lost = |status: &ClusterStatus| {
+            let asker = status.shards[0].awaiting_confirmation()?.status.as_ref()?;
+            let is_lost = |node: &&NodeReport| node.has_lost_disk() && !ids.contains(&node.id);
+            status
+                .nodes()
+                .filter(is_lost)
+                .map(|node| node.id.clone())
+                .find(|id| asker.confirmable == [id.clone()])
+        };
+        let status = self.cluster.wait_until(|status| status.is_serving() || lost(status).is_some());
+        if lost(&status).is_some() {
+            succeeds(&mut self.run("confirm-not-restored 0"));
+        }
     }
 
     fn assert_serves(&self, old: &str, new: &str) {
@@ -109,17 +125,20 @@ fn check_cell(
     match outcome {
         "serves" => {}
         "confirm" => {
-            cell.assert_waits_for(&absent, "`skein confirm-not-restored 0`");
+            cell.assert_waits_for(&absent, "confirm-not-restored 0");
             succeeds(&mut cell.run("confirm-not-restored 0"));
         }
         "waits" => {
-            cell.assert_waits_for(&absent, "`skein replace`");
+            cell.assert_waits_for(&absent, "unsafe-recover");
             fails_saying(&mut cell.run("confirm-not-restored --all"), "could not be confirmed");
-            cell.fault(Fault::Restart, &absent);
+            cell.bring_back(&absent);
         }
         other => panic!("`{other}` is no outcome"),
     }
     cell.assert_serves("kept", "later");
+    // Another restart beside a replica that is still catching up would be another case.
+    cell.cluster
+        .wait_until(|status| status.nodes().all(|node| node.is_active() || absent.contains(&node.id)));
 
     for id in &absent {
         _ = fs::remove_file(cell.cluster.scratch.path().join(format!("{id}.toml")));
@@ -139,7 +158,7 @@ fn cut_the_power(cell: &Cell, staying_down: usize) -> Vec<String> {
 
 #[test]
 fn one_replica_stays_down_after_a_power_cut() {
-    check_row("After a power cut one", |cell| cut_the_power(cell, 1));
+    check_row("After a power cut one replica", |cell| cut_the_power(cell, 1));
 }
 
 #[test]
@@ -149,26 +168,52 @@ fn two_replicas_stay_down_after_a_power_cut() {
 
 #[test]
 fn a_node_restarts_just_after_a_peer_has_died() {
-    check_row("A node restarts within 7 s", |cell| {
+    check_row("A node restarts just after", |cell| restart_beside_a_dead_peer(cell, Duration::ZERO));
+}
+
+#[test]
+fn a_node_restarts_long_after_a_peer_has_died() {
+    check_row("A node restarts long after", |cell| restart_beside_a_dead_peer(cell, LONG));
+}
+
+fn restart_beside_a_dead_peer(cell: &Cell, after: Duration) -> Vec<String> {
+    cell.write();
+    cell.cluster.fault(Fault::Kill, &cell.ids[0]);
+    sleep(after);
+    cell.cluster.fault(Fault::Restart, cell.last());
+    cell.ids[..1].to_vec()
+}
+
+#[test]
+fn one_disk_is_empty_after_a_power_cut() {
+    check_row("After a power cut one disk is empty |", |cell| {
+        cell.write();
+        cell.fault(Fault::Kill, &cell.ids);
+        cell.cluster.fault(Fault::Wipe, &cell.ids[0]);
+        cell.fault(Fault::Restart, &cell.ids);
+        cell.ids[..1].to_vec()
+    });
+}
+
+#[test]
+fn a_node_starts_empty_long_after_a_peer_has_died() {
+    check_row("A node starts empty", |cell| {
         cell.write();
         cell.cluster.fault(Fault::Kill, &cell.ids[0]);
-        cell.cluster.fault(Fault::Restart, cell.last());
+        sleep(LONG);
+        [Fault::Kill, Fault::Wipe, Fault::Restart]
+            .into_iter()
+            .for_each(|it| cell.cluster.fault(it, cell.last()));
         cell.ids[..1].to_vec()
     });
 }
 
 #[test]
 fn a_replica_returns_from_a_long_absence_after_others_have_died() {
-    check_row("A replica that was away for long", |cell| {
-        // It does not restart, so only the election is in the way.
+    check_row("A replica that was cut off for long", |cell| {
+        // It does not restart, so it need not recover.
         cell.cluster.fault(Fault::Cut, cell.last());
-        if cell.cluster.local.config().rollback_tolerance() == 0 {
-            sleep(Duration::from_secs(10));
-        } else {
-            let has_excluded =
-                |node: &NodeReport| node.status.as_ref().is_some_and(|it| !it.excluded.is_empty());
-            cell.cluster.wait_until(|status| status.shards[0].nodes.iter().rev().skip(1).all(has_excluded));
-        }
+        sleep(LONG);
         cell.write();
         cell.fault(Fault::Kill, cell.minority());
         cell.cluster.fault(Fault::Heal, cell.last());

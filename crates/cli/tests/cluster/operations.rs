@@ -221,9 +221,12 @@ fn the_alerts_use_only_metrics_that_exist() {
         .split(|c: char| !c.is_ascii_alphanumeric() && c != '_')
         .filter(|word| word.starts_with("skein_"));
     for name in names {
-        // This one has no series while all is well, only its type. `rollbacks` has a test of the series.
-        let line =
-            if name == "skein_log_regressed" { format!("\n# TYPE {name} ") } else { format!("\n{name}{{") };
+        // These have no series while all is well, only their type. `rollbacks` has tests of the series.
+        let line = if ["skein_log_regressed", "skein_waits_for_replica"].contains(&name) {
+            format!("\n# TYPE {name} ")
+        } else {
+            format!("\n{name}{{")
+        };
         eventually(name, || cluster.local.remote().metrics(cluster.node(&leader)).unwrap().contains(&line));
     }
 }

@@ -32,15 +32,6 @@ impl Cluster {
         self.fault(Fault::Restart, id);
     }
 
-    /// Kills these nodes, and waits until all the others have saved that they are excluded.
-    fn lose(&self, ids: &[&str]) {
-        ids.iter().for_each(|id| self.fault(Fault::Kill, id));
-        self.wait_until(|status| {
-            let mut others = status.nodes().filter(|node| !ids.contains(&node.id.as_str()));
-            others.all(|node| node.status.as_ref().is_some_and(|status| status.excluded == ids))
-        });
-    }
-
     fn cut_power(&self, ids: &[&str]) {
         ids.iter().for_each(|id| self.fault(Fault::Kill, id));
         ids.iter().for_each(|id| self.fault(Fault::Restart, id));
@@ -62,6 +53,7 @@ fn three_empty_disks_do_not_serve() {
     assert!(cluster.wait_until_waiting("s0a").contains("most of this shard's disks were lost"));
     fails_saying(&mut skein(dir, "bootstrap --lost-shard 0 --accept-data-loss"), "still has data");
     cluster.mount("s0b");
+    cluster.confirm_without("s0c");
     cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ada"));
 }
@@ -129,6 +121,7 @@ fn unsafe_recovery_does_not_erase_a_better_copy_that_turns_up_later() {
     cluster.mount("s0a");
     assert!(cluster.wait_until_waiting("s0a").contains("neither will overwrite the other"));
     cluster.mount("s0b");
+    cluster.confirm_without("s0c");
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("bob"));
 }
 
@@ -169,7 +162,7 @@ fn an_unsafe_recovery_that_has_reached_an_empty_disk_can_be_repeated() {
 }
 
 #[test]
-fn two_of_three_restart_by_themselves_once_the_third_is_excluded() {
+fn two_of_three_restart_without_the_third_only_after_a_confirmation() {
     let cluster = Cluster::start(1);
     let load = cluster.load();
     cluster.fault(Fault::Kill, "s0b");
@@ -177,33 +170,31 @@ fn two_of_three_restart_by_themselves_once_the_third_is_excluded() {
     cluster.fault(Fault::Restart, "s0b");
     cluster.wait_until(ClusterStatus::is_healthy);
 
-    cluster.lose(&["s0a"]);
-    assert!(succeeds(&mut skein(cluster.local.dir(), "status")).contains("excluded"));
+    cluster.fault(Fault::Kill, "s0a");
     for (seat, ids) in [("one", &["s0b"][..]), ("two", &["s0c"]), ("three", &["s0b", "s0c"])] {
         assert_eq!(cluster.ask("s0c", &[format!("SET seat {seat}")]), ok());
         cluster.cut_power(ids);
-        cluster.wait_until(ClusterStatus::is_serving);
+        cluster.confirm_without("s0a");
         assert_eq!(cluster.ask("s0b", &["GET seat"]), text(seat));
     }
-    // One of the two disks knows nothing of the exclusion, nor of any write since.
+    // One of the two disks knows of none of those writes, so no statement would be true.
     cluster.fault(Fault::Kill, "s0c");
     cluster.mount("s0b");
     cluster.fault(Fault::Restart, "s0c");
-    cluster.wait_until(ClusterStatus::is_serving);
-    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("three"));
-
+    assert!(cluster.wait_until_waiting("s0b").contains("waiting for s0a"));
     cluster.fault(Fault::Restart, "s0a");
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("three"));
     cluster.make_leader("s0a");
     cluster.audit(load);
 }
 
 #[test]
-fn five_bear_a_power_cut_with_one_missing() {
+fn five_bear_a_power_cut_with_one_missing_after_a_confirmation() {
     let cluster = Cluster::start_like(Spec { replicas: Some(5), ..Spec::default() }, 1);
-    cluster.lose(&["s0a"]);
+    cluster.fault(Fault::Kill, "s0a");
     assert_eq!(cluster.ask("s0c", &["SET seat ada"]), ok());
     cluster.cut_power(&["s0b", "s0c", "s0d", "s0e"]);
-    cluster.wait_until(ClusterStatus::is_serving);
+    cluster.confirm_without("s0a");
     assert_eq!(cluster.ask("s0e", &["GET seat"]), text("ada"));
 }
 

@@ -135,6 +135,7 @@ fn two_replicas_damaged_beyond_repair_keep_their_data() {
     fails_saying(&mut skein(cluster.local.dir(), "replace s0b"), "may have the last copy");
 
     damages[1].put_back(&cluster, "s0c");
+    cluster.confirm_without("s0a");
     cluster.make_leader("s0a");
     check_archive(&cluster, "s0a");
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
@@ -158,6 +159,7 @@ fn an_unreadable_table_on_every_replica_loses_nothing() {
     assert!(damages.iter().map(|damage| contents(&damage.copy())).eq(copies));
 
     ids.iter().zip(&damages).take(2).for_each(|(id, damage)| damage.put_back(&cluster, id));
+    cluster.confirm_without("s0c");
     cluster.make_leader("s0c");
     check_archive(&cluster, "s0c");
 }

@@ -5,9 +5,9 @@ use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
 use skein_check::disk;
-use skein_cluster::{ClusterStatus, Fault};
+use skein_cluster::{ClusterStatus, Fault, LocalCluster};
 
-use crate::harness::{Cluster, commit_on, eventually, fails_saying, ok, skein, succeeds};
+use crate::harness::{Cluster, TIMEOUT, commit_on, eventually, fails_saying, ok, skein, succeeds, text};
 
 fn status_says(cluster: &Cluster, words: &str) -> bool {
     succeeds(&mut skein(cluster.local.dir(), "status")).contains(words)
@@ -41,6 +41,60 @@ fn a_node_warns_and_counts_when_its_disk_is_old_or_empty() {
     };
     assert_eq!(["s0a", "s0b", "s0c"].map(gauges), [[0, 0], [1, 0], [0, 1]]);
     eventually("the warning", || status_says(&cluster, "! s0b started with a disk that was rolled back"));
+}
+
+#[test]
+fn a_dead_node_is_not_replaced_beside_a_disk_that_is_or_may_be_old() {
+    for is_noticed in [false, true] {
+        let cluster = Cluster::start(1);
+        let copy = cluster.back_up("s0b");
+        cluster.write_to_every_replica(0);
+        cluster.fault(Fault::Cut, "s0c");
+        if !is_noticed {
+            cluster.fault(Fault::Pause, "s0b");
+            disk::copy(&cluster.local.data_dir("s0b"), &copy).unwrap();
+            cluster.fault(Fault::Resume, "s0b");
+        }
+        assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+        ["s0a", "s0b"].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+        disk::copy(&copy, &cluster.local.data_dir("s0b")).unwrap();
+        cluster.fault(Fault::Heal, "s0c");
+        cluster.fault(Fault::Restart, "s0b");
+        assert!(cluster.wait_until_waiting("s0b").contains("waiting for s0a"));
+        fails_saying(
+            &mut skein(cluster.local.dir(), "replace s0a"),
+            "s0b has not caught up since it started",
+        );
+        cluster.fault(Fault::Restart, "s0a");
+        assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ada"));
+    }
+}
+
+#[test]
+fn a_dead_node_is_replaced_after_a_confirmation() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.fault(Fault::Kill, "s0a");
+    cluster.fault(Fault::Restart, "s0b");
+    cluster.wait_until_asked("s0a", "confirm-not-restored 0");
+    fails_saying(&mut skein(cluster.local.dir(), "replace s0a"), "confirm-not-restored");
+    cluster.confirm_without("s0a");
+    succeeds(&mut skein(cluster.local.dir(), "replace s0a"));
+    let replaced = LocalCluster::open(cluster.local.dir()).unwrap();
+    replaced.wait_until(TIMEOUT, ClusterStatus::is_healthy).unwrap();
+    assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ada"));
+}
+
+#[test]
+fn up_leaves_a_shard_running_that_waits_for_a_confirmation() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    cluster.fault(Fault::Wipe, "s0b");
+    fails_saying(&mut skein(cluster.local.dir(), "up --detach"), "`skein confirm-not-restored 0`");
+    cluster.confirm_without("s0b");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
 }
 
 #[test]

@@ -7,10 +7,10 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use skein_cluster::resp::Reply;
-use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, NodeReport, Spec};
+use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, Spec};
 
 use crate::disks::{ARCHIVE_KEYS, archive_value, check_archive};
-use crate::harness::{Cluster, eventually, ok, preloading, skein, succeeds, text};
+use crate::harness::{Cluster, eventually, fails_saying, ok, preloading, skein, succeeds, text};
 use crate::quarantine::{Damage, archive, archive_on};
 
 /// One shard whose disks can be made to hang.
@@ -93,12 +93,13 @@ fn reads_count_as_hung_although_other_requests_go_on() {
 }
 
 #[test]
-fn a_healthy_replica_can_restart_as_soon_as_a_peers_disk_hangs() {
+fn a_healthy_replica_restarts_beside_a_hung_disk_after_a_confirmation() {
     let cluster = start();
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     let [leader, hung, healthy] = cluster.replicas(0);
     let hang = Hang::new(&cluster, &hung, "");
     cluster.fault(Fault::Restart, &healthy);
+    cluster.confirm_without(&hung);
     assert_eq!(cluster.ask(&leader, &["GET seat"]), text("ada"));
     let load = cluster.load();
     drop(hang);
@@ -115,18 +116,20 @@ fn replace(cluster: &mut Cluster, words: &str) {
 
 /// The successor needs the hung node's answer, and that node has a note about the successor to save.
 #[test]
-fn a_dead_server_can_be_replaced_while_a_peers_disk_hangs() {
+fn a_successor_waits_while_a_peers_disk_hangs() {
     let mut cluster = start();
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     let [leader, hung, dead] = cluster.replicas(0);
     cluster.fault(Fault::Kill, &dead);
-    let _hang = Hang::new(&cluster, &hung, "");
-    replace(&mut cluster, &dead);
-    let is_successor = |node: &NodeReport| node.id.starts_with(&dead);
-    cluster.wait_until(|status| status.shards[0].nodes.iter().any(|it| is_successor(it) && it.is_active()));
-    cluster.wait_until(ClusterStatus::is_serving);
-    assert_eq!(cluster.ask(&leader, &["GETSET seat bob"]), text("ada"));
+    let hang = Hang::new(&cluster, &hung, "");
     cluster.wait_until_stalled(&hung, "its log has stalled");
+    fails_saying(&mut skein(cluster.local.dir(), &format!("replace {dead}")), "cannot save");
+    replace(&mut cluster, &format!("{dead} --force"));
+    let successor = cluster.wait_until_asked(&hung, "unsafe-recover");
+    assert!(successor.starts_with(&dead) && cluster.wait_until_waiting(&successor).contains(&hung));
+    drop(hang);
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask(&leader, &["GETSET seat bob"]), text("ada"));
 }
 
 /// `skein replace` promotes a learner that has caught up, and the old server then never rejoins.
@@ -207,21 +210,53 @@ fn wait_until_replaced(cluster: &Cluster, id: &str) {
     assert!(!cluster.local.data_dir(id).join("quarantine").exists(), "its log was sound");
 }
 
-#[test]
-fn a_store_that_is_beyond_repair_is_replaced_although_a_peer_is_dead() {
-    let cluster = archive();
-    damage_beyond_repair(&cluster, &["s0a"], "s0b");
+/// Leaves `s0a` running on a store that is beyond repair.
+fn get_stuck(cluster: &Cluster) {
+    damage_beyond_repair(cluster, &["s0a"], "s0b");
     cluster.fault(Fault::Restart, "s0a");
     eventually("it to catch up", || cluster.log("s0a").contains("is damaged"));
     cluster.wait_until(|status| {
         status.shards[0].nodes[0].status.as_ref().is_some_and(|it| it.waiting.is_none())
     });
-    cluster.fault(Fault::Kill, "s0c");
-    wait_until_replaced(&cluster, "s0a");
+}
+
+/// The node must not restart for its new store before `mend`, for it would then wait for an operator.
+fn is_replaced_only_after(cluster: &Cluster, mend: impl FnOnce()) {
+    let starts = || cluster.log("s0a").matches("started").count();
+    let before = starts();
+    // Twice the time after which it gives up the repair.
+    sleep(Duration::from_secs(10));
+    assert_eq!(starts(), before);
+    mend();
+    wait_until_replaced(cluster, "s0a");
     assert!(cluster.ask("s0b", &["GETSET seat bob"]) == text(archive_value(0)));
-    cluster.fault(Fault::Restart, "s0c");
     cluster.make_leader("s0a");
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("bob"));
+}
+
+#[test]
+fn a_store_that_is_beyond_repair_is_replaced_once_a_dead_peer_is_back() {
+    let cluster = archive();
+    get_stuck(&cluster);
+    cluster.fault(Fault::Kill, "s0c");
+    is_replaced_only_after(&cluster, || cluster.fault(Fault::Restart, "s0c"));
+}
+
+#[test]
+fn and_once_a_peer_whose_log_hangs_can_save_again() {
+    let cluster = archive_on(start());
+    get_stuck(&cluster);
+    let hang = Hang::new(&cluster, "s0c", "log-writer");
+    is_replaced_only_after(&cluster, || drop(hang));
+}
+
+#[test]
+fn among_five_it_is_replaced_although_a_peer_is_dead() {
+    let cluster = archive_on(Cluster::start_like(Spec { replicas: Some(5), ..Spec::default() }, 1));
+    get_stuck(&cluster);
+    cluster.fault(Fault::Kill, "s0c");
+    wait_until_replaced(&cluster, "s0a");
+    assert!(cluster.ask("s0b", &["GET seat"]) == text(archive_value(0)));
 }
 
 #[test]

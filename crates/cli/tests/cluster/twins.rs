@@ -42,7 +42,8 @@ fn a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing
     });
     assert!(cluster.log("s0a").contains("another process has started as s0a"));
 
-    cluster.local.start().unwrap();
+    // The twin has filled another disk since the first process used its own.
+    cluster.start_and_confirm_without("s0a");
     cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("bob"));
 }

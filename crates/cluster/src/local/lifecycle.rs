@@ -12,7 +12,7 @@ use skein_config::{Config, NodeConfig};
 use super::process::create_with_folder;
 use super::{LOGS, LocalCluster, RUN, ports};
 use crate::error::Context;
-use crate::{Authority, ClusterStatus, Error};
+use crate::{Authority, ClusterStatus, Error, NodeReport, NodeStatus};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,9 +21,21 @@ pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// much longer, and need not be waited for.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The error to end a start with, if every shard that does not serve has read all its disks, and waits for a confirmation.
+fn awaited_confirmation(status: &ClusterStatus) -> Option<Error> {
+    let has_started = |node: &NodeReport| node.status.as_ref().is_some_and(NodeStatus::has_started);
+    let unavailable = status.shards.iter().filter(|shard| !shard.is_serving());
+    let waiting: Option<Vec<_>> = unavailable
+        .map(|shard| shard.awaiting_confirmation().filter(|_| shard.nodes.iter().all(has_started)))
+        .collect();
+    let node = *waiting?.first()?;
+    Some(Error::AwaitsConfirmation { node: node.id.clone(), problem: node.problem.clone()? })
+}
+
 impl LocalCluster {
     /// Starts every node that is not running, and returns once every shard serves. If that fails, the nodes
-    /// that this call started are stopped again. Only the first start of a folder initializes its shards.
+    /// that this call started are stopped again, unless all that is missing is an operator's
+    /// [confirmation](Error::AwaitsConfirmation). Only the first start of a folder initializes its shards.
     pub fn start(&self) -> Result<ClusterStatus, Error> {
         self.start_unless(|| false)
     }
@@ -44,7 +56,7 @@ impl LocalCluster {
             }
             Ok(())
         });
-        let mut serving_since = None;
+        let (mut serving_since, mut waiting_since) = (None, None);
         let ready = |status: &ClusterStatus| {
             carry_on()?;
             started.iter().try_for_each(|id| self.check_alive(id))?;
@@ -53,11 +65,20 @@ impl LocalCluster {
                 Ok(false) | Err(Error::Unavailable { .. }) => return Ok(false),
                 done => done?,
             };
+            let wait = awaited_confirmation(status);
+            waiting_since = wait.as_ref().and(waiting_since.or_else(|| Some(Instant::now())));
+            if let Some(wait) =
+                wait.filter(|_| waiting_since.is_some_and(|since| since.elapsed() > STRAGGLER_TIMEOUT))
+            {
+                return Err(wait);
+            }
             let serving = status.is_serving().then(|| *serving_since.get_or_insert_with(Instant::now));
             Ok(status.is_healthy() || serving.is_some_and(|since| since.elapsed() > STRAGGLER_TIMEOUT))
         };
         spawned.and_then(|()| self.poll(START_TIMEOUT, ready)).or_else(|error| {
-            self.stop_nodes(&started)?;
+            if !matches!(error, Error::AwaitsConfirmation { .. }) {
+                self.stop_nodes(&started)?;
+            }
             Err(error)
         })
     }

@@ -54,7 +54,7 @@ pub struct NodeReport {
     /// Its name.
     pub id: String,
     /// `None` if it did not answer. A leader that has been deposed, and does not know it, is a follower here, and
-    /// a follower that has stalled, has another origin, or that its leader has yet to readmit, is recovering.
+    /// a follower that has stalled, or has another origin, is recovering.
     #[serde(serialize_with = "role_or_down")]
     pub role: Option<Role>,
     /// Its RESP address.
@@ -110,7 +110,7 @@ impl ClusterStatus {
             let mut shard =
                 ShardStatus { id, slots: vec![[*slots.start(), *slots.end()]], nodes, learners: Vec::new() };
             shard.demote_deposed_leaders();
-            shard.demote_followers_that_do_not_count();
+            shard.demote_foreign_followers();
             shard
         });
         let mut shards: Vec<_> = shards.collect();
@@ -167,20 +167,22 @@ impl ShardStatus {
         self.leader().is_some() && taking_part > self.nodes.len() / 2
     }
 
-    /// Shows as recovering the followers that cannot be part of a quorum: those of another origin, and those that are
-    /// still excluded after a long absence.
-    fn demote_followers_that_do_not_count(&mut self) {
+    /// A replica that waits for `skein confirm-not-restored`, if there is one.
+    pub fn awaiting_confirmation(&self) -> Option<&NodeReport> {
+        self.nodes
+            .iter()
+            .find(|node| node.status.as_ref().is_some_and(|status| !status.confirmable.is_empty()))
+    }
+
+    /// Shows as recovering the followers of another origin, which cannot be part of a quorum.
+    fn demote_foreign_followers(&mut self) {
         let Some(leader) = self.leader().and_then(|leader| leader.status.clone()) else { return };
         for node in self.nodes.iter_mut().filter(|node| node.is_active()) {
-            let problem = if node.status.as_ref().is_some_and(|status| status.origin != leader.origin) {
-                "its data comes from another initialization or unsafe recovery of this shard than the leader's; stop \
-                 it, and move the folder that you do not want aside"
-            } else if leader.excluded.contains(&node.id) {
-                "waiting to be readmitted; if that lasts, check its network"
-            } else {
-                continue;
-            };
-            (node.role, node.problem) = (Some(Role::Recovering), Some(problem.to_owned()));
+            if node.status.as_ref().is_some_and(|status| status.origin != leader.origin) {
+                let problem = "its data comes from another initialization or unsafe recovery of this shard than the \
+                    leader's; stop it, and move the folder that you do not want aside";
+                (node.role, node.problem) = (Some(Role::Recovering), Some(problem.to_owned()));
+            }
         }
     }
 
@@ -271,19 +273,6 @@ mod tests {
             [leads("s0a", config.cluster, 3), leads("s0b", config.cluster, 4), leads("s0c", other, 5)];
         let status = ClusterStatus::from_answers(&config, answers.into_iter());
         assert_eq!(roles(&status), ["follower", "leader", "down"]);
-        assert!(status.is_serving() && !status.is_healthy());
-    }
-
-    #[test]
-    fn a_shard_is_not_whole_while_a_replica_that_answers_is_excluded() {
-        let config = one_shard();
-        let answers =
-            [("s0a", Role::Leader), ("s0b", Role::Follower), ("s0c", Role::Follower)].map(|(id, role)| {
-                let (cluster, excluded) = (config.cluster, vec!["s0c".to_owned()]);
-                Ok(NodeStatus { cluster, id: id.into(), role, excluded, ..NodeStatus::default() })
-            });
-        let status = ClusterStatus::from_answers(&config, answers.into_iter());
-        assert_eq!(roles(&status), ["leader", "follower", "recovering"]);
         assert!(status.is_serving() && !status.is_healthy());
     }
 

@@ -34,7 +34,7 @@ function interpret({ nodes, latency }, id) {
   }
   const leader = nodes.find(({ role }) => role === "leader");
   for (const node of nodes.filter(({ role }) => role === "follower")) {
-    const isOutside = leader && (node.status.origin !== leader.status.origin || leader.status.excluded.includes(node.id));
+    const isOutside = leader && node.status.origin !== leader.status.origin;
     if (node.status.stall || isOutside) node.role = "recovering";
   }
   const followers = leader?.status.followers ?? [];

@@ -10,7 +10,7 @@
 use super::promises::Promises;
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise, Replicas};
+use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise};
 
 /// A promise waits for the save in progress and for the next, and a disk that does not count as hung may take
 /// `quorum_us` for each. A candidate that gave up sooner would only ask again under a new ballot, and wait as long.
@@ -89,9 +89,6 @@ impl Group {
     }
 
     pub(super) fn on_pre_vote_granted(&mut self, from: NodeId, promised: Ballot, cx: &mut Context) {
-        if self.non_voters(cx).contains(from.replica) {
-            return;
-        }
         let Phase::Follower(follower) = &mut self.phase else { return };
         let Some(pre_votes) = &mut follower.pre_votes else { return };
         *pre_votes |= 1 << from.replica;
@@ -109,17 +106,10 @@ impl Group {
     }
 
     pub(super) fn campaign(&mut self, cx: &mut Context) {
-        let excluded =
-            if cx.settings.excludes_replicas() { self.non_voters(cx) } else { Replicas::default() };
-        self.campaign_excluding(excluded, cx);
-    }
-
-    pub(super) fn campaign_excluding(&mut self, excluded: Replicas, cx: &mut Context) {
         assert!(self.incarnation.is_some(), "a replica campaigns before it has recovered");
         assert!(!self.awaiting_snapshot, "a replica campaigns while its log may be replaced");
         cx.mark(Mark::Campaigned);
-        self.hard.promised = self.hard.promised.next_for(cx.me.replica, excluded, self.boot_id);
-        self.hard.membership.on_promised(self.hard.promised);
+        self.hard.promised = self.hard.promised.next_for(cx.me.replica, self.boot_id);
         let promises = Promises::new(self.boot_id);
         self.phase =
             Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, is_answered: false, promises });
@@ -158,7 +148,6 @@ impl Group {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(ballot, cx);
-        self.hard.membership.on_promised(ballot);
         let promise =
             Promise { ballot, clock: self.hard.clock, tail: self.log.tail(), call, boot_id: self.boot_id };
         self.saving.send_after(from, GroupMessage::Promise(promise));
@@ -175,10 +164,9 @@ impl Group {
 
     pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {
         let Promise { ballot, clock, tail, call, boot_id } = promise;
-        let is_voter = !self.non_voters(cx).contains(from.replica);
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         candidate.is_answered |= ballot == self.hard.promised;
-        if is_voter && ballot == self.hard.promised && tail <= self.log.tail() {
+        if ballot == self.hard.promised && tail <= self.log.tail() {
             if candidate.promises.note(from, boot_id, call, cx) {
                 candidate.prepare_us = 0;
             }

@@ -68,7 +68,7 @@ impl Group {
         true
     }
 
-    fn learn_epochs(&mut self, theirs: Epochs, cx: &mut Context) {
+    pub(super) fn learn_epochs(&mut self, theirs: Epochs, cx: &mut Context) {
         for peer in cx.peers() {
             let (known, heard) = (self.hard.epochs.of(peer), theirs.of(peer));
             if heard <= known {

@@ -15,6 +15,8 @@ pub(super) struct Follower {
     round: u64,
     /// That round said that the shard is [idle](super::idle).
     is_idle: bool,
+    /// False while the leader says that this replica's answers do not reach it.
+    pub is_heard: bool,
     /// If an ack is due, the listeners that get it besides the leader.
     ack_due: Option<Vec<NodeId>>,
     /// Missing blocks are not fetched again before this time.
@@ -39,6 +41,7 @@ impl Follower {
             matched: 0,
             round: 0,
             is_idle: false,
+            is_heard: false,
             ack_due: None,
             fetch_us: 0,
             pre_vote_us,
@@ -88,10 +91,9 @@ impl Follower {
         (self.pre_votes, self.leaderless_since_us) = (None, None);
     }
 
-    fn may_ack(&self, ballot: Ballot, log: &Log, cx: &Context) -> bool {
+    fn may_ack(&self, ballot: Ballot, log: &Log) -> bool {
         // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
-        let started = self.matched >= log.base().index && log.position(self.matched).ballot == ballot;
-        started && ballot.includes(cx.me.replica)
+        self.matched >= log.base().index && log.position(self.matched).ballot == ballot
     }
 
     pub fn ack(
@@ -102,7 +104,7 @@ impl Follower {
         cx: &Context,
         out: &mut Vec<(NodeId, Message)>,
     ) {
-        let Some(replica) = hard.promised.owner.filter(|_| self.may_ack(hard.promised, log, cx)) else {
+        let Some(replica) = hard.promised.owner.filter(|_| self.may_ack(hard.promised, log)) else {
             return;
         };
         let Some(listeners) = self.ack_due.take() else { return };
@@ -135,20 +137,16 @@ impl Group {
 
     pub(super) fn on_append(&mut self, from: NodeId, append: Append, cx: &mut Context) {
         if matches!(self.phase, Phase::Recovering(_)) {
-            return self.saving.send_after(from, GroupMessage::CannotAck(append.ballot));
+            return;
         }
         if append.ballot < self.hard.promised {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(append.ballot, cx);
-        (self.unsafe_recovery, self.electorate) = (None, None);
-        self.hard.membership.on_promised(append.ballot);
-        if append.established {
-            self.hard.membership.on_established(append.ballot);
-        }
+        self.unsafe_recovery = None;
         cx.peers().for_each(|peer| self.note_acked(peer.replica, append.everyone_holds));
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
-        let congested = self.is_congested(cx) && (append.established || !self.has_room_for_new_leader(cx));
+        let congested = self.is_congested(cx);
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
         self.hard.clock = self.hard.clock.max(append.clock);
 
@@ -161,10 +159,8 @@ impl Group {
         }
         self.commit = self.commit.max(append.commit.min(follower.matched));
         self.everyone_holds = append.everyone_holds;
-        self.silences.adopt(from, append.silent_ms, cx);
-        if !follower.may_ack(append.ballot, &self.log, cx) {
-            self.saving.send_after(from, GroupMessage::CannotAck(append.ballot));
-        }
+        // A replica that takes no blocks may have nothing to answer.
+        follower.is_heard = append.is_heard || congested;
 
         if follower.matched < append.tail && cx.now_us >= follower.fetch_us && !congested {
             follower.fetch_us = cx.now_us + 2 * cx.timing.retry_us;

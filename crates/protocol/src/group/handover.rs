@@ -12,11 +12,12 @@
 //! the majority of running replicas that a recovery needs.
 //!
 //! Its answer counts only if it is the last word of its replica. Another process may have started as that replica, from a
-//! copy of its disk, and may have acked blocks that the predecessor never saw. So only these peers count with it:
+//! copy of its disk, and may have acked blocks that the predecessor never saw. So only those peers count with it that heard
+//! of no epoch between the predecessor's and the successor's. An earlier such process has recovered through one of them, and a
+//! later one is turned away by one of them.
 //!
-//! - Those that heard of no epoch between the predecessor's and the successor's. An earlier such process has recovered
-//!   through one of them, and a later one is turned away by one of them.
-//! - And that are not excluded in the predecessor's log, because such a process could recover without those.
+//! The predecessor may also be the only respondent to know that a *peer's* process is obsolete. So the successor takes over its
+//! epochs before it counts its answer.
 //!
 //! If the predecessor does not answer, or does not count, the recovery is an ordinary one that has little left to copy.
 
@@ -89,15 +90,12 @@ impl Handover {
 /// Whether the predecessor's answer, which is at `me` in `answers`, counts in its successor's recovery.
 pub(super) fn predecessor_counts(answers: &[Option<PeerState>], me: u8, majority: usize) -> bool {
     let Some(predecessor) = answers[usize::from(me)] else { return false };
-    let confirms = |replica: u8, peer: &PeerState| {
+    let confirms = |peer: &&PeerState| {
         let is_last_process =
             peer.displaced_epoch.is_some() && peer.displaced_epoch <= predecessor.displaced_epoch;
-        let is_member = replica == me || predecessor.tail.ballot.includes(replica);
-        peer.saved && peer.hard.origin == predecessor.hard.origin && is_last_process && is_member
+        peer.hard.origin == predecessor.hard.origin && is_last_process
     };
-    let confirming =
-        (0..).zip(answers).filter(|(replica, answer)| answer.is_some_and(|peer| confirms(*replica, &peer)));
-    predecessor.saved && confirming.count() >= majority
+    answers.iter().flatten().filter(confirms).count() >= majority
 }
 
 impl Group {
@@ -224,7 +222,9 @@ impl Group {
                 self.on_fetch(cx.me, [after; 2], Some(0), cx);
             }
             GroupMessage::Fetch { after, nonce: nonce @ Some(_) } => self.on_fetch(cx.me, after, nonce, cx),
-            GroupMessage::Recover { nonce, fence } if is_retired => self.on_recover(cx.me, nonce, fence, cx),
+            GroupMessage::Recover { nonce, fence, .. } if is_retired => {
+                self.on_recover(cx.me, nonce, fence, false, cx)
+            }
             _ => return,
         }
         self.handover.successor = Some(successor);
@@ -264,7 +264,10 @@ impl Group {
                 message @ (GroupMessage::RecoverReply { .. }
                 | GroupMessage::Blocks { .. }
                 | GroupMessage::TooFarBehind { .. }),
-            ) if self.handover.is_promoted && self.incarnation.is_none() => self.receive(cx.me, message, cx),
+            ) if self.handover.is_promoted && self.incarnation.is_none() => {
+                self.learn_epochs(*header.epochs, cx);
+                self.receive(cx.me, message, cx)
+            }
             _ => {}
         }
     }

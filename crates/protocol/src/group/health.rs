@@ -88,8 +88,7 @@ impl Group {
 
     /// Whether it could win an election at all.
     pub(super) fn can_campaign(&self, cx: &Context) -> bool {
-        let is_voter = !self.non_voters(cx).contains(cx.me.replica);
-        is_voter && !self.awaiting_snapshot && !self.log_hangs(cx) && !cx.is_leaving()
+        !self.awaiting_snapshot && !self.log_hangs(cx) && !cx.is_leaving()
     }
 
     pub(super) fn fitness(&self, cx: &Context) -> Fitness {

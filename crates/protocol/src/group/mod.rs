@@ -14,7 +14,7 @@
 //! An [`idle`] shard sends fewer heartbeats.
 //! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
 //! [`rollback`] notices an old disk, and [`full_disks`] stops a shard from growing.
-//! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`epochs`] shuts out its former processes.
+//! [`origin`] starts a shard, and [`epochs`] shuts out its former processes.
 //! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
 
@@ -30,7 +30,6 @@ mod health;
 mod idle;
 mod lead;
 mod log;
-mod membership;
 mod origin;
 mod preferred_leader;
 mod promises;
@@ -50,7 +49,6 @@ use self::handover::Handover;
 use self::health::StoreProgress;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
-use self::membership::Silences;
 use self::preferred_leader::PreferredLeader;
 use self::recovery::Recovery;
 use self::save_time::SaveTime;
@@ -92,16 +90,13 @@ pub(crate) struct Group {
     incarnation: Option<u32>,
     /// When the leadership was last transferred to this replica.
     took_over_us: Option<u64>,
-    silences: Silences,
-    /// When it last led or followed as a member of the ballot. `None` once it has stepped down for lack of a quorum.
+    /// When it last led, or followed a leader that heard it. `None` once it has stepped down for lack of a quorum.
     had_leader_us: Option<u64>,
     handover: Handover,
     /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
     unsafe_recovery: Option<Replicas>,
-    /// An operator has stated that this process did not start from an old copy of its disk.
+    /// An operator has stated that this process did not start from a copy of its disk, and that no copy of it has run.
     is_confirmed: bool,
-    /// From that statement until the shard has a leader: the replicas that elect one, if the members cannot.
-    electorate: Option<Replicas>,
     disk_loss: Option<DiskLoss>,
     preferred_leader: PreferredLeader,
     complaints: Complaints,
@@ -143,12 +138,10 @@ impl Group {
             boot_id: nonce,
             incarnation: None,
             took_over_us: None,
-            silences: Silences::default(),
             had_leader_us: Some(0),
             handover: Handover::new(cx),
             unsafe_recovery: None,
             is_confirmed: false,
-            electorate: None,
             disk_loss: None,
             preferred_leader: PreferredLeader::default(),
             complaints: Complaints::default(),
@@ -204,7 +197,7 @@ impl Group {
         }
     }
 
-    /// Whether it has been without a leader for far longer than a failover takes.
+    /// Whether it has been without a leader that hears it for far longer than a failover takes.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
         self.had_leader_us.is_none_or(|had_us| cx.now_us - had_us > cx.timing.quorum_us)
     }
@@ -220,13 +213,8 @@ impl Group {
     }
 
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
-        self.silences.on_message(from);
-        if self.electorate.is_some_and(|electorate| !electorate.contains(from.replica)) {
-            // A replica that the operator found absent is back.
-            self.set_electorate(None, cx);
-        }
         match message {
-            GroupMessage::Recover { nonce, fence } => self.on_recover(from, nonce, fence, cx),
+            GroupMessage::Recover { nonce, fence, fills } => self.on_recover(from, nonce, fence, fills, cx),
             GroupMessage::RecoverReply { nonce, state } => self.on_recover_reply(from, nonce, *state, cx),
             GroupMessage::Fetch { after, nonce } => self.on_fetch(from, after, nonce, cx),
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
@@ -237,7 +225,6 @@ impl Group {
             GroupMessage::Append(append) => self.on_append(from, append, cx),
             GroupMessage::Superseded | GroupMessage::FetchAsLearner { .. } => {}
             _ if matches!(self.phase, Phase::Recovering(_)) => {}
-            GroupMessage::CannotAck(ballot) => self.on_cannot_ack(from, ballot, cx),
             GroupMessage::PreVote { tail } => {
                 self.on_leader_needed(cx);
                 self.on_pre_vote(from, tail, cx)
@@ -255,19 +242,16 @@ impl Group {
 
     /// Acts on the timers.
     pub fn tick(&mut self, cx: &mut Context) {
-        self.count_leaders_silence(cx);
         self.tick_handover(cx);
         match self.phase {
             _ if self.is_outside_group(cx) => {}
             Phase::Recovering(_) => self.tick_recovery(cx),
             Phase::Follower(_) => self.tick_follower(cx),
             Phase::Candidate(_) => self.tick_candidate(cx),
-            Phase::Leader(_) => {
-                self.tick_leader(cx);
-                self.exclude_the_silent(cx);
-            }
+            Phase::Leader(_) => self.tick_leader(cx),
         }
-        if self.known_leader().is_some_and(|ballot| ballot.includes(cx.me.replica)) {
+        let is_unheard = matches!(&self.phase, Phase::Follower(follower) if !follower.is_heard);
+        if self.known_leader().is_some() && !is_unheard {
             self.had_leader_us = Some(cx.now_us);
         }
         self.trim(cx);

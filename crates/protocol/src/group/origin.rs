@@ -27,7 +27,7 @@ impl Group {
     /// Neither may pass on that history's origin.
     pub fn initialize(&mut self, origin: Origin, cx: &mut Context) -> Option<Origin> {
         if !self.hard.complete && self.log.tail().index == 0 && !self.awaiting_snapshot {
-            (self.hard.complete, self.hard.membership) = (true, Default::default());
+            self.hard.complete = true;
             self.join(origin, cx);
         }
         self.hard.origin.filter(|_| self.hard.complete)
@@ -42,7 +42,7 @@ impl Group {
 
     fn join(&mut self, origin: Origin, cx: &mut Context) {
         self.set_origin(origin, cx);
-        self.hard.acked = Default::default();
+        (self.hard.acked, self.hard.filled) = Default::default();
         if let Phase::Recovering(recovery) = &mut self.phase {
             recovery.start_over(cx);
         }
@@ -64,7 +64,9 @@ impl Group {
             GroupMessage::RecoverReply { .. } => Some(message),
             // An empty disk may be about to join the sender's history, so it promises the fence like any other.
             GroupMessage::Recover { .. } if self.hard.origin.is_none() => Some(message),
-            GroupMessage::Recover { nonce, .. } => Some(GroupMessage::Recover { nonce, fence: None }),
+            GroupMessage::Recover { nonce, fills, .. } => {
+                Some(GroupMessage::Recover { nonce, fence: None, fills })
+            }
             _ => {
                 cx.mark(Mark::WrongOrigin);
                 None

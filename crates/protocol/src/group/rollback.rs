@@ -4,12 +4,16 @@
 //! whose log has never reached what a peer remembers has lost blocks. Peers do not always know, so
 //! [`recovery`](super::recovery) is safe without this. It is for telling the operator.
 //!
-//! An operator can **confirm** that a disk was not restored from a copy. That is a fact about one start of the process,
-//! so it is kept only in memory.
+//! A disk also lacks commits if its replica has run on another meanwhile, as when a volume was mounted late. Nobody has restored
+//! anything then, so no operator could know. Peers therefore save in [`HardState::filled`] the fence with which a replica fills an
+//! empty disk, and every earlier disk of that replica counts as lost. Safety does rest on this.
+//!
+//! An operator can **confirm** that a disk is no copy, and that no copy of it has run. That is a fact about one start of the
+//! process, so it is kept only in memory.
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{DiskLoss, Event, HardState, Index, Mark, Replicas, Trust};
+use crate::{DiskLoss, Event, HardState, Index, Mark, Trust};
 
 impl Group {
     /// Records that `replica` has saved the committed log up to `index`.
@@ -30,6 +34,19 @@ impl Group {
         }
     }
 
+    /// Counts the disk as lost if a peer of the same origin knows of a later one. The log stays, for it is of this history.
+    /// Returns whether it did.
+    pub(super) fn give_up_earlier_disk(&mut self, peer: &HardState, cx: &mut Context) -> bool {
+        let me = usize::from(cx.me.replica);
+        let is_earlier = self.hard.complete && self.hard.filled[me] < peer.filled[me];
+        if is_earlier {
+            self.hard.complete = false;
+            cx.mark(Mark::OtherDiskFilled);
+            cx.report(Event::OtherDiskFilled);
+        }
+        is_earlier
+    }
+
     /// What this process has found to be missing from the disk that it started with.
     pub fn disk_loss(&self) -> Option<DiskLoss> {
         self.disk_loss
@@ -48,9 +65,8 @@ impl Group {
         }
     }
 
-    /// An operator states that this process did not start from an old copy of its disk.
-    pub fn confirm_not_restored(&mut self, electorate: Option<Replicas>, cx: &mut Context) {
+    /// An operator states that this process did not start from a copy of its disk, and that no copy of that has run.
+    pub fn confirm_not_restored(&mut self) {
         self.is_confirmed = true;
-        self.set_electorate(electorate, cx);
     }
 }

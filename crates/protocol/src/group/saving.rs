@@ -4,7 +4,7 @@
 //! the slower the disk, the larger the batches.
 //!
 //! A replica with nothing to save **probes** its disk now and then, by saving the same state again. If the disk hangs, its
-//! acks then stop as they would under writes, and its shard comes to exclude it.
+//! acks then stop as they would under writes, and it reports the stall.
 
 use super::{Group, Log, Phase};
 use crate::context::Context;
@@ -68,6 +68,18 @@ impl Saving {
         self.deferred.push((to, message.into()));
     }
 
+    /// Whether this state has anything that must be saved, and that the disk has not been given.
+    fn is_behind(&self, hard: HardState, log: &Log) -> bool {
+        // An epoch needs no save of its own. It has to be durable only once the fence that follows it is.
+        let HardState { epochs, acked, .. } = self.hard;
+        self.reset || self.hard != HardState { epochs, acked, ..hard } || self.handed < log.tail().index
+    }
+
+    /// Whether a crash would now take nothing of this state.
+    pub fn has_saved(&self, hard: HardState, log: &Log) -> bool {
+        self.busy_since_us.is_none() && !self.is_behind(hard, log)
+    }
+
     /// How long the save that is under way has taken.
     pub fn wait_us(&self, cx: &Context) -> u64 {
         self.busy_since_us.map_or(0, |since_us| cx.now_us - since_us)
@@ -95,10 +107,7 @@ impl Group {
         }
         self.note_acked(cx.me.replica, self.log.tail().index);
         let saving = &mut self.saving;
-        // An epoch needs no save of its own. It has to be durable only once the fence that follows it is.
-        let HardState { epochs, acked, .. } = saving.hard;
-        let hard_changed = saving.hard != HardState { epochs, acked, ..self.hard };
-        let changed = saving.reset || hard_changed || saving.handed < self.log.tail().index;
+        let changed = saving.is_behind(self.hard, &self.log);
         if !changed {
             messages.drain(..).for_each(|(to, message)| cx.send(to, message));
         }
@@ -130,23 +139,8 @@ impl Group {
 
     /// Whether the disk or the store is so far behind that the log must not grow.
     pub(super) fn is_congested(&self, cx: &Context) -> bool {
-        self.has_unsaved_backlog(cx)
-            || self.log.bytes_between(self.checkpointed, self.commit) > self.unflushed_limit_bytes(cx)
-    }
-
-    /// Whether a follower may take a new leader's log, up to its first block, although its own store is too far behind.
-    ///
-    /// A damaged store is replaced only once a dead peer is excluded, and for that a new leader may need this replica's ack.
-    /// The extra room is what a leader retains for a lagging peer. It is shared by all ballots, so elections cannot add to it.
-    pub(super) fn has_room_for_new_leader(&self, cx: &Context) -> bool {
-        let limits = &cx.settings.limits;
-        let most_bytes = self.unflushed_limit_bytes(cx) + limits.retained_bytes + limits.backlog_bytes;
-        !self.has_unsaved_backlog(cx) && self.log.bytes_between(self.checkpointed, self.commit) <= most_bytes
-    }
-
-    /// Whether too many blocks wait for the next save.
-    fn has_unsaved_backlog(&self, cx: &Context) -> bool {
         self.log.bytes_after(self.saving.handed) > cx.settings.limits.backlog_bytes
+            || self.log.bytes_between(self.checkpointed, self.commit) > self.unflushed_limit_bytes(cx)
     }
 
     /// The limit on committed log beyond the last checkpoint: room for the checkpoint that is accumulating, for those

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::Epoch;
-use crate::{Ballot, Block, BootId, HardState, Index, MAX_REPLICAS, NodeId, Position};
+use crate::{Ballot, Block, BootId, HardState, Index, NodeId, Position};
 
 /// A report from a node that can reach a follower of this shard, but not its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,9 +22,6 @@ pub struct Complaint {
 pub enum GroupMessage {
     /// From the leader: new blocks, or a heartbeat.
     Append(Append),
-    /// The answer to an `Append` of this ballot from a replica that works but cannot ack: it is recovering, is catching
-    /// up with the leader's start, or is excluded.
-    CannotAck(Ballot),
     /// Asks for the blocks after the first of these positions that the receiver's log holds.
     Fetch {
         /// The end of the sender's log, and a position that it expects the receiver to share.
@@ -110,6 +107,8 @@ pub enum GroupMessage {
         nonce: u64,
         /// `None` in the first round, which asks for no promise.
         fence: Option<Ballot>,
+        /// The sender's disk is not complete, so it is about to [fill](HardState::filled) it.
+        fills: bool,
     },
     /// The answer to `Recover`.
     RecoverReply {
@@ -135,7 +134,7 @@ pub struct Promise {
     pub boot_id: BootId,
 }
 
-/// What a replica tells a peer that is recovering.
+/// What a replica tells a peer that is recovering, once all of it is on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PeerState {
     /// Its hard state.
@@ -146,8 +145,6 @@ pub struct PeerState {
     pub boot_id: BootId,
     /// How far its disk can be relied on, if that is complete.
     pub trust: Trust,
-    /// All this is on its disk. One whose log is slow or hangs answers from memory first.
-    pub saved: bool,
     /// The epoch that the asker's own displaced, if the sender has been running since before that.
     pub(crate) displaced_epoch: Option<Epoch>,
 }
@@ -159,7 +156,7 @@ pub enum Trust {
     RolledBack,
     /// Its replica has restarted, so it could be an old copy.
     Unverified,
-    /// An operator has stated that it is not.
+    /// An operator has stated that it is not, and that no copy of it has run.
     Confirmed,
     /// Its replica has recovered, so it lacks nothing that counts, whatever it started with.
     Recovered,
@@ -178,14 +175,12 @@ pub struct Append {
     pub tail: Index,
     /// The commit index.
     pub commit: Index,
-    /// Whether that includes the leader's first block.
-    pub established: bool,
     /// The next heartbeat may come as late as `idle_heartbeat_us` after this one.
     pub is_idle: bool,
     /// How much of the log every replica holds.
     pub everyone_holds: Index,
-    /// For how long each replica has not answered this leader and those before it.
-    pub silent_ms: [u32; MAX_REPLICAS],
+    /// Whether the leader has lately had an answer from the receiver.
+    pub is_heard: bool,
     /// The follower raises its clock to this.
     pub clock: u64,
     /// The number of the replication round, which the ack repeats.

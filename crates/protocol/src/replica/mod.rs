@@ -245,12 +245,10 @@ impl Replica {
         self.group.unsafe_recover(origin, left_out, &mut self.cx)
     }
 
-    /// States that this process did not start from an old copy of its disk. The caller tells every replica that is up.
-    ///
-    /// If those are a majority only together with excluded ones, it also names them all as the `electorate`. No disk of
-    /// the shard may then be rolled back or lost until the absent replicas have rejoined.
-    pub fn confirm_not_restored(&mut self, electorate: Option<Replicas>) {
-        self.group.confirm_not_restored(electorate, &mut self.cx)
+    /// States that this process did not start from a copy of its disk, and that no copy of that disk has run. Both count from
+    /// the last recovery that ended on it. The caller tells every replica that is up.
+    pub fn confirm_not_restored(&mut self) {
+        self.group.confirm_not_restored()
     }
 
     /// A client wants the slot map. Returns the monotonic time from which [`Replica::leader_of`] should be up to date for
@@ -385,8 +383,7 @@ impl Replica {
             origin: self.group.saved().origin,
             former_origin: self.group.saved().former_origin,
             complete: self.group.saved().complete,
-            excluded: self.group.saved().membership.excluded(),
-            rollback_tolerance: self.group.rollback_tolerance(&self.cx),
+            rollback_tolerance: self.cx.settings.rollback_tolerance,
             disk_loss: self.group.disk_loss(),
             regressions: self.learner.logs.recent(&self.cx),
             regression_count: self.learner.logs.count(),

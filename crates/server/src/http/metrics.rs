@@ -15,7 +15,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use skein_protocol::{Role, Status};
+use skein_protocol::{NodeId, Role, Shortfall, Status, Waiting};
 
 use crate::clock;
 use crate::monitoring::overview::Overview;
@@ -95,6 +95,14 @@ impl Collector for Metrics {
             ConstGauge::new(1).encode(regressed.encode_family(&[("regressed_shard", shard)])?)?;
         }
 
+        let help = "Set while this node cannot recover without the replica `absent`, unless an operator runs `command`.";
+        let mut waits =
+            encoder.encode_descriptor("skein_waits_for_replica", help, None, MetricType::Gauge)?;
+        for (absent, command) in status.waiting.iter().flat_map(awaited_replicas) {
+            let labels = [("absent", node.membership.config_of(absent).id), ("command", command.to_owned())];
+            ConstGauge::new(1).encode(waits.encode_family(&labels)?)?;
+        }
+
         let received = peers.received.into_iter().map(|(kind, count)| (kind.to_owned(), count));
         encode_kinds(
             &mut encoder,
@@ -110,6 +118,15 @@ impl Collector for Metrics {
             marks,
         )
     }
+}
+
+/// The replicas that a recovery lacks, each with the command that would go on without it.
+fn awaited_replicas(waiting: &Waiting) -> impl Iterator<Item = (NodeId, &'static str)> {
+    let (absent, command) = match waiting {
+        Waiting::Peers(peers, Shortfall::Disks) | Waiting::Operator(peers) => (&peers[..], "unsafe-recover"),
+        _ => (waiting.confirmable(), "confirm-not-restored"),
+    };
+    absent.iter().map(move |&replica| (replica, command))
 }
 
 /// A metric's name, help text and value.

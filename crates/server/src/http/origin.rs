@@ -62,7 +62,7 @@ pub(super) async fn unsafe_recover(
     Path(origin): Path<Origin>,
     RawQuery(query): RawQuery,
 ) -> StatusCode {
-    let Some(left_out) = query.and_then(|query| parse_replicas(&query, "without=")) else {
+    let Some(left_out) = query.and_then(|query| parse_left_out(&query)) else {
         return StatusCode::BAD_REQUEST;
     };
     node.event_loop.post(Mail::UnsafeRecover(origin.0, left_out));
@@ -70,22 +70,12 @@ pub(super) async fn unsafe_recover(
     StatusCode::OK
 }
 
-/// The query `electorate=12`, if there is one, has the second and the third replica elect the next leader.
-pub(super) async fn confirm_not_restored(
-    State(node): State<Arc<Observer>>,
-    RawQuery(query): RawQuery,
-) -> StatusCode {
-    let electorate = match query.map(|query| parse_replicas(&query, "electorate=")) {
-        None => None,
-        Some(Some(electorate)) if electorate.contains(node.membership.me.replica) => Some(electorate),
-        Some(_) => return StatusCode::BAD_REQUEST,
-    };
-    node.event_loop.post(Mail::ConfirmNotRestored(electorate));
-    tracing::warn!(?electorate, "an operator has confirmed that its disk was not restored from a copy");
-    StatusCode::OK
+pub(super) async fn confirm_not_restored(State(node): State<Arc<Observer>>) {
+    node.event_loop.post(Mail::ConfirmNotRestored);
+    tracing::warn!("an operator has confirmed that its disk is no copy, and that no copy of it has run");
 }
 
-fn parse_replicas(query: &str, prefix: &str) -> Option<Replicas> {
+fn parse_left_out(query: &str) -> Option<Replicas> {
     let number = |digit: char| digit.to_digit(MAX_REPLICAS as u32).map(|replica| replica as u8);
-    query.strip_prefix(prefix)?.chars().map(number).collect()
+    query.strip_prefix("without=")?.chars().map(number).collect()
 }

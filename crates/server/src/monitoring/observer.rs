@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
-use skein_protocol::{Mark, NodeId, Replicas, Waiting};
+use skein_protocol::{Mark, Stall, Waiting};
 use skein_storage::Quarantined;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -75,8 +75,7 @@ impl Observer {
         };
         let loop_stats = self.stats.loop_stats.lock();
         let Some(replica) = &loop_stats.status else { return status };
-        let id = |replica| self.membership.config_of(NodeId { replica, ..self.membership.me }).id;
-        let ids = |replicas: Replicas| replicas.iter().map(id).collect();
+        let confirmable = replica.waiting.iter().flat_map(Waiting::confirmable);
         NodeStatus {
             role: replica.role,
             waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),
@@ -88,8 +87,8 @@ impl Observer {
             former_origin: replica.former_origin.map(Origin),
             was_initialized: status.was_initialized || replica.origin.is_some(),
             complete: replica.complete,
-            excluded: ids(replica.excluded),
-            non_voters: ids(replica.log_ballot.excluded),
+            confirmable: confirmable.map(|&node| self.membership.config_of(node).id).collect(),
+            cannot_save: replica.stall == Some(Stall::Log),
             rollback_tolerance: replica.rollback_tolerance,
             disk_loss: replica.disk_loss,
             regressions: replica.regressions.clone(),

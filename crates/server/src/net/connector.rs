@@ -60,6 +60,8 @@ pub(crate) enum Purpose {
     Repair(skein_protocol::Origin),
     /// The dialler's large messages.
     Bulk,
+    /// The dialler wants to restart, and asks whether this node could answer its recovery.
+    Condition,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -92,6 +92,7 @@ async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observe
             }
             Purpose::Snapshot(origin) => serve(Transfer::Snapshot(origin), stream)?,
             Purpose::Repair(origin) => serve(Transfer::Repair(origin), stream)?,
+            Purpose::Condition => serve(Transfer::Condition, stream)?,
             Purpose::Status => drop(tokio::spawn(overview::answer(observer, stream))),
             Purpose::Ping => {}
         }

@@ -1,9 +1,10 @@
 //! Restarts nodes: those with an injected fault, and those that stopped by themselves.
 
-use skein_cluster::Fault;
+use skein_cluster::{ClusterStatus, Fault};
 
 use super::state::{BadDisk, Nemesis};
 use crate::fault_log::FaultKind;
+use crate::operator::confirm_if_asked;
 use crate::{Error, Violation};
 
 impl Nemesis<'_> {
@@ -27,6 +28,11 @@ impl Nemesis<'_> {
             self.apply(remedy, place)?;
         }
         self.revive()
+    }
+
+    /// A shard has one bad disk at most. So while that is a lost one, no other is a copy, and the statement is true.
+    pub fn confirm_beside_lost_disks(&self, status: &ClusterStatus) {
+        status.shards.iter().for_each(|shard| confirm_if_asked(&self.cluster, shard, &[]));
     }
 
     /// Restarts nodes that have stopped by themselves. The one good reason is damage to the file that says

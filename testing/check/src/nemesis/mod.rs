@@ -1,8 +1,8 @@
 //! Injects random faults into nodes, and heals each a little later.
 //!
 //! Any number of nodes may be down, paused or cut off at once, and the next fault does not wait for a node to
-//! get over the last. The one limit is that each shard has at most one bad disk, so that it must heal by itself. The
-//! [scenarios](crate::scenario) go beyond that.
+//! get over the last. The one limit is that each shard has at most one bad disk, so that it must heal by itself, or
+//! after a true statement if it restarts beside a lost disk. The [scenarios](crate::scenario) go beyond that.
 //!
 //! This file chooses and injects the faults. [`disks`] has the disk faults, [`healing`] ends all faults, and
 //! [`maintenance`] is what an operator does meanwhile.
@@ -75,6 +75,7 @@ impl<'a> Nemesis<'a> {
             return self.blackout();
         }
         let status = self.cluster.remote().status(STATUS_PATIENCE)?;
+        self.confirm_beside_lost_disks(&status);
         let shard = self.rng.u16(..status.shards.len() as u16);
         let leads = |id: &str| status.leader(shard).is_some_and(|leader| leader.id == id);
         let well = self.cluster.config().nodes().filter(|(at, _)| at.shard == shard && !self.is_faulty(*at));

@@ -1,7 +1,8 @@
 //! Several of a shard's disks go bad at once, up to all of them, in ways that a node can detect.
 //!
 //! The shard may then be unavailable, and must never be wrong. It is healed as an operator would, one node at a time, by
-//! putting back real folders and quarantined copies. After that it must serve, with every commit.
+//! putting back real folders and quarantined copies. After that it must serve with every commit, at the latest once it is
+//! told that no disk is an old copy.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -73,7 +74,7 @@ impl Scenarios<'_> {
             self.note_healed(&disk.id);
             self.pause(0..=600)?;
         }
-        self.wait_until_serving(&[], &format!("the disks of {} were mended", victims.join(", ")))
+        self.confirm_until_serving(&[], &format!("the disks of {} were mended", victims.join(", ")))
     }
 
     fn damage(&mut self, id: &str, may_wipe: bool) -> Result<BadDisk, Halt> {

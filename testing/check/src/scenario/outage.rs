@@ -1,4 +1,5 @@
-//! One replica stays down, and then the others crash. They must come back by themselves.
+//! One replica stays down, and then the others crash. They must come back by themselves if the rule of recovery allows that,
+//! and otherwise after a true statement. At last one may come back on an old copy, and the outage ends.
 
 use skein_cluster::Fault;
 
@@ -6,7 +7,7 @@ use super::runner::Scenarios;
 use crate::error::Halt;
 use crate::{FaultKind, disk};
 
-/// The promise holds once a replica has been gone for this long.
+/// Longer than any timer after which a shard might stop counting on a replica.
 const OUTAGE_MS: u64 = 10_000;
 
 const WAVES: usize = 3;
@@ -32,34 +33,51 @@ impl Scenarios<'_> {
         self.pause(OUTAGE_MS..=OUTAGE_MS)?;
 
         for _ in 0..WAVES {
-            self.rng.shuffle(&mut others);
-            let crashed =
-                &others[..if self.rng.bool() { others.len() } else { self.rng.usize(1..others.len()) }];
-            self.fault_all(Fault::Kill, crashed)?;
-            let is_aged = crashed.contains(&aged) && self.rng.bool();
-            for id in crashed {
-                self.note(
-                    id,
-                    if is_aged && *id == aged { FaultKind::OldDisk } else { FaultKind::Kill },
-                    "during an outage",
-                );
-            }
-            if is_aged {
-                disk::copy(&old, &data)?;
-            }
-            for id in crashed {
-                self.pause(0..=200)?;
-                self.restart(id)?;
-            }
+            let crashed = self.crash_some(&mut others)?;
+            self.restart_all(&crashed)?;
             let after =
                 format!("a crash of {} while {} had long been gone", crashed.join(", "), gone.join(", "));
-            self.wait_until_serving(&gone, &after)?;
+            let config = self.cluster.config();
+            let may_be_old = crashed.len().min(config.rollback_tolerance().into());
+            if gone.len() + may_be_old <= config.replicas() / 2 {
+                self.wait_until_serving(&gone, &after)?;
+            } else {
+                self.confirm_until_serving(&gone, &after)?;
+            }
             self.pause(0..=500)?;
         }
 
+        // No statement would be true now, so the shard may wait for the end of the outage.
+        if self.cluster.config().rollback_tolerance() > 0 {
+            let mut crashed = self.crash_some(&mut others)?;
+            if !crashed.contains(&aged) {
+                self.cluster.fault(Fault::Kill, &aged)?;
+                crashed.push(aged.clone());
+            }
+            self.note(&aged, FaultKind::OldDisk, "during an outage");
+            disk::copy(&old, &data)?;
+            self.restart_all(&crashed)?;
+            self.pause(1_000..=2_000)?;
+        }
         self.fault_all(remedy, &gone)?;
         gone.iter().for_each(|id| self.note_healed(id));
         self.wait_until_serving(&[], "the end of an outage")
+    }
+
+    /// Kills some or all of these nodes, and returns those.
+    fn crash_some(&mut self, ids: &mut [String]) -> Result<Vec<String>, Halt> {
+        self.rng.shuffle(ids);
+        let crashed = &ids[..if self.rng.bool() { ids.len() } else { self.rng.usize(1..ids.len()) }];
+        self.fault_all(Fault::Kill, crashed)?;
+        crashed.iter().for_each(|id| self.note(id, FaultKind::Kill, "during an outage"));
+        Ok(crashed.to_vec())
+    }
+
+    fn restart_all(&mut self, ids: &[String]) -> Result<(), Halt> {
+        ids.iter().try_for_each(|id| {
+            self.pause(0..=200)?;
+            self.restart(id)
+        })
     }
 
     fn restart(&mut self, id: &str) -> Result<(), Halt> {

@@ -2,6 +2,7 @@
 
 use crate::error::{Halt, LIVENESS_TIMEOUT, TICK};
 use crate::history::Clock;
+use crate::operator::confirm_if_asked;
 use crate::{FaultKind, InjectedFault};
 use fastrand::Rng;
 use skein_cluster::resp::{Connection, Reply};
@@ -83,9 +84,24 @@ impl Scenarios<'_> {
 
     /// Waits until all nodes but those that are `down` take part, and the shard has committed a write.
     pub(super) fn wait_until_serving(&self, down: &[String], after: &str) -> Result<(), Halt> {
+        self.help_until_serving(down, after, |_| {})
+    }
+
+    /// The same, where no node is on an old copy. If the shard waits for a lost disk or for those that are `down`, it is told so.
+    pub(super) fn confirm_until_serving(&self, down: &[String], after: &str) -> Result<(), Halt> {
+        self.help_until_serving(down, after, |status| confirm_if_asked(self.cluster, status, down))
+    }
+
+    fn help_until_serving(
+        &self,
+        down: &[String],
+        after: &str,
+        help: impl Fn(&ShardStatus),
+    ) -> Result<(), Halt> {
         let started = Instant::now();
         loop {
             let status = self.status()?;
+            help(&status);
             let absent = status.nodes.iter().find(|node| !node.is_active() && !down.contains(&node.id));
             if absent.is_none() && status.leader().is_some_and(|leader| self.commits(leader)) {
                 return Ok(());

@@ -224,6 +224,7 @@ impl Checkers {
             }),
             Event::Recovered
             | Event::DiskLoss(_)
+            | Event::OtherDiskFilled
             | Event::LogRegression(_)
             | Event::Superseded
             | Event::Promoted

@@ -1,10 +1,12 @@
-//! The liveness phase, which ends a run: all faults stop, and the cluster must finish its work without help.
+//! The liveness phase, which ends a run: all faults stop, and the cluster must finish its work.
+//!
+//! It gets one kind of help. Where a replica waits for a confirmation beside a disk that really is lost, an operator makes a true one.
 
 pub(crate) mod settled;
 mod stores;
 
 use skein_data::{Answer, Transaction};
-use skein_protocol::NodeId;
+use skein_protocol::{NodeId, Waiting};
 
 use crate::check::{CheckResult, Invariant, ensure};
 use crate::nemesis::Nemesis;
@@ -60,8 +62,26 @@ impl LivenessPhase<'_> {
                 Err(_) if self.world.now_us() < self.deadline_us => {}
                 verdict => return verdict,
             }
+            self.confirm_beside_lost_disks();
             self.world.run_until(self.world.now_us() + 4 * self.nemesis.tick_us)?;
         }
+    }
+
+    fn confirm_beside_lost_disks(&mut self) {
+        for node in self.world.nodes() {
+            if self.world.can_confirm_more(node.shard) && self.waits_beside_lost_disk(node) {
+                self.world.confirm_truthfully(node.shard);
+            }
+        }
+    }
+
+    fn waits_beside_lost_disk(&self, node: NodeId) -> bool {
+        let Some(Waiting::Confirmation(named)) = self.world.status(node).and_then(|status| status.waiting)
+        else {
+            return false;
+        };
+        let hard = |node| self.world.machine(node).disk.log.hard;
+        named.into_iter().all(|lost| !hard(lost).complete || hard(lost).origin != hard(node).origin)
     }
 
     /// One of the requests with a token that got no answer. Sending it again must settle the matter.

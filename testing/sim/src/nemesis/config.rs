@@ -47,8 +47,6 @@ pub(super) fn fit_to_real_disks(settings: &mut Settings, tick_us: u64) {
             ..Timing::default()
         };
     }
-    // A run must be able to wait for an exclusion.
-    timing.exclusion_us = timing.exclusion_us.min(7 * timing.quorum_us);
 }
 
 fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
@@ -70,7 +68,6 @@ fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
         noise_half_life_us: ticks(&[20, 200, 10_000]),
         election_us,
         quorum_us: election_us + ticks(&[10, 60, 150]),
-        exclusion_us: election_us + ticks(&[0, 10, 40, 10_000]),
         drain_us: ticks(&[0, 4, 20]),
         probe_us: ticks(&[5, 10]),
         retry_us: ticks(&[6, 12, 30]),

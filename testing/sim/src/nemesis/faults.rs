@@ -43,20 +43,12 @@ impl Nemesis {
                 self.swap_disk(follower, Disk::default(), world);
                 self.crash(leader, world);
             }
-            Fault::Outage => {
-                world.crash(node, 0);
-                self.plan(
-                    world,
-                    world.settings.timing.exclusion_us.min(4 * for_us) + 2 * for_us,
-                    Action::Start(node),
-                );
-            }
+            Fault::Outage => self.take_down(node, 6 * for_us, world),
             Fault::BackUp => self.plan(world, 0, Action::BackUp),
             Fault::WipeMajority => self.wipe_majority(node, for_us, world),
             Fault::UnsafeRecover => self.unsafe_recover(node, world),
             Fault::PowerCutAndOldDisks => self.roll_back_in_power_cut(node, for_us, world),
             Fault::ConfirmAfterPowerCut => self.confirm_after_power_cut(node, for_us, world),
-            Fault::ConfirmAfterExclusion => self.confirm_after_exclusion(node, for_us, world),
             Fault::ChangeTolerance => self.change_tolerance(node.shard, for_us, world),
             Fault::Pause => world.pause(node, for_us),
             Fault::PauseLeader => {
@@ -326,7 +318,7 @@ impl Nemesis {
     pub(super) fn restore_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
         if !world.machine(node).disk.log.hard.complete {
             self.crash(node, world);
-            world.swap_disk(node, disk);
+            world.return_disk(node, disk);
         }
     }
 

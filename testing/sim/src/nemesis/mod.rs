@@ -94,8 +94,6 @@ enum Action {
     BackUp,
     RestoreDisk(NodeId, Box<Disk>),
     SetDiskAside(NodeId),
-    /// Crashes a node, which stays down for this long.
-    TakeDown(NodeId, u64),
     Confirm(ShardId),
 }
 
@@ -299,7 +297,6 @@ impl Nemesis {
             Action::PromoteLearner(node, for_us) => self.promote_learner(node, for_us, world),
             Action::RestartSpare(shard) => world.restart_spare(shard),
             Action::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
-            Action::TakeDown(node, for_us) => self.take_down(node, for_us, world),
             Action::Confirm(shard) => self.confirm(shard, world),
             Action::SetDiskAside(node) => self.set_disk_aside(node, world),
             Action::RestoreDisk(node, disk) => self.restore_disk(node, *disk, world),

@@ -110,9 +110,8 @@ fn five(settings: &mut Settings, conditions: &mut Conditions, tick_us: u64) {
     settings.replicas = 5;
 }
 
-fn quick_exclusion(settings: &mut Settings, conditions: &mut Conditions, tick_us: u64) {
+fn tolerating_old_disks(settings: &mut Settings, conditions: &mut Conditions, tick_us: u64) {
     generous_limits(settings, conditions, tick_us);
-    settings.timing.exclusion_us = settings.timing.election_us;
     settings.rollback_tolerance = settings.rollback_tolerance.max(1);
 }
 
@@ -191,33 +190,21 @@ const KNOWN_SEQUENCES: &[fn() -> FaultSequence] = &[
             .inject(Mark::PeerOverlooked, Replace)
             .ask(Milestone::Recovered, Write)
     },
-    // A replica is excluded, and the others restart without it, from disks of before or after.
+    // A replica is long away, and the others restart without it, from disks of before or after.
     || {
         let sequence = FaultSequence::new(&[])
-            .configured(quick_exclusion)
+            .configured(tolerating_old_disks)
             .inject(Milestone::Proposed, Outage)
-            .ask(Mark::Excluded, Write);
+            .ask(Milestone::Delivered, Write);
         sequence.inject(Milestone::Delivered, OldDisk).inject(Milestone::Recovered, ShardPowerCut)
     },
-    // It comes back, just as one of the others is cut off.
+    // An operator lets them go on without it, and then one of them loses its disk.
     || {
         let sequence = FaultSequence::new(&[])
-            .configured(quick_exclusion)
-            .inject(Milestone::Proposed, Outage)
-            .ask(Mark::Excluded, Write);
-        let sequence = sequence.inject(Milestone::Delivered, BackUp).inject(Mark::Readmitted, CutFollower);
-        sequence
-            .ask(Mark::Elected, Write)
-            .inject(Milestone::Delivered, OldDisk)
-            .inject(Milestone::SavedBlocks, Isolate)
-    },
-    // Or it comes back as a member goes, and an operator lets it vote.
-    || {
-        let sequence = FaultSequence::new(&[])
-            .configured(quick_exclusion)
-            .inject(Milestone::Proposed, ConfirmAfterExclusion)
-            .ask(Mark::Excluded, Write);
-        sequence.ask(Mark::ElectedByElectorate, Write).inject(Milestone::Delivered, ShardPowerCut)
+            .configured(tolerating_old_disks)
+            .inject(Milestone::Proposed, ConfirmAfterPowerCut)
+            .ask(Mark::RecoveredOnConfirmation, Write);
+        sequence.inject(Milestone::Delivered, Wipe).inject(Milestone::Recovered, ShardPowerCut)
     },
     // Five replicas lose power with one out of reach, and as many disks are old as the setting allows.
     || {

@@ -2,7 +2,8 @@
 //!
 //! The cluster is idle and the network has no faults. A [`PersistentFault`] is injected, and clients write, read or do
 //! nothing for a while. Then comes a [`FollowUp`], such as the restart of a healthy replica. Every request to a healthy node
-//! must be answered in time, unless `docs/promises.md` allows the shard to wait ([`allowed_waits`]).
+//! must be answered in time, unless `docs/promises.md` allows the shard to wait ([`allowed_waits`]). An operator then ends
+//! the wait, and the request must be answered after all.
 
 mod allowed_waits;
 
@@ -13,7 +14,7 @@ use skein_env::sim::{Fill, Hang};
 use skein_protocol::NodeId;
 
 use crate::check::{CheckResult, Invariant, Violation, ensure};
-use crate::coverage::{AllowedWait, StorageOutcome};
+use crate::coverage::StorageOutcome;
 use crate::fault::{FollowUp, PersistentFault};
 use crate::nemesis::Nemesis;
 use crate::rng::Rng;
@@ -24,6 +25,11 @@ use crate::world::{Topic, World};
 const TRANSFERS_US: u64 = 10_000_000;
 /// What damage may add: a repair is tried for 5 s before the store is replaced, which takes a restart.
 const REPAIRS_US: u64 = 10_000_000;
+
+/// A fault or an outage that lasts this many `quorum_us` is a long one. With the usual timers that is 10 s.
+const LONG_QUORUMS: u64 = 10;
+/// One request may need a statement, then a dead peer, and then a statement about that one.
+const MOST_WAITS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Traffic {
@@ -44,13 +50,8 @@ struct PersistentPhase<'a> {
     /// When each replica was killed, and when the victims' disks began to hang.
     killed_us: BTreeMap<NodeId, u64>,
     hung_us: Option<u64>,
-    do_reads_hang: bool,
-    /// The end of the last outage that was longer than a failover.
-    serving_since_us: u64,
-    /// When the shard was last seen to have a leader.
-    led_us: u64,
-    /// Once the shard is waiting as it is allowed to, nothing more is asked of it.
-    allowed_outage: Option<AllowedWait>,
+    /// The shard has needed an operator.
+    has_waited: bool,
 }
 
 /// Runs the phase on one shard, and then clears the fault.
@@ -74,10 +75,7 @@ pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult {
         dead: None,
         killed_us: BTreeMap::new(),
         hung_us: None,
-        do_reads_hang: false,
-        serving_since_us: 0,
-        led_us: 0,
-        allowed_outage: None,
+        has_waited: false,
     };
     phase.play(fault, traffic, follow_up).map_err(|violation| Violation {
         evidence: format!("under {plan}, {}", violation.evidence),
@@ -106,21 +104,18 @@ impl PersistentPhase<'_> {
     fn play(&mut self, fault: PersistentFault, traffic: Traffic, follow_up: FollowUp) -> CheckResult {
         self.world.coverage.count(fault, 1);
         self.world.coverage.count(follow_up, 1);
-        let (quorum_us, exclusion_us) = (self.world.settings.timing.quorum_us, self.exclusion_us());
+        let quorum_us = self.world.settings.timing.quorum_us;
 
         // So that there are tables to damage.
         self.serve(Traffic::Writes, quorum_us)?;
         self.inject(fault)?;
-        let for_us = self.rng.pick(&[0, quorum_us, 4 * quorum_us, 4_000_000, exclusion_us + quorum_us]);
+        let for_us = self.rng.pick(&[0, quorum_us, 4 * quorum_us, 4_000_000, self.long_us() + quorum_us]);
         self.serve(traffic, for_us)?;
         self.follow_up(follow_up)?;
         let for_us = self.rng.pick(&[quorum_us, 4 * quorum_us]);
         self.serve(Traffic::Writes, for_us)?;
         self.serve(Traffic::Reads, 0)?;
-        match self.allowed_outage {
-            Some(allowed_wait) => self.world.coverage.count(allowed_wait, 1),
-            None => self.world.coverage.count(StorageOutcome::ServedThroughout, 1),
-        }
+        self.world.coverage.count(StorageOutcome::ServedThroughout, (!self.has_waited).into());
         self.check_stalls()
     }
 
@@ -137,19 +132,15 @@ impl PersistentPhase<'_> {
         Ok(())
     }
 
-    /// How long a replica may be silent before the others can restart without it. With the usual timers it is 10 s.
-    fn exclusion_us(&self) -> u64 {
-        let timing = &self.world.settings.timing;
-        timing.exclusion_us + 3 * timing.quorum_us
+    fn long_us(&self) -> u64 {
+        LONG_QUORUMS * self.world.settings.timing.quorum_us
     }
 
     /// The longest that a client may have to retry.
     fn patience_us(&self) -> u64 {
         let is_damaged = self.victims.iter().any(|&victim| self.world.machine(victim).has_bad_disk());
         let repairs_us = if is_damaged { REPAIRS_US } else { 0 };
-        // A store is not replaced before a dead peer is excluded.
-        let exclusion_us = self.dead.map_or(0, |_| self.exclusion_us());
-        10 * self.world.settings.timing.quorum_us + TRANSFERS_US + repairs_us + exclusion_us
+        10 * self.world.settings.timing.quorum_us + TRANSFERS_US + repairs_us
     }
 
     fn inject(&mut self, fault: PersistentFault) -> CheckResult {
@@ -161,7 +152,6 @@ impl PersistentPhase<'_> {
             _ => return self.inject_damage(fault),
         };
         self.hung_us = matches!(volume_fault, VolumeFault::Hang(_)).then_some(self.world.now_us());
-        self.do_reads_hang = fault == PersistentFault::HungAll;
         self.victims
             .iter()
             .for_each(|&victim| self.world.inject_volume_fault(victim, volume_fault, u64::MAX));
@@ -176,7 +166,7 @@ impl PersistentPhase<'_> {
         };
         if fault == PersistentFault::DamageWithPeerDead {
             self.kill_for_good();
-            self.serve(Traffic::Writes, self.exclusion_us())?;
+            self.serve(Traffic::Writes, self.long_us())?;
         }
         if !crashed.is_empty() && self.rng.percent(50) {
             self.diverge_checkpoints()?;
@@ -205,8 +195,9 @@ impl PersistentPhase<'_> {
         let started_us = self.world.now_us();
         crashed.iter().for_each(|&node| self.world.start(node));
         if fault == PersistentFault::DamageBeforePeerDies {
-            // Until they have recovered and are members, the peer's death leaves no majority.
-            while self.victims.iter().any(|&victim| !self.has_rejoined(victim, started_us)) {
+            // Until they have recovered, the peer's death leaves no majority.
+            while self.victims.iter().any(|&victim| self.world.machine(victim).last_recovered_us < started_us)
+            {
                 let is_in_time = self.world.now_us() < started_us + self.patience_us();
                 ensure!(
                     is_in_time,
@@ -220,13 +211,6 @@ impl PersistentPhase<'_> {
             self.kill_for_good();
         }
         Ok(())
-    }
-
-    /// Whether the replica has recovered since `since_us`, and the leader's ballot includes it.
-    fn has_rejoined(&self, node: NodeId, since_us: u64) -> bool {
-        let leader = self.world.leader(self.shard).and_then(|leader| self.world.status(leader));
-        self.world.machine(node).last_recovered_us >= since_us
-            && leader.is_some_and(|leader| !leader.ballot.excluded.contains(node.replica))
     }
 
     /// Makes the victims checkpoint between two writes of the same keys, and their peers after the second. The victims'
@@ -259,7 +243,7 @@ impl PersistentPhase<'_> {
             FollowUp::RestartVictim => vec![self.victims[0]],
             FollowUp::RestartBoth => {
                 self.follow_up(FollowUp::RestartVictim)?;
-                let for_us = self.rng.pick(&[0, 1]) * self.exclusion_us();
+                let for_us = self.rng.pick(&[0, 1]) * self.long_us();
                 self.serve(Traffic::Reads, for_us)?;
                 vec![self.sound_replica()]
             }
@@ -300,35 +284,21 @@ impl PersistentPhase<'_> {
     fn serve(&mut self, traffic: Traffic, for_us: u64) -> CheckResult {
         let (until_us, requests) = (self.world.now_us() + for_us, self.rng.pick(&[3, 8, 20]));
         loop {
-            if traffic != Traffic::None && self.allowed_outage.is_none() {
+            if traffic != Traffic::None {
                 let request =
                     self.nemesis.workload.probe(self.shard, traffic == Traffic::Writes, &mut self.rng);
                 self.submit_until_done(&request)?;
             }
-            if self.allowed_outage.is_some() || self.world.now_us() >= until_us {
+            if self.world.now_us() >= until_us {
                 return Ok(());
             }
-            self.idle(for_us / requests)?;
+            self.world.run_until(self.world.now_us() + for_us / requests)?;
         }
-    }
-
-    /// Lets time pass without requests, and takes note of an outage that no client sees.
-    fn idle(&mut self, for_us: u64) -> CheckResult {
-        let (until_us, quorum_us) = (self.world.now_us() + for_us, self.world.settings.timing.quorum_us);
-        while self.world.now_us() < until_us {
-            self.world.run_until(until_us.min(self.world.now_us() + quorum_us / 4))?;
-            if self.world.leader(self.shard).is_some() {
-                self.led_us = self.world.now_us();
-            } else if self.led_us + quorum_us < self.world.now_us() {
-                self.serving_since_us = self.world.now_us();
-            }
-        }
-        Ok(())
     }
 
     fn submit_until_done(&mut self, request: &Transaction) -> CheckResult {
-        let (began_us, retry_us) = (self.world.now_us(), self.world.settings.timing.retry_us);
-        let mut patience_us = 0;
+        let (mut began_us, retry_us) = (self.world.now_us(), self.world.settings.timing.retry_us);
+        let (mut patience_us, mut waits) = (0, 0);
         let mut ticket = None;
         loop {
             if ticket.is_none() {
@@ -340,25 +310,22 @@ impl PersistentPhase<'_> {
                 .run_until(self.world.now_us() + (waited_us / 8).clamp(self.nemesis.tick_us, 8 * retry_us))?;
             let reply = ticket.and_then(|ticket| self.world.reply(ticket)).cloned();
             if matches!(reply, Some(Ok(Answer::Committed(_)))) {
-                self.led_us = self.world.now_us();
-                if waited_us > self.world.settings.timing.quorum_us {
-                    self.serving_since_us = self.world.now_us();
-                }
                 return Ok(());
             }
             ticket = ticket.filter(|_| reply.is_none());
             patience_us = self.patience_us().max(patience_us);
             if waited_us >= patience_us {
-                self.allowed_outage = self.allowed_wait();
+                let wait = self.allowed_wait().filter(|_| waits < MOST_WAITS);
                 ensure!(
-                    self.allowed_outage.is_some(),
+                    wait.is_some(),
                     Invariant::Availability,
                     "shard {} does not serve for {} s: {}",
                     self.shard,
                     waited_us / 1_000_000,
                     self.describe()
                 );
-                return Ok(());
+                wait.into_iter().for_each(|wait| self.end_wait(wait));
+                (began_us, waits) = (self.world.now_us(), waits + 1);
             }
         }
     }

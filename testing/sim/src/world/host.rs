@@ -65,7 +65,8 @@ impl World {
                 self.trace(node, Topic::of_event(&event), || trace::event(&event));
                 if event == Event::Recovered {
                     self.process(node).recovered = true;
-                    self.machine_mut(node).last_recovered_us = self.now_us;
+                    let (now_us, machine) = (self.now_us, self.machine_mut(node));
+                    (machine.last_recovered_us, machine.suspect, machine.is_copy) = (now_us, false, false);
                 } else if event == Event::Promoted {
                     self.reroute(node.shard, self.machine(node).percents_after_promotion);
                 } else if event == Event::Superseded {
@@ -91,7 +92,7 @@ impl World {
         let process = self.process(node);
         let status = process.replica.borrow().status();
         assert!(!std::mem::replace(&mut process.awaits_receipt, true), "two saves are under way");
-        process.save = Some((save, process.recovered));
+        process.save = Some(save);
         check::memory::check_bounds(node, &status, &self.settings, &self.checkers.history.calls)
     }
 
@@ -130,11 +131,10 @@ impl World {
     }
 
     pub(super) fn finish_save(&mut self, node: NodeId) -> Option<Input> {
-        let (save, recovered) = self.process(node).save.take()?;
+        let save = self.process(node).save.take()?;
         let machine = self.machine_mut(node);
         let (base, clock) = (machine.disk.log.base, machine.disk.log.hard.clock);
         machine.write(&save);
-        machine.suspect &= !recovered;
         if save.base != base && !save.reset {
             self.coverage.observe(Observation::LogTrimmed);
         }

@@ -29,9 +29,10 @@ pub(crate) struct Machine {
     pub last_recovered_us: u64,
     /// When its process last ended by itself.
     pub last_exit_us: u64,
-    /// The disk may lack something that the replica has acked or promised. That ends with the first save after it
-    /// has recovered.
+    /// The disk may lack something that the replica has acked or promised. That ends when it has recovered.
     pub suspect: bool,
+    /// That is because it is an old copy, so an operator must not confirm it.
+    pub(super) is_copy: bool,
     /// Another machine has run as the same replica, so the peers may have seen that replica save more than this disk has.
     pub(super) has_duplicate: bool,
     pub wall_offset_us: i64,
@@ -105,8 +106,10 @@ pub(crate) struct Process {
     /// The last block that the store has applied since the process started.
     pub(super) applied: Index,
     pub recovered: bool,
-    /// The save under way, and whether it was asked for after the recovery.
-    pub(super) save: Option<(Save, bool)>,
+    /// An operator has confirmed its disk.
+    pub(super) is_confirmed: bool,
+    /// The save under way.
+    pub(super) save: Option<Save>,
     /// The replica has asked for a save, and has not yet been handed the receipt.
     pub(super) awaits_receipt: bool,
     pub(super) store_jobs: VecDeque<StoreJob>,
@@ -196,6 +199,7 @@ impl World {
             turn: None,
             applied: 0,
             recovered: false,
+            is_confirmed: false,
             save: None,
             awaits_receipt: false,
             store_jobs: VecDeque::new(),
@@ -215,7 +219,7 @@ impl World {
         let (number, process_id) = (self.number(node), self.new_process_id());
         if self.has_real_storage() {
             let save = self.machines[number].process.as_mut().and_then(|process| process.save.take());
-            self.kill_process(node, save.map(|(save, _)| save));
+            self.kill_process(node, save);
             self.machines[number].process_id = process_id;
         }
         let machine = &mut self.machines[number];
@@ -223,7 +227,7 @@ impl World {
         (machine.process_id, machine.unflushed_percent) = (process_id, unflushed_percent);
         (machine.paused_until_us, machine.busy_until_us) = (0, 0);
         match process.save {
-            Some((save, _)) if self.rng.percent(30) => machine.write(&save),
+            Some(save) if self.rng.percent(30) => machine.write(&save),
             Some(_) => self.coverage.observe(Observation::SaveLost),
             None => {}
         }
@@ -242,7 +246,7 @@ impl World {
     pub fn truncate_log(&mut self, node: NodeId, kept_blocks: usize) {
         self.crash(node, 0);
         let machine = self.machine_mut(node);
-        machine.suspect = true;
+        (machine.suspect, machine.is_copy) = (true, kept_blocks > 0);
         match kept_blocks {
             0 => machine.disk = Disk::default(),
             _ => machine.disk.log.blocks.truncate(kept_blocks),
@@ -259,9 +263,15 @@ impl World {
         self.crash(node, 0);
         self.trace(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
         let machine = self.machine_mut(node);
-        machine.suspect = true;
+        (machine.suspect, machine.is_copy) = (true, disk.log.hard.complete);
         // Cloning drops the device's faults.
         std::mem::replace(&mut machine.disk, disk).clone()
+    }
+
+    /// Cuts the node's power, and gives it back the disk that it had before an empty one. That is no copy.
+    pub fn return_disk(&mut self, node: NodeId, disk: Disk) {
+        self.swap_disk(node, disk);
+        self.machine_mut(node).is_copy = false;
     }
 
     /// Freezes the node's process. What comes for it meanwhile waits.
@@ -336,10 +346,33 @@ impl World {
         self.replicas_of(shard).for_each(|node| self.operator_command(node, operator_command));
     }
 
-    /// Has an operator tell every replica that is up that its disk is no old copy.
-    pub fn confirm_not_restored(&mut self, shard: ShardId, electorate: Option<Replicas>) {
-        let present = Vec::from_iter(self.replicas_of(shard).filter(|&node| self.status(node).is_some()));
-        present.into_iter().for_each(|node| self.input(0, node, Input::ConfirmNotRestored(electorate)));
+    /// Has an operator tell every replica that is up that its disk is no old copy, whether or not that is true.
+    pub fn confirm_not_restored(&mut self, shard: ShardId) {
+        for node in self.replicas_of(shard) {
+            if let Some(process) = &mut self.machine_mut(node).process {
+                process.is_confirmed = true;
+                self.input(0, node, Input::ConfirmNotRestored);
+            }
+        }
+    }
+
+    /// Makes that statement true, as the manual says: a node that is on a copy is stopped for it, and then started again.
+    pub fn confirm_truthfully(&mut self, shard: ShardId) {
+        let runs_on_copy =
+            |&node: &NodeId| self.machine(node).is_copy && self.machine(node).process.is_some();
+        let copies = Vec::from_iter(self.replicas_of(shard).filter(runs_on_copy));
+        copies.iter().for_each(|&node| self.crash(node, 0));
+        self.confirm_not_restored(shard);
+        copies.into_iter().for_each(|node| self.start(node));
+    }
+
+    /// Whether a true statement could cover a process of the shard that is recovering, and that none has covered yet.
+    pub(crate) fn can_confirm_more(&self, shard: ShardId) -> bool {
+        let machines =
+            self.replicas_of(shard).map(|node| self.machine(node)).filter(|machine| !machine.is_copy);
+        machines
+            .flat_map(|machine| &machine.process)
+            .any(|process| !process.recovered && !process.is_confirmed)
     }
 
     /// Changes the setting for the shard's processes that start from now on.

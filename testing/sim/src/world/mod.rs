@@ -20,8 +20,7 @@ mod turns;
 use skein_commands::script::Execution;
 use skein_data::{Answer, Map, ShardId, Transaction};
 use skein_protocol::{
-    Index, Message, NodeId, Origin, Receipt, Refusal, Replicas, Role, ScanChunk, Settings, Status, Ticket,
-    TxnId,
+    Index, Message, NodeId, Origin, Receipt, Refusal, Role, ScanChunk, Settings, Status, Ticket, TxnId,
 };
 
 pub use self::conditions::Conditions;
@@ -130,7 +129,7 @@ enum Input {
     Leave,
     Promote,
     OperatorCommand,
-    ConfirmNotRestored(Option<Replicas>),
+    ConfirmNotRestored,
     RequestCheckpoint,
     FindDue {
         now_ms: u64,

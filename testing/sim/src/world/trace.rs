@@ -196,6 +196,7 @@ pub(super) fn event(event: &Event) -> String {
     match event {
         Event::Superseded => "is superseded".into(),
         Event::DiskLoss(loss) => loss.to_string(),
+        Event::OtherDiskFilled => "has filled another disk since it used this one".into(),
         Event::LogRegression(regression) => regression.to_string(),
         Event::Promoted => "takes over".into(),
         Event::Retired => "retires".into(),

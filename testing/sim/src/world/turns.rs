@@ -261,7 +261,7 @@ impl World {
                 replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));
             }
             Input::HandOver => _ = replica.transfer_leadership(),
-            Input::ConfirmNotRestored(electorate) => replica.confirm_not_restored(electorate),
+            Input::ConfirmNotRestored => replica.confirm_not_restored(),
             Input::Leave => replica.leave(),
             Input::Promote => replica.promote(),
             Input::OperatorCommand => {

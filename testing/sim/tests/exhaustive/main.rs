@@ -100,7 +100,6 @@ fn settings(reservation_us: u64) -> Settings {
         election_us: never_us,
         quorum_us: never_us,
         drain_us: 0,
-        exclusion_us: u64::MAX,
         probe_us: soon_us,
         retry_us: soon_us,
         patience_us: soon_us,

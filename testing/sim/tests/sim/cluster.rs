@@ -34,10 +34,10 @@ pub fn ensure(is_right: bool, found: impl std::fmt::Debug) -> TestResult {
     if is_right { Ok(()) } else { Err(format!("found {found:?}").into()) }
 }
 
-/// Reads a name such as `s1b`.
+/// Reads a name such as `s1b`. The shard's spare machine is `s1z`.
 pub fn node(name: &str) -> TestResult<NodeId> {
     match name.as_bytes() {
-        [b's', shard @ b'0'..=b'9', replica @ b'a'..=b'e'] => {
+        [b's', shard @ b'0'..=b'9', replica @ (b'a'..=b'e' | b'z')] => {
             Ok(NodeId { shard: (shard - b'0').into(), replica: replica - b'a' })
         }
         _ => Err(format!("{name} is no node").into()),

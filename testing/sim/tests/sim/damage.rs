@@ -74,7 +74,7 @@ fn leave_it_behind_and_kill_its_peer(cluster: &mut TestCluster) -> TestResult {
     Ok(())
 }
 
-/// The damaged replica cannot restart with a new store before the dead one is excluded, and that needs its ack.
+/// The damaged replica cannot restart with a new store while the other is dead.
 #[test]
 fn a_snapshot_is_installed_past_an_applier_that_waits_for_a_repair() -> TestResult {
     for seed in SCHEDULES {

@@ -50,6 +50,8 @@ fn a_former_process_cannot_complete_a_recovery() -> TestResult {
     ensure(shard.is_recovering("s0c")?, "a recovery without the write")?;
     shard.0.world.reroute(0, [0, 0]);
     shard.0.world.start(node("s0a")?);
+    shard.connect(&["abc"])?;
+    shard.confirm_without(&["s0c"], "s0b")?;
     shard.find_the_write()
 }
 

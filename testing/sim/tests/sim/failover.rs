@@ -124,6 +124,7 @@ fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
         cluster.world.cut(node("s0a")?, peer, for_us);
         cluster.world.start(peer);
     }
+    cluster.world.confirm_not_restored(1);
     cluster.run_until("s1b", "has recovered")?;
     cluster.world.crash(leader, 100);
     let ticket = cluster.ask("s1b", "set y1 a")?;

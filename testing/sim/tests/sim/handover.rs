@@ -147,32 +147,31 @@ fn a_predecessor_that_has_answered_acks_no_more() -> TestResult {
     Ok(())
 }
 
-/// The old server could restart from a copy of its disk without an excluded peer, so that one's word is not enough.
+/// The predecessor alone can tell the successor that the `a` which answers is a former process, and has missed the write.
 #[test]
-fn an_excluded_peer_does_not_confirm_a_handover() -> TestResult {
+fn a_successor_ignores_the_processes_that_its_predecessor_ignored() -> TestResult {
     let mut shard = Shard::new(3)?;
-    let b = node("s0b")?;
+    let a = node("s0a")?;
+    shard.0.world.pause(a, 1_500 * DELAY_US);
+    shard.0.world.duplicate(a, [0, 0]);
+    shard.0.world.start(a);
+    shard.0.run_until("s0a", "has recovered")?;
+    shard.connect(&["ac"])?;
+    shard.run(400)?;
+    shard.write("s0c")?;
+    shard.0.world.crash(a, 100);
+    shard.connect(&["b"])?;
+    shard.0.world.swap_with_spare(a);
+    shard.run(1_500)?;
+
     start_learner(&mut shard, "s0b")?;
+    shard.0.world.promote_learner(node("s0b")?, [0, 0]);
+    shard.0.run_until("s0b", "takes over")?;
     shard.connect(&["ab"])?;
-    // b acks the first block of the ballot that excludes c, and never hears that this makes the exclusion final.
-    for _ in 0..10_000 {
-        if shard.0.world.status(b).is_some_and(|status| status.log_ballot.excluded.is_empty()) {
-            shard.run(1)?;
-        }
-    }
-    shard.cut("a", "b")?;
-    shard.run(10)?;
-    let knows = |name| shard.0.world.status(node(name).ok()?).map(|status| !status.excluded.is_empty());
-    ensure(
-        [knows("s0a"), knows("s0b")] == [Some(true), Some(false)],
-        "no exclusion that only a knows to be final",
-    )?;
-    shard.connect(&["bc"])?;
-    shard.0.world.promote_learner(b, [0, 0]);
-    shard.run(DRAIN + 3_000)?;
-    ensure(shard.is_recovering("s0b")?, "a recovery that no member has heard of")?;
-    shard.connect(&["abc"])?;
-    shard.0.run_until("s0b", "has recovered")
+    shard.run(2_000)?;
+    shard.read_nothing_stale("s0b")?;
+    ensure(shard.is_recovering("s0b")?, "a recovery from a former process")?;
+    shard.find_the_write()
 }
 
 /// It has all the data in memory, but would be of no use in its predecessor's place.

@@ -1,7 +1,7 @@
 //! An idle shard sends few messages, and still replaces a failed leader quickly once somebody needs one.
 
 use skein_protocol::{NodeId, Settings};
-use skein_sim::world::{Device, Topic};
+use skein_sim::world::Topic;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 use crate::detection::FAILURES;
@@ -127,31 +127,4 @@ fn a_sole_replica_answers_a_read_without_waiting_for_a_timer() -> TestResult {
     cluster.run(500 * MS)?;
     let took_us = cluster.committed_after_us(ticket)?;
     ensure(took_us == 0, took_us)
-}
-
-/// However long the idle interval is, a dead follower is excluded on time, and one that answers but cannot ack yet is not.
-#[test]
-fn exclusion_does_not_depend_on_the_idle_interval() -> TestResult {
-    for is_dead in [false, true] {
-        let mut settings = settings(1);
-        (settings.timing.idle_heartbeat_us, settings.limits.retained_bytes) = (10_000 * MS, 0);
-        let (exclusion_us, follower) = (settings.timing.exclusion_us, node("s0c")?);
-        let mut cluster = TestCluster::new(settings)?;
-        cluster.world.crash(follower, 0);
-        cluster.ask("s0a", "set x0 a")?;
-        cluster.run(100 * MS)?;
-        if !is_dead {
-            cluster.world.request_checkpoint(node("s0a")?);
-            cluster.world.request_checkpoint(node("s0b")?);
-            cluster.world.stall(follower, Device::SnapshotCopier, 100_000 * MS);
-            cluster.run(100 * MS)?;
-            cluster.world.start(follower);
-        }
-        cluster.run(if is_dead { exclusion_us + 200 * MS } else { 30_000 * MS })?;
-        ensure(
-            marks(&cluster, "(Excluded)") == usize::from(is_dead),
-            (is_dead, marks(&cluster, "(Excluded)")),
-        )?;
-    }
-    Ok(())
 }

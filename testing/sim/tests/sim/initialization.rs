@@ -45,7 +45,7 @@ fn a_shard_that_has_had_an_election_is_not_taken_for_new() -> TestResult {
     world.run_until(START_US)?;
     ensure(world.status(C).is_some_and(|status| status.log_index == 0), world.status(C))?;
     world.crash(C, 0);
-    wipe_two(world, Waiting::Operator)
+    wipe_two(world, Waiting::Operator(vec![A, B]))
 }
 
 /// The operator takes a shard whose volumes are not mounted for lost, and later mounts them one at a time.

@@ -1,6 +1,7 @@
 //! The protocol's tests. `seeds` runs the nemesis. The others are directed tests on a `cluster` where every message takes
 //! exactly one delay and nothing else takes any time.
 
+mod absences;
 mod backlogs;
 mod clock_skew;
 mod cluster;
@@ -9,7 +10,6 @@ mod damage;
 mod delays;
 mod detection;
 mod duplicate_nodes;
-mod exclusion;
 mod failover;
 mod fairness;
 mod five;
@@ -21,6 +21,7 @@ mod initialization;
 mod lagging_replicas;
 mod load;
 mod mutants;
+mod outdated_disks;
 mod packets;
 mod preferred_leader;
 mod readiness;

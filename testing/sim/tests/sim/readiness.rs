@@ -42,9 +42,16 @@ fn a_failover_or_a_restart_cuts_nobody_off() -> TestResult {
 }
 
 #[test]
-fn a_replica_that_hears_its_leader_but_is_not_heard_is_cut_off_once_it_is_excluded() -> TestResult {
-    let mut shard = Shard::new(3)?;
-    shard.cut("c", "ab")?;
-    let found = cut_off_within(&mut shard, 10_000)?;
-    ensure(found == "c", found)
+fn a_replica_that_hears_its_leader_but_is_not_heard_is_cut_off() -> TestResult {
+    for tolerance in [0, 1] {
+        let mut shard = Shard::tolerating(3, tolerance)?;
+        shard.cut("c", "ab")?;
+        let found = cut_off_within(&mut shard, 4_000)?;
+        ensure(found == "c", found)?;
+        shard.connect(&["abc"])?;
+        shard.run(1_000)?;
+        let found = cut_off_within(&mut shard, 2_000)?;
+        ensure(found.is_empty(), found)?;
+    }
+    Ok(())
 }

@@ -1,15 +1,15 @@
 //! A single shard, for directed tests of restarts.
 
 use skein_data::{Answer, Output};
-use skein_protocol::{Role, Settings};
+use skein_protocol::{Role, Settings, Status};
 use skein_sim::Disk;
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 /// Longer than any of the tests.
 const FOREVER: u64 = 100_000;
 
-/// The time, in message delays, after which a dead replica is promised to be excluded.
+/// In message delays. It is longer than any timer after which a shard might stop counting on a replica.
 pub const TEN_SECONDS: u64 = 10_000;
 
 /// One shard, whose replicas go by their letters.
@@ -74,14 +74,43 @@ impl Shard {
         self.restart(name, false)
     }
 
-    /// Kills these replicas, and waits until they are excluded.
+    /// Kills these replicas, and lets a long time pass.
     pub fn lose(&mut self, names: &[&str]) -> TestResult {
         names.iter().try_for_each(|name| self.kill(name))?;
         self.run(TEN_SECONDS)
     }
 
+    pub fn status(&self, name: &str) -> TestResult<Status> {
+        Ok(self.0.world.status(node(name)?).ok_or("it is down")?)
+    }
+
     pub fn is_recovering(&self, name: &str) -> TestResult<bool> {
-        Ok(self.0.world.status(node(name)?).ok_or("it is down")?.role == Role::Recovering)
+        Ok(self.status(name)?.role == Role::Recovering)
+    }
+
+    /// An operator states that no running replica is on a copy of its disk.
+    pub fn confirm(&mut self) -> TestResult {
+        self.0.world.confirm_not_restored(0);
+        self.run(2_000)
+    }
+
+    /// The same, after checking that the shard refuses until then, and that `asker` names the `absent` replicas and the statement.
+    pub fn confirm_without(&mut self, absent: &[&str], asker: &str) -> TestResult {
+        self.run(TEN_SECONDS)?;
+        let read = self.0.ask(asker, "get x0")?;
+        self.run(2_000)?;
+        ensure(matches!(self.0.world.reply(read), Some(Err(_))), self.0.world.reply(read))?;
+        let waiting = self.status(asker)?.waiting.ok_or("it does not wait")?;
+        let absent = absent.iter().map(|name| node(name)).collect::<TestResult<Vec<_>>>()?;
+        ensure(waiting.confirmable() == absent, waiting)?;
+        self.confirm()
+    }
+
+    /// Fails if `delegate` gets the read answered without the write. A refusal is fine.
+    pub fn read_nothing_stale(&mut self, delegate: &str) -> TestResult {
+        let read = self.0.ask(delegate, "get x0")?;
+        self.run(1_000)?;
+        if self.0.committed_after_us(read).is_ok() { self.read_the_write(delegate) } else { Ok(()) }
     }
 
     /// Commits a write, and returns the incarnation that its delegate put in its id.

@@ -1,9 +1,10 @@
 //! Who leads when a replica's log or store makes no progress.
 
-use skein_protocol::{Settings, Stall, Status};
+use skein_protocol::{Settings, Stall};
 use skein_sim::world::Device;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::shard::Shard;
 
 const SECOND_US: u64 = 1_000_000;
 const FOR_EVER_US: u64 = 1_000 * SECOND_US;
@@ -116,35 +117,34 @@ fn a_full_shard_is_led_by_a_replica_that_can_checkpoint_and_else_keeps_its_leade
 }
 
 #[test]
-fn a_log_that_hangs_on_an_idle_shard_is_noticed_and_excluded() -> TestResult {
+fn a_log_that_hangs_on_an_idle_shard_is_noticed() -> TestResult {
     for hung in ["s0a", "s0c"] {
         let mut cluster = TestCluster::new(settings(1))?;
         cluster.run(5 * SECOND_US)?;
         stall(&mut cluster, &[hung], Device::Log)?;
         cluster.run(12 * SECOND_US)?;
         assert_eq!(stall_of(&cluster, hung)?, Some(Stall::Log));
-        let excluded = cluster.world.status(node("s0b")?).ok_or("it is down")?.excluded;
-        ensure(excluded.contains(node(hung)?.replica), excluded)?;
     }
     Ok(())
 }
 
 #[test]
-fn a_restart_does_not_wait_for_a_peer_whose_log_hangs() -> TestResult {
+fn a_restart_beside_a_peer_whose_log_hangs_waits_for_a_confirmation() -> TestResult {
     for (hung, restarted) in [("s0a", &["s0b"][..]), ("s0c", &["s0a"]), ("s0c", &["s0a", "s0b", "s0c"])] {
-        let mut cluster = TestCluster::new(settings(1))?;
-        write(&mut cluster, 1)?;
-        stall(&mut cluster, &[hung], Device::Log)?;
-        restarted.iter().try_for_each(|name| restart(&mut cluster, name))?;
-        cluster.run(3 * SECOND_US)?;
-        write(&mut cluster, 1)?;
+        let mut shard = Shard::new(3)?;
+        write(&mut shard.0, 1)?;
+        stall(&mut shard.0, &[hung], Device::Log)?;
+        restarted.iter().try_for_each(|name| shard.restart(name, false))?;
+        shard.confirm_without(&[hung], restarted[0])?;
+        shard.read_the_write("s0b")?;
+        write(&mut shard.0, 1)?;
     }
     Ok(())
 }
 
-/// An answer waits for two saves, which may be too long although neither is long enough to count as hung.
+/// An answer waits for two saves. If those outlast a round, the three rounds are made again with more time.
 #[test]
-fn nor_for_one_whose_log_is_slow() -> TestResult {
+fn a_restart_beside_a_peer_whose_log_is_slow_ends_by_itself() -> TestResult {
     for (slow, restarted) in [("s0a", "s0b"), ("s0c", "s0a"), ("s0c", "s0b")] {
         for save_ms in (100..1_600).step_by(50) {
             let mut cluster = TestCluster::new(settings(1))?;
@@ -152,7 +152,7 @@ fn nor_for_one_whose_log_is_slow() -> TestResult {
             cluster.ask("s0b", "set x0 a")?;
             cluster.run(3 * SECOND_US)?;
             restart(&mut cluster, restarted)?;
-            cluster.run(5 * SECOND_US)?;
+            cluster.run(5 * SECOND_US + if save_ms < 1_000 { 0 } else { 6 * save_ms * 1_000 })?;
             write(&mut cluster, 1).map_err(|error| format!("{slow} takes {save_ms} ms to save: {error}"))?;
         }
     }
@@ -161,7 +161,7 @@ fn nor_for_one_whose_log_is_slow() -> TestResult {
 
 /// Otherwise only its own disk would keep its next incarnation above this one.
 #[test]
-fn but_it_waits_until_a_majority_has_saved_its_fence() -> TestResult {
+fn a_restart_waits_until_a_majority_has_saved_its_fence() -> TestResult {
     let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
     stall(&mut cluster, &["s0c", "s0d", "s0e"], Device::Log)?;
     restart(&mut cluster, "s0b")?;
@@ -170,7 +170,7 @@ fn but_it_waits_until_a_majority_has_saved_its_fence() -> TestResult {
     ensure(status.waiting.is_some(), status)
 }
 
-/// Until the third replica is readmitted, every election needs a promise from a slow disk.
+/// Until the third replica is back, every election needs a promise from a slow disk.
 #[test]
 fn elections_end_although_saves_take_most_of_a_second() -> TestResult {
     for slow in [&["s0b"][..], &["s0a", "s0b", "s0c"]] {
@@ -187,66 +187,6 @@ fn elections_end_although_saves_take_most_of_a_second() -> TestResult {
             cluster.run(5 * SECOND_US)?;
             cluster.committed_after_us(ticket).map_err(|error| format!("{slow:?}, {save_ms} ms: {error}"))?;
         }
-    }
-    Ok(())
-}
-
-/// Until then it could not restart, which it must to replace a damaged store.
-#[test]
-fn a_replica_that_takes_no_more_blocks_still_helps_to_exclude_a_dead_peer() -> TestResult {
-    let mut settings = settings(1);
-    (settings.limits.checkpoint_bytes, settings.limits.backlog_bytes) = (200, 500);
-    let mut cluster = TestCluster::new(settings)?;
-    stall(&mut cluster, &["s0b"], Device::Applier)?;
-    cluster.world.crash(node("s0c")?, 0);
-    let write_for = |cluster: &mut TestCluster, for_s: u64| -> TestResult<Status> {
-        for _ in 0..50 * for_s {
-            cluster.ask("s0a", "set x0 a")?;
-            cluster.run(SECOND_US / 50)?;
-        }
-        Ok(cluster.world.status(node("s0b")?).ok_or("it is down")?)
-    };
-    let stuck = write_for(&mut cluster, 3)?;
-    assert_eq!(write_for(&mut cluster, 1)?.log_index, stuck.log_index);
-    let helped = write_for(&mut cluster, 12)?;
-    ensure(helped.excluded.contains(node("s0c")?.replica), &helped)?;
-    // After that its log is bounded again.
-    assert_eq!(write_for(&mut cluster, 20)?.log_index, helped.log_index);
-    Ok(())
-}
-
-/// A leader excludes nobody before a majority has acked under its ballot, and a new one has no such ack yet.
-#[test]
-fn it_does_so_although_it_lags_and_the_dead_peer_was_the_leader() -> TestResult {
-    for (dead, sound) in [("s0c", "s0a"), ("s0a", "s0c")] {
-        let mut settings = settings(1);
-        (settings.limits.checkpoint_bytes, settings.limits.backlog_bytes) = (1_000, 4_000);
-        settings.limits.retained_checkpoints = 1_000;
-        let mut cluster = TestCluster::new(settings)?;
-        let status = |cluster: &TestCluster, name| -> TestResult<_> {
-            Ok(cluster.world.status(node(name)?).ok_or("down")?)
-        };
-        let offer_writes = |cluster: &mut TestCluster, for_s| -> TestResult {
-            (0..10 * for_s).try_for_each(|_| {
-                cluster.ask(sound, "set x0 a")?;
-                cluster.run(SECOND_US / 10)
-            })
-        };
-        stall(&mut cluster, &["s0b"], Device::Applier)?;
-        offer_writes(&mut cluster, 20)?;
-        let (stuck, ahead) = (status(&cluster, "s0b")?.log_index, status(&cluster, sound)?.log_index);
-        ensure(stuck + 10 < ahead, (stuck, ahead))?;
-
-        cluster.world.crash(node(dead)?, 0);
-        offer_writes(&mut cluster, 12)?;
-        let before = status(&cluster, "s0b")?;
-        ensure(before.excluded.contains(node(dead)?.replica), &before)?;
-        offer_writes(&mut cluster, 20)?;
-        assert_eq!(status(&cluster, "s0b")?.log_index, before.log_index);
-
-        restart(&mut cluster, "s0b")?;
-        cluster.run(3 * SECOND_US)?;
-        ensure(status(&cluster, "s0b")?.waiting.is_none(), status(&cluster, "s0b")?)?;
     }
     Ok(())
 }

@@ -127,9 +127,9 @@ fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> TestResult {
         shard.0.world.cut(other, c, 20_000_000);
         shard.0.world.cut(c, other, 20_000_000);
     }
-    // They can do without it once it is excluded.
     shard.run(10_000)?;
     shard.restart(&["s0a", "s0b"], 5_000)?;
+    shard.0.world.confirm_not_restored(0);
     shard.run(3_000)?;
     let end_ms = shard.hold(10_000)?;
     shard.run(2_000)?;

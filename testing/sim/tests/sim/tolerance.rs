@@ -1,33 +1,13 @@
 //! What each value of `rollback_tolerance` survives and serves, and what an operator's confirmation changes.
 
-use skein_protocol::{Replicas, Shortfall, Status, Waiting};
-use skein_sim::world::Device;
+use skein_protocol::{Settings, Shortfall, Waiting};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
-use crate::shard::{Shard, TEN_SECONDS};
+use crate::shard::Shard;
 
 /// Every valid pair of a number of replicas and a tolerance, but for a sole replica.
 const SETTINGS: [(u8, u8); 5] = [(3, 0), (3, 1), (5, 0), (5, 1), (5, 2)];
 const NAMES: [&str; 5] = ["s0a", "s0b", "s0c", "s0d", "s0e"];
-
-impl Shard {
-    fn status(&self, name: &str) -> TestResult<Status> {
-        Ok(self.0.world.status(node(name)?).ok_or("it is down")?)
-    }
-
-    fn confirm(&mut self, electorate: &str) -> TestResult {
-        let electorate: Replicas = electorate.bytes().map(|letter| letter - b'a').collect();
-        self.0.world.confirm_not_restored(0, Some(electorate).filter(|replicas| !replicas.is_empty()));
-        self.run(2_000)
-    }
-
-    /// Fails if `delegate` gets the read answered without the write. A refusal is fine.
-    fn read_nothing_stale(&mut self, delegate: &str) -> TestResult {
-        let read = self.0.ask(delegate, "get x0")?;
-        self.run(1_000)?;
-        if self.0.committed_after_us(read).is_ok() { self.read_the_write(delegate) } else { Ok(()) }
-    }
-}
 
 /// A bare majority commits a write. The shard loses power, and `old` of that majority's disks are rolled back. Of the rest
 /// of it, `absent` stay down.
@@ -71,6 +51,14 @@ fn with_one_more_replica_down_it_waits() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn by_default_five_replicas_survive_two_old_disks() -> TestResult {
+    let mut shard = lose_power(5, Settings::new(settings(1).slots, 5).rollback_tolerance, 2, 1)?;
+    shard.read_nothing_stale("s0a")?;
+    shard.restart("s0c", false)?;
+    shard.find_the_write()
+}
+
 /// This is the limit of the promise, and shows that the tests above would notice a loss.
 #[test]
 fn one_more_old_disk_loses_a_write() -> TestResult {
@@ -93,7 +81,7 @@ fn an_empty_disk_waits_for_the_other_holders_at_every_setting() -> TestResult {
         shard.connect(&[others])?;
         shard.restart("s0a", true)?;
         shard.run(3_000)?;
-        shard.confirm("")?;
+        shard.confirm()?;
         let waiting = shard.status("s0a")?.waiting;
         ensure(matches!(waiting, Some(Waiting::Peers(_, Shortfall::Disks))), waiting)?;
         shard.find_the_write()?;
@@ -124,31 +112,6 @@ fn at_zero_an_old_disk_does_no_harm_while_its_peers_are_up() -> TestResult {
     shard.find_the_write()
 }
 
-/// `c` cannot save that `a` has a successor. If the successor went on anyway, `c` would forget it in a crash, and at this
-/// setting recover from the predecessor alone.
-#[test]
-fn at_zero_no_replica_answers_from_memory() -> TestResult {
-    let mut shard = Shard::tolerating(3, 0)?;
-    shard.0.world.stall(node("s0c")?, Device::Log, 5_000 * DELAY_US);
-    shard.0.ask("s0a", "set y0 a")?;
-    shard.run(400)?;
-    shard.0.world.pause(node("s0a")?, 5_000 * DELAY_US);
-    shard.0.world.replace(node("s0a")?, [0, 0]);
-    shard.0.world.start(node("s0a")?);
-    shard.run(2_000)?;
-    if shard.is_recovering("s0a")? {
-        return Ok(());
-    }
-    shard.kill("s0c")?;
-    shard.write("s0b")?;
-    shard.connect(&["ac"])?;
-    shard.kill("s0a")?;
-    shard.0.world.reroute(0, [100, 100]);
-    shard.restart("s0c", false)?;
-    shard.run(6_000)?;
-    shard.read_nothing_stale("s0c")
-}
-
 /// A peer's answer waits for the save that is in progress and for the next. A replica that gave up sooner would raise one
 /// fence after another, and each would end the peers' election.
 #[test]
@@ -177,7 +140,7 @@ fn a_confirmation_lets_any_majority_serve_and_the_others_rejoin() -> TestResult 
         let mut shard = lose_power(replicas, tolerance, 0, replicas / 2)?;
         let waiting = shard.status("s0a")?.waiting;
         ensure(matches!(waiting, Some(Waiting::Peers(_, Shortfall::Confirmation))), waiting)?;
-        shard.confirm("")?;
+        shard.confirm()?;
         shard.read_the_write("s0a")?;
         shard.restart("s0b", false)?;
         shard.run(2_000)?;
@@ -196,87 +159,11 @@ fn a_confirmation_does_not_cover_a_replica_that_starts_later() -> TestResult {
     shard.connect(&["ac"])?;
     shard.kill("s0a")?;
     shard.restart("s0c", false)?;
-    shard.confirm("")?;
+    shard.confirm()?;
     shard.restart_from("s0a", old)?;
     shard.run(3_000)?;
     ensure(shard.is_recovering("s0c")?, "a recovery without the write")?;
     shard.find_the_write()
-}
-
-/// `c` is excluded, and an operator lets it elect a leader with `b` while `a` is down.
-fn override_the_exclusion_of_c(shard: &mut Shard) -> TestResult {
-    shard.lose(&["s0c"])?;
-    shard.kill("s0a")?;
-    shard.restart("s0c", false)?;
-    shard.run(2_000)?;
-    ensure(shard.0.world.leader(0).is_none(), "a leader")?;
-    shard.confirm("bc")
-}
-
-#[test]
-fn an_excluded_replica_votes_after_a_confirmation_and_the_absent_one_rejoins() -> TestResult {
-    let mut shard = Shard::new(3)?;
-    override_the_exclusion_of_c(&mut shard)?;
-    shard.write("s0c")?;
-    shard.restart("s0a", false)?;
-    shard.run(1_000)?;
-    shard.kill("s0b")?;
-    shard.run(1_000)?;
-    shard.read_the_write("s0a")
-}
-
-/// `a` still believes that `c` is excluded. Its disk is no copy, but it lacks what `b` and `c` have committed.
-#[test]
-fn a_confirmed_disk_is_not_believed_about_an_exclusion() -> TestResult {
-    let mut shard = Shard::new(3)?;
-    override_the_exclusion_of_c(&mut shard)?;
-    shard.write("s0c")?;
-    shard.connect(&["ab"])?;
-    shard.restart("s0b", true)?;
-    shard.restart("s0a", false)?;
-    shard.confirm("")?;
-    shard.read_nothing_stale("s0a")?;
-    shard.find_the_write()
-}
-
-/// `b` never hears of what `c` does after the confirmation. If `a` could elect `c`, it could then be rolled back and recover
-/// from `b` alone.
-#[test]
-fn an_absent_replica_does_not_vote_for_an_excluded_one() -> TestResult {
-    let mut shard = Shard::new(3)?;
-    shard.cut("c", "ab")?;
-    shard.run(TEN_SECONDS)?;
-    let old = shard.back_up("s0a")?;
-    shard.connect(&[])?;
-    shard.run(2_000)?;
-    shard.confirm("bc")?;
-    shard.connect(&["ac"])?;
-    shard.run(1_000)?;
-    let write = shard.0.ask("s0c", "set x0 a")?;
-    shard.run(400)?;
-    if shard.0.committed_after_us(write).is_err() {
-        return Ok(());
-    }
-    shard.connect(&["ab"])?;
-    shard.restart_from("s0a", old)?;
-    shard.run(3_000)?;
-    shard.read_nothing_stale("s0a")
-}
-
-#[test]
-fn a_shard_heals_if_other_replicas_come_back_than_the_operator_named() -> TestResult {
-    let mut shard = Shard::new(3)?;
-    shard.lose(&["s0c"])?;
-    shard.write("s0a")?;
-    // Only b can win an election with this in its log.
-    shard.0.world.transfer_leadership(node("s0a")?);
-    shard.0.run_until("s0b", "(Elected")?;
-    shard.connect(&[])?;
-    shard.run(2_000)?;
-    shard.confirm("bc")?;
-    shard.connect(&["ab"])?;
-    shard.run(2_000)?;
-    shard.read_the_write("s0a")
 }
 
 #[test]
@@ -307,7 +194,7 @@ fn a_disk_that_is_known_to_be_old_is_trusted_at_no_setting() -> TestResult {
     shard.write("s0a")?;
     shard.connect(&["ac"])?;
     shard.restart_from("s0a", old)?;
-    shard.confirm("")?;
+    shard.confirm()?;
     shard.read_nothing_stale("s0a")?;
     shard.find_the_write()
 }
@@ -328,23 +215,4 @@ fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() -> TestRes
     cluster.ask("s0a", "set y1 a")?;
     let error = cluster.run(100 * DELAY_US).err().ok_or("no report")?.to_string();
     ensure(error.contains("s0a saw shard 1 lose commits"), error)
-}
-
-/// At 1 a replica whose log hangs promises fences from memory, so its disk may be behind what it has promised.
-#[test]
-fn the_first_recovery_after_a_change_to_zero_still_allows_for_an_old_disk() -> TestResult {
-    let mut shard = Shard::tolerating(3, 1)?;
-    shard.write("s0a")?;
-    shard.0.world.set_rollback_tolerance(0, 0);
-    for serves in [false, true] {
-        NAMES[..3].iter().try_for_each(|name| shard.kill(name))?;
-        NAMES[..2].iter().try_for_each(|name| shard.restart(name, false))?;
-        shard.run(3_000)?;
-        let waiting = shard.status("s0a")?.waiting;
-        ensure(waiting.is_none() == serves, waiting)?;
-        shard.restart("s0c", false)?;
-        shard.run(3_000)?;
-        shard.read_the_write("s0a")?;
-    }
-    Ok(())
 }

@@ -1,7 +1,10 @@
 //! The checks that `skein replace` makes before each step. `--force` skips them.
 
 use anyhow::{bail, ensure};
-use skein_cluster::{ClusterStatus, Config, LearnerState, NodeConfig, NodeId, NodeReport, RemoteCluster};
+use skein_cluster::{
+    ClusterStatus, Config, LearnerState, NodeConfig, NodeId, NodeReport, NodeStatus, Origin, RemoteCluster,
+    Role,
+};
 
 use super::TIMEOUT;
 
@@ -74,27 +77,61 @@ pub fn check_folder(cluster: &RemoteCluster, status: &ClusterStatus, place: Node
     Ok(())
 }
 
-/// Fails unless the other replicas have every commit, so that the shard can do without the old server's disk.
+/// Fails unless the other replicas have every commit, so that the shard can do without the old server's disk. This is the rule
+/// of a recovery, in which that disk counts as lost: a node that has been replaced can never rejoin.
 pub fn check_peers(status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> {
     let (old, replicas) = (status.node(place), &status.shards[usize::from(place.shard)].nodes);
-    let silent = replicas.iter().filter(|peer| peer.id != old.id && peer.role.is_none());
-    let silent: Vec<_> = silent.map(|peer| peer.id.as_str()).collect();
+    let peers = replicas.iter().filter(|peer| peer.id != old.id);
+    let minority = replicas.len() / 2;
+    let (silent, answering): (Vec<_>, Vec<_>) =
+        peers.partition(|peer| peer.status.as_ref().is_none_or(|status| status.cannot_save));
     ensure!(
-        silent.len() < replicas.len() / 2,
-        "no answer from {}, and without {}'s disk too the shard may lack commits; bring back what you can first. \
-         If they are only out of reach from here, or all are permanently lost, add --force",
-        silent.join(" or "),
+        silent.len() < minority,
+        "no answer from {}, or its disk cannot save, and without {}'s disk too the shard may lack commits; bring back what \
+         you can first. If they are only out of reach from here, or all are permanently lost, add --force",
+        Vec::from_iter(silent.iter().map(|peer| peer.id.as_str())).join(" or "),
         old.id,
     );
-    // A node that has been replaced can never rejoin, so its copy of the data is lost too.
-    let lost = replicas.iter().filter(|peer| peer.id != old.id && peer.has_lost_disk());
-    let lost: Vec<_> = lost.map(|peer| peer.id.as_str()).collect();
+    if old.has_lost_disk() {
+        return Ok(());
+    }
+    let origin = commonest_origin(&answering);
+    let (lost, complete): (Vec<_>, Vec<_>) = answering
+        .into_iter()
+        .partition(|peer| is(peer, |status| !status.complete || status.origin != origin));
     ensure!(
-        old.has_lost_disk() || silent.len() + lost.len() < replicas.len() / 2,
-        "the disk of {} is empty or in quarantine, so {} may have the last copy of some commits; let the shard \
-         catch up first. If that server is permanently lost, add --force",
-        lost.join(" and "),
+        silent.len() + lost.len() < minority,
+        "the disk of {} is empty or in quarantine, or of another origin, so {} may have the last copy of some commits; let the \
+         shard catch up first. If that server is permanently lost, add --force",
+        NodeReport::names(&lost),
+        old.id,
+    );
+    let unverified = Vec::from_iter(
+        complete.into_iter().filter(|peer| is(peer, |status| status.role == Role::Recovering)),
+    );
+    let known_old = unverified.iter().filter(|peer| is(peer, NodeStatus::is_on_old_disk)).count();
+    let tolerance =
+        unverified.iter().flat_map(|peer| &peer.status).map(|status| status.rollback_tolerance).max();
+    let may_be_old = unverified.len().min(tolerance.unwrap_or(0).into()).max(known_old);
+    ensure!(
+        silent.len() + lost.len() + may_be_old < minority,
+        "{} has not caught up since it started, so if its disk is an old copy, {} may have the last copy of some commits; let it \
+         catch up first, and if it waits for that server, see `skein confirm-not-restored --help`. If that cannot help and the \
+         server is permanently lost, add --force",
+        NodeReport::names(&unverified),
         old.id,
     );
     Ok(())
+}
+
+/// Whether the node has answered with such a status.
+fn is(node: &NodeReport, condition: impl Fn(&NodeStatus) -> bool) -> bool {
+    node.status.as_ref().is_some_and(condition)
+}
+
+/// The origin that most of these nodes' complete disks have.
+fn commonest_origin(nodes: &[&NodeReport]) -> Option<Origin> {
+    let origins =
+        || nodes.iter().flat_map(|node| &node.status).filter(|it| it.complete).flat_map(|it| it.origin);
+    origins().max_by_key(|&origin| origins().filter(|&other| other == origin).count())
 }

@@ -14,19 +14,17 @@ use serde::Serialize;
 use self::heartbeats::Heartbeats;
 use self::read_index::ReadIndex;
 use self::rounds::FULL_ROUND;
+use super::election::SAVES_PER_PROMISE;
 use super::preferred_leader::Probation;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ack, Block, Event, Fitness, HardState, Index, MAX_REPLICAS, Mark, Message, QuorumAck};
-use crate::{Lag, NodeId, Replicas};
+use crate::{Lag, NodeId};
 
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
     /// The index of its first block. It inherited the blocks before that.
     start: Index,
-    pub elected_us: u64,
-    /// The replicas that its ballot excludes.
-    excluded: Replicas,
     /// The entries of the block that comes next.
     draft: Vec<u8>,
     /// The clock that every replica is to save with the next round.
@@ -67,6 +65,8 @@ struct Progress {
     round: u64,
     /// When it was sent the first round since it was last heard.
     unanswered_since_us: Option<u64>,
+    /// This leader has heard it at all.
+    has_answered: bool,
     fitness: Fitness,
     save_us: u64,
     /// The end of the log when it was last sent a round.
@@ -92,7 +92,14 @@ impl Leader {
     }
 
     pub fn hear(&mut self, from: NodeId) {
-        self.replicas[usize::from(from.replica)].unanswered_since_us = None;
+        let progress = &mut self.replicas[usize::from(from.replica)];
+        (progress.unanswered_since_us, progress.has_answered) = (None, true);
+    }
+
+    /// Whether a peer's answers arrive. An ack waits for the peer's disk, as a promise does.
+    fn hears(&self, peer: NodeId, cx: &Context) -> bool {
+        self.progress(peer).has_answered
+            && self.silent_us(peer, cx) <= SAVES_PER_PROMISE * cx.timing.quorum_us
     }
 
     /// The leader's own ack, which like any other waits for the disk.
@@ -119,8 +126,6 @@ impl Group {
         self.log.push(Block { ballot: self.hard.promised, payload: Default::default() });
         self.phase = Phase::Leader(Box::new(Leader {
             start: sent + 1,
-            elected_us: cx.now_us,
-            excluded: self.hard.promised.excluded,
             draft: Vec::new(),
             clock: self.hard.clock,
             listeners: Vec::new(),
@@ -142,9 +147,6 @@ impl Group {
             probation: Probation::new(self.commit, cx),
         }));
         (self.unsafe_recovery, self.hard.former_origin) = (None, None);
-        if self.electorate.take().is_some() {
-            cx.mark(Mark::ElectedByElectorate);
-        }
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }
@@ -212,7 +214,6 @@ impl Group {
             return;
         }
         leader.hear(from);
-        self.silences.end(from);
         let progress = &mut leader.replicas[usize::from(from.replica)];
         progress.matched = progress.matched.max(ack.index);
         progress.round = progress.round.max(ack.round);
@@ -221,9 +222,6 @@ impl Group {
         (progress.fitness, progress.save_us) = (ack.fitness.min(best), ack.save_us);
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
-        if self.commit >= leader.start {
-            self.hard.membership.on_established(ack.ballot);
-        }
         self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
         self.note_acked(from.replica, ack.index.min(self.commit));
     }

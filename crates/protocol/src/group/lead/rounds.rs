@@ -13,7 +13,7 @@
 //!
 //! | Waiting | It goes |
 //! | --- | --- |
-//! | Nobody | `heartbeat_us` after the last, or later if the shard is [idle](crate::group::idle) and every member has acked the last |
+//! | Nobody | `heartbeat_us` after the last, or later if the shard is [idle](crate::group::idle) and a majority has acked the last |
 //! | [`FULL_ROUND`], or a full block | At once |
 //! | Some, and a majority has acked all that was waited for | When the rest is over |
 //! | Some, and it has not | When the rest is over, and `pace_us` after the last |
@@ -61,19 +61,11 @@ impl Leader {
         self.round_due_us(cx).min(self.read_index.due_us(cx))
     }
 
-    /// Whether a majority has acked the last round, and so has every follower whose silence would get it excluded.
-    fn is_round_answered(&self, cx: &Context) -> bool {
-        let mut members = cx.peers().filter(|peer| !self.excluded.contains(peer.replica));
-        self.confirmed_round(cx) >= self.round
-            && (!cx.settings.excludes_replicas()
-                || members.all(|peer| self.progress(peer).round >= self.round))
-    }
-
     fn round_due_us(&self, cx: &Context) -> u64 {
         let timing = &cx.timing;
         let rest_until_us = if self.has_concurrency { self.rest_until_us } else { 0 };
         match self.waiting {
-            0 if self.is_round_answered(cx) => self.heartbeats.due_us,
+            0 if self.confirmed_round(cx) >= self.round => self.heartbeats.due_us,
             0 => self.heartbeats.due_us.min(self.sent_us + timing.heartbeat_us),
             waiting if waiting >= FULL_ROUND => 0,
             _ if self.confirmed_round(cx) >= self.urgent_round => rest_until_us,
@@ -132,15 +124,16 @@ impl Group {
 
     /// Sends a follower the latest round, with all the blocks that it has not been sent.
     pub(super) fn push(&mut self, peer: NodeId, listeners: &[NodeId], cx: &mut Context) {
-        self.silences.on_append_sent(peer);
         let leader = self.leader();
         let tail = leader.sent;
         let progress = &mut leader.replicas[usize::from(peer.replica)];
         progress.unanswered_since_us.get_or_insert(cx.now_us);
         let mut sent = std::mem::replace(&mut progress.sent, tail).max(self.log.base().index);
         loop {
-            let append =
-                Append { listeners: listeners.to_vec(), ..self.append_after(self.log.position(sent), cx) };
+            let append = Append {
+                listeners: listeners.to_vec(),
+                ..self.append_after(peer, self.log.position(sent), cx)
+            };
             sent += append.blocks.len() as u64;
             cx.send(peer, GroupMessage::Append(append));
             if sent == tail {
@@ -149,11 +142,11 @@ impl Group {
         }
     }
 
-    /// A message with as many of the blocks after `after` as fit.
-    pub(in crate::group) fn append_after(&mut self, after: Position, cx: &Context) -> Append {
+    /// A message for `peer` with as many of the blocks after `after` as fit.
+    pub(in crate::group) fn append_after(&mut self, peer: NodeId, after: Position, cx: &Context) -> Append {
         let leader = self.leader();
-        let (start, tail, round, is_idle) =
-            (leader.start, leader.sent, leader.round, leader.heartbeats.is_idle);
+        let (tail, round, is_idle, is_heard) =
+            (leader.sent, leader.round, leader.heartbeats.is_idle, leader.hears(peer, cx));
         let mut blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
         // A block must not get ahead of the round that carries its clock.
         blocks.truncate(tail.saturating_sub(after.index) as usize);
@@ -163,10 +156,9 @@ impl Group {
             blocks,
             tail,
             commit: self.commit,
-            established: self.commit >= start,
             is_idle,
             everyone_holds: self.everyone_holds,
-            silent_ms: self.silences.report_ms(),
+            is_heard,
             clock: self.hard.clock,
             round,
             listeners: Vec::new(),

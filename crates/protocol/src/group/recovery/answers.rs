@@ -3,7 +3,7 @@
 use super::census::{Census, Disk};
 use crate::context::Context;
 use crate::group::handover;
-use crate::{BootId, HardState, MAX_REPLICAS, Membership, Origin, PeerState, Position, Replicas, Trust};
+use crate::{BootId, HardState, MAX_REPLICAS, Origin, PeerState, Position, Replicas, Trust};
 
 /// The latest answer of each peer, by its replica number. A [predecessor](handover)'s is under this replica's own.
 #[derive(Clone, Debug, Default)]
@@ -22,9 +22,7 @@ impl Answers {
         if replica == cx.me.replica {
             self.predecessor = Some((replica, cx.settings.majority()));
         }
-        let answer = self.of(replica);
-        let was_saved = answer.is_some_and(|earlier| earlier.saved && earlier.boot_id == state.boot_id);
-        *answer = Some(PeerState { saved: state.saved || was_saved, ..state });
+        *self.of(replica) = Some(state);
     }
 
     /// The answers that count.
@@ -61,35 +59,48 @@ impl Answers {
         self.all().filter(move |(_, peer)| peer.hard.origin == origin)
     }
 
-    pub fn membership(&self, own: &HardState) -> Membership {
-        self.same_origin(own).map(|(_, peer)| peer.hard.membership).fold(own.membership, Membership::merged)
-    }
-
     /// The peer whose log must be copied, if any is more recent than `tail`.
     pub fn source(&self, own: &HardState, tail: Position) -> Option<u8> {
         let best = self.same_origin(own).max_by_key(|(_, peer)| peer.tail);
         best.filter(|(_, peer)| peer.tail > tail).map(|(replica, _)| replica)
     }
 
-    pub fn census(&self, own: &HardState, trust: Trust, is_confirmed: bool, cx: &Context) -> Census {
-        let disk = |hard: &HardState, trust| if hard.complete { Disk::Complete(trust) } else { Disk::Lost };
+    /// The replicas that save the fence. A peer of another origin promises nothing.
+    pub fn savers(&self, own: &HardState, cx: &Context) -> Replicas {
+        let origin = self.origin(own);
+        let saves = |peer: &PeerState| peer.hard.origin.is_none() || peer.hard.origin == origin;
+        self.all()
+            .filter(|(_, peer)| saves(peer))
+            .map(|(replica, _)| replica)
+            .chain([cx.me.replica])
+            .collect()
+    }
+
+    pub fn census(&self, own: &HardState, trust: Trust, cx: &Context) -> Census {
         let mut disks = self.latest.map(|answer| answer.map_or(Disk::Silent, |_| Disk::Lost));
         disks[usize::from(cx.me.replica)] = disk(own, trust);
         for (replica, peer) in self.same_origin(own) {
-            disks[usize::from(replica)] = disk(&peer.hard, peer.trust);
+            disks[usize::from(replica)] = self.disk_of(replica.into(), &peer, own);
         }
-        // A peer of another origin promises nothing. This replica saves the fence before it finishes.
-        let origin = self.origin(own);
-        let saves =
-            |peer: &PeerState| peer.saved && (peer.hard.origin.is_none() || peer.hard.origin == origin);
-        let savers: Replicas =
-            self.all().filter(|(_, peer)| saves(peer)).map(|(replica, _)| replica).collect();
-        Census {
-            replicas: cx.settings.replicas,
-            disks,
-            savers: savers.with(cx.me.replica),
-            excluded: self.membership(own).excluded(),
-            is_confirmed,
+        Census { replicas: cx.settings.replicas, disks }
+    }
+
+    /// A peer that is recovering may not have heard yet what the others remember of its disk.
+    fn disk_of(&self, replica: usize, peer: &PeerState, own: &HardState) -> Disk {
+        let witnesses = || self.same_origin(own).map(|(_, witness)| witness.hard).chain([*own]);
+        let reached = peer.hard.acked[replica].max(peer.tail.index);
+        if peer.trust == Trust::Recovered {
+            disk(&peer.hard, peer.trust)
+        } else if witnesses().any(|witness| witness.filled[replica] > peer.hard.filled[replica]) {
+            Disk::Lost
+        } else if witnesses().any(|witness| witness.acked[replica] > reached) {
+            disk(&peer.hard, Trust::RolledBack)
+        } else {
+            disk(&peer.hard, peer.trust)
         }
     }
+}
+
+fn disk(hard: &HardState, trust: Trust) -> Disk {
+    if hard.complete { Disk::Complete(trust) } else { Disk::Lost }
 }

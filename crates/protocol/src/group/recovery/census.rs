@@ -7,7 +7,8 @@
 //! silent + lost + min(rollback_tolerance, unverified) < majority
 //! ```
 //!
-//! `journal/rollback-tolerance.md` has the full proof.
+//! That counts every replica, however long it has been away, and holds when all have answered too.
+//! `journal/rollback-tolerance.md` has the proof, and `journal/counting-every-replica.md` shows why no exception is safe.
 
 use crate::{MAX_REPLICAS, Replicas, Trust};
 
@@ -16,7 +17,7 @@ use crate::{MAX_REPLICAS, Replicas, Trust};
 pub(super) enum Disk {
     /// The replica has not answered.
     Silent,
-    /// It is empty, was damaged, or belongs to another history of the shard.
+    /// It is empty, was damaged, belongs to another history of the shard, or its replica has since filled another.
     Lost,
     /// It looks intact.
     Complete(Trust),
@@ -27,53 +28,32 @@ pub(super) enum Disk {
 pub(super) struct Census {
     pub replicas: u8,
     pub disks: [Disk; MAX_REPLICAS],
-    /// The replicas that save the fence.
-    pub savers: Replicas,
-    /// The replicas that are [in no quorum](crate::group::membership).
-    pub excluded: Replicas,
-    /// An operator has told the recovering replica which disks were not restored from a copy.
-    pub is_confirmed: bool,
 }
 
 impl Census {
-    /// Whether the disks that have answered hold every commit, if no more than `tolerance` of them were rolled back.
+    /// Whether the disks that have answered hold every commit, if no more than `tolerance` of them were rolled back. A
+    /// majority then has complete disks, so the next recovery also finds this fence.
     pub fn is_sufficient(&self, tolerance: u8) -> bool {
-        // An operator's statement and an exclusion are never used together, because the first can override the second.
-        self.covers_members(tolerance)
-            || (self.is_confirmed
-                && self.covers_every_quorum(Replicas::default(), Trust::Confirmed, tolerance))
+        self.covers_every_quorum(Trust::Confirmed, tolerance)
     }
 
     /// Whether that is so without an operator's statement.
-    pub fn covers_members(&self, tolerance: u8) -> bool {
-        self.covers_every_quorum(self.excluded, Trust::Recovered, tolerance)
+    pub fn is_sufficient_unconfirmed(&self, tolerance: u8) -> bool {
+        self.covers_every_quorum(Trust::Recovered, tolerance)
     }
 
     /// Whether the replicas that have recovered are enough by themselves.
     pub fn is_sufficient_however_many_are_old(&self) -> bool {
-        let may_have_forgotten = |&replica: &u8| {
-            !self.excluded.contains(replica) && self.disk(replica) != Disk::Complete(Trust::Recovered)
-        };
-        (0..self.replicas).filter(may_have_forgotten).count() < self.majority()
+        self.is_sufficient_unconfirmed(self.replicas)
     }
 
-    /// Applies the rule to the replicas other than `left_out`. A disk with less than `verified` trust may be old.
-    fn covers_every_quorum(&self, left_out: Replicas, verified: Trust, tolerance: u8) -> bool {
-        let members = || (0..self.replicas).filter(|&replica| !left_out.contains(replica));
-        let count =
-            |is_it: &dyn Fn(Disk) -> bool| members().filter(|&member| is_it(self.disk(member))).count();
-        let silent = count(&|disk| disk == Disk::Silent);
-        let lost = count(&|disk| disk == Disk::Lost);
-        let unverified = count(&|disk| matches!(disk, Disk::Complete(trust) if trust < verified));
-        let known_old = count(&|disk| disk == Disk::Complete(Trust::RolledBack));
+    /// Applies the rule. A disk with less than `verified` trust may be old.
+    fn covers_every_quorum(&self, verified: Trust, tolerance: u8) -> bool {
+        let (silent, lost) = (self.silent().len(), self.lost().len());
+        let unverified = self.with(|disk| matches!(disk, Disk::Complete(trust) if trust < verified)).len();
+        let known_old = self.with(|disk| disk == Disk::Complete(Trust::RolledBack)).len();
         let old = unverified.min(tolerance.into()).max(known_old);
-
-        // With nobody left to wait for, it relies on lost and old disks being a minority together.
-        let is_everybody = silent == 0 && self.complete() >= self.majority();
-        // The next recovery must find this fence.
-        let is_fence_durable =
-            members().filter(|&member| self.savers.contains(member)).count() >= self.majority();
-        is_fence_durable && (silent + lost + old < self.majority() || is_everybody)
+        silent + lost + old < self.majority()
     }
 
     /// The census after an operator has confirmed every disk that has answered.
@@ -82,18 +62,30 @@ impl Census {
             Disk::Complete(Trust::Unverified) => Disk::Complete(Trust::Confirmed),
             other => other,
         };
-        Self { disks: self.disks.map(confirm), is_confirmed: true, ..self }
+        Self { disks: self.disks.map(confirm), ..self }
     }
 
     pub fn silent(&self) -> Replicas {
-        (0..self.replicas).filter(|&replica| self.disk(replica) == Disk::Silent).collect()
+        self.with(|disk| disk == Disk::Silent)
+    }
+
+    pub fn lost(&self) -> Replicas {
+        self.with(|disk| disk == Disk::Lost)
+    }
+
+    pub fn lost_or_old(&self) -> Replicas {
+        self.with(|disk| matches!(disk, Disk::Lost | Disk::Complete(Trust::RolledBack)))
     }
 
     pub fn complete(&self) -> usize {
-        (0..self.replicas).filter(|&replica| matches!(self.disk(replica), Disk::Complete(_))).count()
+        self.with(|disk| matches!(disk, Disk::Complete(_))).len()
     }
 
-    pub fn disk(&self, replica: u8) -> Disk {
+    fn with(&self, is_it: impl Fn(Disk) -> bool) -> Replicas {
+        (0..self.replicas).filter(|&replica| is_it(self.disk(replica))).collect()
+    }
+
+    fn disk(&self, replica: u8) -> Disk {
         self.disks[usize::from(replica)]
     }
 
@@ -106,31 +98,36 @@ impl Census {
 mod tests {
     use super::*;
 
-    const KINDS: [Disk; 4] =
-        [Disk::Silent, Disk::Lost, Disk::Complete(Trust::Unverified), Disk::Complete(Trust::Recovered)];
+    const KINDS: [Disk; 6] = [
+        Disk::Silent,
+        Disk::Lost,
+        Disk::Complete(Trust::RolledBack),
+        Disk::Complete(Trust::Unverified),
+        Disk::Complete(Trust::Confirmed),
+        Disk::Complete(Trust::Recovered),
+    ];
 
     fn subsets(replicas: u8) -> impl Iterator<Item = Replicas> + Clone {
         (0..1 << replicas).map(move |bits: u32| (0..replicas).filter(|at| bits >> at & 1 == 1).collect())
     }
 
     fn every_census(replicas: u8) -> impl Iterator<Item = Census> {
-        (0..KINDS.len().pow(replicas.into())).flat_map(move |number| {
-            let disks: [_; MAX_REPLICAS] = std::array::from_fn(|at| KINDS[number >> (2 * at) & 3]);
-            let savers = (0..replicas).filter(|&at| disks[usize::from(at)] != Disk::Silent).collect();
-            let minorities = subsets(replicas).filter(move |set| set.len() <= usize::from(replicas / 2));
-            minorities.map(move |excluded| Census { replicas, disks, savers, excluded, is_confirmed: false })
+        (0..KINDS.len().pow(replicas.into())).map(move |number| {
+            let kind = |at| KINDS[number / KINDS.len().pow(at as u32) % KINDS.len()];
+            Census { replicas, disks: std::array::from_fn(kind) }
         })
     }
 
-    /// Tries every quorum against every choice of old disks, of which there are at most `most_old`.
-    fn can_miss_a_quorum(census: &Census, most_old: usize) -> bool {
+    /// Tries every quorum against every choice of old disks. Those that are known to be old use up the tolerance.
+    fn can_miss_a_quorum(census: &Census, tolerance: u8) -> bool {
+        let known_old = census.with(|disk| disk == Disk::Complete(Trust::RolledBack));
+        let most_old = usize::from(tolerance).saturating_sub(known_old.len());
         let is_unverified = |replica| census.disk(replica) == Disk::Complete(Trust::Unverified);
         let mut choices =
             subsets(census.replicas).filter(|old| old.len() <= most_old && old.iter().all(is_unverified));
         choices.any(|old| {
             let is_missed = |member| {
-                !census.excluded.contains(member)
-                    && (old.contains(member) || matches!(census.disk(member), Disk::Silent | Disk::Lost))
+                [old, known_old, census.silent(), census.lost()].iter().any(|set| set.contains(member))
             };
             subsets(census.replicas)
                 .any(|quorum| quorum.len() == census.majority() && quorum.iter().all(is_missed))
@@ -141,16 +138,8 @@ mod tests {
     fn the_rule_misses_no_quorum_and_waits_only_if_it_could() {
         for (replicas, tolerance) in [(1, 0), (3, 0), (3, 1), (5, 0), (5, 1), (5, 2)] {
             for census in every_census(replicas) {
-                let lost = (0..replicas).filter(|&replica| census.disk(replica) == Disk::Lost).count();
-                let promised = usize::from(tolerance).min(usize::from(replicas / 2).saturating_sub(lost));
-                if census.is_sufficient(tolerance) {
-                    assert!(!can_miss_a_quorum(&census, promised), "{census:?} at {tolerance}");
-                } else {
-                    let members = census.savers.without_all(census.excluded).len();
-                    let must_wait =
-                        members < census.majority() || can_miss_a_quorum(&census, tolerance.into());
-                    assert!(must_wait, "{census:?} at {tolerance}");
-                }
+                let must_wait = can_miss_a_quorum(&census, tolerance);
+                assert_eq!(census.is_sufficient(tolerance), !must_wait, "{census:?} at {tolerance}");
             }
         }
     }

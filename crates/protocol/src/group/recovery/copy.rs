@@ -27,9 +27,9 @@ impl Group {
         let is_stuck = cx.now_us - recovery.since_us > 2 * cx.timing.quorum_us && !self.awaiting_snapshot;
         match recovery.answers.source(&self.hard, self.log.tail()) {
             None if !self.awaiting_snapshot => {
-                self.become_complete(cx);
-                // It takes no part until a crash would leave its disk complete, or an election would prove nothing.
-                if self.saving.saved().complete {
+                self.become_complete(fence, cx);
+                // Until a crash would keep all that it has copied, its disk is as bad as the one that it started with.
+                if self.saving.has_saved(self.hard, &self.log) {
                     self.finish_recovery(fence.round, cx);
                 }
             }
@@ -73,31 +73,34 @@ impl Group {
         }
     }
 
-    /// Takes the largest ballot and clock among the answers, and what they know of the members, now that it has the log.
-    pub(super) fn become_complete(&mut self, cx: &Context) {
+    /// Takes the largest ballot and clock among the answers, now that it has the log. It also takes what they know of
+    /// filled disks, for it may have been one of those that saved it.
+    pub(super) fn become_complete(&mut self, fence: Ballot, cx: &Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
         let own = self.hard;
-        self.hard.membership = recovery.answers.membership(&own);
         for (_, PeerState { hard, .. }) in recovery.answers.same_origin(&own) {
             self.hard.promised = self.hard.promised.max(hard.promised);
             self.hard.clock = self.hard.clock.max(hard.clock);
+            self.hard.filled = std::array::from_fn(|at| self.hard.filled[at].max(hard.filled[at]));
+        }
+        if !own.complete {
+            self.hard.filled[usize::from(cx.me.replica)] = fence.round;
         }
         self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
         self.hard.complete = true;
-        self.hard.answers_from_memory = cx.settings.rollback_tolerance > 0;
     }
 
     pub(super) fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
         let census = self.census(recovery, cx);
-        for peer in census.silent().iter().filter(|_| self.unsafe_recovery.is_none()) {
-            let is_excluded = census.excluded.contains(peer);
-            cx.mark(if is_excluded { Mark::RecoveredWithoutExcluded } else { Mark::PeerOverlooked });
+        if self.unsafe_recovery.is_none() && !census.silent().is_empty() {
+            cx.mark(Mark::PeerOverlooked);
         }
         if recovery.answers.all().any(|(replica, _)| replica == cx.me.replica) {
             cx.mark(Mark::RecoveredThroughPredecessor);
         }
-        if self.is_confirmed && !census.covers_members(cx.settings.rollback_tolerance) {
+        if self.unsafe_recovery.is_none() && !census.is_sufficient_unconfirmed(cx.settings.rollback_tolerance)
+        {
             cx.mark(Mark::RecoveredOnConfirmation);
         }
         self.incarnation = Some(incarnation);

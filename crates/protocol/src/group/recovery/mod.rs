@@ -8,11 +8,11 @@
 //!    forgotten ack can no longer pair up with a later one, whoever counts them.
 //! 3. **Confirm.** It asks them once more. Those that answer again, from the same process, held the fence at one
 //!    instant, and no later recovery can miss that. So the next fence, and with it the next incarnation, is higher.
-//! 4. **[Copy](copy).** It copies a log at least as recent as theirs, and takes their largest ballot and clock.
+//! 4. **[Copy](copy).** It copies a log at least as recent as theirs, takes their largest ballot and clock, and saves it all.
 //!
 //! Each of the three rounds needs enough answers for every quorum to have a member among them that has forgotten
 //! nothing. The [`census`] decides that. That member has every block and clock which the quorum ever acks under an old
-//! ballot, so this replica ends up with them too.
+//! ballot, so this replica ends up with them too. A peer answers only with what it has saved, so one whose disk hangs is silent.
 //!
 //! The peers elect a leader above the fence, and serve while it copies. They answer even when they are recovering
 //! themselves, so a shard survives a power cut of all its replicas.
@@ -27,12 +27,13 @@ use self::census::Census;
 use super::election::SAVES_PER_PROMISE;
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{
-    Ballot, BootId, GroupMessage, HardState, Index, MAX_REPLICAS, NodeId, PeerState, Replicas, Trust,
-};
+use crate::{Ballot, BootId, GroupMessage, Index, MAX_REPLICAS, NodeId, PeerState, Replicas};
 
 /// The wall clock raises a fence no higher than this round, which leaves enough for years of elections.
 const HIGHEST_FLOOR: u32 = u32::MAX - (1 << 28);
+
+/// The time of a round is doubled at most so often, which with the usual timers makes it about a minute.
+const MOST_DOUBLINGS: u32 = 5;
 
 /// How far a recovery has come. From the second stage on it has a fence.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +55,8 @@ pub(super) struct Recovery {
     respondents: Option<[Option<BootId>; MAX_REPLICAS]>,
     /// When this round began, or the copying last made progress.
     since_us: u64,
+    /// How many rounds have timed out.
+    timeouts: u32,
     /// When the next question or fetch is due.
     ask_us: u64,
     /// The log matches that of the peer being copied up to here.
@@ -74,7 +77,18 @@ impl Recovery {
 
     fn begin_round(&mut self, stage: Stage, cx: &Context) {
         let respondents = (stage != Stage::Probe).then(|| self.answers.boot_ids());
-        *self = Self { stage, respondents, since_us: cx.now_us, ..Self::new(self.nonce.wrapping_add(1)) };
+        let next = Self::new(self.nonce.wrapping_add(1));
+        *self = Self { stage, respondents, since_us: cx.now_us, timeouts: self.timeouts, ..next };
+    }
+
+    /// Starts over if a round with a fence takes too long. A respondent may have gone, and another peer may be back. Or its
+    /// disk is slow, so the next attempt gets twice the time.
+    fn check_timeout(&mut self, cx: &Context) {
+        let timeout_us = (SAVES_PER_PROMISE * cx.timing.quorum_us) << self.timeouts.min(MOST_DOUBLINGS);
+        if self.stage != Stage::Probe && cx.now_us - self.since_us > timeout_us {
+            self.timeouts += 1;
+            self.start_over(cx);
+        }
     }
 
     pub fn fence(&self) -> Option<Ballot> {
@@ -145,18 +159,7 @@ impl Group {
     }
 
     fn census(&self, recovery: &Recovery, cx: &Context) -> Census {
-        recovery.answers.census(&self.hard, self.trust(), self.is_confirmed, cx)
-    }
-
-    /// The tolerance in force. After a change to 0 it stays 1 for a recovery that meets a disk which may lack a fence.
-    pub fn rollback_tolerance(&self, cx: &Context) -> u8 {
-        let Phase::Recovering(recovery) = &self.phase else { return cx.settings.rollback_tolerance };
-        let may_lack_fence = self.hard.answers_from_memory
-            || recovery
-                .answers
-                .all()
-                .any(|(_, peer)| peer.hard.answers_from_memory && peer.trust < Trust::Recovered);
-        cx.settings.rollback_tolerance.max(may_lack_fence.into())
+        recovery.answers.census(&self.hard, self.trust(), cx)
     }
 
     fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
@@ -165,7 +168,7 @@ impl Group {
         let has_waited =
             recovery.awaited(cx).is_empty() || cx.now_us - recovery.since_us > cx.timing.quorum_us;
         let needs_no_more = has_waited || census.is_sufficient_however_many_are_old();
-        (census.is_sufficient(self.rollback_tolerance(cx)) && needs_no_more)
+        (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more)
             || self.unsafe_recovery.is_some_and(|left_out| self.have_all_joined(left_out, recovery, cx))
     }
 
@@ -174,22 +177,17 @@ impl Group {
         let joined: Replicas = recovery.answers.same_origin(&self.hard).map(|(replica, _)| replica).collect();
         let census = self.census(recovery, cx);
         census.complete() > 0
-            && census.savers.len() >= census.majority()
+            && recovery.answers.savers(&self.hard, cx).len() >= census.majority()
             && cx.peers().all(|peer| left_out.contains(peer.replica) || joined.contains(peer.replica))
     }
 
     /// Asks all peers again and again, because one that has answered may since have recovered or been confirmed.
     fn ask_peers(&mut self, cx: &mut Context) {
-        let predecessor = self.handover.predecessor(cx);
+        let (predecessor, fills) = (self.handover.predecessor(cx), !self.hard.complete);
         let recovery = self.recovery();
-        if recovery.stage != Stage::Probe
-            && cx.now_us - recovery.since_us > SAVES_PER_PROMISE * cx.timing.quorum_us
-        {
-            // A respondent has gone, and another peer may be back.
-            recovery.start_over(cx);
-        }
+        recovery.check_timeout(cx);
         if recovery.is_due(cx.timing.heartbeat_us, cx) {
-            let question = GroupMessage::Recover { nonce: recovery.nonce, fence: recovery.fence() };
+            let question = GroupMessage::Recover { nonce: recovery.nonce, fence: recovery.fence(), fills };
             cx.peers().chain(predecessor).for_each(|peer| cx.send(peer, question.clone()));
         }
     }
@@ -210,24 +208,23 @@ impl Group {
         self.set_origin(origin.unwrap_or_default(), cx);
     }
 
-    pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
+    pub(super) fn on_recover(
+        &mut self,
+        from: NodeId,
+        nonce: u64,
+        fence: Option<Ballot>,
+        fills: bool,
+        cx: &mut Context,
+    ) {
         self.observe(fence.unwrap_or_default(), cx);
+        if let Some(fence) = fence.filter(|_| fills) {
+            let filled = &mut self.hard.filled[usize::from(from.replica)];
+            *filled = fence.round.max(*filled);
+        }
         let (hard, tail, boot_id, trust) = (self.hard, self.log.tail(), self.boot_id, self.trust());
         let displaced_epoch = self.handover.displaced_epochs[usize::from(from.replica)];
-        let state = PeerState { hard, tail, boot_id, trust, saved: true, displaced_epoch };
-        let answer = |state| GroupMessage::RecoverReply { nonce, state: Box::new(state) };
-        self.saving.send_after(from, answer(state));
-
-        // A replica whose log is slow, hangs or has no room also answers from memory. If it then crashes, its disk lacks
-        // the fence and so counts as rolled back, which the shard must be able to tolerate.
-        // The disk must say so, in case the next process has a tolerance of 0.
-        let on_disk = self.saving.saved();
-        let is_tolerated =
-            cx.settings.rollback_tolerance > 0 && (on_disk.answers_from_memory || !on_disk.complete);
-        if is_tolerated && self.saving.wait_us(cx) > cx.timing.quorum_us / 4 {
-            let complete = hard.complete && on_disk.complete && on_disk.origin == hard.origin;
-            cx.send(from, answer(PeerState { hard: HardState { complete, ..hard }, saved: false, ..state }));
-        }
+        let state = Box::new(PeerState { hard, tail, boot_id, trust, displaced_epoch });
+        self.saving.send_after(from, GroupMessage::RecoverReply { nonce, state });
     }
 
     pub(super) fn on_recover_reply(&mut self, from: NodeId, nonce: u64, state: PeerState, cx: &mut Context) {
@@ -241,10 +238,16 @@ impl Group {
             _ => {}
         }
         recovery.answers.record(from.replica, state, cx);
+        if recovery.answers.origin(&self.hard) != state.hard.origin {
+            return;
+        }
         // A promoted learner's log is always a little behind what its replica has acked.
-        if recovery.answers.origin(&self.hard) == state.hard.origin && self.handover.predecessor(cx).is_none()
-        {
+        if self.handover.predecessor(cx).is_none() {
             self.check_own_disk(&state.hard, cx);
+        }
+        // Its peers must save the fence with which it fills this disk again.
+        if self.give_up_earlier_disk(&state.hard, cx) {
+            self.recovery().start_over(cx);
         }
     }
 }

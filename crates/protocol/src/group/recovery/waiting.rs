@@ -3,7 +3,7 @@
 use super::{Recovery, Stage};
 use crate::context::Context;
 use crate::group::{Group, Phase};
-use crate::{NodeId, Shortfall, Waiting};
+use crate::{NodeId, Replicas, Shortfall, Waiting};
 
 impl Group {
     /// What the replica is waiting for, if it is recovering.
@@ -21,31 +21,27 @@ impl Group {
 
     /// Why the answers to the first round are not enough.
     fn obstacle(&self, recovery: &Recovery, cx: &Context) -> Waiting {
-        let (census, tolerance) = (self.census(recovery, cx), self.rollback_tolerance(cx));
-        let silent_members = census.silent().without_all(census.excluded);
-        let peers = silent_members.iter().map(|replica| NodeId { replica, ..cx.me }).collect();
+        let (census, tolerance) = (self.census(recovery, cx), cx.settings.rollback_tolerance);
+        let nodes = |replicas: Replicas| replicas.iter().map(|replica| NodeId { replica, ..cx.me }).collect();
         let is_foreign =
             |origin: Option<_>| origin.zip(self.hard.origin).is_some_and(|(its, own)| its != own);
         let foreign = recovery.answers.all().filter(|(_, peer)| is_foreign(peer.hard.origin));
         let foreign: Vec<_> = foreign.map(|(replica, _)| NodeId { replica, ..cx.me }).collect();
-        let answered = usize::from(census.replicas) - census.silent().len();
+        let (silent, would_do) = (census.silent(), census.confirmed().is_sufficient(tolerance));
 
-        if census.is_sufficient(tolerance) || answered < census.majority() {
+        if census.is_sufficient(tolerance) || silent.len() >= census.majority() {
             Waiting::Peers(recovery.awaited(cx), Shortfall::Answers)
-        } else if !silent_members.is_empty() && census.confirmed().is_sufficient(tolerance) {
-            Waiting::Peers(peers, Shortfall::Confirmation)
-        } else if !silent_members.is_empty() {
-            Waiting::Peers(peers, Shortfall::Disks)
+        } else if !silent.is_empty() {
+            Waiting::Peers(nodes(silent), if would_do { Shortfall::Confirmation } else { Shortfall::Disks })
+        } else if would_do {
+            // The tolerance alone is a minority, so some disk is lost.
+            Waiting::Confirmation(nodes(census.lost()))
         } else if recovery.answers.origin(&self.hard).is_none() {
             Waiting::Initialization
         } else if !foreign.is_empty() {
             Waiting::Foreign(foreign)
-        } else if census.complete() < census.majority() {
-            Waiting::Operator
         } else {
-            // Too few peers can save the fence.
-            let unsaved = cx.peers().filter(|peer| !census.savers.contains(peer.replica));
-            Waiting::Peers(unsaved.collect(), Shortfall::Answers)
+            Waiting::Operator(nodes(census.lost_or_old()))
         }
     }
 }

@@ -208,7 +208,7 @@ impl World {
         let machine = self.machine(node);
         let mut copy = machine.disk.clone();
         if let (Some(volume), Some(process)) = (&mut copy.volume, &machine.process) {
-            volume.unfinished_save = process.save.as_ref().map(|(save, _)| save.clone());
+            volume.unfinished_save = process.save.clone();
         }
         copy
     }

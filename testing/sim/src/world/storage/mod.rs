@@ -306,7 +306,7 @@ impl World {
         });
         let stalled_until_us = match transfer {
             Transfer::Snapshot(_) => self.machine(node).stalled_until_us[Device::SnapshotCopier as usize],
-            Transfer::Repair(_) => 0,
+            Transfer::Repair(_) | Transfer::Condition => 0,
         };
         (2 * delay + Duration::from_micros(stalled_until_us.saturating_sub(self.now_us)), Some(own))
     }

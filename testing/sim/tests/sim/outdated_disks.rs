@@ -1,0 +1,163 @@
+//! Disks that look intact, and hold less than their replica has acked: old copies, and volumes that were mounted late.
+
+use skein_protocol::Waiting;
+use skein_sim::Disk;
+
+use crate::cluster::{DELAY_US, TestResult, ensure, node};
+use crate::shard::Shard;
+
+impl Shard {
+    /// Starts a replica without its volume, and stops the clock when it has filled the empty folder. Returns the volume.
+    fn unmount(&mut self, name: &str) -> TestResult<Disk> {
+        let volume = self.back_up(name)?;
+        self.restart(name, true)?;
+        self.0.run_until(name, "has recovered")?;
+        Ok(volume)
+    }
+
+    fn mount(&mut self, name: &str, volume: Disk) -> TestResult {
+        self.0.world.return_disk(node(name)?, volume);
+        self.restart(name, false)
+    }
+
+    /// Commits the write on these replicas only.
+    fn write_among(&mut self, holders: &str) -> TestResult {
+        self.connect(&[holders])?;
+        self.run(400)?;
+        self.write("s0a").map(drop)
+    }
+}
+
+/// `c` has seen `b` ack nothing that its volume lacks. No disk is a copy, so the statement is true.
+fn mount_late(tolerance: u8, is_c_rebuilt: bool) -> TestResult {
+    let mut shard = Shard::tolerating(3, tolerance)?;
+    let volume = shard.unmount("s0b")?;
+    if is_c_rebuilt {
+        shard.unmount("s0c")?;
+    }
+    shard.write_among("ab")?;
+    shard.connect(&["bc"])?;
+    shard.mount("s0b", volume)?;
+    shard.confirm()?;
+    shard.read_nothing_stale("s0c")?;
+    shard.find_the_write()?;
+    ensure(!shard.is_recovering("s0b")?, "a volume that never catches up")
+}
+
+#[test]
+fn a_volume_that_is_mounted_late_counts_as_lost() -> TestResult {
+    mount_late(0, false).and_then(|()| mount_late(1, false))
+}
+
+#[test]
+fn a_rebuilt_replica_inherits_what_its_peers_know_of_that() -> TestResult {
+    mount_late(0, true)
+}
+
+#[test]
+fn a_restart_on_the_same_disk_outdates_nothing() -> TestResult {
+    let mut shard = Shard::tolerating(3, 0)?;
+    shard.unmount("s0b")?;
+    shard.write_among("abc")?;
+    shard.kill("s0a")?;
+    for name in ["s0b", "s0c", "s0b"] {
+        shard.restart(name, false)?;
+        shard.run(2_000)?;
+        shard.read_the_write(name)?;
+    }
+    Ok(())
+}
+
+/// Of five, only `d` knows what is wrong with `b`'s disk, and only `c` hears both.
+#[test]
+fn a_disk_that_one_peer_knows_to_be_outdated_counts_for_no_other() -> TestResult {
+    for is_copy in [false, true] {
+        let mut shard = Shard::tolerating(5, 0)?;
+        let disk = shard.back_up("s0b")?;
+        if is_copy {
+            // A leader notes every ack.
+            shard.connect(&["bde"])?;
+            shard.cut("be", "be")?;
+            shard.run(2_000)?;
+            shard.write("s0d")?;
+        } else {
+            shard.connect(&["abde"])?;
+            shard.unmount("s0b")?;
+        }
+        shard.connect(&["bc", "cd"])?;
+        shard.restart_from("s0b", disk)?;
+        shard.restart("s0c", false)?;
+        shard.run(3_000)?;
+        ensure(shard.is_recovering("s0c")?, is_copy)?;
+    }
+    Ok(())
+}
+
+/// The disks that answer are exactly those of a shard that never made the write.
+#[test]
+fn an_old_disk_beside_an_empty_one_waits_although_all_answer() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    let old = shard.back_up("s0a")?;
+    shard.connect(&["ab"])?;
+    shard.write("s0a")?;
+    let volume = shard.back_up("s0b")?;
+    shard.restart_from("s0a", old)?;
+    shard.restart("s0b", true)?;
+    shard.connect(&["abc"])?;
+    shard.run(3_000)?;
+    shard.read_nothing_stale("s0c")?;
+    shard.mount("s0b", volume)?;
+    shard.find_the_write()
+}
+
+#[test]
+fn so_does_a_sound_one_until_it_is_confirmed() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.write("s0a")?;
+    shard.restart("s0a", false)?;
+    shard.restart("s0b", true)?;
+    shard.confirm_without(&["s0b"], "s0a")?;
+    shard.read_the_write("s0b")
+}
+
+/// `c` has seen `a` ack one write, but only `b` has the next.
+#[test]
+fn no_confirmation_lets_a_disk_that_is_known_to_be_old_serve_beside_an_empty_one() -> TestResult {
+    for tolerance in [0, 1] {
+        let mut shard = Shard::tolerating(3, tolerance)?;
+        let old = shard.back_up("s0a")?;
+        shard.0.ask("s0a", "set y0 a")?;
+        shard.run(400)?;
+        shard.write_among("ab")?;
+        let volume = shard.back_up("s0b")?;
+        shard.restart_from("s0a", old)?;
+        shard.restart("s0b", true)?;
+        shard.connect(&["abc"])?;
+        shard.confirm()?;
+        let waiting = [shard.status("s0a")?.waiting, shard.status("s0b")?.waiting];
+        let expected = Some(Waiting::Operator(vec![node("s0a")?, node("s0b")?]));
+        ensure(waiting.iter().all(|it| *it == expected), waiting)?;
+        shard.mount("s0b", volume)?;
+        shard.confirm()?;
+        shard.find_the_write()?;
+    }
+    Ok(())
+}
+
+/// From the instant at which it says so, the shard can afford to lose the only other disk that has the write.
+#[test]
+fn an_old_disk_has_recovered_only_once_it_has_saved_what_it_copied() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    let old = shard.back_up("s0b")?;
+    shard.write_among("ab")?;
+    shard.restart_from("s0b", old)?;
+    shard.0.world.slow_down(node("s0b")?, 100 * DELAY_US);
+    shard.connect(&["ab", "bc"])?;
+    shard.0.run_until("s0b", "has recovered")?;
+    let saved = shard.back_up("s0b")?;
+    shard.mount("s0b", saved)?;
+    shard.restart("s0a", true)?;
+    shard.connect(&["abc"])?;
+    shard.confirm()?;
+    shard.find_the_write()
+}
