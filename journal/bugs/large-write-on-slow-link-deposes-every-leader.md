@@ -28,4 +28,5 @@ A leader that is paused is replaced only once its kernel has sent what it holds.
 
 ## Attempts that failed
 
-Without the rule for complaints, links of 120 Mbit/s had no election, but slower ones did: probes waited in the link's own buffer.
+Without the rule for complaints, links of 120 Mbit/s had no election, but slower ones did: probes waited in the link's own buffer. With it, four requests of 7 MiB
+caused none at 40 Mbit/s, and one at 15 Mbit/s on a busy machine, which was not traced.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-It was found by reading, and then staged: on links of 40 Mbit/s, an `MSET` or `MGET` of 7 MiB was refused on an idle cluster.
+It was found by reading, and then staged: on links of 40 Mbit/s, an `MSET` of 7 MiB was refused on an idle cluster. The simulator showed the same for reads.
 
 ## Cause
 
@@ -23,7 +23,7 @@ transaction as overdue before its proposal has committed. A leader that may be r
 
 ## Cost
 
-One more message, `Request::Arriving`.
+One more message, `Request::Arriving`. A read whose *request* takes longer than the deadline to arrive, which needs megabytes of keys, is still refused.
 
 ## Attempts that failed
 

@@ -109,7 +109,11 @@ impl Rig {
         socket2::SockRef::from(&listener).set_recv_buffer_size(128 << 10).unwrap();
         let tcp = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let far = listener.accept().unwrap().0;
-        [&tcp, &far].into_iter().for_each(|end| end.set_nonblocking(true).unwrap());
+        for end in [&tcp, &far] {
+            end.set_nonblocking(true).unwrap();
+            // Or its port would stay taken for a minute.
+            socket2::SockRef::from(end).set_linger(Some(Duration::ZERO)).unwrap();
+        }
         self.peers.run(task(Box::new(Channel { tcp, cipher: None })), self.now_us);
         far
     }
@@ -256,7 +260,7 @@ fn stalled_links_share_one_budget_and_hold_up_nothing_else() {
     assert!(rig.events.is_empty());
 
     // Links that close give their shares back.
-    drop(mains.into_iter().skip(1).collect::<Vec<_>>());
+    drop(mains);
     rig.run_until(|rig| rig.events.len() == usize::from(SHARDS - 1));
     let (_main, bulk) = (rig.main_link(1), rig.bulk_link(1));
     (1..=3).for_each(|sequence| rig.send(1, reply(sequence, 8 * MIB)));
