@@ -15,8 +15,8 @@ use crate::error::{Error, ProtocolError};
 use crate::limits::{MAX_INLINE_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
 
 /// Lengths beyond these are protocol errors. Smaller ones that pass Skein's limits get an ordinary error.
-const MAX_PLAUSIBLE_WORDS: i64 = 1 << 20;
-const MAX_PLAUSIBLE_BULK_BYTES: i64 = 512 << 20;
+const MAX_PLAUSIBLE_WORDS: i64 = i32::MAX as i64;
+const MAX_PLAUSIBLE_BULK_BYTES: i64 = 1 << 40;
 /// Room for a marker, any credible length, and CRLF.
 const MAX_HEADER_BYTES: usize = 16;
 /// With less input than this buffered, the reader accepts more even if a complete request is waiting.

@@ -337,3 +337,24 @@ fn the_reply_to_keys_is_limited_by_what_matches() {
     assert_begin(&client.ask(b"KEYS *\n"), &["-ERR reply is too large"]);
     assert_eq!(client.ask(b"KEYS *77\n")[0], "*21");
 }
+
+#[test]
+fn a_request_of_any_size_gets_an_error_and_the_connection_goes_on() {
+    let (words, megabytes) = (1_100_000, 513);
+    let many_words =
+        (format!("*{}\r\n$3\r\nDEL\r\n", words + 1), "$1\r\nk\r\n".repeat(1_000), words / 1_000, "");
+    let long_word =
+        (format!("*2\r\n$3\r\nGET\r\n${}\r\n", megabytes << 20), "x".repeat(1 << 20), megabytes, "\r\n");
+    for (head, piece, pieces, tail) in [many_words, long_word] {
+        let (mut memory, mut session) = (Memory::default(), Session::new(1));
+        for input in
+            [&head[..]].into_iter().chain(std::iter::repeat_n(&piece[..], pieces)).chain([tail, "PING\r\n"])
+        {
+            session.receive(input.as_bytes());
+            memory.serve(&mut session);
+            assert!(session.buffered_bytes() < 2 << 20);
+        }
+        let replies = String::from_utf8_lossy(session.output());
+        assert!(replies.contains("limit") && replies.ends_with("+PONG\r\n"), "{replies}");
+    }
+}
