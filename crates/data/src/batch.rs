@@ -37,6 +37,14 @@ impl Transaction {
     pub fn is_batch(&self) -> bool {
         self.steps.first().is_some_and(Step::is_in_batch)
     }
+
+    /// Whether it, or one of its members, writes and has no token. A second copy of it would be applied too.
+    pub fn writes_without_token(&self) -> bool {
+        let is_token = |step: &Step| matches!(step.op, Op::Token(_));
+        let mut members = self.steps.chunk_by(|one, next| one.member() == next.member());
+        self.token.is_none()
+            && members.any(|steps| steps.iter().any(|step| step.op.writes()) && !steps.iter().any(is_token))
+    }
 }
 
 impl Step {

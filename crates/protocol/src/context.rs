@@ -9,7 +9,9 @@ use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::ProcessStalls;
-use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Settings, Timing, TxnId};
+use crate::{
+    Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Settings, TimeReading, Timing, TxnId,
+};
 
 /// A large message is not considered lost or late until a link of this speed could have carried it.
 pub(crate) const SLOW_LINK_BYTES_PER_US: u64 = 32;
@@ -137,6 +139,11 @@ impl Context {
                 self.effects.push_back(Effect::Send(to, ping));
             }
         }
+    }
+
+    /// The shard's time. Only a leader may ask.
+    pub fn leaders_time(&self) -> TimeReading {
+        self.shard_clock.read(self.monotonic_us).expect("a leader has started the clock")
     }
 
     /// The least round trip to other nodes that it has measured lately.

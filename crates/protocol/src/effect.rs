@@ -92,6 +92,8 @@ pub enum Refusal {
     Unreachable(ShardId),
     /// It waited too long for other transactions.
     Blocked,
+    /// It writes without a token, and has waited for so long that its client may have gone on to later writes.
+    Late,
     /// It would take space on this shard, whose disks are full.
     DiskFull(ShardId),
     /// It needs data that is damaged at this shard's leader, and that no peer has supplied in time. Only a host says this.
@@ -109,6 +111,7 @@ impl fmt::Display for Refusal {
             }
             Self::Damaged(shard) => write!(f, "a key on shard {shard} is damaged, and waits for a repair"),
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
+            Self::Late => f.write_str("a write without a token could not be started in time"),
         }
     }
 }

@@ -55,6 +55,7 @@ mod settings;
 mod shard_clock;
 mod status;
 mod time;
+mod time_limit;
 
 pub use admission::{Admission, TURN_REQUESTS};
 pub use clock_skew::MAX_CLOCK_SKEW_US;
@@ -80,3 +81,4 @@ pub use settings::{Limits, Order, Settings, Timing};
 pub use shard_clock::TimeReading;
 pub use status::{DiskLoss, LearnerState, LogRegression, Role, Shortfall, Stall, Status, Waiting};
 pub use time::Now;
+pub use time_limit::TimeLimit;

@@ -109,6 +109,8 @@ marks! {
     AbandonedTooOld,
     /// A leader abandoned a transaction on arrival, because another history of its shard may have proposed it.
     AbandonedWrongOrigin,
+    /// A leader abandoned a write without a token on arrival, because it came too late.
+    AbandonedLate,
     /// A leader abandoned a transaction on arrival, because it had too much to do.
     AbandonedOverloaded,
     /// A leader abandoned a transaction on arrival, because it could add data and the shard's disks were full.

@@ -21,6 +21,9 @@ pub struct Prepared {
     pub(crate) program: Option<Arc<Transaction>>,
     pub(crate) script_run: Option<ScriptRun>,
     pub(crate) writes: bool,
+    pub(crate) writes_without_token: bool,
+    /// When its node read it from its client, on the monotonic clock, if the host has said so.
+    pub(crate) taken_up_us: Option<u64>,
     pub(crate) bytes: usize,
     pub(crate) is_sparse: bool,
     /// It is sparse, and no command of its client waits behind it.
@@ -34,12 +37,15 @@ impl Prepared {
     /// Prepares `transaction` for a cluster with these slots.
     pub fn new(transaction: Transaction, slots: &SlotMap) -> Self {
         let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
+        let writes_without_token = transaction.writes_without_token();
         let parts = transaction.split(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
         Self {
             parts: parts.collect(),
             program: None,
             script_run: None,
             writes,
+            writes_without_token,
+            taken_up_us: None,
             bytes,
             is_sparse: false,
             is_last: false,
@@ -52,6 +58,7 @@ impl Prepared {
     /// steps, so the transaction counts as a write.
     pub fn attach_program(&mut self, program: Arc<Transaction>) {
         (self.writes, self.bytes) = (true, self.bytes + program.size_bytes());
+        self.writes_without_token |= program.token.is_none();
         match &mut self.parts[..] {
             [(_, share)] => Arc::make_mut(share).program = Some(program),
             _ => self.program = Some(program),
@@ -86,6 +93,11 @@ impl Prepared {
         self.is_impatient = true;
     }
 
+    /// Says when its node took it up, on the monotonic clock. The [`TimeLimit`](crate::TimeLimit) counts from then.
+    pub fn set_taken_up(&mut self, monotonic_us: u64) {
+        self.taken_up_us = Some(monotonic_us);
+    }
+
     /// Says which run of its request's scripts it comes from, if any.
     pub fn set_script_run(&mut self, run: Option<ScriptRun>) {
         self.script_run = run;
@@ -114,6 +126,11 @@ impl Prepared {
     /// Whether it can change anything.
     pub fn writes(&self) -> bool {
         self.writes
+    }
+
+    /// As [`Transaction::writes_without_token`]. A script that a leader may run again counts as a write.
+    pub fn writes_without_token(&self) -> bool {
+        self.writes_without_token
     }
 
     /// Roughly the memory that it takes.

@@ -18,6 +18,9 @@ use crate::Ballot;
 /// Two monotonic clocks differ in speed by less than one part in this many. An estimate runs slow by as much.
 pub(crate) const DRIFT: u64 = 1_024;
 
+/// A new leader whose count is further behind than this has started from more than a delayed message.
+const FAILOVER_LAG_US: u64 = 100_000;
+
 /// A lower bound on the shard's time, at the moment when it was read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TimeReading {
@@ -35,11 +38,13 @@ impl TimeReading {
 }
 
 /// One replica's knowledge of the shard's time. Every `now_us` here is on the host's monotonic clock.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ShardClock {
     /// A reading, and when it was taken.
     base: Option<(TimeReading, u64)>,
     leads: bool,
+    /// The first ballot whose leader it has seen alive, and since which the count has lost no more than failovers cost.
+    steady_since: Option<Ballot>,
 }
 
 impl ShardClock {
@@ -53,19 +58,36 @@ impl ShardClock {
 
     pub fn hear(&mut self, reading: Option<TimeReading>, now_us: u64) {
         let own = self.read(now_us);
-        if !self.leads && reading > own {
-            self.base = reading.map(|reading| (reading, now_us));
+        let Some(reading) = reading.filter(|_| !self.leads && reading > own) else { return };
+        if own.is_some_and(|own| reading.time_us + FAILOVER_LAG_US < own.time_us) {
+            self.steady_since = None;
         }
+        self.base = Some((reading, now_us));
+    }
+
+    /// Takes note of the leader that this replica follows. Any other reading may be from the log, and long out of date.
+    pub fn follow(&mut self, ballot: Option<Ballot>) {
+        let is_heard = |ballot: &Ballot| self.base.is_some_and(|(reading, _)| reading.ballot == *ballot);
+        self.steady_since = self.steady_since.or(ballot.filter(is_heard));
+    }
+
+    /// About how long ago `reading` was the shard's time, unless that may have stood still since.
+    pub fn age_us(&self, reading: TimeReading, now_us: u64) -> Option<u64> {
+        let own = self.read(now_us)?;
+        (self.steady_since?..=own.ballot)
+            .contains(&reading.ballot)
+            .then(|| own.time_us.abs_diff(reading.time_us))
     }
 
     /// Continues the count as the leader of `ballot`, from no earlier than `logged_us`. A shard's first leader starts
     /// at the Unix time, only to make the numbers easier to read.
     pub fn lead(&mut self, ballot: Ballot, logged_us: u64, now_us: u64, wall_us: u64) {
         let time_us = self.read(now_us).map_or(wall_us, |reading| reading.time_us).max(logged_us);
-        *self = Self { base: Some((TimeReading { ballot, time_us }, now_us)), leads: true };
+        let steady_since = self.steady_since.or(Some(ballot));
+        *self = Self { base: Some((TimeReading { ballot, time_us }, now_us)), leads: true, steady_since };
     }
 
     pub fn step_down(&mut self, now_us: u64) {
-        *self = Self { base: self.read(now_us).map(|reading| (reading, now_us)), leads: false };
+        *self = Self { base: self.read(now_us).map(|reading| (reading, now_us)), leads: false, ..*self };
     }
 }

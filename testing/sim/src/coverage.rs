@@ -135,7 +135,7 @@ impl Observation {
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,
             Err(Refusal::DiskFull(_)) => Self::RefusedDiskFull,
-            Err(Refusal::Blocked | Refusal::Damaged(_)) => Self::RefusedBlocked,
+            Err(Refusal::Blocked | Refusal::Late | Refusal::Damaged(_)) => Self::RefusedBlocked,
         }
     }
 }

@@ -33,7 +33,7 @@ use crate::multicast::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
     Effect, Horizon, Mark, NodeId, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket,
-    TxnId, WaitReason,
+    TimeLimit, TxnId, WaitReason,
 };
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
@@ -74,6 +74,8 @@ struct Job {
     requester: Requester,
     parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
     writes: bool,
+    /// If it has a [`TimeLimit`], the monotonic time from which that counts.
+    taken_up_us: Option<u64>,
     footprint: Footprint,
     /// No other command of its client waits behind it.
     is_last: bool,
@@ -114,6 +116,8 @@ struct Attempt {
 impl Job {
     #[inline]
     fn new(requester: Requester, request: Prepared, cx: &Context) -> Self {
+        let taken_up_us = request.taken_up_us.unwrap_or(cx.monotonic_us.saturating_sub(request.waited_us));
+        let is_limited = request.writes_without_token() && matches!(requester, Requester::Client(_));
         let Prepared { parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
         let footprint = Footprint::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
         let script_run = request.script_run.filter(|_| parts.len() > 1 && writes);
@@ -125,6 +129,7 @@ impl Job {
             requester,
             parts,
             writes,
+            taken_up_us: is_limited.then_some(taken_up_us),
             footprint,
             is_last,
             arrived_us,
@@ -145,6 +150,17 @@ impl Job {
         cx.now_us > self.deadline_us
     }
 
+    /// How much of its [`TimeLimit`] is left, if it has one. Pauses of the process count against it.
+    fn left_us(&self, cx: &Context) -> Option<u64> {
+        let allowed_us = cx.settings.timing.refuse_us * 3 / 2 + 4 * cx.round_trip_us();
+        Some((self.taken_up_us? + allowed_us).saturating_sub(cx.monotonic_us))
+    }
+
+    fn time_limit(&self, shard: ShardId, directory: &Directory, cx: &Context) -> Option<TimeLimit> {
+        let left_us = self.left_us(cx)?;
+        Some(TimeLimit::new(directory.time(shard, cx), left_us, self.footprint.bulk_bytes()))
+    }
+
     fn is_urgent(&self) -> bool {
         self.parts[0].1.is_urgent
     }
@@ -161,9 +177,12 @@ impl Job {
         self.shards().map(Wait::Shard).chain(hot_keys.iter().cloned().map(Wait::Key))
     }
 
-    /// Whether it is harmless, or all its shards are known to have leaders. The others are asked who leads.
+    /// Whether it is harmless, or all its shards are known to have leaders, and a time for its limit. The others are asked.
     fn may_be_sent(&self, directory: &mut Directory, cx: &mut Context) -> bool {
-        self.is_harmless() || self.shards().filter(|&shard| !directory.verify(shard, cx)).count() == 0
+        let mut is_ready = |shard| {
+            directory.verify(shard, cx) && (self.taken_up_us.is_none() || directory.verify_time(shard, cx))
+        };
+        self.is_harmless() || self.shards().filter(|&shard| !is_ready(shard)).count() == 0
     }
 
     /// Fails with a full shard that would reject the request. If its token is on such a shard, it may have been
@@ -189,9 +208,10 @@ impl Attempt {
             // Only the first copy may be accepted by any origin. Later ones can only get the first one's status.
             let origin = self.origins[at].or((self.copies[at] > 0).then(OriginTag::default));
             let (part, destinations) = (part.clone(), self.job.shards().collect());
+            let limit = self.job.time_limit(*shard, directory, cx);
             match self.job.is_read() {
                 true => directory.ask(*shard, Request::Read(id, part), cx),
-                false => directory.ask(*shard, Request::Part { id, destinations, part, origin }, cx),
+                false => directory.ask(*shard, Request::Part { id, destinations, part, origin, limit }, cx),
             }
             self.copies[at] += 1;
         }

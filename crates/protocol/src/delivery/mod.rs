@@ -183,11 +183,16 @@ impl Scheduler {
         self.ballot
     }
 
-    /// The parts proposed after `index`, as their delegates sent them.
+    /// The parts proposed after `index`, in the order of their timestamps.
     pub fn parts_after(self, index: Index) -> impl Iterator<Item = (NodeId, Request)> {
-        self.open.into_iter().filter(move |(_, open)| open.index > index).map(|(id, open)| {
+        let mut unlogged: Vec<_> = self.open.into_iter().filter(|(_, open)| open.index > index).collect();
+        unlogged.sort_unstable_by_key(|(_, open)| open.proposed.timestamp);
+        unlogged.into_iter().map(|(id, open)| {
             let Proposed { destinations, origin, .. } = open.proposed;
-            (id.delegate, Request::Part { id, destinations, part: open.part, origin: Some(origin) })
+            (
+                id.delegate,
+                Request::Part { id, destinations, part: open.part, origin: Some(origin), limit: None },
+            )
         })
     }
 
@@ -212,12 +217,13 @@ impl Scheduler {
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, env: &mut Env) {
         self.throttle.charge(RECORD_COST_BYTES, env.cx);
         match request {
-            Request::Part { id, destinations, part, origin } => {
+            Request::Part { id, destinations, part, origin, limit } => {
                 if self.is_new(id, env)
                     && !self.throttle.holds(id)
                     && self.is_addressed(id, origin, &destinations, env)
+                    && limit.is_none_or(|limit| self.is_in_time(id, limit, &destinations, env))
                 {
-                    self.admit(id, destinations, part, store, env);
+                    self.admit(id, destinations, part, limit, store, env);
                 }
             }
             Request::Read(id, part) => match part.walk() {

@@ -13,7 +13,9 @@ use super::scripts::Refreshed;
 use super::{Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Ballot, Destinations, Evidence, Index, Mark, Message, OriginTag, PreparedPart, Proposal, TxnId};
+use crate::{
+    Ballot, Destinations, Evidence, Index, Mark, Message, OriginTag, PreparedPart, Proposal, TimeLimit, TxnId,
+};
 
 impl Open {
     fn new(proposed: Proposed, part: Arc<PreparedPart>, index: Index, lock: LockId, cx: &Context) -> Self {
@@ -74,6 +76,25 @@ impl Scheduler {
         origin.is_none()
     }
 
+    /// Whether a new part is within its time limit. If not, it is rejected.
+    pub(super) fn is_in_time(
+        &mut self,
+        id: TxnId,
+        limit: TimeLimit,
+        destinations: &[ShardId],
+        env: &mut Env,
+    ) -> bool {
+        let now = env.cx.leaders_time();
+        if limit.is_outdated(now, env.cx.settings.timing.failover_us()) {
+            env.cx.send(id.delegate, Message::ShardTime(now));
+        }
+        let is_in_time = limit.allows(&env.cx.shard_clock, env.cx.monotonic_us);
+        if !is_in_time {
+            self.reject(id, id.delegate, destinations, Mark::AbandonedLate, env);
+        }
+        is_in_time
+    }
+
     /// Proposes a part that flow control has admitted. `allowance` is the cost that running it now may have.
     ///
     /// A transaction of this shard alone that conflicts with nothing is delivered at once, if it comes from the
@@ -83,7 +104,7 @@ impl Scheduler {
         id: TxnId,
         destinations: Destinations,
         part: Arc<PreparedPart>,
-        allowance: u64,
+        (allowance, limit): (u64, Option<TimeLimit>),
         store: &impl View,
         env: &mut Env,
     ) {
@@ -99,7 +120,7 @@ impl Scheduler {
             Some(Refreshed::Fresh(fresh, applied)) => (part, ran) = (fresh, Some(applied)),
             Some(Refreshed::Predicted(predicted)) => part = predicted,
             Some(Refreshed::Stale(applied)) => (program, ran) = (None, Some(applied)),
-            Some(Refreshed::Throttled) => return self.defer_part(id, destinations, part, env),
+            Some(Refreshed::Throttled) => return self.defer_part(id, destinations, part, limit, env),
         }
         let proposed = Proposed {
             timestamp,

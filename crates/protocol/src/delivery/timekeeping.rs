@@ -130,5 +130,5 @@ fn end_of_period(now_ms: u64) -> u64 {
 }
 
 fn time_us(cx: &Context) -> u64 {
-    cx.shard_clock.read(cx.monotonic_us).expect("a leader has started the clock").time_us
+    cx.leaders_time().time_us
 }

@@ -35,6 +35,8 @@ pub enum Message {
     Leading(Ballot, OriginTag, Index),
     /// From a leader to a delegate whose part named no origin, or another. Unlike `Leading`, it makes nobody send anything again.
     Origin(OriginTag),
+    /// From a leader to a delegate: the shard's time, for the [`TimeLimit`](crate::TimeLimit) of its parts.
+    ShardTime(TimeReading),
     /// The sender does not lead. It follows the leader of this ballot, if any.
     NotLeader(Option<Ballot>),
     /// To a leader that keeps acting under a lower ballot than this one, which the sender has seen in that leader's shard.
@@ -126,6 +128,7 @@ impl Message {
             Self::WhoLeads
             | Self::Leading(..)
             | Self::Origin(_)
+            | Self::ShardTime(_)
             | Self::NotLeader(_)
             | Self::HigherBallot(_) => "directory",
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destinations, OriginTag, PreparedPart, TxnId};
+use crate::{Destinations, OriginTag, PreparedPart, TimeLimit, TxnId};
 
 /// What a shard's leader is asked to do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub enum Request {
         part: Arc<PreparedPart>,
         /// The history of the receiver's shard that may propose it; see `group/origin.rs`. `None` allows any.
         origin: Option<OriginTag>,
+        /// Only a write without a token has one.
+        limit: Option<TimeLimit>,
     },
     /// From the delegate: evaluate a part that writes nothing.
     Read(TxnId, Arc<PreparedPart>),

@@ -12,7 +12,8 @@ use skein_data::ShardId;
 
 use super::missing::MissingLeaders;
 use crate::context::Context;
-use crate::{Ballot, Mark, Message, NodeId, OriginTag};
+use crate::shard_clock::ShardClock;
+use crate::{Ballot, Mark, Message, NodeId, OriginTag, TimeReading};
 
 /// How many shards a node probes at the full rate. If it suspects more, they share that rate.
 const SHARDS_PER_PROBE: u64 = 2;
@@ -40,6 +41,10 @@ struct LeaderEntry {
     verified_us: Option<u64>,
     /// The origin that a leader of the shard last named.
     origin: Option<OriginTag>,
+    /// The shard's time that a leader last named, counted on from when that arrived.
+    clock: ShardClock,
+    /// Its leader is not asked for the time again before then.
+    ask_time_us: u64,
     /// Until then the shard is believed to take no more data.
     full_until_us: u64,
     /// The highest ballot known, and since when a leader has been heard acting under a lower one.
@@ -86,6 +91,30 @@ impl Directory {
     /// Records a shard's origin. A delayed message may set an outdated one, which the leader then corrects.
     pub fn set_origin(&mut self, shard: ShardId, origin: OriginTag) {
         self.shards[usize::from(shard)].origin = Some(origin);
+    }
+
+    /// A lower bound on the shard's time, if anything is known of it.
+    pub fn time(&self, shard: ShardId, cx: &Context) -> Option<TimeReading> {
+        let own = cx.shard_clock.read(cx.monotonic_us).filter(|_| shard == cx.me.shard);
+        own.max(self.shards[usize::from(shard)].clock.read(cx.monotonic_us))
+    }
+
+    /// Whether anything is known of the shard's time. If not, its leader is asked.
+    pub fn verify_time(&mut self, shard: ShardId, cx: &mut Context) -> bool {
+        let is_known = self.time(shard, cx).is_some();
+        let ask_time_us = &mut self.shards[usize::from(shard)].ask_time_us;
+        if !is_known && cx.now_us >= *ask_time_us {
+            *ask_time_us = cx.now_us + cx.timing.retry_us;
+            self.ask(shard, Message::WhoLeads, cx);
+        }
+        is_known
+    }
+
+    /// Records a shard's time. A delayed message sets an outdated one, which the leader then corrects.
+    pub fn set_time(&mut self, shard: ShardId, time: TimeReading, cx: &Context) {
+        let clock = &mut self.shards[usize::from(shard)].clock;
+        *clock = ShardClock::default();
+        clock.hear(Some(time), cx.monotonic_us);
     }
 
     /// Sends a shard's leader something to which it is expected to answer.

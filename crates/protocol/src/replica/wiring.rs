@@ -3,6 +3,7 @@
 use skein_data::View;
 
 use super::{Input, Replica};
+use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
 use crate::multicast::Learned;
 use crate::{Ballot, GroupHeader, GroupMessage, Index, Message, NodeId, OriginTag, Position, Request};
@@ -116,6 +117,7 @@ impl Replica {
             Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
             Message::Leading(ballot, origin, start) => self.on_leading(from, ballot, origin, start),
             Message::Origin(origin) => self.directory.set_origin(from.shard, origin),
+            Message::ShardTime(time) => self.directory.set_time(from.shard, time, cx),
             // Giving way to a higher ballot is always safe. The next election then picks one above it.
             Message::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
             Message::HigherBallot(_) => {}
@@ -155,10 +157,11 @@ impl Replica {
     fn on_who_leads(&mut self, from: NodeId) {
         self.group.on_leader_needed(&mut self.cx);
         match &self.scheduler {
-            Some(scheduler) if !self.group.is_log_full(&self.cx) => self.cx.send(
-                from,
-                Message::Leading(scheduler.ballot(), self.cx.origin(), self.group.start().unwrap_or(0)),
-            ),
+            Some(scheduler) if !self.group.is_log_full(&self.cx) => {
+                let leading =
+                    Message::Leading(scheduler.ballot(), self.cx.origin(), self.group.start().unwrap_or(0));
+                say_leading(from, leading, &mut self.cx);
+            }
             None if !self.group.follows() && !self.leader_queries.contains(&from) => {
                 self.leader_queries.push(from)
             }
@@ -253,11 +256,11 @@ impl Replica {
         if let Some(start) = start.filter(|&start| self.scheduler.is_none() && apply_queue.applied() >= start)
         {
             directory.confirm(cx.me.shard, group.promised());
-            self.leader_queries
-                .drain(..)
-                .for_each(|asker| cx.send(asker, Message::Leading(group.promised(), cx.origin(), start)));
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
+            self.leader_queries.drain(..).for_each(|asker| {
+                say_leading(asker, Message::Leading(group.promised(), cx.origin(), start), cx)
+            });
         }
         if directory.is_waiting_for(cx.me.shard) && group.follows() {
             group.on_leader_needed(cx);
@@ -265,6 +268,7 @@ impl Replica {
         directory.set_own_leader(group.known_leader(), cx);
         self.gossip.set_own_leader(group.known_leader(), cx);
         if group.follows() {
+            cx.shard_clock.follow(group.known_leader());
             self.leader_queries.clear();
         }
         if !group.leads_or_campaigns() {
@@ -292,4 +296,10 @@ impl Replica {
             );
         }
     }
+}
+
+/// The shard's time goes first, because `leading` makes its receiver send the parts that have waited for it.
+fn say_leading(to: NodeId, leading: Message, cx: &mut Context) {
+    cx.send(to, Message::ShardTime(cx.leaders_time()));
+    cx.send(to, leading);
 }

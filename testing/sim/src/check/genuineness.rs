@@ -90,6 +90,7 @@ fn is_search(message: &Message) -> bool {
         message,
         Message::WhoLeads
             | Message::Leading(..)
+            | Message::ShardTime(_)
             | Message::Missing(_)
             | Message::Following(_)
             | Message::HigherBallot(_)

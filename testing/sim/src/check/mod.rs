@@ -1,5 +1,6 @@
 //! One checker for each invariant. They watch the replicas from outside, through their effects and their status.
 
+pub(crate) mod abandoned;
 pub(crate) mod agreement;
 pub(crate) mod durability;
 pub(crate) mod genuineness;
@@ -19,6 +20,7 @@ pub(crate) mod watches;
 use skein_data::{Answer, Transaction};
 use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket, TxnId};
 
+use self::abandoned::Abandoned;
 use self::agreement::Agreement;
 use self::durability::Finality;
 use self::genuineness::Genuineness;
@@ -45,6 +47,8 @@ pub enum Invariant {
     Replication,
     /// A request is answered once, takes effect at most once, and never if it was refused.
     DefiniteOutcomes,
+    /// A write without a token does not overwrite one that was sent long after it.
+    AbandonedWrites,
     /// The clients' history is that of a single node that ran each request at some instant between its submission and its
     /// reply.
     StrictSerializability,
@@ -102,6 +106,7 @@ pub(crate) use ensure;
 
 /// The checkers that have state.
 pub(crate) struct Checkers {
+    pub abandoned: Abandoned,
     pub agreement: Agreement,
     pub finality: Finality,
     pub genuineness: Genuineness,
@@ -117,6 +122,7 @@ pub(crate) struct Checkers {
 impl Checkers {
     pub fn new(settings: &Settings) -> Self {
         Self {
+            abandoned: Abandoned::new(settings),
             agreement: Agreement::default(),
             finality: Finality::default(),
             genuineness: Genuineness::new(settings.slots),
@@ -263,6 +269,9 @@ impl Checkers {
         if is_first {
             self.history.on_applied(delivery);
             self.order.on_delivery(node.shard, delivery)?;
+            if let Some(ticket) = self.history.ticket(delivery.id) {
+                self.abandoned.on_delivery(node.shard, delivery, ticket)?;
+            }
             self.lifetimes.on_delivery(
                 node.shard,
                 delivery,

@@ -256,11 +256,16 @@ impl World {
         self.replicas_of(shard).filter_map(|node| Some((leading(node)?.ballot, node))).max().map(|(_, n)| n)
     }
 
-    /// Has every node hear that the other shards' first replicas lead, though not under which ballots. Its first
+    /// Has every node hear that the other shards' first replicas lead, and their time, though not their ballots. Its first
     /// writes then go out without verifying that, as they would under steady traffic.
     pub fn introduce_leaders(&mut self) {
         for leader in self.nodes().filter(|node| node.replica == 0) {
+            let time =
+                self.machine(leader).process.as_ref().and_then(|it| it.replica.try_borrow().ok()?.time());
             for node in self.nodes().filter(|node| node.shard != leader.shard) {
+                if let Some((_, time)) = time {
+                    self.input(0, node, Input::Message(leader, Message::ShardTime(time)));
+                }
                 self.input(
                     0,
                     node,

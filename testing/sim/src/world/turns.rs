@@ -88,6 +88,8 @@ impl World {
         if let CallRole::Attempt { script_run, .. } = self.checkers.history.calls[ticket as usize].role {
             request.set_script_run(script_run);
         }
+        request.set_taken_up(now_us);
+        self.checkers.abandoned.on_taken_up(ticket, &request, now_us);
         if self.rng.percent(self.conditions.sparse_percent) {
             request.mark_sparse(true);
         }

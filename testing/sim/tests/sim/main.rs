@@ -19,6 +19,7 @@ mod histories;
 mod idle;
 mod initialization;
 mod lagging_replicas;
+mod late_writes;
 mod load;
 mod mutants;
 mod outdated_disks;

@@ -13,7 +13,7 @@ use skein_data::View;
 pub(super) use self::shedding::{Backpressure, StallTimeout};
 pub(super) use self::throttle::{LOGGING_FACTOR, Throttle};
 use super::{Env, Scheduler};
-use crate::{Destinations, Mark, Message, PreparedPart, Request, TxnId};
+use crate::{Destinations, Mark, Message, PreparedPart, Request, TimeLimit, TxnId};
 
 impl Scheduler {
     /// Proposes a new part, unless a full disk, overload or a congested key makes the leader defer or reject it.
@@ -22,6 +22,7 @@ impl Scheduler {
         id: TxnId,
         destinations: Destinations,
         part: Arc<PreparedPart>,
+        limit: Option<TimeLimit>,
         store: &impl View,
         env: &mut Env,
     ) {
@@ -34,7 +35,7 @@ impl Scheduler {
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
         if handling_bytes > allowance || env.group.must_pause_log(env.cx) {
-            return self.defer_part(id, destinations, part, env);
+            return self.defer_part(id, destinations, part, limit, env);
         }
         self.throttle.charge(handling_bytes, env.cx);
         if let Some(backpressure) = self.backpressure(&part, store, env.cx) {
@@ -43,7 +44,7 @@ impl Scheduler {
                 return self.reject(id, id.delegate, &destinations, backpressure.mark(), env);
             }
         }
-        self.on_admitted(id, destinations, part, allowance, store, env);
+        self.on_admitted(id, destinations, part, (allowance, limit), store, env);
     }
 
     /// Queues a part at the throttle, or rejects it if that queue is full.
@@ -52,6 +53,7 @@ impl Scheduler {
         id: TxnId,
         destinations: Destinations,
         part: Arc<PreparedPart>,
+        limit: Option<TimeLimit>,
         env: &mut Env,
     ) {
         if !self.throttle.has_room(env.cx) {
@@ -61,7 +63,7 @@ impl Scheduler {
         let goes_first = part.flushes();
         self.throttle.defer(
             id,
-            Some(Request::Part { id, destinations, part, origin: Some(env.cx.origin()) }),
+            Some(Request::Part { id, destinations, part, origin: Some(env.cx.origin()), limit }),
             goes_first,
             env.cx,
         );
