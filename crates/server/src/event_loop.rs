@@ -200,6 +200,7 @@ impl EventLoop {
     }
 
     fn act_on(&mut self, status: &Status, now_us: u64) {
+        self.handles.frontends.set_cut_off(status.is_cut_off);
         // A node that has only just started is not cut off yet, so its clients wait out an ordinary recovery.
         if (status.is_cut_off || status.is_draining || status.stall.is_some()) && now_us >= self.not_ready_us
         {

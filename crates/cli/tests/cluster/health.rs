@@ -1,6 +1,8 @@
 //! What a load balancer is told about a node, and what happens to the clients of one that is not ready.
 
 use std::io::ErrorKind;
+use std::net::TcpStream;
+use std::time::Duration;
 
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault};
@@ -22,6 +24,7 @@ fn a_node_that_is_cut_off_or_recovering_is_alive_but_not_ready() {
         wait_for_health(&cluster, id, 200);
         cluster.fault(Fault::Cut, id);
         wait_for_health(&cluster, id, 503);
+        assert_eq!(cluster.get(id, "/health?drain").0, 404);
         assert_eq!(cluster.metric(id, "skein_cut_off", |_| true), 1);
         wait_for_health(&cluster, &replicas[2], 200);
         cluster.fault(Fault::Heal, id);
@@ -79,5 +82,35 @@ fn a_node_that_is_cut_off_disconnects_the_clients_that_it_fails_and_no_others() 
         assert!(matches!(cluster.ask(other, &booking), Reply::Array(_)));
         cluster.fault(Fault::Heal, id);
         assert_eq!(cluster.ask(id, &["GET sold"]), text(position + 1));
+    }
+}
+
+#[test]
+fn a_leader_that_loses_its_followers_answers_a_write_without_a_token_before_it_hangs_up() {
+    let cluster = Cluster::start(1);
+    let replicas = cluster.replicas(0);
+    let mut client = cluster.connect(&replicas[0]);
+    eventually("a write", || client.call("SET wallet 500").unwrap() == ok());
+    replicas[1..].iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    client.send(&["DECRBY wallet 120"]).unwrap();
+    wait_for_health(&cluster, &replicas[0], 503);
+    std::thread::sleep(Duration::from_secs(1));
+    replicas[1..].iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    let left = if client.receive().unwrap().is_error("REFUSED") { 500 } else { 380 };
+    assert_eq!(cluster.ask(&replicas[0], &["GET wallet"]), text(left));
+}
+
+#[test]
+fn a_node_that_is_cut_off_closes_its_cluster_mode_port_until_it_is_back() {
+    let cluster = Cluster::start(1);
+    let id = &cluster.replicas(0)[0];
+    let address = cluster.node(id).cluster_client().unwrap().to_string();
+    let is_open = || TcpStream::connect(&address).is_ok();
+    for _ in 0..2 {
+        cluster.fault(Fault::Cut, id);
+        eventually("the port to close", || !is_open());
+        assert!(matches!(cluster.connect(id).call("INFO").unwrap(), Reply::Text(_)));
+        cluster.fault(Fault::Heal, id);
+        eventually("the port to open", is_open);
     }
 }

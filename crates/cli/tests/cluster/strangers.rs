@@ -6,9 +6,9 @@ use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
 use skein_cluster::resp::{Connection, Reply};
-use skein_cluster::{Fault, LocalCluster, Role};
+use skein_cluster::{Fault, LocalCluster, Role, Spec};
 
-use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, ok, text};
+use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, ok, script, text};
 
 #[test]
 fn a_node_of_another_cluster_is_turned_away() {
@@ -106,4 +106,28 @@ fn connections_that_were_closed_while_a_node_stood_still_are_dropped_unread() {
     std::thread::sleep(Duration::from_secs(1));
     cluster.fault(Fault::Resume, "s0c");
     assert!(!sockets.into_iter().any(is_answered));
+}
+
+#[test]
+fn idle_connections_leave_a_node_the_files_that_it_needs() {
+    const FILES: usize = 256;
+    let spec = Spec { replicas: Some(1), ..Spec::default() };
+    let cluster = Cluster::start_after(spec, 1, |local, scratch| {
+        local.with_program(script(&format!("ulimit -n {FILES}; exec {SKEIN} \"$@\""), scratch))
+    });
+    let (node, pid, mut client) = (cluster.node("s0a"), cluster.local.pid("s0a"), cluster.connect("s0a"));
+    assert_eq!(client.call("SELECT 0").unwrap(), ok());
+    let ports = [&node.client, &node.http].into_iter().cycle().take(2 * FILES);
+    let idle: Vec<_> = ports.map(|address| TcpStream::connect(address.to_string()).unwrap()).collect();
+
+    // Enough for new segments of the log, and for tables.
+    let mut rng = fastrand::Rng::with_seed(1);
+    for key in 0..400 {
+        let value: String = std::iter::repeat_with(|| rng.alphanumeric()).take(50_000).collect();
+        eventually("a write", || client.call(&format!("SET {key} {value}")).unwrap() == ok());
+    }
+    assert!(cluster.connect("s0a").receive().unwrap().is_error("ERR"));
+    assert!(!cluster.log("s0a").contains("turns connections away"));
+    drop(idle);
+    assert_eq!((cluster.get("s0a", "/live").0, cluster.local.pid("s0a")), (200, pid));
 }

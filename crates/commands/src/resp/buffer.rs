@@ -1,7 +1,7 @@
 //! A queue of bytes that can be seen as one slice.
 
 /// More room than this is given back whenever the buffer is mostly empty, so that idle connections stay small.
-const KEPT_BYTES: usize = 32 << 10;
+const KEPT_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(crate) struct Buffer {
@@ -12,6 +12,11 @@ pub(crate) struct Buffer {
 impl Buffer {
     pub fn unread(&self) -> &[u8] {
         &self.bytes[self.consumed..]
+    }
+
+    /// The room that it has beside the unread bytes, beyond what any buffer may keep.
+    pub fn spare_bytes(&self) -> usize {
+        self.bytes.capacity().saturating_sub(KEPT_BYTES.max(self.unread().len()))
     }
 
     /// The vector to append to.
@@ -27,7 +32,7 @@ impl Buffer {
     pub fn consume(&mut self, count: usize) {
         assert!(count <= self.unread().len(), "consumed more bytes than there are");
         self.consumed += count;
-        if self.bytes.capacity() > KEPT_BYTES && self.unread().len() < self.bytes.capacity() / 16 {
+        if self.bytes.capacity() > KEPT_BYTES && self.unread().len() < self.bytes.capacity() / 4 {
             *self = Self { bytes: self.unread().to_vec(), consumed: 0 };
         } else if self.unread().is_empty() {
             self.consumed = 0;

@@ -26,6 +26,8 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 const WORD_WORK_BYTES: usize = 64;
 /// Room for more words than this is not kept for the next request.
 const KEPT_WORDS: usize = 256;
+/// The same for the text of an inline command.
+const KEPT_INLINE_BYTES: usize = 1 << 10;
 
 /// One request.
 pub(crate) struct RawCommand<'a> {
@@ -95,6 +97,12 @@ impl Reader {
         self.input.unread().len()
     }
 
+    /// The memory that it takes beside its input, beyond what any reader may keep.
+    pub fn spare_bytes(&self) -> usize {
+        let words_bytes = self.words.capacity().saturating_sub(KEPT_WORDS) * size_of::<Range<usize>>();
+        self.input.spare_bytes() + words_bytes + self.unquoted.capacity().saturating_sub(KEPT_INLINE_BYTES)
+    }
+
     /// Returns the next request, if it is complete. After an error the stream cannot be parsed any further.
     pub fn next(&mut self) -> Result<Option<RawCommand<'_>>, ProtocolError> {
         let found = self.find()?;
@@ -138,6 +146,9 @@ impl Reader {
         self.words.clear();
         if self.words.capacity() > KEPT_WORDS {
             self.words = Vec::new();
+        }
+        if self.unquoted.capacity() > KEPT_INLINE_BYTES {
+            self.unquoted = Vec::new();
         }
     }
 

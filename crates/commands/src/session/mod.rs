@@ -212,6 +212,11 @@ impl Session {
         self.reader.buffered_bytes() + preparing + self.pending_bytes() + self.output().len()
     }
 
+    /// The memory that its buffers take beside [that](Self::buffered_bytes), beyond the little that any session keeps.
+    pub fn spare_bytes(&self) -> usize {
+        self.reader.spare_bytes() + self.output.spare_bytes()
+    }
+
     /// The next thing for the node to do. Commands that need no shard are answered on the way.
     pub fn poll_request(&mut self, node: &impl NodeInfo) -> Option<(RequestId, Request)> {
         self.poll_request_within(node, &mut { isize::MAX })

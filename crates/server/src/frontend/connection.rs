@@ -9,6 +9,8 @@ use skein_protocol::Refusal;
 
 use super::eviction::Activity;
 use super::memory::Reservation;
+use super::newcomers::Permit;
+use super::tokenless::TokenlessWrites;
 use crate::net::socket::Socket;
 
 /// The most bytes that are buffered between a session and its socket, in either direction. Beyond this the session's
@@ -21,6 +23,10 @@ pub(super) const QUIET_BYTES: usize = 16 << 10;
 /// Encoding an answer counts as this many times its size. Most of it is only copied, but a scan's names are matched
 /// against a pattern.
 pub(super) const ANSWER_FACTOR: usize = 4;
+
+/// No more spare room than this is charged, so that a client within its session's limits does not overrun the budget by
+/// itself. The budget has room for very few that are so large.
+const MAX_SPARE_BYTES: usize = 64 << 20;
 
 pub(super) struct Client {
     pub socket: Socket,
@@ -40,6 +46,11 @@ pub(super) struct Client {
     pub refused_us: Option<u64>,
     /// Set once it is to be closed because the node is not ready. That happens as soon as it is idle.
     pub close_by_us: Option<u64>,
+    pub tokenless: TokenlessWrites,
+    /// Held until it is first served.
+    pub permit: Option<Permit>,
+    /// It has made no request of the replica yet.
+    pub is_new: bool,
     pub _counted: Arc<()>,
 }
 
@@ -51,9 +62,13 @@ impl Client {
             && self.delayed_input_bytes < IN_TRANSIT_BYTES
     }
 
+    pub fn is_idle(&self) -> bool {
+        let in_transit_bytes = self.delayed_input_bytes + self.socket.backlog_bytes();
+        self.session.is_idle() && in_transit_bytes == 0 && !self.wants_to_read()
+    }
+
     pub fn is_done(&self, node_is_stopping: bool) -> bool {
-        let is_idle = || self.session.is_idle() && self.delayed_input_bytes == 0 && !self.wants_to_read();
-        (self.session.is_closing() || ((node_is_stopping || self.close_by_us.is_some()) && is_idle()))
+        (self.session.is_closing() || ((node_is_stopping || self.close_by_us.is_some()) && self.is_idle()))
             && self.session.output().len() + self.socket.backlog_bytes() == 0
     }
 
@@ -64,6 +79,12 @@ impl Client {
 
     pub fn held_bytes(&self) -> usize {
         self.session.buffered_bytes() + self.answer_bytes
+    }
+
+    /// What it counts as in the [budget](super::memory). Buffers are often far larger than their contents.
+    pub fn memory_bytes(&self) -> usize {
+        let spare_bytes = self.session.spare_bytes() + self.socket.spare_bytes();
+        self.held_bytes() + self.socket.backlog_bytes() + spare_bytes.min(MAX_SPARE_BYTES)
     }
 
     /// Whether it has unread input, or holds more requests and replies than a quiet connection does.

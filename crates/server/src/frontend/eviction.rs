@@ -129,8 +129,8 @@ impl EvictionReason {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::preauth::MAX_UNAUTHENTICATED;
 
+    const MAX_UNAUTHENTICATED: usize = 1_024;
     const IDLE: Observation = Observation { sent_bytes: 0, has_backlog: false, awaits_login: false };
 
     fn round(evictor: &mut Evictor, all: &[Activity], now_us: u64) -> Vec<(usize, EvictionReason)> {

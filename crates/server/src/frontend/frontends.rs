@@ -8,11 +8,15 @@ use parking_lot::Mutex;
 use skein_commands::SlowScript;
 use skein_protocol::{Refusal, Ticket};
 use skein_trust::Channel;
+use tokio::sync::watch;
 
 use super::mail::{Closing, Completion, FrontendMail, Reply};
 use super::memory::ClientMemory;
+use super::newcomers::{Newcomer, Newcomers};
 use super::session_host::SessionHost;
 use super::slow_scripts::SlowScripts;
+use crate::clock;
+use crate::net::open_files;
 use crate::stats::ClientTraffic;
 use crate::worker::Mailbox;
 
@@ -35,7 +39,9 @@ pub(crate) struct Frontends {
     pub(super) traffic: Vec<Mutex<ClientTraffic>>,
     accepted: AtomicU64,
     /// Each open connection holds a clone.
-    pub(super) connection_count: Arc<()>,
+    connection_count: Arc<()>,
+    pub(super) newcomers: Newcomers,
+    is_cut_off: watch::Sender<bool>,
     pub(super) memory: Arc<ClientMemory>,
     slow_scripts: SlowScripts,
 }
@@ -49,6 +55,8 @@ impl Frontends {
             mailboxes,
             accepted: 0.into(),
             connection_count: Arc::default(),
+            newcomers: Newcomers::default(),
+            is_cut_off: watch::Sender::new(false),
             memory: ClientMemory::new(memory_bytes),
             slow_scripts: SlowScripts::new(memory_bytes),
         }
@@ -58,10 +66,28 @@ impl Frontends {
         self.mailboxes.len()
     }
 
-    /// Gives a new connection to the next frontend in turn.
+    /// Whether there is no room for another client.
+    pub fn is_full(&self) -> bool {
+        self.connections() >= open_files::shares().clients
+    }
+
+    /// Gives a new connection to a frontend, unless it must be [parked](super::newcomers).
     pub fn admit(&self, stream: Channel) {
+        let now_us = clock::monotonic_us();
+        self.newcomers.park(self.register(stream, now_us));
+        self.admit_parked(now_us);
+    }
+
+    pub(super) fn register(&self, stream: Channel, arrived_us: u64) -> Newcomer {
         let serial = self.accepted.fetch_add(1, Relaxed) + 1;
-        self.mailboxes[serial as usize % self.count()].post(FrontendMail::Accepted(stream, serial));
+        Newcomer { stream, serial, arrived_us, counted: self.connection_count.clone() }
+    }
+
+    pub(super) fn admit_parked(&self, now_us: u64) {
+        while let Some((newcomer, permit)) = self.newcomers.admit(now_us) {
+            let mailbox = &self.mailboxes[newcomer.serial as usize % self.count()];
+            mailbox.post(FrontendMail::Accepted(Box::new(newcomer), permit));
+        }
     }
 
     /// Passes each reply to the frontend that its request came from.
@@ -96,12 +122,23 @@ impl Frontends {
 
     /// Starts to close all connections, because the node is stopping.
     pub fn close(&self, closing: Closing) {
+        self.newcomers.clear();
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Close(closing)));
     }
 
     /// Has the frontends disconnect the clients that would be better off on another node.
     pub fn on_not_ready(&self, is_draining: bool) {
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::NotReady { is_draining }));
+    }
+
+    /// Says whether the node is cut off, and so should take no cluster-mode clients.
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.is_cut_off.send_if_modified(|old| std::mem::replace(old, is_cut_off) != is_cut_off);
+    }
+
+    /// Returns once the node is cut off, or is not.
+    pub async fn wait_until_cut_off_is(&self, wanted: bool) {
+        let _ = self.is_cut_off.subscribe().wait_for(|&is_cut_off| is_cut_off == wanted).await;
     }
 
     /// Asks all frontends but this one to evict the clients that hold the most memory.

@@ -3,7 +3,8 @@
 use skein_commands::SlowScript;
 use skein_data::Answer;
 use skein_protocol::{Refusal, Ticket};
-use skein_trust::Channel;
+
+use super::newcomers::{Newcomer, Permit};
 
 pub(super) type Reply = Result<Answer, Refusal>;
 
@@ -15,8 +16,7 @@ pub(crate) enum Completion {
 
 /// A message for a frontend.
 pub(crate) enum FrontendMail {
-    /// A new connection, with a number that is unique on this node.
-    Accepted(Channel, u64),
+    Accepted(Box<Newcomer>, Permit),
     Replies(Vec<(Ticket, Reply)>),
     /// A slow script has run, or was refused.
     SlowScript(Ticket, Completion),

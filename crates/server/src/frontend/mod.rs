@@ -13,9 +13,11 @@ mod eviction;
 mod frontends;
 mod mail;
 mod memory;
+mod newcomers;
 mod session_host;
 mod slow_scripts;
 mod thread;
+mod tokenless;
 
 pub(crate) use self::frontends::Frontends;
 pub(crate) use self::mail::{Closing, FrontendMail};

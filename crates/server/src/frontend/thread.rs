@@ -72,6 +72,7 @@ impl Frontend {
         }
 
         let frontends = &self.handles.frontends;
+        frontends.admit_parked(clock::monotonic_us());
         if self.clients.take_needs_other_frontends() {
             frontends.on_over_budget(self.number);
         }
@@ -82,7 +83,7 @@ impl Frontend {
     fn open(&mut self, mail: FrontendMail, now_us: u64) {
         let clients = &mut self.clients;
         match mail {
-            FrontendMail::Accepted(stream, serial) => clients.adopt(stream, serial),
+            FrontendMail::Accepted(newcomer, permit) => clients.adopt(*newcomer, permit),
             FrontendMail::Replies(replies) => {
                 replies.into_iter().for_each(|(ticket, reply)| clients.reply(ticket, reply, now_us));
             }
@@ -108,10 +109,9 @@ impl Frontend {
             program.into_iter().for_each(|program| prepared.attach_program(program));
             prepared.set_script_run(script_run);
             self.clients.classify(ticket, &mut prepared, now_us);
-            self.clients.keep(ticket, prepared.clone());
-            (ticket, prepared)
+            self.clients.take_up(ticket, &mut prepared, now_us).then_some((ticket, prepared))
         };
-        let mut requests = requests.into_iter().map(prepare).collect();
+        let mut requests = requests.into_iter().filter_map(prepare).collect();
         let refused = self.handles.replica.admission.lock().refuse(&mut requests, now_us);
         for (ticket, _) in refused {
             self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::Response;
 use skein_protocol::Status;
@@ -23,7 +23,11 @@ pub(super) fn is_probe(request: &Request) -> bool {
     request.method().is_safe() && [READINESS, LIVENESS].contains(&request.uri().path())
 }
 
-pub(super) async fn readiness(State(node): State<Arc<Observer>>) -> (StatusCode, String) {
+/// This query asks for 404 in place of 503, unless the node hangs and cannot disconnect its clients by itself. HAProxy then
+/// sends the node no new connections, but does not take it for dead, and so does not hang up on writes that are in flight.
+const DRAIN_QUERY: &str = "drain";
+
+pub(super) async fn readiness(State(node): State<Arc<Observer>>, uri: Uri) -> (StatusCode, String) {
     let is_stalled = node.report.lock().stays_stalled;
     let problem = match &node.stats.loop_stats.lock().status {
         _ if node.shutdown.is_draining() => "stopping".to_owned(),
@@ -37,7 +41,8 @@ pub(super) async fn readiness(State(node): State<Arc<Observer>>) -> (StatusCode,
         }
         Some(_) => return (StatusCode::OK, "ok\n".to_owned()),
     };
-    (StatusCode::SERVICE_UNAVAILABLE, problem + "\n")
+    let may_drain = uri.query() == Some(DRAIN_QUERY) && !is_stalled;
+    (if may_drain { StatusCode::NOT_FOUND } else { StatusCode::SERVICE_UNAVAILABLE }, problem + "\n")
 }
 
 /// Holds back all other requests until the replica runs, because they describe it or act on it.

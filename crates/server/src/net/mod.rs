@@ -6,9 +6,11 @@ pub(crate) mod delay;
 mod frame;
 pub(crate) mod length_prefix;
 mod link_task;
+pub(crate) mod open_files;
 mod peers;
 pub(crate) mod preauth;
 pub(crate) mod socket;
+pub(crate) mod tcp_state;
 
 pub(crate) use link_task::LinkTask;
 pub(crate) use peers::{PeerEvent, Peers};

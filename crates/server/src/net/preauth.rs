@@ -5,24 +5,22 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
+use std::sync::Once;
 use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use skein_trust::{Keys, Port, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::{open_files, tcp_state};
+
 /// The time limit for each step of authentication: the TLS handshake, then the password.
 pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How many connections to one port may be at each of those steps.
-pub(crate) const MAX_UNAUTHENTICATED: usize = 1024;
-
 /// No connection is dropped before this age, so a burst of real clients just waits in the kernel's accept queue. It is
-/// short because behind idle connections only [`MAX_UNAUTHENTICATED`] are accepted in each such period.
+/// short because behind idle connections only one queueful is accepted in each such period.
 const GRACE: Duration = Duration::from_millis(250);
 
 /// If the accept queue has not been empty for this long, a connection that is already closed has timed out, and is
@@ -31,11 +29,6 @@ const STANDING_QUEUE: Duration = Duration::from_millis(500);
 
 /// How often a port that nobody connects to looks whether the process has been paused.
 const IDLE_WAIT: Duration = Duration::from_secs(2);
-
-#[cfg(target_os = "linux")]
-const CLOSED: PollFlags = PollFlags::RDHUP;
-#[cfg(not(target_os = "linux"))]
-const CLOSED: PollFlags = PollFlags::HUP;
 
 /// The first byte of a TLS handshake record.
 const TLS_HANDSHAKE: u8 = 0x16;
@@ -47,6 +40,7 @@ where
 {
     let mut pending = VecDeque::<(Instant, AbortHandle)>::new();
     let (mut empty_at, mut accepted_at) = (Instant::now(), Instant::now());
+    let (shares, out_of_files) = (open_files::shares(), Once::new());
     loop {
         // The timeout tells a paused process from an idle port, so that only a pause or a real backlog counts as stale.
         // It grows while the port is unused. The queue is taken to be empty until shortly before it ends.
@@ -58,13 +52,20 @@ where
             accepted_at = Instant::now();
         }
         let is_stale = empty_at.elapsed() > STANDING_QUEUE;
-        if !is_ready(&listener, PollFlags::IN) {
+        if !tcp_state::has_waiting(&listener) {
             empty_at = Instant::now();
         }
-        let Some(tcp) = tcp.ok().filter(|tcp| !(is_stale && is_ready(tcp, CLOSED))) else { continue };
-        while pending.len() >= MAX_UNAUTHENTICATED {
+        let Some(tcp) = tcp.ok().filter(|tcp| !(is_stale && tcp_state::is_closed(tcp))) else { continue };
+        if shares.is_spare(&tcp) {
+            out_of_files
+                .call_once(|| tracing::warn!("turns connections away; raise the limit on open files"));
             pending.retain(|(_, task)| !task.is_finished());
-            if pending.len() < MAX_UNAUTHENTICATED {
+            pending.pop_front().into_iter().for_each(|(_, oldest)| oldest.abort());
+            continue;
+        }
+        while pending.len() >= shares.unauthenticated {
+            pending.retain(|(_, task)| !task.is_finished());
+            if pending.len() < shares.unauthenticated {
                 break;
             }
             match pending.pop_front_if(|(since, _)| since.elapsed() >= GRACE) {
@@ -74,10 +75,6 @@ where
         }
         pending.push_back((Instant::now(), tokio::spawn(attend(tcp)).abort_handle()));
     }
-}
-
-fn is_ready(socket: &impl AsFd, flags: PollFlags) -> bool {
-    poll(&mut [PollFd::new(socket, flags)], Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {

@@ -1,6 +1,7 @@
 //! A non-blocking TCP stream, with or without TLS, that remembers its readiness for an edge-triggered poller.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use bytes::{Buf, BufMut, BytesMut};
 use mio::Interest;
@@ -21,6 +22,8 @@ pub(crate) struct Socket {
     hung_up: bool,
     /// Output that did not fit into the kernel's buffer.
     unsent: BytesMut,
+    /// How much has been sent from the allocation that `unsent` is in, and that it still keeps.
+    drained_bytes: usize,
     /// The total bytes written to the kernel.
     pub sent_bytes: u64,
     /// Bytes for this socket that the injected delay still holds.
@@ -45,6 +48,7 @@ impl Socket {
             readable: true,
             hung_up: false,
             unsent,
+            drained_bytes: 0,
             sent_bytes: 0,
             delayed_bytes: 0,
         })
@@ -92,6 +96,7 @@ impl Socket {
 
     /// Writes the buffered output and then `bytes`, and buffers whatever does not fit.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let capacity = self.unsent.capacity();
         match &mut self.cipher {
             None if self.unsent.is_empty() => {
                 let count = write_some(&mut self.stream, bytes)?;
@@ -103,11 +108,16 @@ impl Socket {
             Some(_) if bytes.is_empty() => {}
             Some(cipher) => cipher.seal(bytes, &mut (&mut self.unsent).writer())?,
         }
+        // Making room moves the bytes to the start of an allocation.
+        if self.unsent.capacity() != capacity {
+            self.drained_bytes = 0;
+        }
         let count = write_some(&mut self.stream, &self.unsent)?;
         self.sent_bytes += count as u64;
         self.unsent.advance(count);
+        self.drained_bytes += count;
         if self.unsent.is_empty() {
-            self.unsent = BytesMut::new();
+            (self.unsent, self.drained_bytes) = (BytesMut::new(), 0);
         }
         Ok(())
     }
@@ -115,6 +125,17 @@ impl Socket {
     /// The bytes on their way out that the kernel does not have yet.
     pub fn backlog_bytes(&self) -> usize {
         self.unsent.len() + self.delayed_bytes
+    }
+
+    /// The room that its buffer has beside the backlog.
+    pub fn spare_bytes(&self) -> usize {
+        self.drained_bytes + self.unsent.capacity() - self.unsent.len()
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
     }
 }
 

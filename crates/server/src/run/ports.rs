@@ -1,6 +1,7 @@
 //! Listens for clients and peers, and hands each connection to the thread that serves it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,9 @@ use skein_disk::Transfer;
 use skein_storage::Reader;
 use skein_trust::{Channel, Keys, Port};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::disk_host::DiskHost;
 use crate::error::Error;
@@ -18,6 +20,8 @@ use crate::frontend::Frontends;
 use crate::monitoring::{Observer, overview};
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
 use crate::net::{LinkTask, preauth};
+
+const BACKLOG: u32 = 1024;
 
 /// Fails if another process answers as this node at its peer address. Call it before listening on that address.
 ///
@@ -34,13 +38,18 @@ pub(super) async fn check_not_running(connector: &Arc<Connector>) -> Result<(), 
 /// `setting` is the address's name in the config.
 pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
     let address = address.listen_on();
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(1024)
-    };
-    bind().map_err(|cause| Error::Listen { setting, address, cause })
+    bind(address).and_then(|socket| socket.listen(BACKLOG)).map_err(|cause| Error::Listen {
+        setting,
+        address,
+        cause,
+    })
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
 }
 
 pub(super) async fn accept_clients(
@@ -50,16 +59,43 @@ pub(super) async fn accept_clients(
     frontends: Arc<Frontends>,
 ) {
     let serve = |listener| preauth::serve(listener, |tcp| admit_client(tcp, keys.clone(), frontends.clone()));
-    match cluster_listener {
-        Some(cluster_listener) => _ = tokio::join!(serve(listener), serve(cluster_listener)),
-        None => serve(listener).await,
+    // A cluster-mode client asks again who leads only if it cannot connect, so its port is closed while the node is cut off.
+    let serve_cluster_clients = async {
+        let Some(mut listener) = cluster_listener else { return };
+        let address = listener.local_addr().expect("a listener has an address");
+        loop {
+            tokio::select! {
+                () = serve(listener) => {}
+                () = frontends.wait_until_cut_off_is(true) => {}
+            }
+            listener = listen_again(address, &frontends).await;
+        }
+    };
+    tokio::join!(serve(listener), serve_cluster_clients);
+}
+
+/// Listens once the node is no longer cut off. The port stays bound meanwhile, so that no outgoing connection gets it.
+async fn listen_again(address: SocketAddr, frontends: &Frontends) -> TcpListener {
+    loop {
+        let socket = bind(address);
+        frontends.wait_until_cut_off_is(false).await;
+        match socket.and_then(|socket| socket.listen(BACKLOG)) {
+            Ok(listener) => return listener,
+            Err(error) => tracing::warn!("cannot listen for cluster-mode clients on {address}: {error}"),
+        }
+        sleep(Duration::from_secs(1)).await;
     }
 }
 
 async fn admit_client(tcp: TcpStream, keys: Option<Arc<Keys>>, frontends: Arc<Frontends>) -> io::Result<()> {
     const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
-    let stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await?;
+    let mut stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await?;
+    // It is told so here, where it still counts against the port's limit.
+    if frontends.is_full() {
+        stream.write_all(b"-ERR max number of clients reached\r\n").await?;
+        return stream.flush().await;
+    }
     frontends.admit(Channel::detach(stream)?);
     Ok(())
 }

@@ -9,9 +9,9 @@ use crate::frontend::eviction::{EvictionReason, Observation};
 impl Clients {
     /// Must be called after anything that may have changed a connection.
     pub(super) fn observe(&mut self, key: usize, now_us: u64) {
-        let held_bytes = self.clients[key].held_bytes();
+        let memory_bytes = self.clients[key].memory_bytes();
         let Client { socket, session, activity, reservation, .. } = &mut self.clients[key];
-        self.is_over_budget |= reservation.set(held_bytes + socket.backlog_bytes());
+        self.is_over_budget |= reservation.set(memory_bytes);
         let observation = Observation {
             sent_bytes: socket.sent_bytes,
             has_backlog: socket.backlog_bytes() > 0,
@@ -24,6 +24,7 @@ impl Clients {
         if now_us >= self.evictor.due_us() {
             let all = self.clients.iter().map(|(key, client)| (key, client.activity)).collect();
             self.evictor.round(all, now_us).into_iter().for_each(|(key, reason)| self.evict(key, reason));
+            self.release_stuck_permits(now_us);
             // The node may still be over its budget from an earlier turn.
             self.evict_largest();
         }

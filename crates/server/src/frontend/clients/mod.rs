@@ -2,6 +2,7 @@
 
 mod dropping;
 mod not_ready;
+mod passing_on;
 #[cfg(test)]
 mod tests;
 
@@ -12,24 +13,23 @@ use std::sync::Arc;
 use skein_commands::script::Attempt;
 use skein_commands::{Request, RequestId};
 use skein_data::Answer;
-use skein_protocol::{Prepared, Ticket};
-use skein_trust::Channel;
+use skein_protocol::{Prepared, Refusal, Ticket};
 use slab::Slab;
 
 use super::connection::{Client, IN_TRANSIT_BYTES, QUIET_BYTES};
 use super::eviction::Evictor;
 use super::frontends::{self, Frontends};
 use super::mail::{Closing, Completion, Reply};
+use super::newcomers::{Newcomer, Permit};
 use super::session_host::SessionHost;
+use super::tokenless::TokenlessWrites;
 use crate::clock;
 use crate::net::delay::DelayLine;
-use crate::net::preauth::MAX_UNAUTHENTICATED;
+use crate::net::open_files;
 use crate::net::socket::{READ_BYTES, Socket};
 use crate::replica_handle::Mail;
 use crate::stats::ClientTraffic;
 use crate::worker::{Mailbox, Token};
-
-const MAX_CLIENTS: usize = 10_000;
 
 /// The work that one turn does for each [`Queue`], after which its other connections wait for the next turn. Work is
 /// counted in bytes, as a [session](skein_commands::Session::poll_request_within) does.
@@ -95,6 +95,9 @@ struct Pending {
     client: ClientId,
     request_id: RequestId,
     arrived_us: u64,
+    is_tokenless_write: bool,
+    /// Only a connection's first request holds one.
+    permit: Option<Permit>,
     /// Kept so that its memory is freed by the thread that allocated it, and not by the event loop.
     _transaction: Option<Prepared>,
 }
@@ -110,7 +113,7 @@ impl Clients {
         Self {
             delayed_input: DelayLine::new(host.membership.config.delay),
             delayed_output: DelayLine::new(host.membership.config.delay),
-            evictor: Evictor::new(MAX_UNAUTHENTICATED.div_ceil(frontends.count())),
+            evictor: Evictor::new(open_files::shares().unauthenticated.div_ceil(frontends.count())),
             is_over_budget: false,
             needs_other_frontends: false,
             frontend,
@@ -135,14 +138,12 @@ impl Clients {
         ClientTraffic { connections: self.clients.len(), ..self.traffic }
     }
 
-    pub fn adopt(&mut self, stream: Channel, serial: u64) {
+    pub fn adopt(&mut self, newcomer: Newcomer, permit: Permit) {
+        let Newcomer { stream, serial, counted, .. } = newcomer;
         let key = self.clients.vacant_key();
         self.traffic.connections_opened += 1;
         let session = self.host.open_session(serial, stream.tcp.local_addr().ok());
-        let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
-        if self.frontends.connections() >= MAX_CLIENTS {
-            return drop(socket.write(b"-ERR max number of clients reached\r\n"));
-        }
+        let Ok(socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
         let activity = self.evictor.track(session.awaits_login(), clock::monotonic_us());
         let (input_ended, polling, flushing) = (false, false, false);
         self.clients.insert(Client {
@@ -159,7 +160,10 @@ impl Clients {
             is_busy: false,
             refused_us: None,
             close_by_us: None,
-            _counted: self.frontends.connection_count.clone(),
+            tokenless: TokenlessWrites::default(),
+            permit: Some(permit),
+            is_new: true,
+            _counted: counted,
         });
         self.poll_soon(key);
     }
@@ -262,6 +266,7 @@ impl Clients {
         self.poll(key, now_us, &mut budget_bytes, requests);
         let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);
         let client = &mut self.clients[key];
+        client.permit = None;
         client.is_busy = client.has_backlog() || work_bytes >= QUIET_BYTES;
         if budget_bytes <= 0 {
             self.poll_soon(key);
@@ -274,6 +279,7 @@ impl Clients {
 
     fn read(&mut self, key: usize, now_us: u64) -> io::Result<usize> {
         let client = &mut self.clients[key];
+        client.tokenless.watch(&client.socket, now_us);
         let read_bytes = match client.is_busy {
             _ if self.frontends.connections() <= CROWD => READ_BYTES,
             true => READ_BYTES / 4,
@@ -308,7 +314,14 @@ impl Clients {
             self.clients[key].session.poll_request_within(&*self.host, budget_bytes)
         {
             let mut ticket = || {
-                let pending = Pending { client: id, request_id, arrived_us: now_us, _transaction: None };
+                let pending = Pending {
+                    client: id,
+                    request_id,
+                    arrived_us: now_us,
+                    is_tokenless_write: false,
+                    permit: None,
+                    _transaction: None,
+                };
                 frontends::ticket(self.frontend, self.tickets.insert(pending))
             };
             match request {
@@ -319,36 +332,19 @@ impl Clients {
         }
     }
 
-    /// Marks a request as sparse if it is a quiet client's only one, and as impatient if clients have been timing out.
-    pub fn classify(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) {
-        if now_us < self.impatient_until_us {
-            request.mark_impatient();
-        }
-        let id = self.tickets[frontends::split_ticket(ticket).1].client;
-        let Some(client) = self.find(id).filter(|client| client.session.requests() == 1) else { return };
-        // A script's work is partly measured by the clock, so even one line of Lua can make its connection busy for a turn.
-        // That is no flood: the work is done, and the replica gets only the steps.
-        let is_small_script =
-            request.is_script() && request.size_bytes() < QUIET_BYTES && !client.has_backlog();
-        if !client.is_busy || is_small_script {
-            request.mark_sparse(!client.session.has_queued_commands());
-        }
-    }
-
-    pub fn keep(&mut self, ticket: Ticket, transaction: Prepared) {
-        self.tickets[frontends::split_ticket(ticket).1]._transaction = Some(transaction);
-    }
-
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now_us: u64) {
         self.finish(ticket, Completion::Reply(reply), now_us);
     }
 
     pub fn finish(&mut self, ticket: Ticket, completion: Completion, now_us: u64) {
-        let Pending { client, request_id, arrived_us, .. } =
+        let Pending { client, request_id, arrived_us, is_tokenless_write, .. } =
             self.tickets.remove(frontends::split_ticket(ticket).1);
         let wait_us = now_us.saturating_sub(arrived_us);
         if let Completion::Reply(reply) = &completion {
             self.count(reply, client, wait_us, now_us);
+            if let Some(client) = self.find(client).filter(|_| is_tokenless_write) {
+                client.tokenless.on_ended(reply.is_err(), now_us);
+            }
         }
         self.complete(client, request_id, completion);
     }
@@ -358,6 +354,9 @@ impl Clients {
             Ok(Answer::Stale(_)) => self.traffic.stale_scripts += 1,
             Ok(_) => self.traffic.answered += 1,
             Err(_) => self.traffic.refused += 1,
+        }
+        if *reply == Err(Refusal::Overloaded) {
+            self.frontends.newcomers.on_overloaded(now_us);
         }
         if reply.is_err()
             && let Some(client) = self.find(id)
@@ -405,6 +404,8 @@ impl Clients {
                 self.clients.remove(key);
             } else if self.clients[key].wants_to_read() {
                 self.poll_soon(key);
+            } else if self.clients[key].is_idle() {
+                self.clients[key].tokenless.on_idle();
             }
         }
         self.evict_due(now_us);
@@ -413,7 +414,8 @@ impl Clients {
     }
 
     fn write(&mut self, key: usize, now_us: u64) -> io::Result<()> {
-        let Client { socket, session, .. } = &mut self.clients[key];
+        let Client { socket, session, tokenless, .. } = &mut self.clients[key];
+        tokenless.watch(socket, now_us);
         socket.write(&[])?;
         let output = session.output();
         if output.is_empty() || session.output_can_wait() || socket.backlog_bytes() >= IN_TRANSIT_BYTES {

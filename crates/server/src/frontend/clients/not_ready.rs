@@ -2,7 +2,8 @@
 //!
 //! A client is disconnected only once the node has failed it: by refusing a request, or by keeping one waiting. A node whose
 //! own shard is down can still serve the other shards' keys, and an operator's tools can always connect. To a client this
-//! is a network fault, so it resolves what was in flight with its tokens.
+//! is a network fault, so it resolves what was in flight with its tokens. One that has [writes without a token](crate::frontend::tokenless)
+//! cannot, and gets their answers first.
 
 use super::Clients;
 
@@ -20,7 +21,7 @@ impl Clients {
     pub fn on_not_ready(&mut self, is_draining: bool, now_us: u64) {
         let overdue = self.tickets.iter().filter(|(_, pending)| now_us > pending.arrived_us + MAX_WAIT_US);
         for id in overdue.map(|(_, pending)| pending.client).collect::<Vec<_>>() {
-            if self.find(id).is_some() {
+            if self.find(id).is_some_and(|client| !client.tokenless.could_be_repeated()) {
                 self.clients.remove(id.0);
             }
         }
@@ -29,7 +30,9 @@ impl Clients {
             if is_draining
                 || client.refused_us.is_some_and(|refused_us| now_us < refused_us + REFUSAL_MEMORY_US)
             {
-                if now_us >= *client.close_by_us.get_or_insert(now_us + GRACE_US) {
+                let is_due = now_us >= *client.close_by_us.get_or_insert(now_us + GRACE_US);
+                // A node that is being replaced is about to stop, which would leave even more unanswered.
+                if is_due && (is_draining || client.tokenless.try_to_end(now_us)) {
                     client.end_input();
                 }
                 self.poll_soon(key);

@@ -1,15 +1,22 @@
 //! Frontends' clients on real sockets, with the test in the place of the replica and of the clock.
 
-use std::net::{TcpListener, TcpStream};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::time::Duration;
 
 use skein_config::Config;
 use skein_data::{Answer, Output};
 use skein_storage::DataDir;
+use skein_trust::Channel;
 
 use super::*;
 use crate::membership::Membership;
+use crate::net::tcp_state;
 use crate::replica_handle::ReplicaHandle;
 use crate::worker::Poller;
+
+const SECOND_US: u64 = 1_000_000;
+const COMMITTED: Reply = Ok(Answer::Committed(Vec::new()));
 
 /// What the frontends of one node share.
 struct Node {
@@ -53,14 +60,31 @@ fn receive(frontend: &mut Clients, now_us: u64) -> Vec<(Ticket, Attempt)> {
     [Queue::Quiet, Queue::Busy].into_iter().flat_map(|queue| frontend.receive(queue, now_us)).collect()
 }
 
-/// A new connection from which `frontend` has read `input` already.
-fn connect(frontend: &mut Clients, input: &str) -> TcpStream {
+/// Both ends of a new connection.
+fn dial(frontend: &Clients, now_us: u64) -> (TcpStream, Newcomer) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let (tcp, key) = (listener.accept().unwrap().0, frontend.clients.vacant_key());
+    let tcp = listener.accept().unwrap().0;
     tcp.set_nonblocking(true).unwrap();
-    frontend.adopt(Channel { tcp, cipher: None }, key as u64);
-    frontend.clients[key].take_input(input.as_bytes());
+    (stream, frontend.frontends.register(Channel { tcp, cipher: None }, now_us))
+}
+
+/// The requests of one turn that go to the replica.
+fn take_up(frontend: &mut Clients, now_us: u64) -> Vec<Ticket> {
+    let slots = frontend.host.membership.config.slot_map();
+    let mut requests = receive(frontend, now_us);
+    requests.retain(|(ticket, attempt)| {
+        frontend.take_up(*ticket, &mut Prepared::new(attempt.transaction.clone(), &slots), now_us)
+    });
+    frontend.flush(now_us);
+    requests.into_iter().map(|(ticket, _)| ticket).collect()
+}
+
+/// A new connection from which `frontend` has read `input` already.
+fn connect(frontend: &mut Clients, input: &str) -> TcpStream {
+    let ((stream, newcomer), key) = (dial(frontend, 0), frontend.clients.vacant_key());
+    frontend.adopt(newcomer, frontend.frontends.newcomers.permit());
+    frontend.clients[key].session.receive(input.as_bytes());
     stream
 }
 
@@ -147,4 +171,146 @@ fn the_frontend_whose_client_overruns_the_budget_acts_without_waiting_for_the_ot
     assert!(modest.clients.len() == 40 && modest.take_needs_other_frontends());
     idle.evict_largest();
     assert!(node.frontends.memory.has_room());
+}
+
+#[test]
+fn a_node_that_is_not_ready_hangs_up_only_where_no_write_can_be_repeated() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let (bare, once) = ("MULTI\r\nSET k v\r\nEXEC\r\n", "MULTI\r\nONCE t SENT 1\r\nSET k v\r\nEXEC\r\n");
+    let cases = [
+        ("GET k\r\n".to_owned(), false),
+        (once.to_owned(), false),
+        (once.to_owned() + once, false),
+        ("DECRBY k 1\r\n".to_owned(), true),
+        (once.to_owned() + bare, true),
+    ];
+    for (input, is_kept) in cases {
+        let mut frontend = node.clients(0, &poll);
+        let _stream = connect(&mut frontend, &input);
+        assert_eq!(take_up(&mut frontend, 1).len(), 1);
+        frontend.on_not_ready(false, 3_600 * SECOND_US);
+        assert_eq!(frontend.clients.contains(0), is_kept, "{input}");
+    }
+}
+
+#[test]
+fn a_write_that_was_answered_keeps_its_connection_until_its_pipeline_ends() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    for (is_pipelined, reply, is_kept) in
+        [(true, COMMITTED, true), (false, COMMITTED, false), (true, Err(Refusal::Blocked), false)]
+    {
+        let mut frontend = node.clients(0, &poll);
+        let _stream = connect(&mut frontend, "SET k v\r\n");
+        let write = take_up(&mut frontend, 1)[0];
+        frontend.reply(write, reply, 2);
+        if !is_pipelined {
+            frontend.flush(2);
+        }
+        frontend.clients[0].take_input(b"GET k\r\n");
+        assert_eq!(take_up(&mut frontend, 3).len(), 1);
+        frontend.on_not_ready(false, 3_600 * SECOND_US);
+        assert_eq!(frontend.clients.contains(0), is_kept);
+    }
+}
+
+#[test]
+fn a_connection_that_the_node_has_stopped_reading_starts_no_write_without_a_token() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let _stream = connect(&mut frontend, "GET k\r\n");
+    let read = take_up(&mut frontend, 1)[0];
+    frontend.clients[0].take_input(b"SET k v\r\n");
+    frontend.clients[0].close_by_us = Some(2);
+    frontend.reply(read, Err(Refusal::Blocked), 2);
+    frontend.on_not_ready(false, 3);
+    assert!(frontend.clients[0].input_ended && take_up(&mut frontend, 4).is_empty());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_writes_of_a_closed_and_silent_connection_are_refused_unless_they_have_tokens() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let cases = [
+        ("SET k 1\r\nSET k 2\r\n", true, 0),
+        ("SET k 1\r\n", false, 1),
+        ("GET k\r\n", true, 1),
+        ("MULTI\r\nONCE t SENT 1\r\nSET k v\r\nEXEC\r\n", true, 1),
+    ];
+    let mut waiting = cases.map(|(input, is_closed, requests)| {
+        let mut frontend = node.clients(0, &poll);
+        let mut stream = connect(&mut frontend, "");
+        stream.write_all(input.as_bytes()).unwrap();
+        if is_closed {
+            stream.shutdown(Shutdown::Write).unwrap();
+        }
+        (frontend, stream, requests)
+    });
+    std::thread::sleep(Duration::from_millis(1_200));
+    for (frontend, _, requests) in &mut waiting {
+        // The first refusal ends the silence, which must not let the second write through.
+        assert_eq!((1..10).flat_map(|turn| take_up(frontend, turn * SECOND_US)).count(), *requests);
+    }
+    let [(frontend, mut stream, _), ..] = waiting;
+    drop(frontend);
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).unwrap();
+    assert_eq!(replies.matches("-REFUSED a write without a token").count(), 2, "{replies}");
+}
+
+#[test]
+fn the_room_in_a_clients_buffers_counts_against_the_budget() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let large = format!("*3\r\n$6\r\nSCRIPT\r\n$6\r\nEXISTS\r\n$600000\r\n{}\r\n", "a".repeat(600_000));
+    let begun = |bytes| format!("{large}*2\r\n$3\r\nGET\r\n$500000\r\n{}", "k".repeat(bytes));
+    let long_line = format!("SCRIPT EXISTS {}\r\n", "a".repeat(60_000));
+    let _streams = [begun(300_000), begun(50_000), long_line].map(|input| connect(&mut frontend, &input));
+    (1..10).for_each(|now_us| _ = take_up(&mut frontend, now_us));
+    let [kept, shrunk, idle] = [0, 1, 2].map(|key| frontend.clients[key].reservation.bytes());
+    assert!(kept > 850_000 && shrunk < 60_000 && idle == 0, "{kept} {shrunk} {idle}");
+}
+
+/// A frontend with 64 new connections, whose first requests are in flight.
+fn crowded(node: &Node, poll: &mio::Poll) -> (Clients, Vec<TcpStream>, Vec<Ticket>) {
+    let mut frontend = node.clients(0, poll);
+    let streams = (0..64).map(|_| connect(&mut frontend, "GET k\r\n")).collect();
+    let tickets = (0..64).flat_map(|_| take_up(&mut frontend, 1)).collect();
+    (frontend, streams, tickets)
+}
+
+#[test]
+fn after_an_overload_new_connections_wait_and_the_newest_open_one_goes_first() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let (newcomers, (mut frontend, _streams, tickets)) = (&node.frontends.newcomers, crowded(&node, &poll));
+    let (_first, newcomer) = dial(&frontend, 1);
+    newcomers.park(newcomer);
+    let (newcomer, permit) = newcomers.admit(1).expect("nobody waits without an overload");
+    frontend.reply(tickets[0], Err(Refusal::Overloaded), 2);
+
+    let [(_old, old), (_new, new), (stream, closed)] = [(); 3].map(|()| dial(&frontend, 2));
+    let serials = [new.serial, old.serial];
+    drop(stream);
+    while !tcp_state::is_closed(&closed.stream.tcp) {}
+    [old, new, closed].into_iter().for_each(|newcomer| newcomers.park(newcomer));
+    assert!(newcomers.admit(3).is_none());
+    drop((newcomer, permit));
+    let admitted = std::iter::from_fn(|| newcomers.admit(SECOND_US)).map(|(newcomer, _)| newcomer.serial);
+    assert!(admitted.eq(serials));
+}
+
+#[test]
+fn requests_that_wait_for_a_failed_shard_do_not_keep_new_connections_out() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let (newcomers, (mut frontend, _streams, _)) = (&node.frontends.newcomers, crowded(&node, &poll));
+    let (_stream, newcomer) = dial(&frontend, 1);
+    newcomers.on_overloaded(SECOND_US);
+    newcomers.park(newcomer);
+    assert!(newcomers.admit(SECOND_US).is_none());
+    frontend.flush(2 * SECOND_US);
+    assert!(newcomers.admit(2 * SECOND_US).is_some());
 }

@@ -1,0 +1,54 @@
+//! What happens to a request between its session and the replica.
+
+use skein_protocol::{Prepared, Refusal, Ticket};
+
+use super::Clients;
+use crate::frontend::connection::QUIET_BYTES;
+use crate::frontend::frontends;
+
+/// A first request that has waited this long is waiting for a failed shard, and no longer keeps new connections out.
+const PERMIT_US: u64 = 1_000_000;
+
+impl Clients {
+    /// Marks a request as sparse if it is a quiet client's only one, and as impatient if clients have been timing out.
+    pub fn classify(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) {
+        if now_us < self.impatient_until_us {
+            request.mark_impatient();
+        }
+        let id = self.tickets[frontends::split_ticket(ticket).1].client;
+        let Some(client) = self.find(id).filter(|client| client.session.requests() == 1) else { return };
+        // A script's work is partly measured by the clock, so even one line of Lua can make its connection busy for a turn.
+        // That is no flood: the work is done, and the replica gets only the steps.
+        let is_small_script =
+            request.is_script() && request.size_bytes() < QUIET_BYTES && !client.has_backlog();
+        if !client.is_busy || is_small_script {
+            request.mark_sparse(!client.session.has_queued_commands());
+        }
+    }
+
+    /// Returns whether the request may go to the replica. Otherwise it has been refused.
+    pub fn take_up(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) -> bool {
+        let pending = &mut self.tickets[frontends::split_ticket(ticket).1];
+        let (key, serial) = pending.client;
+        let mut client = self.clients.get_mut(key).filter(|client| client.socket.serial == serial);
+        if request.writes_without_token() {
+            let Some(client) = client.as_mut().filter(|client| !client.tokenless.is_abandoned()) else {
+                self.reply(ticket, Err(Refusal::Late), now_us);
+                return false;
+            };
+            client.tokenless.on_started();
+            pending.is_tokenless_write = true;
+        }
+        if client.is_some_and(|client| std::mem::take(&mut client.is_new)) {
+            pending.permit = Some(self.frontends.newcomers.permit());
+        }
+        request.set_taken_up(pending.arrived_us);
+        pending._transaction = Some(request.clone());
+        true
+    }
+
+    pub(super) fn release_stuck_permits(&mut self, now_us: u64) {
+        let stuck = self.tickets.iter_mut().filter(|(_, pending)| now_us > pending.arrived_us + PERMIT_US);
+        stuck.for_each(|(_, pending)| pending.permit = None);
+    }
+}

@@ -1,0 +1,88 @@
+//! Admission control for new connections.
+//!
+//! Clients that time out, reconnect and resend can keep an overloaded node working only for connections that have closed.
+//! So after a refusal for overload, new connections are **parked**, unread, while enough others await their first answer.
+//! The newest go first, because their clients still wait, and those that are closed meanwhile cost nothing.
+//!
+//! Nobody is parked without an overload, or the clients of a failed shard would keep out everybody else's.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use skein_trust::Channel;
+
+use crate::net::tcp_state;
+
+/// During an overload, this many new connections may await their frontend or their first answer.
+const MAX_AWAITED: usize = 64;
+
+const OVERLOAD_MEMORY_US: u64 = 2_000_000;
+
+/// A connection that is closed after it has been parked for this long has timed out, and is dropped unread.
+const STALE_US: u64 = 500_000;
+
+/// Counts as one of [`MAX_AWAITED`] for as long as it is held.
+pub(crate) type Permit = Arc<()>;
+
+/// A connection that no frontend has yet.
+pub(crate) struct Newcomer {
+    pub stream: Channel,
+    /// Unique on this node.
+    pub serial: u64,
+    pub arrived_us: u64,
+    /// Counts it among the node's connections.
+    pub counted: Arc<()>,
+}
+
+#[derive(Default)]
+pub(super) struct Newcomers {
+    parked: Mutex<Parked>,
+    permits: Permit,
+    overloaded_until_us: AtomicU64,
+}
+
+#[derive(Default)]
+struct Parked {
+    /// The newest last.
+    waiting: Vec<Newcomer>,
+    sweep_us: u64,
+}
+
+impl Newcomer {
+    fn has_timed_out(&self, now_us: u64) -> bool {
+        now_us > self.arrived_us + STALE_US && tcp_state::is_closed(&self.stream.tcp)
+    }
+}
+
+impl Newcomers {
+    pub fn on_overloaded(&self, now_us: u64) {
+        self.overloaded_until_us.store(now_us + OVERLOAD_MEMORY_US, Relaxed);
+    }
+
+    pub fn permit(&self) -> Permit {
+        self.permits.clone()
+    }
+
+    pub fn park(&self, newcomer: Newcomer) {
+        self.parked.lock().waiting.push(newcomer);
+    }
+
+    pub fn clear(&self) {
+        self.parked.lock().waiting.clear();
+    }
+
+    /// The next parked connection, if there is room for it.
+    pub fn admit(&self, now_us: u64) -> Option<(Newcomer, Permit)> {
+        let Parked { waiting, sweep_us } = &mut *self.parked.lock();
+        if now_us >= *sweep_us {
+            *sweep_us = now_us + STALE_US;
+            waiting.retain(|newcomer| !newcomer.has_timed_out(now_us));
+        }
+        if now_us < self.overloaded_until_us.load(Relaxed) && Arc::strong_count(&self.permits) > MAX_AWAITED {
+            return None;
+        }
+        let newest = std::iter::from_fn(|| waiting.pop()).find(|newcomer| !newcomer.has_timed_out(now_us))?;
+        Some((newest, self.permit()))
+    }
+}

@@ -1,0 +1,73 @@
+//! A connection's writes without a token. Such a write is applied as often as it is sent, and whenever it is.
+//!
+//! - Libraries resend what a lost connection has left unanswered, and some of them the whole pipeline. So the node does not
+//!   hang up by choice while that could repeat a write.
+//! - A client that gives up closes its connection, and goes on elsewhere. What it has left behind must not run later, and
+//!   overwrite what it has written since. Nothing tells such a connection from one that is half closed, but its silence.
+
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use crate::net::tcp_state;
+
+/// A closed connection that has been silent both ways for this long is **abandoned**.
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// The kernel is asked about a connection at most this often.
+const CHECK_US: u64 = 250_000;
+
+/// A connection that is not idle for this long after a write is taken to be shared, and no longer in that write's pipeline.
+const PIPELINE_US: u64 = 10_000_000;
+
+#[derive(Default)]
+pub(super) struct TokenlessWrites {
+    in_flight: usize,
+    /// When the last one that was not refused ended, unless the connection has been idle since.
+    answered_us: Option<u64>,
+    is_abandoned: bool,
+    check_us: u64,
+}
+
+impl TokenlessWrites {
+    pub fn on_started(&mut self) {
+        self.in_flight += 1;
+    }
+
+    pub fn on_ended(&mut self, is_refused: bool, now_us: u64) {
+        self.in_flight -= 1;
+        if !is_refused {
+            self.answered_us = Some(now_us);
+        }
+    }
+
+    pub fn on_idle(&mut self) {
+        self.answered_us = None;
+    }
+
+    /// Whether hanging up could make the client send a write again that has been applied, or may still be.
+    pub fn could_be_repeated(&self) -> bool {
+        self.in_flight > 0 || self.answered_us.is_some()
+    }
+
+    /// Returns whether the node may stop reading, and close the connection once it has answered what it has read. If so, it
+    /// starts no more of these writes, because the rest of their pipeline may stay unread.
+    pub fn try_to_end(&mut self, now_us: u64) -> bool {
+        let may_end =
+            self.in_flight == 0 && self.answered_us.is_none_or(|at_us| now_us >= at_us + PIPELINE_US);
+        self.is_abandoned |= may_end;
+        may_end
+    }
+
+    /// Must be called before the connection is read or written, because a reply ends its silence.
+    pub fn watch(&mut self, socket: &impl AsFd, now_us: u64) {
+        if now_us >= self.check_us {
+            self.check_us = now_us + CHECK_US;
+            self.is_abandoned |= tcp_state::silence(socket) >= Some(SILENCE) && tcp_state::is_closed(socket);
+        }
+    }
+
+    /// Whether no more may be started.
+    pub fn is_abandoned(&self) -> bool {
+        self.is_abandoned
+    }
+}
