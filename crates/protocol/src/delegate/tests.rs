@@ -3,7 +3,7 @@
 use skein_data::{Key, Op, SlotMap, Step, Transaction};
 
 use super::*;
-use crate::{Contention, NodeId, Now, Outcome, Settings};
+use crate::{Contention, NodeId, Now, Outcome, Settings, TimeReading};
 
 const MS: u64 = 1_000;
 const COMMITTED: Answer = Answer::Committed(Vec::new());
@@ -32,7 +32,7 @@ fn hot_pair() -> Prepared {
 }
 
 impl Rig {
-    /// A second after its start, with every shard's leader known.
+    /// A second after its start, with every shard's leader and time known.
     fn new() -> Self {
         let settings = Settings::new(SlotMap::even(SHARDS), 3);
         let mut cx = Context::new(NodeId { shard: 0, replica: 1 }, settings, Now::default());
@@ -40,6 +40,8 @@ impl Rig {
         let (mut delegate, mut directory) = (Delegate::default(), Directory::new(SHARDS));
         delegate.set_incarnation(Some(1), &cx);
         (0..SHARDS).for_each(|shard| directory.saw_leading(NodeId { shard, replica: 0 }, &cx));
+        let time = TimeReading { ballot: Default::default(), time_us: 0 };
+        (0..SHARDS).for_each(|shard| directory.set_time(shard, time, &cx));
         Self { delegate, directory, cx, next_ticket: 0 }
     }
 

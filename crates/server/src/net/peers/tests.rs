@@ -48,7 +48,8 @@ fn reply(sequence: u64, bytes: usize) -> Message {
 fn part(sequence: u64, bytes: usize) -> Message {
     let step = Step { position: 0, key: Key::data("k"), op: Op::Set("v".repeat(bytes).into()) };
     let part = Arc::new(Part { steps: [step].into_iter().collect(), ..Part::default() }.into());
-    Request::Part { id: id(sequence), destinations: Default::default(), part, origin: None }.into()
+    Request::Part { id: id(sequence), destinations: Default::default(), part, origin: None, limit: None }
+        .into()
 }
 
 fn vote(sequence: u64, counter: u64, bytes: usize) -> Message {
