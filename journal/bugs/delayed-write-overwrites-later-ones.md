@@ -25,6 +25,8 @@ What stays:
 `testing/sim/tests/sim/late_writes.rs`: `a_write_that_a_link_has_held_back_is_refused`, `a_time_that_stood_still_does_not_make_a_late_write_look_new`. Where the limit must not fire: `a_write_that_has_committed_is_not_refused_however_late_its_node_asks`,
 `a_large_write_has_time_to_cross_a_slow_link`, `a_wrong_wall_clock_refuses_nothing`.
 
+Two tests in `slow_links.rs` hold a small write back for 3 s, and expect it to commit. Their writes now have a token.
+
 ## Cost
 
 About 25 bytes in each such part, and one in the others. At a leader that has restarted since a node last wrote to it, that node's first such write may take a second attempt, which the client sees only as a few more message delays. The wire format changes.

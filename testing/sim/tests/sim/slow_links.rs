@@ -2,6 +2,7 @@
 //!
 //! The simulator's links have no speed. So a test holds back what would be queued, and says that something is arriving.
 
+use skein_data::{Key, Token, TokenUse};
 use skein_protocol::{Settings, Ticket, TxnId};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -13,6 +14,12 @@ const TRANSFER_US: u64 = 3_000 * MS;
 
 fn count(cluster: &TestCluster, text: &str) -> usize {
     cluster.lines.iter().filter(|line| line.text.starts_with(text)).count()
+}
+
+/// A token on shard 1 of three. Without one, a small write that is this late is refused.
+fn token() -> Option<Token> {
+    let purpose = TokenUse::Once { fingerprint: Default::default() };
+    Some(Token { key: Key::token("{c}"), sent_ms: None, purpose })
 }
 
 /// All that the leader s0a sends to `follower` waits behind a large block.
@@ -56,7 +63,7 @@ fn a_node_that_exchanges_a_large_message_with_a_leader_does_not_depose_it() -> T
         let mut cluster = TestCluster::new(settings(3))?;
         cluster.world.hold(from, to, TRANSFER_US);
         cluster.world.hint_arriving(from, to, None, TRANSFER_US);
-        let ticket = cluster.ask("s2b", "set x1 a")?;
+        let ticket = cluster.ask_under(token(), "s2b", "set x1 a")?;
         cluster.run(TRANSFER_US + 500 * MS)?;
         ensure(count(&cluster, "(Campaigned)") == 0, (from, to))?;
         cluster.committed_after_us(ticket)?;
@@ -87,7 +94,7 @@ fn a_leader_that_dies_in_the_middle_of_a_block_is_replaced() -> TestResult {
 
 /// Submits a write at s2b, with a large part for shard 1.
 fn write(cluster: &mut TestCluster) -> TestResult<Ticket> {
-    cluster.ask("s2b", &format!("set x0 a, set x1 {}", "v".repeat(10_000)))
+    cluster.ask_under(token(), "s2b", &format!("set x0 a, set x1 {}", "v".repeat(10_000)))
 }
 
 #[test]
