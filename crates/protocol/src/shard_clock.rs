@@ -58,11 +58,12 @@ impl ShardClock {
 
     pub fn hear(&mut self, reading: Option<TimeReading>, now_us: u64) {
         let own = self.read(now_us);
-        let Some(reading) = reading.filter(|_| !self.leads && reading > own) else { return };
-        if own.is_some_and(|own| reading.time_us + FAILOVER_LAG_US < own.time_us) {
-            self.steady_since = None;
+        if !self.leads && reading > own {
+            if reading.zip(own).is_some_and(|(new, own)| new.time_us + FAILOVER_LAG_US < own.time_us) {
+                self.steady_since = None;
+            }
+            self.base = reading.map(|reading| (reading, now_us));
         }
-        self.base = Some((reading, now_us));
     }
 
     /// Takes note of the leader that this replica follows. Any other reading may be from the log, and long out of date.
