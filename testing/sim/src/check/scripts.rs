@@ -6,7 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::script::{Cause, Eval, ScriptFailure};
+use skein_commands::limits::MAX_SCRIPT_MEMORY_BYTES;
+use skein_data::script::{Cause, Eval, Recorder, ScriptFailure};
 use skein_data::{AddIf, End, ListOp, RangeQuery, Score, SortedSetOp, Span};
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
@@ -123,13 +124,22 @@ impl<'a> Model<'a> {
                 |name: &Blob, op| self.step_or_reject(&Key::data(name.clone()), &op).unwrap_or(Output::Nil);
             return procedures::evaluate(source, args, run);
         }
-        let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: 0 };
-        let (mut budget, mut reply) =
-            (Budget { steps: 10_000_000, memory_bytes: 8 << 20, is_hurried: false }, Vec::new());
+        let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: eval.seed };
+        let (mut budget, mut reply) = (
+            Budget { steps: 10_000_000, memory_bytes: MAX_SCRIPT_MEMORY_BYTES, is_hurried: false },
+            Vec::new(),
+        );
         match skein_lua::run(&invocation, self, &mut budget, &mut reply) {
             Ok(()) => Ok(Output::String(reply.into())),
             Err(Failure::Error(text)) => Err(text.into()),
-            Err(limit) => panic!("no simulated script reaches a limit, but one has: {limit:?}"),
+            Err(Failure::OutOfMemory) => Err(Blob::from(format!(
+                "ERR script used too much memory: the limit is {MAX_SCRIPT_MEMORY_BYTES} bytes; nothing was applied"
+            ))),
+            Err(Failure::Stopped) => Err(Blob::from(format!(
+                "ERR script is too expensive: the limit is {} bytes of keys and values read and written; split it",
+                Recorder::MAX_COST_BYTES
+            ))),
+            Err(Failure::OutOfSteps) => panic!("no simulated script runs that long"),
         }
     }
 
@@ -157,6 +167,10 @@ impl<'a> Model<'a> {
 impl Host for Model<'_> {
     fn call(&mut self, words: &[&[u8]], _: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
         self.call = Some(self.call.map_or(0, |call| call + 1));
+        // The only call with so many words is the one that is meant to be too expensive.
+        if words.len() > 1_000 {
+            return Err(Stop);
+        }
         let words: Vec<_> =
             words.iter().map(|word| str::from_utf8(word).expect("scripts use text")).collect();
         if let ["MSETNX", first, one, second, other] = words[..] {

@@ -87,6 +87,15 @@ const WRITERS: &[Source] = &[
          if ARGV[2] % 2 == 0 then return {key, redis.call('SET', key, ARGV[1])} end
          return {key, redis.call('APPEND', key, ARGV[1])}",
     ),
+    // Its draw chooses the key, and must be the same in every run.
+    (Takes::All, "local key = KEYS[math.random(#KEYS)] return {key, redis.call('APPEND', key, ARGV[1])}"),
+    // Some runs pass the limit on memory, which undoes what they wrote.
+    (
+        Takes::Any,
+        "redis.call('APPEND', KEYS[#KEYS], ARGV[1])
+         local length = #(redis.call('GET', KEYS[1]) or '')
+         return length % 3 == 0 and pcall(string.rep, 'x', 2 ^ 25 + 1) or length",
+    ),
     // Some runs only read.
     (
         Takes::Any,
@@ -134,6 +143,14 @@ const WRITERS: &[Source] = &[
 
 /// Each of these takes as long as many others, or wipes out what they did.
 const RARE_WRITERS: &[Source] = &[
+    // One call passes the limit on cost. It may be the first, or be made only on a guess.
+    (
+        Takes::Any,
+        "if ARGV[2] % 2 == 0 and redis.call('GET', KEYS[1]) then return redis.call('APPEND', KEYS[#KEYS], ARGV[1]) end
+         local words, tail = {}, ('.'):rep(1000)
+         for i = 1, 3900 do words[2 * i - 1], words[2 * i] = i, i .. tail end
+         return redis.call('ZADD', KEYS[1] .. '!', unpack(words))",
+    ),
     // Some runs are too long for an event loop.
     (
         Takes::Any,
@@ -198,7 +215,7 @@ pub fn eval(source: &str, keys: &[Key], args: &[String], has_written: bool) -> O
         source: Some(source.into()),
         words: names.chain(args.iter().map(|word| Blob::from(&word[..]))).collect(),
         keys: keys.len(),
-        seed: 0,
+        seed: args.concat().bytes().fold(0, |seed, byte| seed.rotate_left(7) ^ u64::from(byte)),
         rights: Rights::Admin,
         is_read_only: false,
         is_procedure: false,
