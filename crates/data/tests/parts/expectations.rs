@@ -94,12 +94,12 @@ fn outputs_that_are_too_large_count_toward_the_cost_even_if_a_script_catches_the
 #[test]
 fn after_a_failure_the_outputs_of_writes_count_toward_the_cost() {
     let mut database = Database::default();
-    for _ in 0..90 {
-        let elements = vec![Blob::from(vec![b'x'; 100]); 1_000];
+    for _ in 0..9 {
+        let elements = vec![Blob::from(vec![b'x'; 1_000_000])];
         database.run(transaction([("a", ListOp::Push { end: End::Last, elements, creates: true }.into())]));
     }
     let seen = [("b", Op::Exists), ("b", Op::Expect(Expected::Output(Output::Integer(0))))];
-    let pops = vec![("a", Op::from(ListOp::Pop(End::First, 90_000))); 100];
+    let pops = vec![("a", Op::from(ListOp::Pop(End::First, 9))); 100];
     let view = Counting(&database.records, Cell::new(0));
     let verdict = certify(&transaction(seen.into_iter().chain(pops)).into(), database.window, &view);
     assert_eq!(verdict, Verdict::No(Rejection::Failed { position: 2, error: StepError::OutputTooLarge }));
