@@ -20,6 +20,7 @@ the error does not rest on the guess.
 
 `crates/commands/tests/session/guesses.rs`: `a_first_call_that_is_too_expensive_is_an_error` and
 `a_call_that_is_too_expensive_only_on_a_guess_is_no_error`.
+The simulator's seeds now send such a call, and fail without the fix.
 
 ## Cost
 

@@ -17,6 +17,7 @@ All runs of a request have [one seed](script-random-numbers-repeat.md).
 ## Test
 
 `crates/commands/tests/session/scripts.rs`: `every_run_of_a_script_draws_the_same_numbers`.
+The simulator's seeds now draw with `math.random`, and fail without the fix.
 
 ## Cost
 
