@@ -12,14 +12,18 @@ enum_with_all! {
         Wipe,
         /// The node crashes, and comes back with an earlier copy of its disk.
         OldDisk,
+        /// The node starts before its volume is mounted, and may fill the empty folder. Later it is restarted on the volume.
+        LateVolume,
         /// The node is replaced by a server with an empty disk. The old server keeps running, and still gets some of the
         /// traffic.
         Replace,
+        /// The node dies, and is replaced. Its old server boots again later, and for a while gets all the traffic.
+        ReplaceAndReturn,
         /// The node is replaced by two new servers at once, and both run.
         ReplaceTwice,
         /// A learner copies from the node, and is then promoted, caught up or not. Either may restart meanwhile.
         ReplaceByLearner,
-        /// The node is started on a second machine, from an empty disk or an earlier copy. The first keeps running, and
+        /// The node is started on a second machine, from an empty disk, a clone or an earlier copy. The first keeps running, and
         /// still gets some of the traffic.
         Duplicate,
         /// The node is asked to stop, and does a little later.
@@ -32,6 +36,8 @@ enum_with_all! {
         BackUp,
         /// Most or all of a shard's disks are emptied. The shard must wait until an operator brings enough of them back.
         WipeMajority,
+        /// As many disks are rolled back as the setting allows, and some or all of the others are emptied until they are brought back.
+        WipeBesideOldDisks,
         /// A node restarts while a peer is down, and an operator vouches for the shard. The peer comes back later.
         UnsafeRecover,
         /// The shard loses power. One node stays down for long, and as many disks are rolled back as the setting allows.

@@ -1,6 +1,7 @@
 //! The manual's table of when a majority serves. Each test is a row, and reads from the manual what must happen.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
@@ -62,9 +63,15 @@ impl Cell {
         assert!(answer.is_error("REFUSED"), "{answer:?}");
     }
 
-    /// Restarts these nodes. Their disks may be copies too, so beside a lost disk the shard may need a confirmation after all.
+    /// Restarts these nodes, on their volumes if those were not mounted. Their disks may be copies too, so beside a lost disk the shard may need a confirmation after all.
     fn bring_back(&self, ids: &[String]) {
-        self.fault(Fault::Restart, ids);
+        for id in ids {
+            if self.cluster.aside(id).exists() {
+                self.cluster.mount(id)
+            } else {
+                self.cluster.fault(Fault::Restart, id)
+            }
+        }
         let lost = |status: &ClusterStatus| {
             let asker = status.shards[0].awaiting_confirmation()?.status.as_ref()?;
             let is_lost = |node: &&NodeReport| node.has_lost_disk() && !ids.contains(&node.id);
@@ -88,6 +95,11 @@ impl Cell {
 
 /// Runs all cells of the row that begins with `case`. `cause` returns the nodes that are then down or out of reach.
 fn check_row(case: &str, cause: impl Fn(&Cell) -> Vec<String> + Sync) {
+    check_row_of(|_| SKEIN.into(), case, cause);
+}
+
+/// The same with the nodes' program, which `program` may make in the scratch folder.
+fn check_row_of(program: fn(&Path) -> PathBuf, case: &str, cause: impl Fn(&Cell) -> Vec<String> + Sync) {
     let row =
         MANUAL.lines().find(|line| line.starts_with(&format!("| {case}"))).expect("the manual has the row");
     let outcomes: Vec<_> = row.split('|').map(str::trim).skip(2).take(COLUMNS.len()).collect();
@@ -98,12 +110,13 @@ fn check_row(case: &str, cause: impl Fn(&Cell) -> Vec<String> + Sync) {
         {
             let thread = std::thread::Builder::new().name(format!("{case} at {column:?}"));
             let cause = &cause;
-            thread.spawn_scoped(scope, move || check_cell(column, outcome, cause)).unwrap();
+            thread.spawn_scoped(scope, move || check_cell(program, column, outcome, cause)).unwrap();
         }
     });
 }
 
 fn check_cell(
+    program: fn(&Path) -> PathBuf,
     (replicas, rollback_tolerance): (u8, Option<u8>),
     outcome: &str,
     cause: impl Fn(&Cell) -> Vec<String>,
@@ -115,7 +128,8 @@ fn check_cell(
         // A node that has a config of its own in the scratch folder uses that.
         let own = format!("own={scratch:?}/\"$5\".toml");
         let choose = "if [ -e \"$own\" ]; then shift 3; set -- node --config \"$own\" \"$@\"; fi";
-        local.with_program(script(&format!("{own}\n{choose}\nexec {SKEIN:?} \"$@\""), scratch))
+        let program = program(scratch);
+        local.with_program(script(&format!("{own}\n{choose}\nexec {program:?} \"$@\""), scratch))
     });
     let load = is_loaded.then(|| cluster.load());
     let ids = cluster.ids()[..replicas.into()].iter().map(|&id| id.to_owned()).collect();
@@ -132,6 +146,16 @@ fn check_cell(
             cell.assert_waits_for(&absent, "unsafe-recover");
             fails_saying(&mut cell.run("confirm-not-restored --all"), "could not be confirmed");
             cell.bring_back(&absent);
+        }
+        "stop, confirm" => {
+            cell.assert_waits_for(&absent, "confirm-not-restored 0");
+            fails_saying(
+                &mut cell.run("confirm-not-restored 0"),
+                &format!("without {}, stop it", cell.middle()),
+            );
+            cell.cluster.fault(Fault::Kill, cell.middle());
+            succeeds(&mut cell.run("confirm-not-restored 0"));
+            cell.cluster.fault(Fault::Restart, cell.middle());
         }
         other => panic!("`{other}` is no outcome"),
     }
@@ -196,6 +220,40 @@ fn one_disk_is_empty_after_a_power_cut() {
 }
 
 #[test]
+fn one_disk_is_empty_and_one_is_old_after_a_power_cut() {
+    check_row("After a power cut one disk is empty, and", |cell| {
+        let (cluster, empty) = (&cell.cluster, &cell.ids[0]);
+        let copy = cluster.back_up(cell.middle());
+        cluster.write_to_every_replica(0);
+        cell.write();
+        cell.fault(Fault::Kill, &cell.ids);
+        fs::rename(cluster.local.data_dir(empty), cluster.aside(empty)).unwrap();
+        disk::copy(&copy, &cluster.local.data_dir(cell.middle())).unwrap();
+        cell.fault(Fault::Restart, &cell.ids);
+        vec![empty.clone()]
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_restarts_while_a_peers_disk_hangs() {
+    let program = |scratch: &Path| {
+        let program = scratch.join("hanging");
+        fs::rename(crate::harness::preloading("hung_disk.c", "HUNG_DISKS", scratch, scratch), &program)
+            .unwrap();
+        program
+    };
+    check_row_of(program, "A node restarts while", |cell| {
+        cell.write();
+        // It lasts as long as that process.
+        std::mem::forget(crate::stalls::Hang::new(&cell.cluster, &cell.ids[0], ""));
+        cell.cluster.wait_until_stalled(&cell.ids[0], "its log has stalled");
+        cell.cluster.fault(Fault::Restart, cell.last());
+        cell.ids[..1].to_vec()
+    });
+}
+
+#[test]
 fn a_node_starts_empty_long_after_a_peer_has_died() {
     check_row("A node starts empty", |cell| {
         cell.write();
@@ -239,7 +297,7 @@ fn two_nodes_restart_with_the_link_between_them_broken() {
 }
 
 /// A minority dies, and one of the rest restarts with a disk that `spoil` has changed.
-fn lose_a_disk(cell: &Cell, spoil: impl Fn(&std::path::Path)) -> Vec<String> {
+fn lose_a_disk(cell: &Cell, spoil: impl Fn(&Path)) -> Vec<String> {
     cell.write();
     cell.fault(Fault::Kill, cell.minority());
     cell.cluster.fault(Fault::Kill, cell.middle());

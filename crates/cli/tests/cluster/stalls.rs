@@ -21,11 +21,11 @@ fn start() -> Cluster {
 }
 
 /// Until this is dropped, a node's writes and syncs wait.
-struct Hang(PathBuf);
+pub struct Hang(PathBuf);
 
 impl Hang {
     /// Those of one thread, or of all if its name is empty.
-    fn new(cluster: &Cluster, id: &str, thread: &str) -> Self {
+    pub fn new(cluster: &Cluster, id: &str, thread: &str) -> Self {
         Self::named(cluster, id, "", thread)
     }
 

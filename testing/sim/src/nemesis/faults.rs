@@ -26,6 +26,9 @@ impl Nemesis {
             Fault::OldDisk => {
                 self.swap_disk(node, self.backups.get(&node).cloned().unwrap_or_default(), world)
             }
+            Fault::LateVolume => self.unmount(node, for_us, world),
+            Fault::ReplaceAndReturn => self.replace_for_a_while(node, for_us, world),
+            Fault::WipeBesideOldDisks => self.wipe_beside_old_disks(node, for_us, world),
             Fault::Replace => self.replace(node, leader, for_us, world),
             Fault::ReplaceTwice => {
                 self.replace(node, node, for_us, world);
@@ -171,7 +174,7 @@ impl Nemesis {
         self.over_us = self.over_us.max(world.now_us() + for_us);
     }
 
-    fn peer(&mut self, node: NodeId, world: &World) -> NodeId {
+    pub(super) fn peer(&mut self, node: NodeId, world: &World) -> NodeId {
         let replicas = world.settings.replicas;
         let step = 1 + self.rng.up_to(replicas.saturating_sub(2).into()) as u8;
         NodeId { replica: (node.replica + step) % replicas, ..node }
@@ -267,11 +270,11 @@ impl Nemesis {
         let has_recovered = world.machine(node).process.as_ref().is_some_and(|process| process.recovered);
         if has_recovered && self.can_spare_disk(node, world) {
             let percents = self.plan_overlap(node, for_us, world);
+            let copy =
+                if self.rng.percent(50) { Some(world.disk(node)) } else { self.backups.get(&node).cloned() };
             world.duplicate(node, percents);
-            if let Some(copy) =
-                self.backups.get(&node).filter(|_| self.rng.percent(50) && world.can_roll_back(node))
-            {
-                world.swap_disk(node, copy.clone());
+            if let Some(copy) = copy.filter(|_| self.rng.percent(70) && world.can_roll_back(node)) {
+                world.swap_disk(node, copy);
             }
         }
     }
@@ -290,7 +293,7 @@ impl Nemesis {
     }
 
     /// Reserves a shard whose disks are all intact for an operator's action. No random fault spoils its disks after that.
-    fn involve_operator(&mut self, shard: ShardId, world: &World) -> bool {
+    pub(super) fn involve_operator(&mut self, shard: ShardId, world: &World) -> bool {
         let sound = world.replicas_of(shard).all(|node| !world.machine(node).has_bad_disk());
         let may = sound && world.settings.replicas > 1 && !self.is_operator_working(shard);
         self.operated_shards.extend(may.then_some(shard));

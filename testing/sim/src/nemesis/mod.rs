@@ -10,6 +10,7 @@ mod config;
 mod disks;
 mod faults;
 mod operator;
+mod returns;
 mod scripts;
 mod sequences;
 mod workload;
@@ -91,6 +92,9 @@ enum Action {
     StopPredecessor(ShardId),
     PromoteLearner(NodeId, u64),
     RestartSpare(ShardId),
+    /// Boots the server that was last replaced in a shard, and sends it all the replica's traffic for this long.
+    ReturnPredecessor(ShardId, u64),
+    Mount(NodeId),
     BackUp,
     RestoreDisk(NodeId, Box<Disk>),
     SetDiskAside(NodeId),
@@ -296,6 +300,8 @@ impl Nemesis {
             Action::StopPredecessor(shard) => world.stop_predecessor(shard),
             Action::PromoteLearner(node, for_us) => self.promote_learner(node, for_us, world),
             Action::RestartSpare(shard) => world.restart_spare(shard),
+            Action::ReturnPredecessor(shard, for_us) => self.return_predecessor(shard, for_us, world),
+            Action::Mount(node) => self.mount(node, world),
             Action::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
             Action::Confirm(shard) => self.confirm(shard, world),
             Action::SetDiskAside(node) => self.set_disk_aside(node, world),

@@ -206,6 +206,18 @@ const KNOWN_SEQUENCES: &[fn() -> FaultSequence] = &[
             .ask(Mark::RecoveredOnConfirmation, Write);
         sequence.inject(Milestone::Delivered, Wipe).inject(Milestone::Recovered, ShardPowerCut)
     },
+    // A replica fills an empty folder, acks a write that one peer misses, and gets its volume back.
+    || {
+        let sequence = FaultSequence::new(&[]).inject(Milestone::Proposed, LateVolume);
+        sequence.inject(Milestone::Recovered, CutFollower).ask(Mark::Elected, Write)
+    },
+    // Old disks meet empty ones, just after a write that one replica has missed.
+    || {
+        let sequence =
+            FaultSequence::new(&[]).configured(tolerating_old_disks).inject(Milestone::Proposed, BackUp);
+        let sequence = sequence.inject(Milestone::Proposed, CutFollower).ask(Milestone::Delivered, Write);
+        sequence.inject(Milestone::Delivered, WipeBesideOldDisks)
+    },
     // Five replicas lose power with one out of reach, and as many disks are old as the setting allows.
     || {
         let sequence = FaultSequence::new(&[])

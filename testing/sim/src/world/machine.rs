@@ -33,6 +33,8 @@ pub(crate) struct Machine {
     pub suspect: bool,
     /// That is because it is an old copy, so an operator must not confirm it.
     pub(super) is_copy: bool,
+    /// Its real disk, while it runs on an empty folder in its place.
+    pub(super) unmounted: Option<Disk>,
     /// Another machine has run as the same replica, so the peers may have seen that replica save more than this disk has.
     pub(super) has_duplicate: bool,
     pub wall_offset_us: i64,
@@ -263,7 +265,7 @@ impl World {
         self.crash(node, 0);
         self.trace(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
         let machine = self.machine_mut(node);
-        (machine.suspect, machine.is_copy) = (true, disk.log.hard.complete);
+        (machine.suspect, machine.is_copy, machine.unmounted) = (true, disk.log.hard.complete, None);
         // Cloning drops the device's faults.
         std::mem::replace(&mut machine.disk, disk).clone()
     }
@@ -272,6 +274,19 @@ impl World {
     pub fn return_disk(&mut self, node: NodeId, disk: Disk) {
         self.swap_disk(node, disk);
         self.machine_mut(node).is_copy = false;
+    }
+
+    /// Cuts the node's power, and gives it an empty folder in place of its volume.
+    pub(crate) fn unmount(&mut self, node: NodeId) {
+        let volume = self.swap_disk(node, Disk::default());
+        self.machine_mut(node).unmounted = Some(volume);
+    }
+
+    /// Gives it the volume back, unless it has had yet another disk since.
+    pub(crate) fn mount(&mut self, node: NodeId) {
+        if let Some(volume) = self.machine_mut(node).unmounted.take() {
+            self.return_disk(node, volume);
+        }
     }
 
     /// Freezes the node's process. What comes for it meanwhile waits.

@@ -61,6 +61,11 @@ impl World {
         }
     }
 
+    /// Cuts the power of the shard's former server, which may be [restarted](Self::restart_spare).
+    pub(crate) fn crash_spare(&mut self, shard: ShardId) {
+        self.crash(spare(shard), 0);
+    }
+
     pub(crate) fn stop_predecessor(&mut self, shard: ShardId) {
         self.crash(spare(shard), 0);
         let machine = self.machine_mut(spare(shard));
