@@ -46,7 +46,8 @@ fn a_former_process_cannot_complete_a_recovery() -> TestResult {
     shard.restart("s0c", true)?;
     shard.0.run_until("s0c", "from s0a: promised")?;
     shard.connect(&["ac", "bc"])?;
-    shard.run(1_000)?;
+    // Otherwise it would wait for b's sake alone.
+    shard.confirm()?;
     ensure(shard.is_recovering("s0c")?, "a recovery without the write")?;
     shard.0.world.reroute(0, [0, 0]);
     shard.0.world.start(node("s0a")?);
