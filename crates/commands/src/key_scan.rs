@@ -22,14 +22,15 @@ pub(crate) struct KeyScan {
     found_bytes: usize,
 }
 
-#[derive(Clone, Copy)]
 enum Goal {
     /// One page, and the cursor for the next.
     Page,
     All,
-    /// Any key. The walk begins at a random cursor. If it finds none, it is followed by one over the cursors before that.
+    /// Any key. The walk begins at a random cursor. If it finds none, it is followed by one over the cursors before that. A key
+    /// that moves can escape both, so only a snapshot shows that there is none.
     Random {
-        skipped: Option<(u64, u64)>,
+        /// The walks that are left, the next one last.
+        fallbacks: Vec<Walk>,
     },
 }
 
@@ -44,8 +45,9 @@ impl KeyScan {
 
     pub fn random(walk: Walk) -> Self {
         let cursor = fastrand::u64(walk.cursor..walk.end);
-        let goal = Goal::Random { skipped: Some((walk.cursor, cursor)) };
-        Self { goal, ..Self::page(Walk { cursor, ..walk }, Filter::default()) }
+        let short = Walk { names_wanted: Some(1), ..walk };
+        let goal = Goal::Random { fallbacks: vec![walk.at_one_instant(), Walk { end: cursor, ..short }] };
+        Self { goal, ..Self::page(Walk { cursor, ..short }, Filter::default()) }
     }
 
     pub fn walk(&self) -> &Walk {
@@ -64,13 +66,12 @@ impl KeyScan {
             self.found_bytes += KEY_OVERHEAD_BYTES + name.len();
             self.found.push(name.clone());
         }
-        self.walk.cursor = page.next;
+        (self.walk.cursor, self.walk.source) = (page.next, page.source);
         match &mut self.goal {
             Goal::Page => false,
             Goal::All => self.walk.cursor < self.walk.end && self.found_bytes <= MAX_OUTPUT_BYTES,
-            Goal::Random { skipped } => {
-                let skipped = skipped.take().filter(|_| self.found.is_empty());
-                skipped.map(|cursors| (self.walk.cursor, self.walk.end) = cursors).is_some()
+            Goal::Random { fallbacks } => {
+                fallbacks.pop_if(|_| self.found.is_empty()).map(|walk| self.walk = walk).is_some()
             }
         }
     }

@@ -125,7 +125,8 @@ impl<V: View> Executor<'_, V> {
                 self.written.insert(key, None);
                 return Ok(None);
             }
-            Op::Walk(_) => unreachable!("a walk is for the store, and is no step of a transaction"),
+            // The host takes the snapshot, and reads the legs.
+            Op::Walk(_) => return Ok(None),
         }))
     }
 }

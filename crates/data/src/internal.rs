@@ -1,6 +1,6 @@
 //! The transactions that a node makes for itself: expiring keys, and the batches of a [`Walk`].
 
-use crate::{Blob, Due, ExpiryOp, Key, Op, Part, Step, Transaction, Walk, WalkResult};
+use crate::{Blob, Due, ExpiryOp, Key, KeySource, Op, Part, Step, Transaction, Walk, WalkResult};
 
 impl Due {
     /// The transaction that expires these keys.
@@ -33,8 +33,13 @@ impl WalkResult {
 }
 
 impl Part {
-    /// The walk, if the part is a leg of one.
+    /// The walk, if the part belongs to one.
     pub fn walk(&self) -> Option<&Walk> {
         if let [Step { op: Op::Walk(walk), .. }] = &self.steps[..] { Some(walk) } else { None }
+    }
+
+    /// The walk, if the part takes the snapshot for one.
+    pub fn takes_snapshot(&self) -> Option<&Walk> {
+        self.walk().filter(|walk| walk.source == KeySource::NewSnapshot)
     }
 }

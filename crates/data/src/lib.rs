@@ -68,7 +68,7 @@ pub use layout::{Collection, Node, Page};
 pub use map::{MapStore, Records};
 pub use msetnx::MsetnxOp;
 pub use op::Op;
-pub use output::{Fields, Output, ValueType, WalkResult};
+pub use output::{Fields, KeySource, Output, ValueType, WalkResult};
 pub use record::{Answer, Record, TokenRecord, Value, parse_integer};
 pub use retry::RetryReason;
 pub use rights::Rights;

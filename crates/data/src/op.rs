@@ -49,7 +49,7 @@ pub enum Op {
     Collection(Box<CollectionOp>),
     /// Removes all keys. Its own key is [`Key::all`](crate::Key::all), and it goes to every shard. No output.
     Flush,
-    /// One batch of a walk over all keys. It is the only step of its request; see [`Walk::request`].
+    /// A leg of a walk over all keys, or the taking of its snapshot. It is the only step of its request; see [`Walk::request`].
     Walk(Box<Walk>),
     /// One step of a command that sets several keys if none of them exists.
     Msetnx(Box<MsetnxOp>),
@@ -102,7 +102,7 @@ impl Op {
 
     /// Whether it can put values in a verdict, and not just a number or the like.
     pub(crate) fn outputs_value(&self) -> bool {
-        matches!(self, Self::Get | Self::GetIfString | Self::Collection(_) | Self::Walk(_))
+        matches!(self, Self::Get | Self::GetIfString | Self::Collection(_))
             || matches!(self, Self::String(op) if op.outputs_value())
             || !self.uses_key()
     }
@@ -112,7 +112,7 @@ impl Op {
     pub fn moves_no_value(&self) -> bool {
         match self {
             Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) => true,
-            Self::Exists | Self::Type | Self::Length | Self::Version => true,
+            Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
             Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
             _ => false,
         }

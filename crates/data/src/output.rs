@@ -51,6 +51,18 @@ pub enum Output {
     Array(Vec<Output>),
 }
 
+/// What the legs of a walk read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum KeySource {
+    /// Each shard's store, as it is then.
+    #[default]
+    Store,
+    /// A snapshot that has yet to be taken. The request is then a transaction of all the walk's shards, which takes it.
+    NewSnapshot,
+    /// The snapshot that was taken by the delegate's transaction with this sequence number.
+    Snapshot(u64),
+}
+
 /// What some legs of a walk have found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WalkResult {
@@ -62,6 +74,8 @@ pub struct WalkResult {
     pub keys: Vec<(Blob, ValueType)>,
     /// The keys that were past their deadlines, which are not among the above.
     pub due: Vec<Blob>,
+    /// What the next leg must read.
+    pub source: KeySource,
 }
 
 /// About what an output takes besides its strings.

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::eval::Eval;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
 use crate::step::LONG_KEY_BYTES;
-use crate::{ExpiryOp, Guess, Key, Op, ShardId, SlotMap, Space, Step, Token};
+use crate::{ExpiryOp, Guess, Key, KeySource, Op, ShardId, SlotMap, Space, Step, Token};
 
 /// What a client asks for, to be done atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,7 +31,8 @@ pub struct Part {
     /// Its share of [`MAX_OUTPUT_BYTES`], if and only if there are other parts. Every destination logs the outputs of all.
     /// It is 0 if no part can output a value.
     pub output_quota_bytes: Option<u32>,
-    /// There are other parts, and neither they nor this one can change anything.
+    /// There are other parts, and neither they nor this one can change anything. A part that
+    /// [takes a snapshot](Self::takes_snapshot) is treated so even if it is the only one, since it needs a place in the log.
     pub is_cross_shard_read: bool,
 }
 
@@ -96,6 +97,9 @@ impl Step {
         let only = |shard| shard..=shard;
         match &self.op {
             Op::Flush => 0..=slots.shards() - 1,
+            Op::Walk(walk) if walk.source == KeySource::NewSnapshot => {
+                slots.owner(walk.slot())..=slots.owner(*walk.slots().end())
+            }
             Op::Walk(walk) => only(slots.owner(walk.slot())),
             _ => only(slots.shard_of(&self.key.name)),
         }
@@ -121,7 +125,7 @@ impl Transaction {
 
     /// Splits the transaction into one part for each shard that it touches, in shard order.
     pub fn split(self, slots: &SlotMap) -> SmallVec<[(ShardId, Part); 2]> {
-        let mut parts = SmallVec::new();
+        let mut parts = SmallVec::<[(ShardId, Part); 2]>::new();
         let mut steps = self.steps;
         if steps.iter().any(|step| step.key.space == Space::All) {
             for step in steps {
@@ -164,6 +168,8 @@ impl Transaction {
             for (_, part) in &mut parts {
                 (part.output_quota_bytes, part.is_cross_shard_read) = (output_quota_bytes, only_reads);
             }
+        } else if let [(_, part)] = &mut parts[..] {
+            part.is_cross_shard_read = part.takes_snapshot().is_some();
         }
         parts
     }

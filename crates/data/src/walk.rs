@@ -1,15 +1,16 @@
-//! Walking over all keys, for `SCAN` and `DBSIZE`.
+//! Walking over all keys, for `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE`.
 //!
-//! A walk is no transaction and no snapshot. It goes from slot to slot, and so from shard to shard, in legs that are
-//! each one bounded read of a store. Every key has a fixed place on the way, so one that exists from a walk's
-//! beginning to its end is met exactly once.
+//! A walk goes from slot to slot, and so from shard to shard, in legs that are each one bounded read of its [`KeySource`]. Every
+//! key has a fixed place on the way, so one that exists from a walk's beginning to its end is met exactly once.
 //!
 //! A key is absent only once it has been deleted (see [`expiry`](crate::expiry)). So a leg does not leave out a key that is past its
 //! deadline, but reports it as due. It is then read like any other key, which has it expired.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Output, SLOTS, WalkResult};
+use crate::{KeySource, Output, SLOTS, WalkResult};
 
 /// A cursor's bits below its slot, whose meaning is up to the store. With these, a cursor fits in the 53 bits that
 /// survive in clients whose numbers are floats.
@@ -32,12 +33,24 @@ pub struct Walk {
     pub end: u64,
     /// The walk ends once it has found this many names. With `None` it only counts keys, all the way to its `end`.
     pub names_wanted: Option<u32>,
+    /// What it reads.
+    pub source: KeySource,
 }
 
 impl Walk {
     /// A walk over all keys.
     pub const fn all(names_wanted: Option<u32>) -> Self {
-        Self { cursor: 0, end: cursor_at(SLOTS), names_wanted }
+        Self { cursor: 0, end: cursor_at(SLOTS), names_wanted, source: KeySource::Store }
+    }
+
+    /// The same walk over the keys of one instant.
+    pub fn at_one_instant(self) -> Self {
+        if self.cursor < self.end { Self { source: KeySource::NewSnapshot, ..self } } else { self }
+    }
+
+    /// The slots that it has yet to cover.
+    pub fn slots(&self) -> RangeInclusive<u16> {
+        self.slot()..=Self { cursor: self.end.saturating_sub(1), ..*self }.slot()
     }
 
     /// The slot in which the next leg begins.

@@ -124,6 +124,9 @@ impl Applier<'_> {
                 let writes = self.replay(delivery, part, &batch)?;
                 flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
                 self.writer.write(writes);
+                if part.takes_snapshot().is_some() {
+                    store.key_snapshots.take(delivery.id, &store.reader);
+                }
             }
         }
         Some(flushed)

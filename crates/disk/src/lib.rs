@@ -11,6 +11,7 @@ mod applier;
 mod discard;
 mod fetch;
 mod host;
+mod key_snapshots;
 mod load;
 mod log_writer;
 mod mismatch;
@@ -81,7 +82,8 @@ impl Disk {
         reserve: Reserve,
         force_apply: ForceApply,
     ) -> io::Result<Self> {
-        let store = Store { node: node.clone(), reader, applied: Arc::default() };
+        let store =
+            Store { node: node.clone(), reader, applied: Arc::default(), key_snapshots: Default::default() };
         repair::start(node, &store.reader)?;
         let (view, folder) = (store.clone(), dir.clone());
         thread::Builder::new()
@@ -135,6 +137,7 @@ impl Disk {
             }
             Effect::FindDue { now_ms, most } => self.find_due(now_ms, most),
             Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),
+            Effect::KeepKeySnapshots(ids) => self.store.key_snapshots.keep(ids),
             other => return Some(other),
         }
         None

@@ -5,7 +5,7 @@ use skein_env::mpsc;
 use skein_protocol::ScanChunk;
 
 use crate::host::Event;
-use crate::repair::retry_on_damage;
+use crate::repair::{retry_on_damage, retry_on_damage_until};
 use crate::store::Store;
 
 /// With this many scans waiting, a leg is dropped. Its delegate asks again, or refuses.
@@ -26,8 +26,15 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
                 due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
-            Scan::Walk(ScanChunk { id, walk, end, now_ms }) => {
+            Scan::Walk(ScanChunk { id, walk, end, now_ms, snapshot: None }) => {
                 Event::Walked(id, retry_on_damage(node, || reader.walk(&walk, end, now_ms)))
+            }
+            // No repair mends a snapshot's files, so the leg is dropped if they are damaged.
+            Scan::Walk(ScanChunk { id, walk, end, now_ms, snapshot: Some((taker, gone_ms)) }) => {
+                let Some(keys) = store.key_snapshots.get(taker) else { continue };
+                let read = || keys.walk(&walk, end, now_ms, Some(gone_ms));
+                let Some(walked) = retry_on_damage_until(node, 0, read) else { continue };
+                Event::Walked(id, walked)
             }
         });
     }

@@ -8,6 +8,7 @@ use skein_protocol::Index;
 use skein_storage::{Reader, Skipped};
 
 use crate::host::Host;
+use crate::key_snapshots::KeySnapshots;
 use crate::repair::{retry_on_damage, retry_on_damage_until};
 
 /// How many parts' keys are prefetched into the CPU cache together: enough to overlap the misses, and few enough to
@@ -21,6 +22,7 @@ pub(crate) struct Store {
     pub node: Arc<dyn Host>,
     pub reader: Reader,
     pub applied: Arc<AtomicU64>,
+    pub key_snapshots: KeySnapshots,
 }
 
 impl Store {

@@ -62,13 +62,15 @@ pub enum Effect {
     /// Scan one chunk of the store's keys, then call [`handle_walked`](crate::Replica::handle_walked). A host that
     /// has too many chunks in progress may drop the request.
     Walk(ScanChunk),
+    /// Take a snapshot of the store's keys when applying any of these transactions, and drop the snapshots of all others.
+    KeepKeySnapshots(Vec<TxnId>),
     /// Answer a client.
     Reply(Ticket, Result<Answer, Refusal>),
     /// Something to log or to check.
     Report(Event),
 }
 
-/// One bounded chunk of a `SCAN` or `DBSIZE`, on this replica's store.
+/// One bounded chunk of a walk, on this replica's store.
 #[derive(Clone, Debug)]
 pub struct ScanChunk {
     /// The request to answer.
@@ -79,6 +81,8 @@ pub struct ScanChunk {
     pub end: u64,
     /// Keys whose deadlines are not after this are reported as due.
     pub now_ms: u64,
+    /// The snapshot to read instead of the store, and a time. Keys whose deadlines are not after that are left out.
+    pub snapshot: Option<(TxnId, u64)>,
 }
 
 /// Why a request was not, and never will be, carried out. The client may send it again.

@@ -101,6 +101,8 @@ marks! {
     AbandonedOverdue,
     /// A leader abandoned a stalled transaction because it blocked others.
     AbandonedInTheWay,
+    /// A leader abandoned a snapshot of its keys, because it had too many or that one held up writers.
+    AbandonedKeySnapshot,
     /// A leader abandoned a transaction that could not pass one in doubt.
     AbandonedBehindDoubt,
     /// A leader abandoned a transaction because the queue at one of its keys was too long.

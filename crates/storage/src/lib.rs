@@ -43,5 +43,6 @@ pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;
 pub use store::{
-    Direction, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped, StagedSnapshot, Writer,
+    Direction, KeySnapshot, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped, StagedSnapshot,
+    Writer,
 };

@@ -151,3 +151,27 @@ fn a_requirement_on_a_field_declines_its_block() {
         assert!(matches!(book(seat), Reply::Error(error) if error.starts_with(declined)));
     }
 }
+
+#[test]
+fn keys_dbsize_and_randomkey_see_a_key_that_moves_between_shards_exactly_once() {
+    let cluster = Cluster::start(2);
+    let [here, there] = [0, 1].map(|shard| cluster.key(shard, "ticket"));
+    assert_eq!(cluster.ask("s0a", &[format!("SET {here} 1")]), ok());
+    std::thread::scope(|scope| {
+        let mover = scope.spawn(|| {
+            for (from, to) in [(&here, &there), (&there, &here)].into_iter().cycle().take(400) {
+                cluster.ask("s0a", &["MULTI", &format!("DEL {from}"), &format!("SET {to} 1"), "EXEC"]);
+            }
+        });
+        let mut reader = cluster.connect("s1b");
+        while !mover.is_finished() {
+            for command in ["KEYS *", "DBSIZE", "RANDOMKEY"] {
+                let reply = reader.call(command).unwrap();
+                let is_one = matches!(&reply, Reply::Array(keys) if keys.len() == 1)
+                    || matches!(reply, Reply::Integer(1) | Reply::Text(_));
+                assert!(is_one || reply.is_error("REFUSED"), "{command} got {reply:?}");
+            }
+        }
+    });
+    assert_eq!(cluster.ask("s1b", &["DBSIZE"]), Reply::Integer(1));
+}

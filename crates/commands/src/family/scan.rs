@@ -1,6 +1,6 @@
 //! `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE`, which walk over all keys.
 
-use skein_data::{Blob, Key, Op, SLOTS, ValueType, Walk, cursor_at};
+use skein_data::{Blob, Key, KeySource, Op, SLOTS, ValueType, Walk, cursor_at};
 
 use crate::Args;
 use crate::error::Error;
@@ -59,15 +59,15 @@ pub fn scan(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
 
 pub fn keys(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
     let filter = Filter { pattern: Some(pattern(args[0])?), kind: None };
-    start(plan, KeyScan::all(narrow(plan, &filter, Some(KEYS_PER_PAGE)), filter))
+    start(plan, KeyScan::all(narrow(plan, &filter, Some(KEYS_PER_PAGE)).at_one_instant(), filter))
 }
 
 pub fn randomkey(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
-    start(plan, KeyScan::random(narrow(plan, &Filter::default(), Some(1))))
+    start(plan, KeyScan::random(narrow(plan, &Filter::default(), Some(KEYS_PER_PAGE))))
 }
 
 pub fn dbsize(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
-    let walk = narrow(plan, &Filter::default(), None);
+    let walk = narrow(plan, &Filter::default(), None).at_one_instant();
     plan.push_key(Key::all(), Op::Walk(Box::new(walk))).map(|()| Shape::First)
 }
 
@@ -83,7 +83,7 @@ fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Walk {
         Some(slot) if (first..=last).contains(&slot) => (slot, slot + 1),
         Some(_) => (first, first),
     };
-    Walk { cursor: cursor_at(start), end: cursor_at(end), names_wanted }
+    Walk { cursor: cursor_at(start), end: cursor_at(end), names_wanted, source: KeySource::Store }
 }
 
 fn pattern(word: &[u8]) -> Result<Blob, Error> {

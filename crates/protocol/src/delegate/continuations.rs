@@ -1,11 +1,11 @@
 //! Requests that take more than one transaction or read.
 //!
-//! A postponed attempt has changed nothing, and is repeated once the reason for it is removed. A walk continues chunk
-//! by chunk, and reads the keys that a chunk found expired. The client gets one reply, at the end.
+//! A postponed attempt has changed nothing, and is repeated once the reason for it is removed. A [walk](super::walking)
+//! continues chunk by chunk. The client gets one reply, at the end.
 
 use std::sync::Arc;
 
-use skein_data::{Answer, Due, Output, Part, RetryReason, Transaction, Walk, WalkResult};
+use skein_data::{Answer, Due, Part, RetryReason, Transaction, Walk, WalkResult};
 
 use super::{Delegate, Job};
 use crate::context::Context;
@@ -67,7 +67,7 @@ impl Delegate {
         self.resume(job);
     }
 
-    fn resume(&mut self, job: Job) {
+    pub(super) fn resume(&mut self, job: Job) {
         self.held.push(job);
         self.resumed = true;
     }
@@ -78,7 +78,7 @@ impl Delegate {
         match (answer, &job.requester) {
             (Answer::Postponed(retry_reason), _) => self.prepare_retry(job, *retry_reason, cx),
             (Answer::Committed(outputs), Requester::Walker(_)) => self.walk_on(job, outputs, cx),
-            // So many of the due keys have been renewed that reading them is too expensive.
+            // Its snapshot is gone, or so many of the due keys have been renewed that reading them is too expensive.
             (_, Requester::Walker(_)) => self.reply(job, Err(Refusal::Blocked), cx),
             (answer, &Requester::Client(ticket)) => {
                 self.quotas.leave(job.footprint);
@@ -115,35 +115,14 @@ impl Delegate {
         }
     }
 
-    #[cold]
-    fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
-        let Requester::Walker(mut walker) = job.requester else { unreachable!("only a walker walks on") };
-        match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
-            Some((_, Output::Walked(chunk))) => walker.walked.extend(*chunk),
-            _ => walker.walked.settle_due(&walker.walk, outputs),
-        }
-        let rest = || walker.walk.after(&walker.walked).map(Walk::request);
-        match walker.walked.read_due().or_else(rest) {
-            Some(rest) => {
-                let next = Job::new(Requester::Walker(walker), Prepared::new(rest, &cx.settings.slots), cx);
-                self.resume(Job { footprint: job.footprint, ..next });
-            }
-            None => {
-                self.quotas.leave(job.footprint);
-                let Walker { ticket, walked, .. } = *walker;
-                cx.emit(Effect::Reply(
-                    ticket,
-                    Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))])),
-                ));
-            }
-        }
-    }
-
     pub(super) fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
         self.quotas.leave(job.footprint);
         match job.requester {
             Requester::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),
-            Requester::Walker(walker) => cx.emit(Effect::Reply(walker.ticket, result)),
+            Requester::Walker(walker) => {
+                self.leave_snapshots(&walker.walk, walker.walk.end, cx);
+                cx.emit(Effect::Reply(walker.ticket, result));
+            }
             Requester::Postponed(job) if result.is_ok() => self.resume(*job),
             Requester::Postponed(job) => self.reply(*job, result, cx),
             Requester::ActiveExpiry => self.reaping = false,

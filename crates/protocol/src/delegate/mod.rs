@@ -15,6 +15,7 @@ mod shard_windows;
 #[cfg(test)]
 mod tests;
 mod waiting;
+mod walking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -65,6 +66,8 @@ pub(crate) struct Delegate {
     /// The shards that should be sent a new horizon.
     to_release: BTreeSet<ShardId>,
     unreleased: u64,
+    /// The snapshots of keys that walks are done with, by shard and sequence number.
+    snapshots_to_drop: Vec<(ShardId, u64)>,
     release_us: u64,
 }
 
@@ -143,7 +146,7 @@ impl Job {
 
     /// A read of one shard needs no place in the log. A read of several is a transaction like any other.
     fn is_read(&self) -> bool {
-        !self.writes && self.parts.len() == 1
+        !self.writes && self.parts.len() == 1 && !self.parts[0].1.is_cross_shard_read
     }
 
     fn is_overdue(&self, cx: &Context) -> bool {
@@ -367,6 +370,7 @@ impl Delegate {
         if cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch {
             (self.release_us, self.unreleased) = (cx.now_us + cx.timing.forget_us, 0);
             self.release(directory, cx);
+            self.renew_snapshots(directory, cx);
         }
     }
 

@@ -63,7 +63,8 @@ impl Delegate {
             };
             (Answer::of(&decision.verdicts), decision.weight())
         };
-        if let Some(job) = self.finish(id, Some(&answer), cx) {
+        if let Some(mut job) = self.finish(id, Some(&answer), cx) {
+            job.note_snapshot(id);
             if is_unknown_token {
                 return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
             }

@@ -159,6 +159,7 @@ impl Delegate {
 
     /// Sends what has become ready since the last call.
     pub fn advance(&mut self, directory: &mut Directory, cx: &mut Context) {
+        self.drop_snapshots(directory, cx);
         if self.resumed {
             self.dispatch_held(directory, cx);
         }

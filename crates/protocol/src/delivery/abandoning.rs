@@ -18,7 +18,7 @@ use crate::{Mark, Message, NodeId, Outcome, TxnId};
 
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
-        !self.inherited
+        (!self.inherited || self.part.takes_snapshot().is_some())
             && (self.vote.is_none() || self.is_revocable())
             && self.outcome.is_none()
             && !self.is_ending

@@ -40,7 +40,9 @@ impl Scheduler {
         applied.settle(part, window, &decision.verdicts);
         self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.timestamp));
-        self.log_delivery(id, decision, Ending::Proven, (applied.writes, applied.cost), token_delay_ms, env);
+        let effects = (applied.writes, applied.cost);
+        let index = self.log_delivery(id, decision, Ending::Proven, effects, token_delay_ms, env);
+        self.on_snapshot_delivered(id, index, env.cx);
         self.conflicts.note_delivered(lock, env.cx);
         self.close(id);
     }
@@ -86,7 +88,7 @@ impl Scheduler {
         env.reserve(timestamp, &[]);
     }
 
-    /// `token_delay_ms` is `None` for a part without a token.
+    /// `token_delay_ms` is `None` for a part without a token. Returns the entry's block.
     fn log_delivery(
         &mut self,
         id: TxnId,
@@ -95,7 +97,7 @@ impl Scheduler {
         (writes, cost): (Vec<Write>, Cost),
         token_delay_ms: Option<u64>,
         env: &mut Env,
-    ) {
+    ) -> Index {
         let ending = ending(Outcome::Decided(decision.clone()));
         let is_tentative = matches!(ending, Ending::OnCommit(_));
         self.forgetting.ends += decision.weight() - 1;
@@ -111,6 +113,7 @@ impl Scheduler {
         }
         self.throttle.on_delivered(index, cost);
         self.overlay.write(index, writes, is_tentative);
+        index
     }
 
     /// Logs a transaction's end, and returns the entry's block.

@@ -17,8 +17,8 @@
 //! - Replication: every replica applies the committed entries ([`txn_table`], [`applying`]), and in time drops the
 //!   records of ended transactions ([`forgetting`]).
 //! - Failures: a transaction that makes no progress gets a [`status`] query, or is abandoned ([`abandoning`]).
-//! - Other kinds of request: [`reads`] and [`walks`] of one shard bypass the log. See also [`cross_shard_reads`] and
-//!   [`scripts`].
+//! - Other kinds of request: [`reads`] and [`walks`] of one shard bypass the log. See also [`cross_shard_reads`],
+//!   [`key_snapshots`] and [`scripts`].
 //! - Packets: [`publishing`] lets messages share them, and a [`passive`] leader does without some.
 //! - Time: [`timekeeping`] fixes the time that a transaction sees, for expiry and for tokens.
 //! - Overload and full disks: [`flow`] delays or refuses work. No safety rule depends on it.
@@ -33,6 +33,7 @@ mod ended;
 mod flow;
 mod forgetting;
 mod inspecting;
+mod key_snapshots;
 mod overlay;
 mod passive;
 mod proposing;
@@ -57,6 +58,7 @@ pub(crate) use txn_table::TxnTable;
 use self::conflicts::{Conflicts, LockId, Owner};
 use self::flow::{StallTimeout, Throttle};
 use self::forgetting::Forgetting;
+use self::key_snapshots::KeySnapshots;
 use self::overlay::Overlay;
 use self::reads::Reads;
 use self::timekeeping::Timekeeper;
@@ -97,6 +99,7 @@ pub(crate) struct Scheduler {
     queriers: Map<TxnId, BTreeSet<NodeId>>,
     reads: Reads,
     chunks: Vec<WaitingChunk>,
+    pub key_snapshots: KeySnapshots,
     forgetting: Forgetting,
     throttle: Throttle,
     stall_timeout: StallTimeout,
@@ -167,6 +170,7 @@ impl Scheduler {
             queriers: Map::default(),
             reads: Reads::default(),
             chunks: Vec::new(),
+            key_snapshots: KeySnapshots::default(),
             throttle: Throttle::default(),
             stall_timeout: StallTimeout::default(),
             contended_until_us: 0,
@@ -230,6 +234,7 @@ impl Scheduler {
                 Some(walk) => self.on_walk(id, walk.clone(), env),
                 None => self.on_read(id, part, store, env),
             },
+            Request::KeepKeys(id, keep) => self.key_snapshots.on_keep(id, keep, env.cx),
             Request::QueryStatus(id) => self.on_status_query(from, id, env),
             Request::TooOld(id) => self.on_too_old(id, env),
             Request::Arriving(id) => self.on_part_arriving(id, env),
@@ -288,6 +293,7 @@ impl Scheduler {
         self.query_overdue(env);
         self.shed(store, env);
         self.sweep_reads(env);
+        self.sweep_key_snapshots(env);
         self.clear_way_for_flush(env);
         self.shed_throttled(env);
         self.forgetting.sweep(&mut self.timekeeper, env);

@@ -222,6 +222,10 @@ pub(super) struct Layered<'a, V> {
 }
 
 impl<V> Layered<'_, V> {
+    pub fn overlay(&self) -> &Overlay {
+        self.overlay
+    }
+
     /// The block that must commit before the records read through this view are certain.
     pub fn rests_on(&self) -> Index {
         self.rests_on.get()

@@ -169,6 +169,9 @@ impl Scheduler {
         store: &impl View,
         cx: &mut Context,
     ) -> bool {
+        if self.conflicts.has_slot_reader() || part.takes_snapshot().is_some() {
+            return false;
+        }
         let contested =
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
         let lock = self.enter(id, part, contested, timestamp);
@@ -219,6 +222,9 @@ impl Scheduler {
         if part.flushes() {
             self.conflicts.claim_everything(lock);
         }
+        if let Some(walk) = part.takes_snapshot() {
+            self.conflicts.read_slots(lock, walk.slots());
+        }
         lock
     }
 
@@ -243,6 +249,9 @@ impl Scheduler {
         env.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| {
             to == id.delegate
         });
+        if open.part.takes_snapshot().is_some() {
+            self.key_snapshots.on_proposed(id, env.cx);
+        }
         assert!(self.open.insert(id, open).is_none(), "{id:?} is proposed twice");
     }
 

@@ -90,8 +90,9 @@ impl Scheduler {
             return;
         }
         let Some(timestamp) = open.timestamp else { return };
-        // Voting later is always safe. It shortens the wait of reads at the same keys.
-        if !open.is_final && self.conflicts.votes_late(open.lock, env.cx.now_us) {
+        // Voting later is always safe. It shortens the wait of reads at the same keys. And a flush, which locks every key, can
+        // still be abandoned if one of its shards has lost its majority.
+        if !open.is_final && (open.part.flushes() || self.conflicts.votes_late(open.lock, env.cx.now_us)) {
             return self.become_active(env);
         }
         // Rule 2. After a vote for the same timestamp it holds already, and rule 1 keeps it true.

@@ -1,13 +1,14 @@
-//! Chunks of walks over all keys (`SCAN`, `KEYS`), which the host reads from the store on another thread.
+//! Chunks of walks over all keys, which the host reads on another thread. They take no lock.
 //!
-//! A chunk is not a snapshot, but it shows every commit that was acknowledged before it arrived. This leader has
-//! delivered, voted on or inherited each such transaction. So a chunk waits until those are delivered and applied, and
-//! until a majority has confirmed the leadership. It takes no lock.
+//! A chunk of the store shows every commit that was acknowledged before it arrived. This leader has delivered, voted on or
+//! inherited each such transaction. So a chunk waits until those that write in its slots are delivered and applied, and until
+//! a majority has confirmed the leadership. A chunk of a [snapshot](super::key_snapshots) waits only until that has been taken.
 
-use skein_data::{Walk, cursor_at};
+use skein_data::{KeySource, Rejection, Verdict, Walk, cursor_at};
 
+use super::key_snapshots::Taken;
 use super::{Env, Scheduler};
-use crate::{Effect, Index, ScanChunk, TxnId};
+use crate::{Effect, Index, Message, ScanChunk, TxnId};
 
 /// Beyond this many waiting chunks, the delegate asks again or refuses.
 const MAX_CHUNKS: usize = 64;
@@ -17,10 +18,18 @@ pub(super) struct WaitingChunk {
     id: TxnId,
     walk: Walk,
     arrived_us: u64,
-    read_round: u64,
-    undelivered: Vec<TxnId>,
-    /// The block that the store must have applied, once that is known.
-    index: Option<Index>,
+    awaits: Awaited,
+}
+
+#[derive(Clone, Debug)]
+enum Awaited {
+    Store {
+        read_round: u64,
+        undelivered: Vec<TxnId>,
+        /// The block that the store must have applied, once that is known.
+        index: Option<Index>,
+    },
+    Snapshot(TxnId),
 }
 
 impl Scheduler {
@@ -29,12 +38,20 @@ impl Scheduler {
     }
 
     pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, env: &mut Env) {
-        if self.chunks.len() < MAX_CHUNKS && self.chunks.iter().all(|chunk| chunk.id != id) {
-            let voted = self.open.iter().filter(|(_, open)| self.conflicts.has_voted(open.lock));
-            let undelivered = voted.map(|(id, _)| *id).collect();
-            let (arrived_us, read_round) = (env.cx.now_us, env.group.request_read_round());
-            self.chunks.push(WaitingChunk { id, walk, arrived_us, read_round, undelivered, index: None });
+        if self.chunks.len() >= MAX_CHUNKS || self.chunks.iter().any(|chunk| chunk.id == id) {
+            return;
         }
+        let awaits = if let KeySource::Snapshot(sequence) = walk.source {
+            Awaited::Snapshot(TxnId { sequence, ..id })
+        } else {
+            let (conflicts, slots) = (&self.conflicts, walk.slots());
+            let voted = self.open.iter().filter(|(_, open)| {
+                conflicts.has_voted(open.lock) && conflicts.writes_in(open.lock, &slots, &self.overlay)
+            });
+            let undelivered = voted.map(|(id, _)| *id).collect();
+            Awaited::Store { read_round: env.group.request_read_round(), undelivered, index: None }
+        };
+        self.chunks.push(WaitingChunk { id, walk, arrived_us: env.cx.now_us, awaits });
     }
 
     pub(super) fn start_chunks(&mut self, applied: Index, env: &mut Env) {
@@ -43,16 +60,29 @@ impl Scheduler {
         }
         let (confirmed, cx) = (env.group.confirmed_read_round(), &mut *env.cx);
         let end = cursor_at(cx.settings.slots.slots(cx.me.shard).end() + 1);
-        self.chunks.retain_mut(|chunk| {
-            chunk.undelivered.retain(|id| self.open.contains_key(id));
-            let is_applied = chunk.undelivered.is_empty()
-                && *chunk.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
-            let is_ready = is_applied && chunk.read_round <= confirmed;
-            if is_ready {
-                let (now_ms, end) = (self.timekeeper.window(cx).now_ms, end.min(chunk.walk.end));
-                cx.emit(Effect::Walk(ScanChunk { id: chunk.id, walk: chunk.walk.clone(), end, now_ms }));
+        self.chunks.retain_mut(|WaitingChunk { id, walk, arrived_us, awaits }| {
+            let ready = match awaits {
+                Awaited::Store { read_round, undelivered, index } => {
+                    undelivered.retain(|id| self.open.contains_key(id));
+                    let is_applied = undelivered.is_empty()
+                        && *index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
+                    (is_applied && *read_round <= confirmed)
+                        .then(|| (self.timekeeper.window(cx).now_ms, None))
+                }
+                Awaited::Snapshot(taker) => {
+                    let Some(snapshot) = self.key_snapshots.get(*taker) else {
+                        cx.send(id.delegate, Message::ReadReply(*id, Verdict::No(Rejection::Conflict)));
+                        return false;
+                    };
+                    let taken = snapshot.taken.filter(|taken| taken.index <= applied);
+                    taken.map(|Taken { now_ms, earliest_ms, .. }| (now_ms, Some((*taker, earliest_ms))))
+                }
+            };
+            if let Some((now_ms, snapshot)) = ready {
+                let (id, walk, end) = (*id, walk.clone(), end.min(walk.end));
+                cx.emit(Effect::Walk(ScanChunk { id, walk, end, now_ms, snapshot }));
             }
-            !is_ready && cx.now_us - chunk.arrived_us < cx.timing.refuse_us
+            ready.is_none() && cx.now_us - *arrived_us < cx.timing.refuse_us
         });
     }
 }

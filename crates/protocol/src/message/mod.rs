@@ -120,7 +120,7 @@ impl Message {
             Self::Evidence(Evidence::QuorumAck(_)) => "held",
             Self::Evidence(Evidence::Outcome(..)) => "outcome",
             Self::Request(Request::Part { .. }) => "part",
-            Self::Request(Request::Read(..)) | Self::ReadReply(..) => "read",
+            Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
             Self::Contended(..) => "contention",
             Self::Request(Request::QueryStatus(_) | Request::TooOld(_) | Request::Arriving(_)) => "status",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))

@@ -24,6 +24,8 @@ pub enum Request {
     },
     /// From the delegate: evaluate a part that writes nothing.
     Read(TxnId, Arc<PreparedPart>),
+    /// From the delegate: go on keeping the snapshot of keys that this transaction took, or else drop it.
+    KeepKeys(TxnId, bool),
     /// From another destination: say how far this transaction has got, or refuse it.
     QueryStatus(TxnId),
     /// An answer to `QueryStatus`: the sender has no record of the transaction, and will never propose it.

@@ -247,6 +247,7 @@ impl Replica {
             self.scheduler.take_if(|scheduler| start.is_none() || scheduler.ballot() != group.promised())
         {
             *logged = Default::default();
+            old.key_snapshots.drop_all(cx);
             cx.shard_clock.step_down(cx.monotonic_us);
             // After a fence the replica is re-elected at once. It keeps the parts that it had not logged, so that
             // they need not be resent.

@@ -86,15 +86,15 @@ impl<'a> PrefetchHint<'a> {
 }
 
 /// The written rows of one space, as each stripe had them at some moment.
-pub(super) struct WrittenRows<'a> {
-    memtable: &'a Memtable,
+pub(super) struct WrittenRows {
+    hasher: SeedableRandomState,
     space: Space,
     buffer: Vec<u8>,
     /// The stripes in which a `FLUSHALL` hides everything on disk.
-    hiding: Vec<&'a Stripe>,
+    hiding: Vec<usize>,
 }
 
-impl WrittenRows<'_> {
+impl WrittenRows {
     /// Of one key's rows, the newest comes last.
     pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
         Row::all_in(&self.buffer).map(|(row, _)| row)
@@ -104,8 +104,7 @@ impl WrittenRows<'_> {
     pub fn hides(&self, name: &[u8]) -> bool {
         !self.hiding.is_empty() && {
             let key = Key { space: self.space, name: name.into() };
-            let own = self.memtable.locate(&key).1;
-            self.hiding.iter().any(|stripe| std::ptr::eq(*stripe, own))
+            self.hiding.contains(&stripe_of(self.hasher.hash_one(&key)))
         }
     }
 }
@@ -208,10 +207,11 @@ impl Memtable {
     }
 
     /// Copies the written rows of a space that `FLUSHALL` empties.
-    pub fn copy(&self, space: Space) -> WrittenRows<'_> {
-        let mut copy = WrittenRows { memtable: self, space, buffer: Vec::new(), hiding: Vec::new() };
+    pub fn copy(&self, space: Space) -> WrittenRows {
+        let mut copy =
+            WrittenRows { hasher: self.hasher.clone(), space, buffer: Vec::new(), hiding: Vec::new() };
         let mut active = Vec::new();
-        for stripe in &self.stripes {
+        for (number, stripe) in self.stripes.iter().enumerate() {
             let layers = stripe.0.lock();
             let hiding = layers.newest_first().position(|rows| rows.hides_older);
             let frozen: Vec<_> = layers.frozen.iter().take(hiding.unwrap_or(usize::MAX)).cloned().collect();
@@ -219,7 +219,7 @@ impl Memtable {
             drop(layers);
             frozen.iter().rev().for_each(|rows| rows.copy(space, &mut copy.buffer));
             copy.buffer.append(&mut active);
-            copy.hiding.extend(hiding.map(|_| stripe));
+            copy.hiding.extend(hiding.map(|_| number));
         }
         copy
     }
@@ -289,8 +289,12 @@ impl Memtable {
 
     fn locate<'a>(&'a self, key: &'a Key) -> (Hashed<'a>, &'a Stripe) {
         let hash = self.hasher.hash_one(key);
-        (Hashed { key, hash: hash as u32 }, &self.stripes[(hash >> 32) as usize % STRIPES])
+        (Hashed { key, hash: hash as u32 }, &self.stripes[stripe_of(hash)])
     }
+}
+
+fn stripe_of(hash: u64) -> usize {
+    (hash >> 32) as usize % STRIPES
 }
 
 impl Layers {

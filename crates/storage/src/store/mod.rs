@@ -53,6 +53,7 @@ use self::manifest::Manifest;
 pub(crate) use self::manifest::{check_owner, label_in};
 use self::memtable::Memtable;
 pub use self::pinned::Pinned;
+pub use self::range_scan::KeySnapshot;
 pub use self::reader::Reader;
 pub use self::repair::{MAX_PATCH_BYTES, Repairs};
 use self::shared::Store;

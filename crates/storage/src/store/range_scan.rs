@@ -8,8 +8,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use skein_data::{CURSOR_BITS_IN_SLOT, Due, SLOTS, Space, Walk, WalkResult, slot_of};
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
+use super::memtable::WrittenRows;
 use super::merging_cursor::MergingCursor;
 use super::reader::Reader;
+use super::run::Run;
 use crate::Error;
 
 /// A batch ends only where a sort prefix is a multiple of this, so that a cursor can leave out the bits below.
@@ -25,15 +27,34 @@ const MAX_NAME_BYTES: usize = 1 << 20;
 const MAX_DUE: usize = 512;
 const MAX_DUE_BYTES: usize = 1 << 20;
 
-impl Reader {
-    /// The next leg of a walk over the keys, which stops at the cursor `end` or before. It sees every
-    /// [`write`](super::Writer::write) that has returned, and reports keys whose deadlines are not after `now_ms` as due.
-    pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<WalkResult, Error> {
+/// The names, types and deadlines of a store's keys. It keeps the files that it needs from being deleted.
+pub struct KeySnapshot(SpaceView);
+
+/// The rows of one space. If no write runs while it is made, they are those of one instant.
+struct SpaceView {
+    reader: Reader,
+    space: Space,
+    copy: WrittenRows,
+    runs: Vec<Run>,
+}
+
+impl KeySnapshot {
+    /// As [`Reader::walk`], but leaves out the keys whose deadlines are not after `gone_ms`.
+    pub fn walk(
+        &self,
+        walk: &Walk,
+        end: u64,
+        now_ms: u64,
+        gone_ms: Option<u64>,
+    ) -> Result<WalkResult, Error> {
         let rows =
             walk.names_wanted.map_or(MAX_ROWS, |wanted| (wanted as usize).clamp(FEWEST_ROWS, MAX_ROWS));
         let (mut walked, mut name_bytes, mut due_bytes) = (WalkResult::default(), 0, 0);
         let span = [walk.cursor.min(end), end].map(|cursor| SortPrefix(cursor * GRAIN));
-        let next = self.scan_batch(Space::Data, span, rows, |name, value| {
+        let next = self.0.scan_batch(span, rows, |name, value| {
+            if gone_ms.is_some_and(|gone_ms| encoding::deadline_ms(value) <= gone_ms) {
+                return Ok(true);
+            }
             if encoding::deadline_ms(value) <= now_ms {
                 walked.due.push(name.into());
                 due_bytes += name.len() + value.len();
@@ -41,12 +62,38 @@ impl Reader {
             }
             walked.count += 1;
             if walk.names_wanted.is_some() {
-                walked.keys.push((name.into(), encoding::kind(value, self.store.file_manager.folder())?));
+                walked
+                    .keys
+                    .push((name.into(), encoding::kind(value, self.0.reader.store.file_manager.folder())?));
                 name_bytes += name.len();
             }
             Ok(name_bytes < MAX_NAME_BYTES)
         })?;
         Ok(WalkResult { next: next.0 / GRAIN, ..walked })
+    }
+}
+
+impl Reader {
+    /// The next leg of a walk over the keys, which stops at the cursor `end` or before. It sees every
+    /// [`write`](super::Writer::write) that has returned, and reports keys whose deadlines are not after `now_ms` as due.
+    pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<WalkResult, Error> {
+        self.key_snapshot().walk(walk, end, now_ms, None)
+    }
+
+    /// The keys as they are now. It may show a part of a [`write`](super::Writer::write) that runs meanwhile.
+    pub fn key_snapshot(&self) -> KeySnapshot {
+        KeySnapshot(self.view(Space::Data))
+    }
+
+    fn view(&self, space: Space) -> SpaceView {
+        // Read the memtable first: a flush publishes its runs before it drops its memtable.
+        let copy = self.store.memtable.copy(space);
+        SpaceView {
+            reader: self.clone(),
+            space,
+            copy,
+            runs: self.store.versions.manifest().runs(space).to_vec(),
+        }
     }
 
     /// The first `most` entries of the expiry index, as far as their deadlines are not after `now_ms`. Only one thread
@@ -68,7 +115,7 @@ impl Reader {
         let (earliest_ms, mut from) = (&self.store.earliest_ms, SortPrefix::at_time(from_ms));
         let (mut due, mut wants_more) = (Vec::new(), true);
         while wants_more && from < SortPrefix::END {
-            from = self.scan_batch(Space::Deadline, [from, SortPrefix::END], MAX_ROWS, |entry, _| {
+            from = self.view(Space::Deadline).scan_batch([from, SortPrefix::END], MAX_ROWS, |entry, _| {
                 let (deadline_ms, name) = Due::in_entry(entry);
                 earliest_ms.fetch_min(deadline_ms, SeqCst);
                 wants_more &= deadline_ms <= now_ms && due.len() < most;
@@ -83,19 +130,19 @@ impl Reader {
     pub fn has_deadlines(&self) -> bool {
         self.store.earliest_ms.load(SeqCst) < u64::MAX
     }
+}
 
+impl SpaceView {
     /// Calls `visit` with the names, and at least the headers of the records, from one sort prefix toward another, for about `rows` rows or until it says
     /// that it has had enough. Returns the first sort prefix that was not reached.
     fn scan_batch(
         &self,
-        space: Space,
         [from, mut end]: [SortPrefix; 2],
         rows: usize,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
     ) -> Result<SortPrefix, Error> {
-        // Read the memtable first: a flush publishes its runs before it drops its memtable.
-        let copy = self.store.memtable.copy(space);
-        let mut disk = MergingCursor::new(self.store.versions.manifest().runs(space).to_vec(), space, from)?;
+        let Self { space, ref copy, ref runs, .. } = *self;
+        let mut disk = MergingCursor::new(runs.clone(), space, from)?;
 
         // A key's slot takes a fraction of the time of its sort prefix, and rules out nearly all rows.
         let slots: Vec<_> =

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::{Answer, ExpiryOp, Key, Op, Output, Space, Step, Transaction, Watched};
+use skein_data::{Answer, ExpiryOp, Key, KeySource, Op, Output, Space, Step, Transaction, Watched};
 
 use super::history::Call;
 
@@ -38,17 +38,25 @@ impl Call {
     }
 }
 
-/// A scan is not a snapshot, but what it reports about each single key must be as consistent as a read of that key.
-pub(super) fn reads_in_walks(calls: &[Call]) -> Vec<Call> {
+/// A scan is not a snapshot, but what it reports about each single key must be as consistent as a read of that key. A walk over
+/// a snapshot must be as consistent as one read of all keys. It may leave out a due key before that is deleted, which the model
+/// cannot do, so such a walk is held only to the keys that are not `mortal`.
+pub(super) fn reads_in_walks(calls: &[Call], mortal: &BTreeSet<Key>) -> Vec<Call> {
     let steps =
         || calls.iter().flat_map(|call| &call.transaction.steps).filter(|step| step.key.space == Space::Data);
     let mut reads = Vec::new();
     for call in calls {
         let Some(Ok(Answer::Committed(outputs))) = &call.reply else { continue };
         let [(_, Output::Walked(walked))] = &outputs[..] else { continue };
-        for key in steps().map(|step| &step.key).collect::<BTreeSet<_>>() {
+        let read = |key: &Key| {
             let times_met = walked.keys.iter().filter(|(name, _)| *name == key.name).count();
-            reads.push(call.with_steps([(key.clone(), Op::Exists, times_met as i64)]));
+            (key.clone(), Op::Exists, times_met as i64)
+        };
+        let keys = steps().map(|step| &step.key).collect::<BTreeSet<_>>().into_iter();
+        if walked.source == KeySource::Store {
+            reads.extend(keys.map(|key| call.with_steps([read(key)])));
+        } else {
+            reads.push(call.with_steps(keys.filter(|key| !mortal.contains(key)).map(read)));
         }
     }
     reads

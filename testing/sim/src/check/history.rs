@@ -18,6 +18,8 @@ pub(crate) struct History {
     /// The expiries that were sent out, and what those that were decided did.
     expiring: Map<TxnId, Call>,
     pub expiries: Vec<Call>,
+    /// The keys that have ever had a deadline.
+    pub mortal: std::collections::BTreeSet<skein_data::Key>,
     /// For each request with scripts that has committed: how many shards have yet to apply it, and the writing steps of the rest.
     applied: Map<Ticket, (usize, Vec<Step>)>,
     /// A logical clock, which orders records that have the same simulated time.

@@ -41,10 +41,12 @@ struct Search<'a> {
 
 pub(crate) fn check(history: &History, shards: &Verdicts) -> CheckResult {
     // Expiries and scans get numbers after the last ticket.
-    let walked = hidden::reads_in_walks(&history.calls);
+    let walked = hidden::reads_in_walks(&history.calls, &history.mortal);
     let calls = history.calls.iter().chain(&history.expiries).chain(&walked);
     let mut candidates: Vec<_> = calls.enumerate().filter_map(|call| Candidate::of(call, history)).collect();
-    candidates.iter_mut().for_each(|candidate| candidate.shards = Some(shards));
+    // A scan reads no values, so no cost limit applies to it.
+    let first_scan = history.calls.len() + history.expiries.len();
+    candidates.iter_mut().for_each(|one| one.shards = (one.ticket < first_scan).then_some(shards));
     let ran_at = |call: &Call| call.decided.filter(|decided| !decided.expired).map(|decided| decided.instant);
     candidates.sort_by_key(|candidate| ran_at(candidate.call).unwrap_or(u64::MAX));
     let all = (0..candidates.len()).collect();

@@ -172,7 +172,8 @@ impl Workload {
         }
         let home = usize::from(home) % self.used_shards;
         if kind == Kind::Walk {
-            return Walk::all(Some(u32::MAX)).request();
+            let walk = Walk::all(Some(u32::MAX));
+            return if rng.percent(50) { walk.at_one_instant() } else { walk }.request();
         } else if kind == Kind::ReadFields {
             return transaction(
                 [HashOp::All.into(), Op::Version].map(|op| (self.shards[home].hash.clone(), op)),

@@ -60,6 +60,10 @@ impl World {
                 self.input(self.conditions.disk_us, node, Input::FindDue { now_ms, most })
             }
             Effect::Walk(leg) => self.input(self.conditions.disk_us, node, Input::Walk(leg)),
+            Effect::KeepKeySnapshots(ids) => {
+                let snapshots = &mut self.process(node).key_snapshots;
+                *snapshots = ids.into_iter().map(|id| (id, snapshots.remove(&id).flatten())).collect();
+            }
             Effect::Reply(ticket, reply) => self.answer(node, ticket, reply)?,
             Effect::Report(event) => {
                 self.trace(node, Topic::of_event(&event), || trace::event(&event));
@@ -161,10 +165,17 @@ impl World {
             let writes = self.checkers.verdicts.apply(node, delivery, &process.store.data)?;
             self.checkers.lifetimes.on_stored(&writes);
             if is_first {
+                let mortal = writes
+                    .iter()
+                    .filter(|(_, record)| record.as_ref().is_some_and(|it| it.deadline_ms.is_some()));
+                self.checkers.history.mortal.extend(mortal.map(|(key, _)| key.clone()));
                 let asked = self.checkers.history.asked(delivery.id);
                 self.checkers.watches.on_delivery(delivery, asked, &writes, &process.store.data)?;
             }
             process.store.write(writes);
+            if let Some(snapshot) = process.key_snapshots.get_mut(&delivery.id) {
+                *snapshot = Some(process.store.data.clone());
+            }
         }
         process.applied = index;
         self.trace(node, Topic::Disk, || trace::applied(index, deliveries));

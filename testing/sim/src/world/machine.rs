@@ -114,6 +114,8 @@ pub(crate) struct Process {
     pub(super) save: Option<Save>,
     /// The replica has asked for a save, and has not yet been handed the receipt.
     pub(super) awaits_receipt: bool,
+    /// The snapshots of keys that the replica wants. Each is `None` until it has been taken.
+    pub(super) key_snapshots: skein_data::Map<skein_protocol::TxnId, Option<skein_data::Records>>,
     pub(super) store_jobs: VecDeque<StoreJob>,
     pub(super) unflushed: VecDeque<(Checkpoint, StoreImage)>,
     pub(super) snapshot_wanted: Option<(NodeId, Option<(Checkpoint, StoreImage)>)>,
@@ -204,6 +206,7 @@ impl World {
             is_confirmed: false,
             save: None,
             awaits_receipt: false,
+            key_snapshots: Default::default(),
             store_jobs: VecDeque::new(),
             unflushed: VecDeque::new(),
             snapshot_wanted: None,

@@ -259,8 +259,16 @@ impl World {
                     (&process.store.data, !process.store.data.due(u64::MAX).is_empty());
                 replica.handle_due(data.due(now_ms).into_iter().take(most).collect(), has_deadlines);
             }
-            Input::Walk(ScanChunk { id, walk, end, now_ms }) => {
+            Input::Walk(ScanChunk { id, walk, end, now_ms, snapshot: None }) => {
                 replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));
+            }
+            Input::Walk(ScanChunk { id, walk, end, now_ms, snapshot: Some((taker, gone_ms)) }) => {
+                if let Some(Some(data)) = process.key_snapshots.get_mut(&taker) {
+                    data.retain(|_, record| {
+                        record.deadline_ms.is_none_or(|deadline_ms| deadline_ms > gone_ms)
+                    });
+                    replica.handle_walked(id, data.walk(&walk, end, now_ms));
+                }
             }
             Input::HandOver => _ = replica.transfer_leadership(),
             Input::ConfirmNotRestored => replica.confirm_not_restored(),

@@ -41,4 +41,5 @@ mod tolerance;
 mod unchecked;
 mod unsafe_recovery;
 mod verdicts;
+mod walks;
 mod watches;

@@ -56,6 +56,17 @@ fn a_deletion_is_remembered_through_restarts_for_five_minutes_and_then_the_watch
     cluster.expect_guard(&fresh, Answer::Committed(Vec::new()))
 }
 
+#[test]
+fn a_counter_that_adds_have_rebuilt_has_changed() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.ask("s0a", "add n0 1")?;
+    cluster.run(SECOND_US / 10)?;
+    let guard = cluster.watch("n0")?;
+    cluster.ask("s0a", "delete n0, add n0 1")?;
+    cluster.run(SECOND_US / 10)?;
+    cluster.expect_guard(&guard, CONFLICT)
+}
+
 /// The deletion is dated by its proposal. If periods went on meanwhile, it would be forgotten as soon as it was made.
 #[test]
 fn a_deletion_that_was_long_in_doubt_is_remembered() -> TestResult {

@@ -12,7 +12,10 @@ mod congestion;
 mod escrow;
 mod key_locks;
 mod lock_list;
+mod slot_readers;
 mod voted_writers;
+
+use std::ops::RangeInclusive;
 
 use skein_data::{Claim, EscrowBounds, Map, ShardId, Timestamp, View};
 use slab::Slab;
@@ -76,6 +79,8 @@ pub(super) struct Conflicts {
     everyone: Option<LockList>,
     /// The locks of flushes, which conflict with all others.
     flushes: LockList,
+    /// The locks that read all keys of some slots, with those slots.
+    slot_readers: Vec<(LockId, RangeInclusive<u16>)>,
     /// The locks whose owners may be able to take their next step.
     woken: Lanes<LockId>,
     /// The counters at which an add was released or moved, so that some waiting adds may now pass.
@@ -94,6 +99,7 @@ impl Conflicts {
             queues: Vec::new(),
             everyone,
             flushes: LockList::default(),
+            slot_readers: Vec::new(),
             woken: Lanes::new(),
             changed_counters: Vec::new(),
             in_doubt: Map::default(),
@@ -183,6 +189,7 @@ impl Conflicts {
         self.clear_voted(id);
         self.set_blocker(id, None);
         let lock = self.locks.remove(id);
+        self.slot_readers.retain(|(reader, _)| *reader != id);
         if lock.flushes {
             self.flushes.remove((lock.floor, id));
         }
@@ -295,6 +302,11 @@ impl Conflicts {
         }
         if let Some(flush) = ahead(&self.flushes) {
             return Some(anywhere(flush));
+        }
+        if self.has_slot_reader()
+            && let Some(blocker) = self.blocker_by_slots(id, timestamp, data.overlay(), cx)
+        {
+            return Some(anywhere(blocker));
         }
         lock.claims.iter().find_map(|&(row, ref claim)| {
             let queue = &self.queues[row];

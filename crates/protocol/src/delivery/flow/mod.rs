@@ -34,6 +34,9 @@ impl Scheduler {
         if self.is_overloaded(env) {
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
+        if part.takes_snapshot().is_some() && self.key_snapshots.is_full() {
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedKeySnapshot, env);
+        }
         if handling_bytes > allowance || env.group.must_pause_log(env.cx) {
             return self.defer_part(id, destinations, part, limit, env);
         }

@@ -1,0 +1,88 @@
+//! Walks over all keys. One goes on chunk by chunk, and reads the keys that a chunk found expired. If it reads
+//! [snapshots](crate::delivery), it first has those taken, renews them while it lasts, and drops each as it leaves its shard.
+
+use skein_data::{Answer, KeySource, Output, ShardId, Walk, cursor_at};
+
+use super::continuations::{Requester, Walker};
+use super::{Delegate, Job};
+use crate::context::Context;
+use crate::multicast::Directory;
+use crate::{Effect, Prepared, Request, TxnId};
+
+impl Job {
+    /// Notes that the attempt `id` has been answered, if that was to take a walk's snapshots.
+    pub(super) fn note_snapshot(&mut self, id: TxnId) {
+        if let Requester::Walker(walker) = &mut self.requester
+            && walker.walk.source == KeySource::NewSnapshot
+        {
+            (walker.walk.source, walker.walked.next) = (KeySource::Snapshot(id.sequence), walker.walk.cursor);
+        }
+    }
+
+    fn walk(&self) -> Option<&Walk> {
+        match &self.requester {
+            Requester::Walker(walker) => Some(&walker.walk),
+            Requester::Postponed(job) => job.walk(),
+            Requester::Client(_) | Requester::ActiveExpiry => None,
+        }
+    }
+}
+
+/// The shards on which a walk has yet to read a snapshot, each with the snapshot's sequence number.
+fn snapshots(walk: &Walk, cx: &Context) -> Vec<(ShardId, u64)> {
+    let (KeySource::Snapshot(sequence), true) = (walk.source, walk.cursor < walk.end) else {
+        return Vec::new();
+    };
+    let [first, last] = [walk.slot(), *walk.slots().end()].map(|slot| cx.settings.slots.owner(slot));
+    (first..=last).map(|shard| (shard, sequence)).collect()
+}
+
+impl Delegate {
+    #[cold]
+    pub(super) fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
+        let Requester::Walker(mut walker) = job.requester else { unreachable!("only a walker walks on") };
+        match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
+            Some((_, Output::Walked(chunk))) => {
+                self.leave_snapshots(&walker.walk, chunk.next, cx);
+                walker.walk.cursor = chunk.next;
+                walker.walked.extend(*chunk);
+            }
+            _ => walker.walked.settle_due(&walker.walk, outputs),
+        }
+        let rest = || walker.walk.after(&walker.walked).map(Walk::request);
+        match walker.walked.read_due().or_else(rest) {
+            Some(rest) => {
+                let next = Job::new(Requester::Walker(walker), Prepared::new(rest, &cx.settings.slots), cx);
+                self.resume(Job { footprint: job.footprint, ..next });
+            }
+            None => {
+                self.quotas.leave(job.footprint);
+                let Walker { ticket, walk, mut walked } = *walker;
+                walked.source = walk.source;
+                let outputs = vec![(0, Output::Walked(Box::new(walked)))];
+                cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(outputs))));
+            }
+        }
+    }
+
+    /// Gives up the snapshots that a walk no longer needs once it has come to the cursor `next`.
+    pub(super) fn leave_snapshots(&mut self, walk: &Walk, next: u64, cx: &Context) {
+        let end = |shard| cursor_at(cx.settings.slots.slots(shard).end() + 1).min(walk.end);
+        self.snapshots_to_drop
+            .extend(snapshots(walk, cx).into_iter().filter(|(shard, _)| end(*shard) <= next));
+    }
+
+    pub(super) fn drop_snapshots(&mut self, directory: &Directory, cx: &mut Context) {
+        while let Some((shard, sequence)) = self.snapshots_to_drop.pop() {
+            cx.send(directory.leader(shard), Request::KeepKeys(self.id(sequence, cx), false));
+        }
+    }
+
+    pub(super) fn renew_snapshots(&self, directory: &Directory, cx: &mut Context) {
+        for walk in self.sent.values().map(|attempt| &attempt.job).chain(&self.held).filter_map(Job::walk) {
+            for (shard, sequence) in snapshots(walk, cx) {
+                cx.send(directory.leader(shard), Request::KeepKeys(self.id(sequence, cx), true));
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Snapshots of the names of all keys, which `KEYS` and `DBSIZE` [walk](super::walks) over.
+//!
+//! A transaction of all the walk's shards takes them. It is a [read of several shards](super::cross_shard_reads) whose lock
+//! conflicts with every writer of the walk's slots. So on each shard the log before its delivery has exactly the writers with
+//! lower timestamps, and the leader's host takes the snapshot there. Writers wait for the transaction, and not for the walk.
+//!
+//! Only that delivery makes a snapshot, and the walk needs one on every shard. So a leader may abandon the transaction at any
+//! time, even an inherited one, and may drop a snapshot at any time. The walk is then refused.
+
+use std::collections::BTreeMap;
+
+use super::{Env, Scheduler};
+use crate::context::Context;
+use crate::{Effect, Index, Mark, TxnId};
+
+/// Each has a copy of the names in the memtable, and keeps the store's files from being deleted.
+const MAX_SNAPSHOTS: usize = 8;
+
+/// A snapshot is dropped once its delegate has not renewed it for this many of its intervals.
+const LEASE_INTERVALS: u64 = 5;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct KeySnapshots(BTreeMap<TxnId, KeySnapshot>);
+
+#[derive(Clone, Debug)]
+pub(super) struct KeySnapshot {
+    renewed_us: u64,
+    /// `None` until its transaction is delivered.
+    pub taken: Option<Taken>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Taken {
+    /// The block of the delivery.
+    pub index: Index,
+    /// The transaction's time.
+    pub now_ms: u64,
+    /// No later transaction has an earlier time than this, so a key that was due by then is absent for all of them.
+    pub earliest_ms: u64,
+}
+
+impl KeySnapshots {
+    pub(super) fn get(&self, id: TxnId) -> Option<&KeySnapshot> {
+        self.0.get(&id)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.0.len() >= MAX_SNAPSHOTS
+    }
+
+    pub(super) fn on_proposed(&mut self, id: TxnId, cx: &mut Context) {
+        self.0.insert(id, KeySnapshot { renewed_us: cx.now_us, taken: None });
+        self.tell_host(cx);
+    }
+
+    pub(super) fn on_keep(&mut self, id: TxnId, keep: bool, cx: &mut Context) {
+        if keep {
+            self.0.entry(id).and_modify(|snapshot| snapshot.renewed_us = cx.now_us);
+        } else if self.0.remove(&id).is_some() {
+            self.tell_host(cx);
+        }
+    }
+
+    pub fn drop_all(&self, cx: &mut Context) {
+        if !self.0.is_empty() {
+            Self::default().tell_host(cx);
+        }
+    }
+
+    fn tell_host(&self, cx: &mut Context) {
+        cx.emit(Effect::KeepKeySnapshots(self.0.keys().copied().collect()));
+    }
+}
+
+impl Scheduler {
+    /// Notes that the open transaction `id` is delivered in the block `index`.
+    pub(super) fn on_snapshot_delivered(&mut self, id: TxnId, index: Index, cx: &mut Context) {
+        let Some(snapshot) = self.key_snapshots.0.get_mut(&id) else { return };
+        cx.count_steps(self.open.len());
+        let now_ms = self.open[&id].proposed.window.now_ms;
+        let earliest_ms = self.open.values().map(|open| open.proposed.window.now_ms).fold(now_ms, u64::min);
+        snapshot.taken = Some(Taken { index, now_ms, earliest_ms });
+    }
+
+    /// Drops the snapshots that nobody will read, and abandons the transactions that would hold up all writers for long.
+    pub(super) fn sweep_key_snapshots(&mut self, env: &mut Env) {
+        let (now_us, timing) = (env.cx.now_us, &env.cx.timing);
+        let (mut unwanted, mut in_the_way) = (Vec::new(), Vec::new());
+        for (&id, snapshot) in &self.key_snapshots.0 {
+            match self.open.get(&id) {
+                Some(open) => {
+                    let is_slow = now_us - open.opened_us > timing.failover_us();
+                    let blocks = self.conflicts.waits_for_doubt(open.lock)
+                        || (is_slow && self.conflicts.has_waiters(open.lock));
+                    in_the_way.extend((blocks && open.may_be_abandoned()).then_some(id));
+                }
+                None => {
+                    let has_lapsed = now_us - snapshot.renewed_us
+                        > LEASE_INTERVALS * timing.forget_us.max(timing.refuse_us);
+                    unwanted.extend((has_lapsed || snapshot.taken.is_none()).then_some(id));
+                }
+            }
+        }
+        in_the_way.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedKeySnapshot, env));
+        unwanted.into_iter().for_each(|id| self.key_snapshots.on_keep(id, false, env.cx));
+    }
+}

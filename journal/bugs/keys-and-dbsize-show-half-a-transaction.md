@@ -1,0 +1,36 @@
+# `KEYS`, `DBSIZE` and `RANDOMKEY` showed half of a transaction
+
+Status: fixed.
+
+## How it showed
+
+While atomic blocks moved the only key between two shards, `KEYS` gave no name or both, `DBSIZE` gave 0 or 2, and `RANDOMKEY` gave a null.
+
+## Cause
+
+They read one shard after another, each as it was then.
+
+## Fix
+
+The walk begins with a logged read of all its shards, whose lock conflicts with every writer of its slots. Each leader's store takes a snapshot of the keys'
+names where that is delivered, and the walk reads those (`crates/protocol/src/delivery/key_snapshots.rs`). The lock is not held during the walk. The read
+may be abandoned at any time, even by a new leader, so it is never in doubt. `RANDOMKEY` takes a snapshot only after it has found nothing.
+
+A key that is due in the snapshot is absent, if it was due for every transaction that was still open. If an open one has an earlier time, that might yet renew
+the key. Such a key is read again as in a `SCAN`, so for it alone the answer is that of a slightly later instant.
+
+## Test
+
+`testing/sim/tests/sim/walks.rs`: `a_snapshot_shows_a_key_that_moves_between_shards_exactly_once`, `writers_wait_until_their_shard_has_taken_its_snapshot` and
+`a_snapshot_that_meets_a_failed_shard_does_not_stop_the_others`. `crates/cli/tests/cluster/types.rs`:
+`keys_dbsize_and_randomkey_see_a_key_that_moves_between_shards_exactly_once`. The simulator holds each such walk to be one read of all keys that have no lifetime.
+
+## Cost
+
+Each call is one more logged transaction, which the writers of its slots wait for. A leader keeps up to eight snapshots, each with a copy of the names in its
+memtable, and they keep obsolete files on the disk. A call is refused if a ninth finds no room in time, or if a leader changes before its shard has been read. The wire and log
+formats change.
+
+## Attempts that failed
+
+None.

@@ -1,0 +1,110 @@
+//! Walks over all keys beside transactions and failures, and flushes beside failures.
+
+use skein_data::{Answer, Output, Walk, cursor_at, slot_of};
+use skein_protocol::Ticket;
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+const SECOND_US: u64 = 1_000_000;
+
+impl TestCluster {
+    fn walk(&mut self, delegate: &str, walk: Walk) -> TestResult<Ticket> {
+        Ok(self.world.submit(node(delegate)?, walk.request()).ok_or("it is down")?)
+    }
+
+    /// How many keys a walk has found, unless it was refused.
+    fn found(&self, ticket: Ticket) -> TestResult<Option<u64>> {
+        match self.world.reply(ticket) {
+            Some(Ok(Answer::Committed(outputs))) if let [(_, Output::Walked(walked))] = &outputs[..] => {
+                Ok(Some(walked.count))
+            }
+            Some(Err(_)) => Ok(None),
+            other => Err(format!("#{ticket} has got {other:?}").into()),
+        }
+    }
+
+    /// Two shards with the key `x0`. Shard 1 has just lost its majority.
+    fn with_failing_shard() -> TestResult<Self> {
+        let mut cluster = Self::new(settings(2))?;
+        cluster.ask("s0a", "set x0 1")?;
+        cluster.run(20 * DELAY_US)?;
+        [node("s1b")?, node("s1c")?].into_iter().for_each(|it| cluster.world.pause(it, 60 * SECOND_US));
+        Ok(cluster)
+    }
+
+    fn expect_write_on_shard_0(&mut self) -> TestResult {
+        let ticket = self.ask("s0b", "set new0 1")?;
+        self.run(SECOND_US)?;
+        self.committed_after_us(ticket).map(drop)
+    }
+}
+
+#[test]
+fn a_snapshot_shows_a_key_that_moves_between_shards_exactly_once() -> TestResult {
+    let with_storage = TestCluster::with_storage(settings(2), 0)?;
+    for mut cluster in [TestCluster::new(settings(2))?, with_storage] {
+        cluster.run(SECOND_US)?;
+        cluster.ask("s0a", "set x0 1")?;
+        cluster.run(100 * DELAY_US)?;
+        // There are more walks than a leader keeps snapshots, so each must drop its own.
+        for (round, text) in (0..24).zip(["delete x0, set x1 1", "delete x1, set x0 1"].iter().cycle()) {
+            let walk = cluster.walk("s1b", Walk::all(None).at_one_instant())?;
+            cluster.run(round * DELAY_US / 2)?;
+            cluster.ask("s0a", text)?;
+            cluster.run(150 * DELAY_US)?;
+            ensure(cluster.found(walk)? == Some(1), (round, cluster.found(walk)))?;
+        }
+    }
+    Ok(())
+}
+
+/// Shard 0 gets shard 2's vote late, so it takes its snapshot long after shard 1.
+#[test]
+fn writers_wait_until_their_shard_has_taken_its_snapshot() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.ask("s0a", "set x0 1")?;
+    cluster.run(20 * DELAY_US)?;
+    let walk = cluster.walk("s2a", Walk::all(None).at_one_instant())?;
+    cluster.run(2 * DELAY_US)?;
+    cluster.world.hold(node("s2a")?, node("s0a")?, 6 * DELAY_US);
+    let write = cluster.ask("s0a", "delete x0, set x1 1")?;
+    cluster.run(SECOND_US)?;
+    cluster.committed_after_us(write)?;
+    ensure(cluster.found(walk)? == Some(1), cluster.found(walk))
+}
+
+#[test]
+fn a_snapshot_that_meets_a_failed_shard_does_not_stop_the_others() -> TestResult {
+    let mut cluster = TestCluster::with_failing_shard()?;
+    let walk = cluster.walk("s0a", Walk::all(None).at_one_instant())?;
+    cluster.run(3 * DELAY_US)?;
+    cluster.world.crash(node("s0a")?, 0);
+    cluster.run(2 * SECOND_US)?;
+    ensure(cluster.world.reply(walk).is_none(), cluster.world.reply(walk))?;
+    cluster.expect_write_on_shard_0()
+}
+
+#[test]
+fn a_walk_waits_only_for_transactions_in_doubt_that_write_in_its_slots() -> TestResult {
+    let mut cluster = TestCluster::with_failing_shard()?;
+    let slot = slot_of(&cluster.key("y0")?.name);
+    cluster.ask("s0a", "set y0 1, set y1 1")?;
+    cluster.run(SECOND_US)?;
+    for (slot, expected) in [(slot, None), (slot + 1, Some(0))] {
+        let walk = Walk { cursor: cursor_at(slot), end: cursor_at(slot + 1), ..Walk::all(None) };
+        for walk in [walk.clone(), walk.at_one_instant()] {
+            let ticket = cluster.walk("s0b", walk)?;
+            cluster.expect_write_on_shard_0()?;
+            ensure(cluster.found(ticket)? == expected, cluster.found(ticket))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_flush_that_meets_a_failed_shard_does_not_stop_the_others() -> TestResult {
+    let mut cluster = TestCluster::with_failing_shard()?;
+    cluster.ask("s0a", "flush")?;
+    cluster.run(SECOND_US)?;
+    cluster.expect_write_on_shard_0()
+}
