@@ -28,4 +28,5 @@ Four bytes in each id, on the wire and in the log, and eight in memory. A shard 
 
 ## Attempts that failed
 
-None. Raising a running delegate's incarnation was rejected: it would resend open attempts under new ids, which could run twice.
+At first only the later of two horizons was kept, which leaked in one seed of 7,500: the dead process's last horizon was further on, and still awaited the id. Now their union is kept.
+Raising a running delegate's incarnation was rejected: it would resend open attempts under new ids, which could run twice.

@@ -45,7 +45,7 @@ pub(super) fn fetch(
     jobs: mpsc::Sender<Job>,
     failures: Arc<Failures>,
 ) {
-    let (node, Request { from, origin, beyond, .. }) = (store.node.clone(), request);
+    let (node, Request { from, origin, beyond, base, .. }) = (store.node.clone(), request);
     let peer = node.name_of(from);
     let attempt = failures.count().saturating_add(1);
     // Of a long series of failures, ever fewer are logged.
@@ -62,7 +62,7 @@ pub(super) fn fetch(
         }
     }
     let staged = stage(&node, &store.reader, from, origin);
-    let is_of_use = staged.as_ref().is_ok_and(|staged| staged.checkpoint().position.index > beyond);
+    let is_of_use = staged.as_ref().is_ok_and(|staged| staged.checkpoint().is_wanted(beyond, base));
     failures.set(if is_of_use && !has_install_failed { 0 } else { attempt });
     match staged {
         Ok(staged) if is_of_use => {

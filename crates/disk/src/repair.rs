@@ -12,6 +12,7 @@ use skein_env::time::{Duration, Instant};
 use skein_protocol::{NodeId, Origin};
 use skein_storage::{Error, MAX_PATCH_BYTES, Reader};
 
+use crate::history;
 use crate::host::{Event, Host, Stream, Transfer};
 use crate::replace::{Failure, can_restart, replace_store};
 use crate::state::RepairState;
@@ -156,7 +157,7 @@ fn origin(node: &Arc<dyn Host>) -> Option<Origin> {
 
 fn ask(node: &Arc<dyn Host>, peer: NodeId, request: &[u8]) -> io::Result<Vec<u8>> {
     let origin = origin(node).ok_or(io::ErrorKind::NotConnected)?;
-    let mut stream = node.clone().dial(peer, Transfer::Repair(origin))?;
+    let mut stream = history::dial(node, peer, Transfer::Repair(origin))?;
     write_frame(&mut stream, request)?;
     let reply = read_frame(&mut stream, MAX_REPLY_BYTES)?;
     if self::origin(node) == Some(origin) { Ok(reply) } else { Err(io::ErrorKind::NotConnected.into()) }
@@ -173,6 +174,7 @@ pub(crate) fn answer(
     let has_same_origin =
         move |node: &Arc<dyn Host>| from.shard == node.me().shard && origin(node) == Some(theirs);
     let answer = move || {
+        history::compare(&node, &mut stream)?;
         let request = read_frame(&mut stream, MAX_REQUEST_BYTES)?;
         // An operator may give a running node a new origin.
         match has_same_origin(&node)

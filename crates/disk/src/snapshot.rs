@@ -4,9 +4,10 @@ use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use skein_protocol::{Index, NodeId, Origin, Position};
+use skein_protocol::{NodeId, Origin, Position};
 use skein_storage::{Error, Reader, StagedSnapshot};
 
+use crate::history;
 use crate::host::{Host, Stream, Transfer};
 
 /// Fast enough to rebuild a replica in minutes, and slow enough to leave the disks to the log.
@@ -17,7 +18,8 @@ pub(super) const BYTES_PER_S: u64 = 200 << 20;
 pub(super) struct Request {
     pub from: NodeId,
     pub origin: Option<Origin>,
-    pub beyond: Index,
+    pub beyond: Position,
+    pub base: Position,
     pub tail: Position,
     pub is_complete: bool,
 }
@@ -39,7 +41,7 @@ pub(super) fn ask(
     origin: Option<Origin>,
     already_held: HashSet<u128>,
 ) -> Result<Box<dyn Stream>, Error> {
-    let mut stream = node.clone().dial(from, Transfer::Snapshot(origin)).map_err(Error::Transfer)?;
+    let mut stream = history::dial(node, from, Transfer::Snapshot(origin)).map_err(Error::Transfer)?;
     write_local_tables(&mut stream, already_held).map_err(Error::Transfer)?;
     Ok(stream)
 }
@@ -51,6 +53,7 @@ pub(crate) fn send(node: Arc<dyn Host>, reader: Reader, origin: Option<Origin>, 
     }
     node.clone().spawn_blocking(Box::new(move || {
         let export = || {
+            history::compare(&node, &mut stream).map_err(Error::Transfer)?;
             let already_held = read_local_tables(&mut stream).map_err(Error::Transfer)?;
             reader.export(stream, already_held, BYTES_PER_S)
         };

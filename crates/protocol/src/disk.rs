@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skein_data::Space;
 
-use crate::{Ballot, Epochs, Index, MAX_REPLICAS, Origin, Position};
+use crate::{Ballot, Epochs, History, Index, MAX_REPLICAS, Origin, Position};
 
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct HardState {
     /// How far each peer is known to have saved the committed log. The replica's own entry is the furthest that its log
     /// has ever reached. This only serves to notice a rollback, and is written whenever something else is.
     pub acked: [Index; MAX_REPLICAS],
+    /// How much of this log is known to be committed. It too is written whenever something else is.
+    pub commit: Index,
 }
 
 /// The unit of replication: the entries that a leader appended between two messages to its followers.
@@ -50,11 +52,22 @@ pub struct Stored {
     pub blocks: Vec<Block>,
 }
 
+impl Stored {
+    /// Whether a store with this checkpoint has another history than the committed part of this log.
+    pub fn contradicts(&self, checkpoint: &Checkpoint) -> bool {
+        let blocks = (self.base.index + 1..=self.hard.commit).zip(&self.blocks);
+        let committed = blocks.map(|(index, block)| Position { ballot: block.ballot, index });
+        committed.chain([self.base]).any(|position| checkpoint.history.contradicts(position))
+    }
+}
+
 /// What the store saves atomically with the data, so that the log before it can go.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// The data reflects exactly the blocks up to here.
     pub position: Position,
+    /// The log up to there.
+    pub history: History,
     /// The protocol's own state at that position.
     pub txn_table: Bytes,
     /// Later blocks read no token that is dated before this, so the store may drop those.
@@ -71,5 +84,12 @@ impl Checkpoint {
             Space::Deletion => self.deletion_floor,
             _ => 0,
         }
+    }
+}
+
+impl Checkpoint {
+    /// Whether it is what an [`Effect::FetchSnapshot`](crate::Effect::FetchSnapshot) with these fields asks for.
+    pub fn is_wanted(&self, beyond: Position, base: Position) -> bool {
+        self.position.index > beyond.index && self.history.holds(beyond) && !self.history.contradicts(base)
     }
 }

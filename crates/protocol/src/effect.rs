@@ -38,15 +38,17 @@ pub enum Effect {
     /// Save the store as it now is, atomically with this, then call
     /// [`handle_checkpointed`](crate::Replica::handle_checkpointed).
     Checkpoint(Checkpoint),
-    /// Copy a peer's last checkpoint and data, and install them if they lie past `beyond`. Whether or not
-    /// that succeeds, call [`handle_snapshot`](crate::Replica::handle_snapshot).
+    /// Copy a peer's last checkpoint and data, and install them if that [is wanted](Checkpoint::is_wanted). Whether
+    /// or not that succeeds, call [`handle_snapshot`](crate::Replica::handle_snapshot).
     FetchSnapshot {
         /// The peer.
         from: NodeId,
         /// The copy is of use only if the peer's disk still has this origin.
         origin: Option<Origin>,
-        /// How far this replica's own store reaches.
-        beyond: Index,
+        /// The last block that this replica knows to be committed.
+        beyond: Position,
+        /// Where the log begins that it is to go on with.
+        base: Position,
         /// The end of its log, which does not change until the host is done.
         tail: Position,
         /// Whether its disk is [complete](crate::HardState::complete). If not, no quorum counts on what it holds.
@@ -128,6 +130,9 @@ pub enum Event {
     Recovered,
     /// A later process has started as this replica, so its peers ignore this one for good. The host should stop.
     Superseded,
+    /// Its shard serves without this block, which it knows to be committed. The host should keep the data for the operator,
+    /// and start the replica again with an empty disk.
+    Diverged(Index),
     /// It has found that its disk lacks blocks which it had acked.
     DiskLoss(DiskLoss),
     /// It has found that its replica has filled another disk since it last ran on this one, which now counts as lost.

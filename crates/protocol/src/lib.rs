@@ -39,6 +39,7 @@ mod disk;
 mod effect;
 mod gossip;
 mod group;
+mod history;
 mod ids;
 mod inspection;
 mod lanes;
@@ -63,6 +64,7 @@ pub use committed::{Delivery, Proposed, VerdictMismatch};
 pub use delivery::Entry;
 pub use disk::{Block, Checkpoint, HardState, Stored};
 pub use effect::{Effect, Event, Refusal, ScanChunk, Ticket};
+pub use history::History;
 pub use ids::{
     Ballot, BootId, Epochs, Generation, Index, MAX_REPLICAS, NodeId, Origin, OriginTag, Position, Replicas,
     TxnId,
@@ -72,7 +74,8 @@ pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;
 pub use message::{
     Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, Fitness, GroupHeader, GroupMessage,
-    Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Request, Trust, Vote,
+    Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Recover, Request, Trust,
+    Vote,
 };
 pub use prepared::{Packed, Prepared, PreparedPart};
 pub use replica::Replica;

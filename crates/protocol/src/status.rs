@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 
-use crate::{Ballot, Index, NodeId, Origin};
+use crate::{Ballot, History, Index, NodeId, Origin};
 
 /// A summary of a replica's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +48,8 @@ pub struct Status {
     pub log_bytes: u64,
     /// How much of the log it knows a majority to hold.
     pub commit_index: Index,
+    /// The part of its log that this process or an earlier one has known to be committed.
+    pub committed: History,
     /// How much of the log its store reflects.
     pub applied_index: Index,
     /// Transactions proposed in its log that have not ended.
@@ -136,7 +138,7 @@ impl fmt::Display for DiskLoss {
     }
 }
 
-/// A shard's new leader began its log before the end of what a majority had acked. More of the shard's disks were rolled
+/// A shard's new leader lacks a block that a majority had acked. More of the shard's disks were rolled
 /// back or lost than it tolerates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRegression {
@@ -144,7 +146,7 @@ pub struct LogRegression {
     pub shard: ShardId,
     /// How far this node had seen a majority of it ack the log.
     pub seen_index: Index,
-    /// A block that the new leader has written.
+    /// A block that a new leader has written.
     pub claimed_index: Index,
 }
 
@@ -153,7 +155,7 @@ impl fmt::Display for LogRegression {
         let Self { shard, seen_index, claimed_index } = self;
         write!(
             f,
-            "saw shard {shard} lose commits: its log had reached block {seen_index}, and its new leader wrote block \
+            "saw shard {shard} lose commits: its log had reached block {seen_index}, and a new leader wrote block \
              {claimed_index}; transactions with other shards may be half applied"
         )
     }
@@ -178,6 +180,8 @@ pub enum Waiting {
     Initialization,
     /// Its disk belongs to another history of the shard than the disks of these peers.
     Foreign(Vec<NodeId>),
+    /// The shard has two histories of one origin. These peers have the one, and this replica or another peer has the other.
+    Diverged(Vec<NodeId>),
     /// It is a learner, and waits to be promoted.
     Learner(LearnerState),
 }
@@ -269,6 +273,12 @@ impl Waiting {
                 put them back (is a volume not mounted?); if the cluster is new, run `skein bootstrap`"
                     .into()
             }
+            Self::Diverged(peers) => format!(
+                "this shard's folders hold two histories, as after going back to copies: the commits of {} contradict those of \
+                 this node or another, and neither will overwrite the other; find out which history you want, and move the \
+                 folders of the other aside",
+                names(peers)
+            ),
             Self::Foreign(peers) => format!(
                 "its data comes from another initialization or unsafe recovery of this shard than that of {}, and \
                  neither will overwrite the other; move the folder that you do not want aside",

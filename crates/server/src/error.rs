@@ -69,6 +69,12 @@ pub enum Error {
          Find the other and disable one of the two. If the other is gone, start this one again, and it will catch up"
     )]
     Superseded(String),
+    /// Its shard serves another history than the one on its disk.
+    #[error(
+        "its shard serves without block {0}, which this node knows to be committed: the other disks are old copies, and \
+         acknowledged commits are missing there. This node keeps its data in quarantine until you delete it, and starts again empty"
+    )]
+    Diverged(skein_protocol::Index),
     /// Its data contradicts its shard's log.
     #[error(
         "verdict mismatch: {0}. It has stopped before applying it, and will stop there at every start. If the shard \
@@ -95,7 +101,7 @@ impl Error {
     /// Whether the node should be started again at once, to go on with other data than it had.
     pub fn needs_restart(&self) -> bool {
         use skein_storage::Error::{Obsolete, Replaced};
-        self.is_damage() || matches!(self, Self::Storage(Replaced | Obsolete))
+        self.is_damage() || matches!(self, Self::Storage(Replaced | Obsolete) | Self::Diverged(_))
     }
 
     /// Whether the node found its data damaged. It has marked it so, and if started again rebuilds from its peers.

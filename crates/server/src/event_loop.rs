@@ -258,6 +258,9 @@ impl EventLoop {
                 Effect::Report(Event::Superseded) => {
                     self.handles.shutdown.end(Err(Error::Superseded(membership.own().id.clone())))
                 }
+                Effect::Report(Event::Diverged(index)) => {
+                    self.handles.shutdown.end(Err(Error::Diverged(index)))
+                }
                 Effect::Report(Event::Promoted) => {
                     tracing::info!("promoted; taking over from its predecessor");
                     membership.promote();

@@ -8,7 +8,7 @@
 //! *.note      whatever else the node wants to remember, and can do without
 //! quarantine/ earlier logs and stores
 //! rebuild     if present, the next start swaps the log and the store for empty ones
-//! foreign     the same, and the old ones are kept for the operator, because some of their files are another node's
+//! foreign     the same, and the old ones are kept for the operator, because some of their files are another node's or history's
 //! obsolete    if present, the next start deletes the store and the log's blocks, and keeps the hard state
 //! force-apply transactions to apply in spite of a verdict mismatch; an operator's doing
 //! restore/    if present, the next start swaps them for the ones in here; an operator's doing
@@ -132,8 +132,8 @@ impl DataDir {
         self.mark(REBUILD)
     }
 
-    /// As [`mark_damaged`](Self::mark_damaged), after [`Error::Foreign`]. That copy is never deleted, for the node that it
-    /// was taken from may have no other.
+    /// As [`mark_damaged`](Self::mark_damaged), after [`Error::Foreign`] or if the shard serves another history. That copy
+    /// is never deleted, for there may be no other.
     pub fn mark_foreign(&self) -> Result<(), Error> {
         self.mark(FOREIGN)
     }

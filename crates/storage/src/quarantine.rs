@@ -3,7 +3,7 @@
 //! ```text
 //! 1/        a log and a store, as they were; numbers rise, so a later copy never overwrites an earlier one
 //! 2.keep/   one that only an operator may delete
-//! 3.foreign/ the same, because it holds files that are not this node's
+//! 3.foreign/ the same, because it holds files that are not this node's, or of another history
 //! partial/  one that is being moved in
 //! trash/    one that is being deleted
 //! ```
@@ -50,7 +50,7 @@ impl Quarantined {
         log::last_origin(&self.path.join(LOG)).or_else(|| store::label_in(&self.path.join(STORE))?.origin)
     }
 
-    /// Whether it holds files that are not this node's.
+    /// Whether it holds files that are not this node's, or of another history of the shard.
     pub fn is_foreign(&self) -> bool {
         self.path.extension().is_some_and(|extension| extension == FOREIGN)
     }

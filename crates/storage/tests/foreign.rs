@@ -53,7 +53,8 @@ impl Node {
         let record =
             Record { value: Value::String("ada".into()), version: Default::default(), deadline_ms: None };
         writer.write(vec![(Key::data("seat"), Some(record))]);
-        writer.checkpoint(Checkpoint { position: at, ..Checkpoint::default() });
+        let history = (1..at.index).map(|index| position(1, index)).chain([at]).map(|at| at.ballot).collect();
+        writer.checkpoint(Checkpoint { position: at, history, ..Checkpoint::default() });
         reports.recv().unwrap().unwrap();
     }
 
@@ -108,6 +109,18 @@ fn any_file_of_anybody_else_is_caught_and_kept() {
             node.dir.quarantine().release().unwrap();
             assert!(node.path("quarantine/1.foreign/store/manifest").exists());
         }
+    }
+}
+
+#[test]
+fn a_store_is_caught_that_contradicts_a_committed_block_of_its_log() {
+    for (commit, is_caught) in [(1, false), (2, true)] {
+        let node = Node::new(OWN);
+        let abandoned = node.duplicate();
+        abandoned.commit(OWN.3, position(9, 2));
+        node.append(HardState { origin: Some(OWN.3), commit, ..HardState::default() }, position(2, 2));
+        node.take("store", &abandoned);
+        assert_eq!(matches!(node.load(), Err(Error::Foreign { .. })), is_caught);
     }
 }
 

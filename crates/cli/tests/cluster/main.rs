@@ -17,6 +17,7 @@ mod full_disks;
 mod genuine;
 mod harness;
 mod health;
+mod histories;
 mod learners;
 mod like_redis;
 mod limits;

@@ -147,7 +147,7 @@ impl ApplyQueue {
         }
         if due && index > self.checkpoint && !group.awaits_snapshot() {
             (self.checkpoint, self.checkpoint_wanted, self.unsaved_bytes) = (index, false, 0);
-            cx.emit(Effect::Checkpoint(self.txn_table.checkpoint()));
+            cx.emit(Effect::Checkpoint(self.txn_table.checkpoint(log.history())));
         }
     }
 }

@@ -11,7 +11,7 @@ use super::ended::{Ended, EndedTxns};
 use super::timekeeping::TokenHistory;
 use crate::ids::Issuer;
 use crate::{
-    Ballot, Block, Checkpoint, Decision, Delivery, Destinations, Horizon, Outcome, Packed, Position,
+    Ballot, Block, Checkpoint, Decision, Delivery, Destinations, History, Horizon, Outcome, Packed, Position,
     Proposed, TimeReading, TxnId,
 };
 
@@ -88,13 +88,14 @@ impl TxnTable {
         postcard::from_bytes(&checkpoint.txn_table).expect("a checksummed checkpoint holds a txn_table")
     }
 
-    pub fn checkpoint(&self) -> Checkpoint {
+    pub fn checkpoint(&self, log: &History) -> Checkpoint {
         let floors = self.open.values().map(|proposed| proposed.window.floor_ms);
         // Open parts can be megabytes, which a growing buffer would copy again and again.
         let open_bytes: usize = self.open.values().map(|proposed| proposed.part.len() + ENTRY_BYTES).sum();
         let buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
         Checkpoint {
             position: self.position,
+            history: log.up_to(self.position.index),
             txn_table: postcard::to_io(self, buffer).expect("a txn_table can be encoded").into(),
             token_floor_ms: floors.fold(self.window.floor_ms, u64::min),
             deletion_floor: deletion_floor(self.oldest_period()),

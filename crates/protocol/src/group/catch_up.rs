@@ -1,18 +1,28 @@
 //! Bringing a replica that lags up to date, and deciding how much log to keep for it.
 //!
 //! The one that lags pulls, a message at a time, so it sets its own pace. If the blocks that it needs are
-//! gone, its host copies a snapshot of a peer's store, and the pulling goes on from there. Any peer's snapshot will do, for
-//! it holds only what is committed. The one whose log is pulled is asked first, and after a failure the next in turn.
+//! gone, its host copies a snapshot of a peer's store, and the pulling goes on from there. Any peer's snapshot will do, if
+//! it is of the [same history](super::divergence). The one whose log is pulled is asked first, and after a failure the next in turn.
 
-use super::{Group, Log, Phase};
+use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Block, Effect, GroupMessage, Index, Mark, NodeId, Position};
+use crate::{Block, Effect, GroupMessage, History, Index, Mark, NodeId, Position};
 
 impl Group {
+    /// Asks for the blocks after this log's end, or else after `shared`.
+    pub(super) fn fetch(&self, from: NodeId, shared: Position, cx: &mut Context) {
+        let nonce = if let Phase::Recovering(recovery) = &self.phase { Some(recovery.nonce) } else { None };
+        cx.send(
+            from,
+            GroupMessage::Fetch { after: [self.log.tail(), shared], required: self.required(), nonce },
+        );
+    }
+
     pub(super) fn on_fetch(
         &mut self,
         from: NodeId,
         after: [Position; 2],
+        required: &[Position],
         nonce: Option<u64>,
         cx: &mut Context,
     ) {
@@ -20,6 +30,13 @@ impl Group {
             _ if nonce.is_some() => {}
             Phase::Leader(leader) => leader.hear(from),
             _ => return,
+        }
+        if let Some(&lacked) = required.iter().find(|&&position| !self.log.history().holds(position)) {
+            // A log that is less recent may only be behind.
+            if lacked < self.log.tail() {
+                cx.send(from, GroupMessage::Lacks { nonce, lacked, committed: self.committed() });
+            }
+            return;
         }
         let answer = match (after.into_iter().find(|&position| self.log.holds(position)), nonce) {
             (Some(after), None) => GroupMessage::Append(self.append_after(from, after, cx)),
@@ -49,10 +66,9 @@ impl Group {
         if self.awaiting_snapshot {
             return None;
         }
-        let spliced = self.log.splice(after, blocks)?;
+        let spliced = self.log.splice(after, blocks, self.committed().index)?;
         (self.hard.former_origin, self.snapshot_source) = (None, None);
         if let Some(index) = spliced.cut_to {
-            assert!(index >= self.commit, "block {} was committed, and is being overwritten", index + 1);
             self.saving.cut_to(index);
             cx.mark(Mark::LogTruncated);
         }
@@ -67,9 +83,7 @@ impl Group {
         if self.log.holds(base) {
             // The logs diverge between `base` and the tail, so fetching from `base` is enough and no snapshot is
             // needed.
-            let nonce =
-                if let Phase::Recovering(recovery) = &self.phase { Some(recovery.nonce) } else { None };
-            cx.send(from, GroupMessage::Fetch { after: [self.log.tail(), base], nonce });
+            self.fetch(from, base, cx);
         } else {
             self.awaiting_snapshot = true;
             let source = *self.snapshot_source.get_or_insert(from);
@@ -77,11 +91,12 @@ impl Group {
             if source != from {
                 cx.send(source, GroupMessage::NeedCheckpoint(base.index));
             }
-            let (origin, beyond, tail) = (self.hard.origin, self.commit, self.log.tail());
+            let (origin, beyond, tail) = (self.hard.origin, self.committed(), self.log.tail());
             cx.emit(Effect::FetchSnapshot {
                 from: source,
                 origin,
                 beyond,
+                base,
                 tail,
                 is_complete: self.hard.complete,
             });
@@ -98,15 +113,15 @@ impl Group {
         self.awaiting_snapshot
     }
 
-    pub fn on_snapshot(&mut self, installed: Option<Position>, cx: &mut Context) {
+    pub fn on_snapshot(&mut self, installed: Option<&History>, cx: &mut Context) {
         assert!(std::mem::take(&mut self.awaiting_snapshot), "a snapshot came unasked");
-        if let Some(position) = installed {
+        if let Some(history) = installed {
             if let Phase::Recovering(recovery) = &mut self.phase {
                 recovery.on_snapshot(&self.hard, self.log.tail(), cx);
             }
             // The shard may have moved on meanwhile. An older leader's log need not fit this one any more.
-            self.observe(position.ballot, cx);
-            self.adopt_checkpoint(position);
+            self.observe(history.end().ballot, cx);
+            self.adopt_checkpoint(history);
             self.hard.former_origin = None;
             cx.mark(Mark::SnapshotInstalled);
         } else if let Some(failed) = self.snapshot_source {
@@ -114,10 +129,11 @@ impl Group {
         }
     }
 
-    /// Makes the log consistent with a store that is saved at `position`.
-    pub(super) fn adopt_checkpoint(&mut self, position: Position) {
-        if !self.log.holds(position) {
-            self.log = Log::starting_at(position);
+    /// Makes the log consistent with a store that is saved at the end of `history`.
+    pub(super) fn adopt_checkpoint(&mut self, history: &History) {
+        let position = history.end();
+        if !self.log.adopt(history) {
+            assert!(self.hard.commit < position.index, "a store has another history than the committed log");
             self.saving.reset_to(position.index);
         }
         self.commit = self.commit.max(position.index);

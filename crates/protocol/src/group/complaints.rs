@@ -82,7 +82,7 @@ impl Group {
         {
             self.complaints.start_cooldown(cx);
             // The transferee needs all that any follower has been sent, or it cannot be elected.
-            self.on_fetch(from, [tail; 2], None, cx);
+            self.on_fetch(from, [tail; 2], &[], None, cx);
             cx.send(from, GroupMessage::TimeoutNow(self.hard.promised));
             cx.mark(Mark::GaveWayToComplaint);
             self.step_down(cx);

@@ -21,6 +21,8 @@ pub(super) struct Follower {
     ack_due: Option<Vec<NodeId>>,
     /// Missing blocks are not fetched again before this time.
     fetch_us: u64,
+    /// The leader [lacks a committed block](super::divergence), so the follower acts as if it did not hear it.
+    pub shuns_leader: bool,
     /// The election timer: when it next holds a pre-vote, unless it first hears from a leader or from a candidate
     /// that can win.
     pub pre_vote_us: u64,
@@ -44,6 +46,7 @@ impl Follower {
             is_heard: false,
             ack_due: None,
             fetch_us: 0,
+            shuns_leader: false,
             pre_vote_us,
             sticky_until_us: 0,
             pre_votes: None,
@@ -91,6 +94,14 @@ impl Follower {
         (self.pre_votes, self.leaderless_since_us) = (None, None);
     }
 
+    fn is_fetch_due(&mut self, cx: &Context) -> bool {
+        let is_due = cx.now_us >= self.fetch_us;
+        if is_due {
+            self.fetch_us = cx.now_us + 2 * cx.timing.retry_us;
+        }
+        is_due
+    }
+
     fn may_ack(&self, ballot: Ballot, log: &Log) -> bool {
         // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
         self.matched >= log.base().index && log.position(self.matched).ballot == ballot
@@ -128,6 +139,7 @@ impl Group {
     pub fn on_arriving(&mut self, from: NodeId, cx: &Context) {
         if let Phase::Follower(follower) = &mut self.phase
             && follower.round > 0
+            && !follower.shuns_leader
             && self.hard.promised.owner == Some(from.replica)
         {
             follower.watch_leader(LeaderWatch::new(from, follower.is_idle, cx), cx);
@@ -143,6 +155,15 @@ impl Group {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(append.ballot, cx);
+        if let Phase::Follower(follower) = &mut self.phase
+            && follower.shuns_leader
+        {
+            // It goes on asking, to hear whether others follow that leader.
+            if follower.is_fetch_due(cx) {
+                self.fetch(from, self.committed(), cx);
+            }
+            return;
+        }
         self.unsafe_recovery = None;
         cx.peers().for_each(|peer| self.note_acked(peer.replica, append.everyone_holds));
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
@@ -162,11 +183,10 @@ impl Group {
         // A replica that takes no blocks may have nothing to answer.
         follower.is_heard = append.is_heard || congested;
 
-        if follower.matched < append.tail && cx.now_us >= follower.fetch_us && !congested {
-            follower.fetch_us = cx.now_us + 2 * cx.timing.retry_us;
+        if follower.matched < append.tail && !congested && follower.is_fetch_due(cx) {
             let shared = self.log.position(follower.matched.max(self.commit));
             cx.mark(Mark::GapFetched);
-            cx.send(from, GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: None });
+            self.fetch(from, shared, cx);
         }
     }
 }

@@ -26,7 +26,7 @@ use crate::context::Context;
 use crate::ids::Epoch;
 use crate::{
     Block, Event, Generation, GroupHeader, GroupMessage, Index, LearnerState, MAX_REPLICAS, Mark, NodeId,
-    PeerState, Position,
+    PeerState, Position, Recover,
 };
 
 /// A predecessor forgets a successor that has been silent for this many `quorum_us`.
@@ -198,10 +198,7 @@ impl Group {
     }
 
     fn receive_from_successor(&mut self, sender: Epoch, message: GroupMessage, cx: &mut Context) {
-        if matches!(message, GroupMessage::Recover { .. })
-            && self.incarnation.is_some()
-            && !self.is_retired(cx)
-        {
+        if matches!(message, GroupMessage::Recover(_)) && self.incarnation.is_some() && !self.is_retired(cx) {
             self.retire(sender, cx);
         }
         // It retires for one process. Any later one must allow for what that one has acked since.
@@ -219,11 +216,13 @@ impl Group {
         match message {
             GroupMessage::FetchAsLearner { after, drain } => {
                 (successor.tail, successor.wants_drain) = (after.index, drain);
-                self.on_fetch(cx.me, [after; 2], Some(0), cx);
+                self.on_fetch(cx.me, [after; 2], &[after], Some(0), cx);
             }
-            GroupMessage::Fetch { after, nonce: nonce @ Some(_) } => self.on_fetch(cx.me, after, nonce, cx),
-            GroupMessage::Recover { nonce, fence, .. } if is_retired => {
-                self.on_recover(cx.me, nonce, fence, false, cx)
+            GroupMessage::Fetch { after, required, nonce: nonce @ Some(_) } => {
+                self.on_fetch(cx.me, after, &required, nonce, cx)
+            }
+            GroupMessage::Recover(question) if is_retired => {
+                self.on_recover(cx.me, Recover { fills: false, ..question }, cx)
             }
             _ => return,
         }
@@ -263,6 +262,7 @@ impl Group {
                 None,
                 message @ (GroupMessage::RecoverReply { .. }
                 | GroupMessage::Blocks { .. }
+                | GroupMessage::Lacks { .. }
                 | GroupMessage::TooFarBehind { .. }),
             ) if self.handover.is_promoted && self.incarnation.is_none() => {
                 self.learn_epochs(*header.epochs, cx);

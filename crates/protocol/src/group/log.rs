@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Block, Index, Position};
+use crate::{Block, History, Index, Position};
 
 /// What a block costs besides its payload, so that a run of tiny blocks is bounded too.
 const BLOCK_OVERHEAD_BYTES: u64 = 96;
@@ -13,6 +13,8 @@ pub(crate) struct Log {
     base_offset: u64,
     /// Each block, with the running total of bytes at its end.
     blocks: VecDeque<(Block, u64)>,
+    /// From the very first block to the tail.
+    history: History,
 }
 
 /// What [`Log::splice`] did.
@@ -24,8 +26,26 @@ pub(super) struct Spliced {
 }
 
 impl Log {
-    pub fn starting_at(base: Position) -> Self {
+    /// A log that knows nothing before `base` until it has [adopted](Self::adopt) a checkpoint.
+    pub(super) fn starting_at(base: Position) -> Self {
         Self { base, ..Self::default() }
+    }
+
+    /// Makes it go on from a checkpoint's history. Returns false if it had to drop all its blocks for that.
+    pub(super) fn adopt(&mut self, history: &History) -> bool {
+        let is_held = self.holds(history.end());
+        if !is_held {
+            *self = Self::starting_at(history.end());
+        }
+        self.history = history.clone();
+        for index in history.end().index + 1..=self.tail().index {
+            self.history.push(self.position(index));
+        }
+        is_held
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
     }
 
     /// The position just before the first block kept.
@@ -78,22 +98,26 @@ impl Log {
     pub fn push(&mut self, block: Block) {
         let offset = self.offset(self.tail().index) + block.payload.len() as u64 + BLOCK_OVERHEAD_BYTES;
         self.blocks.push_back((block, offset));
+        self.history.push(self.tail());
     }
 
     /// Lays a more recent log's `blocks` after `after`, dropping whatever contradicts them. Does nothing if
-    /// this log does not reach `after`.
-    pub(super) fn splice(&mut self, after: Position, blocks: Vec<Block>) -> Option<Spliced> {
-        // What lies before the base is committed, so a more recent log has it too.
-        if after.index >= self.base.index && !self.holds(after) {
+    /// this log does not have `after`, or if they contradict a block up to `commit`.
+    pub(super) fn splice(&mut self, after: Position, blocks: Vec<Block>, commit: Index) -> Option<Spliced> {
+        if !self.history.holds(after) {
             return None;
         }
         let mut spliced = Spliced { matched: after.index + blocks.len() as u64, cut_to: None };
         for (index, block) in (after.index + 1..).zip(blocks) {
-            if index <= self.base.index || self.holds(Position { ballot: block.ballot, index }) {
+            if self.history.holds(Position { ballot: block.ballot, index }) {
                 continue;
+            }
+            if index <= commit {
+                return None;
             }
             if index <= self.tail().index {
                 self.blocks.truncate((index - self.base.index - 1) as usize);
+                self.history = self.history.up_to(index - 1);
                 spliced.cut_to = Some(index - 1);
             }
             self.push(block);

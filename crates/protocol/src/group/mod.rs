@@ -13,7 +13,7 @@
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
 //! An [`idle`] shard sends fewer heartbeats.
 //! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
-//! [`rollback`] notices an old disk, and [`full_disks`] stops a shard from growing.
+//! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
 //! [`origin`] starts a shard, and [`epochs`] shuts out its former processes.
 //! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
@@ -21,6 +21,7 @@
 mod catch_up;
 mod complaints;
 mod detector;
+mod divergence;
 mod election;
 mod epochs;
 mod follow;
@@ -55,7 +56,7 @@ use self::save_time::SaveTime;
 use self::saving::Saving;
 use crate::context::Context;
 use crate::{
-    Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, Index, NodeId, Position, Replicas, Stored,
+    Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, History, Index, NodeId, Replicas, Stored,
 };
 
 /// One replica's consensus state.
@@ -115,11 +116,16 @@ enum Phase {
 
 impl Group {
     /// Starts recovering from what the log and the store's last checkpoint hold.
-    pub fn new(stored: Stored, checkpoint: Position, nonce: u64, cx: &mut Context) -> Self {
+    pub fn new(mut stored: Stored, checkpoint: &History, nonce: u64, cx: &mut Context) -> Self {
         cx.header.origin = stored.hard.origin;
         let mut log = Log::starting_at(stored.base);
         stored.blocks.into_iter().for_each(|block| log.push(block));
-        assert!(log.base().index <= checkpoint.index, "the log was trimmed past the store's checkpoint");
+        // A store that was discarded has taken the log's blocks with it.
+        stored.hard.commit = stored.hard.commit.min(log.tail().index);
+        assert!(
+            log.base().index <= checkpoint.end().index,
+            "the log was trimmed past the store's checkpoint"
+        );
         let mut group = Self {
             hard: stored.hard,
             saving: Saving::new(&log, stored.hard),
@@ -214,9 +220,14 @@ impl Group {
 
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
         match message {
-            GroupMessage::Recover { nonce, fence, fills } => self.on_recover(from, nonce, fence, fills, cx),
+            GroupMessage::Recover(question) => self.on_recover(from, question, cx),
             GroupMessage::RecoverReply { nonce, state } => self.on_recover_reply(from, nonce, *state, cx),
-            GroupMessage::Fetch { after, nonce } => self.on_fetch(from, after, nonce, cx),
+            GroupMessage::Fetch { after, required, nonce } => {
+                self.on_fetch(from, after, &required, nonce, cx)
+            }
+            GroupMessage::Lacks { nonce, lacked, committed } => {
+                self.on_lacks((from, nonce), lacked, committed, cx)
+            }
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);
             }

@@ -18,7 +18,7 @@
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{GroupMessage, Mark, Origin, Replicas};
+use crate::{GroupMessage, Mark, Origin, Recover, Replicas};
 
 impl Group {
     /// Declares that this disk, if it is empty, lacks nothing because the shard is new. Returns the disk's origin.
@@ -63,9 +63,9 @@ impl Group {
             _ if origin == self.hard.origin => Some(message),
             GroupMessage::RecoverReply { .. } => Some(message),
             // An empty disk may be about to join the sender's history, so it promises the fence like any other.
-            GroupMessage::Recover { .. } if self.hard.origin.is_none() => Some(message),
-            GroupMessage::Recover { nonce, fills, .. } => {
-                Some(GroupMessage::Recover { nonce, fence: None, fills })
+            GroupMessage::Recover(_) if self.hard.origin.is_none() => Some(message),
+            GroupMessage::Recover(question) => {
+                Some(GroupMessage::Recover(Recover { fence: None, ..question }))
             }
             _ => {
                 cx.mark(Mark::WrongOrigin);

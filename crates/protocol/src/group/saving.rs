@@ -71,8 +71,10 @@ impl Saving {
     /// Whether this state has anything that must be saved, and that the disk has not been given.
     fn is_behind(&self, hard: HardState, log: &Log) -> bool {
         // An epoch needs no save of its own. It has to be durable only once the fence that follows it is.
-        let HardState { epochs, acked, .. } = self.hard;
-        self.reset || self.hard != HardState { epochs, acked, ..hard } || self.handed < log.tail().index
+        let HardState { epochs, acked, commit, .. } = self.hard;
+        self.reset
+            || self.hard != HardState { epochs, acked, commit, ..hard }
+            || self.handed < log.tail().index
     }
 
     /// Whether a crash would now take nothing of this state.
@@ -106,6 +108,7 @@ impl Group {
             Phase::Recovering(_) | Phase::Candidate(_) => {}
         }
         self.note_acked(cx.me.replica, self.log.tail().index);
+        self.hard.commit = self.committed().index;
         let saving = &mut self.saving;
         let changed = saving.is_behind(self.hard, &self.log);
         if !changed {

@@ -26,6 +26,8 @@ pub enum GroupMessage {
     Fetch {
         /// The end of the sender's log, and a position that it expects the receiver to share.
         after: [Position; 2],
+        /// The sender takes no log that lacks one of these, for they are committed.
+        required: Vec<Position>,
         /// Set by a recovering replica, which may ask any peer and is answered with `Blocks`.
         nonce: Option<u64>,
     },
@@ -48,6 +50,15 @@ pub enum GroupMessage {
         tail: Position,
         /// How much of it the sender knows a majority to hold.
         commit: Index,
+    },
+    /// The answer to a `Fetch` from a replica whose log is more recent than a required block, and does not have it.
+    Lacks {
+        /// The nonce of the `Fetch`.
+        nonce: Option<u64>,
+        /// That block.
+        lacked: Position,
+        /// The last block that the sender knows to be committed.
+        committed: Position,
     },
     /// The blocks asked for are gone.
     TooFarBehind {
@@ -102,14 +113,7 @@ pub enum GroupMessage {
     /// The leader of this ballot transfers its leadership: the receiver should campaign at once.
     TimeoutNow(Ballot),
     /// A recovering replica asks the receiver to promise at least `fence`, and then to report its state.
-    Recover {
-        /// Ties the answer to this question.
-        nonce: u64,
-        /// `None` in the first round, which asks for no promise.
-        fence: Option<Ballot>,
-        /// The sender's disk is not complete, so it is about to [fill](HardState::filled) it.
-        fills: bool,
-    },
+    Recover(Recover),
     /// The answer to `Recover`.
     RecoverReply {
         /// The nonce of the `Recover`.
@@ -134,6 +138,19 @@ pub struct Promise {
     pub boot_id: BootId,
 }
 
+/// What a recovering replica asks its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Recover {
+    /// Ties the answer to this question.
+    pub nonce: u64,
+    /// `None` in the first round, which asks for no promise.
+    pub fence: Option<Ballot>,
+    /// The sender's disk is not complete, so it is about to [fill](HardState::filled) it.
+    pub fills: bool,
+    /// The last block that the sender knows to be committed.
+    pub committed: Position,
+}
+
 /// What a replica tells a peer that is recovering, once all of it is on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PeerState {
@@ -141,6 +158,12 @@ pub struct PeerState {
     pub hard: HardState,
     /// The end of its log.
     pub tail: Position,
+    /// The last block that it knows to be committed.
+    pub committed: Position,
+    /// It knows another block to be committed in the place of the asker's.
+    pub contradicts_asker: bool,
+    /// It is recovering, and has found that a peer's committed log contradicts its own.
+    pub is_contradicted: bool,
     /// Its process.
     pub boot_id: BootId,
     /// How far its disk can be relied on, if that is complete.

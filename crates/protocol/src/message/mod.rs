@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
 pub use self::evidence::{Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
-pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise, Trust};
+pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise, Recover, Trust};
 pub use self::request::{Contention, Horizon, Request};
 use crate::{Ballot, Epochs, Index, Origin, OriginTag, Position, TimeReading, TxnId};
 
@@ -31,8 +31,12 @@ pub enum Message {
     Contended(TxnId, Contention),
     /// Asks for [`Message::Leading`], which only a leader sends.
     WhoLeads,
-    /// The sender leads its shard under this ballot, in the history with this origin, and its first block has this index.
-    Leading(Ballot, OriginTag, Index),
+    /// The sender leads its shard under this ballot, in the history with this origin.
+    Leading(Ballot, OriginTag),
+    /// Asks the leader of a later ballot whether its log has this block, which the sender has seen committed.
+    AskHolds(Position),
+    /// The answer to `AskHolds`. If the log lacks the block, this names one at which it has gone another way.
+    Holds(Position, Option<Index>),
     /// From a leader to a delegate whose part named no origin, or another. Unlike `Leading`, it makes nobody send anything again.
     Origin(OriginTag),
     /// From a leader to a delegate: the shard's time, for the [`TimeLimit`](crate::TimeLimit) of its parts.
@@ -127,6 +131,8 @@ impl Message {
             | Self::AskRelease(_) => "forget",
             Self::WhoLeads
             | Self::Leading(..)
+            | Self::AskHolds(_)
+            | Self::Holds(..)
             | Self::Origin(_)
             | Self::ShardTime(_)
             | Self::NotLeader(_)

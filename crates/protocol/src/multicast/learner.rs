@@ -10,9 +10,7 @@ use smallvec::SmallVec;
 use super::quorum::Quorum;
 use super::regression::LogWatch;
 use crate::context::Context;
-use crate::{
-    Ack, Decision, Event, Evidence, Mark, NodeId, Outcome, Position, Proposal, QuorumAck, TxnId, Vote,
-};
+use crate::{Ack, Decision, Event, Evidence, Mark, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
 
 /// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
 /// query.
@@ -138,7 +136,7 @@ impl Learner {
             Evidence::Vote(vote) => self.hear_vote(from, vote, cx),
             Evidence::Outcome(id, outcome) => self.close(id, outcome, cx),
             Evidence::QuorumAck(held) => {
-                self.logs.check(from, Position { ballot: held.ballot, index: held.index }, cx);
+                self.logs.check(from, held.ballot, cx);
                 if self.shards[usize::from(from)].quorum.add_held(held) {
                     self.wake(from, cx);
                 }
@@ -147,7 +145,7 @@ impl Learner {
     }
 
     pub fn hear_ack(&mut self, from: NodeId, ack: Ack, cx: &mut Context) {
-        self.logs.check(from.shard, Position { ballot: ack.ballot, index: ack.index }, cx);
+        self.logs.check(from.shard, ack.ballot, cx);
         if self.shards[usize::from(from.shard)].quorum.add_ack(from.replica, ack, cx) {
             self.wake(from.shard, cx);
         }

@@ -1,14 +1,15 @@
 //! Noticing that a shard has lost commits, as when all its disks are restored from copies.
 //!
-//! The shard's own replicas cannot tell. But a node that has counted its acks knows how far a majority held the log, and
-//! every later leader's blocks must come after that. This is only reported: the commits are gone either way.
+//! The shard's own replicas cannot tell. But a node that has counted its acks knows a block that a majority held, and every
+//! later leader must have that. So when the node hears of a later ballot, it asks that leader. This is only reported: the commits
+//! are gone either way.
 
 use std::collections::BTreeMap;
 
 use skein_data::ShardId;
 
 use crate::context::Context;
-use crate::{Event, LogRegression, Position, QuorumAck};
+use crate::{Ballot, Event, Index, LogRegression, Message, NodeId, Position, QuorumAck};
 
 /// For how long a regression stays in the node's status.
 const SHOWN_US: u64 = 3_600_000_000;
@@ -16,29 +17,56 @@ const SHOWN_US: u64 = 3_600_000_000;
 /// What this node has seen of every shard's log.
 #[derive(Clone, Debug)]
 pub(crate) struct LogWatch {
-    /// For each shard, the last block that a majority is known to have acked.
-    committed: Vec<Position>,
+    shards: Vec<Seen>,
     /// Each shard's last regression, and when it was noticed.
     regressions: BTreeMap<ShardId, (LogRegression, u64)>,
     count: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Seen {
+    /// The last block that a majority is known to have acked.
+    committed: Option<Position>,
+    /// Such a block of an earlier ballot, until a later leader has said whether it has it.
+    unchecked: Option<Position>,
+    /// That question is not repeated before then.
+    ask_us: u64,
+}
+
 impl LogWatch {
     pub fn new(shards: u16) -> Self {
-        Self { committed: vec![Position::default(); shards.into()], regressions: BTreeMap::new(), count: 0 }
+        Self { shards: vec![Seen::default(); shards.into()], regressions: BTreeMap::new(), count: 0 }
     }
 
     pub fn on_committed(&mut self, shard: ShardId, held: QuorumAck) {
-        self.committed[usize::from(shard)] = Position { ballot: held.ballot, index: held.index };
+        if held.index > 0 {
+            self.shards[usize::from(shard)].committed =
+                Some(Position { ballot: held.ballot, index: held.index });
+        }
     }
 
-    /// Reports a regression if a later leader has written `block` at an index that was already committed. Index zero means
-    /// that the log is empty.
-    pub fn check(&mut self, shard: ShardId, block: Position, cx: &mut Context) {
-        let committed = &mut self.committed[usize::from(shard)];
-        if block.ballot > committed.ballot && (1..=committed.index).contains(&block.index) {
-            let seen_index = std::mem::take(committed).index;
-            let regression = LogRegression { shard, seen_index, claimed_index: block.index };
+    /// Asks the leader of `ballot` for the block that was committed before it, if that is still to be done.
+    pub fn check(&mut self, shard: ShardId, ballot: Ballot, cx: &mut Context) {
+        let Seen { committed, unchecked, ask_us } = &mut self.shards[usize::from(shard)];
+        *unchecked = unchecked.or_else(|| committed.take_if(|committed| committed.ballot < ballot));
+        if let Some((position, replica)) = unchecked.zip(ballot.owner)
+            && position.ballot < ballot
+            && cx.now_us >= *ask_us
+        {
+            *ask_us = cx.now_us + cx.timing.election_us;
+            cx.send(NodeId { shard, replica }, Message::AskHolds(position));
+        }
+    }
+
+    /// Takes a later leader's answer. If it lacks the block, its log has gone another way at `diverged`, or before.
+    pub fn on_answer(&mut self, shard: ShardId, asked: Position, diverged: Option<Index>, cx: &mut Context) {
+        let seen = &mut self.shards[usize::from(shard)];
+        if seen.unchecked.take_if(|unchecked| *unchecked == asked).is_none() {
+            return;
+        }
+        seen.ask_us = 0;
+        if let Some(claimed_index) = diverged {
+            let regression = LogRegression { shard, seen_index: asked.index, claimed_index };
             self.regressions.insert(shard, (regression, cx.monotonic_us));
             self.count += 1;
             cx.report(Event::LogRegression(regression));

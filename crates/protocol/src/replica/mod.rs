@@ -78,9 +78,10 @@ impl Replica {
     ) -> Self {
         let shards = settings.slots.shards();
         let apply_queue = ApplyQueue::new(checkpoint);
+        let history = checkpoint.map(|checkpoint| checkpoint.history.clone()).unwrap_or_default();
         let mut cx = Context::new(me, settings, now);
         Self {
-            group: Group::new(stored, apply_queue.txn_table().position, nonce, &mut cx),
+            group: Group::new(stored, &history, nonce, &mut cx),
             cx,
             stopwatch: Stopwatch::new(now),
             inbox: VecDeque::new(),
@@ -180,7 +181,7 @@ impl Replica {
 
     /// An [`Effect::FetchSnapshot`] is over: the store is now durably at this checkpoint, or else unchanged.
     pub fn handle_snapshot(&mut self, installed: Option<&Checkpoint>) {
-        self.group.on_snapshot(installed.map(|checkpoint| checkpoint.position), &mut self.cx);
+        self.group.on_snapshot(installed.map(|checkpoint| &checkpoint.history), &mut self.cx);
         if installed.is_some() {
             self.apply_queue = ApplyQueue::new(installed);
         }
@@ -392,6 +393,7 @@ impl Replica {
             log_base_index: self.group.log().base().index,
             log_bytes: self.group.log().bytes_after(0),
             commit_index: self.group.commit(),
+            committed: self.group.committed_history(),
             applied_index: self.apply_queue.applied(),
             open_transactions: self.apply_queue.txn_table().open.len(),
             remembered_transactions: self.apply_queue.txn_table().ended.len(),

@@ -6,7 +6,7 @@ use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
 use crate::multicast::Learned;
-use crate::{Ballot, GroupHeader, GroupMessage, Index, Message, NodeId, OriginTag, Position, Request};
+use crate::{Ballot, GroupHeader, GroupMessage, Message, NodeId, OriginTag, Position, Request};
 
 impl Replica {
     pub(super) fn take_in(&mut self, input: Input, store: &impl View) {
@@ -115,7 +115,11 @@ impl Replica {
                 }
             }
             Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
-            Message::Leading(ballot, origin, start) => self.on_leading(from, ballot, origin, start),
+            Message::Leading(ballot, origin) => self.on_leading(from, ballot, origin),
+            Message::AskHolds(position) => self.on_ask_holds(from, position),
+            Message::Holds(position, diverged) => {
+                self.learner.logs.on_answer(from.shard, position, diverged, cx)
+            }
             Message::Origin(origin) => self.directory.set_origin(from.shard, origin),
             Message::ShardTime(time) => self.directory.set_time(from.shard, time, cx),
             // Giving way to a higher ballot is always safe. The next election then picks one above it.
@@ -144,9 +148,9 @@ impl Replica {
         }
     }
 
-    fn on_leading(&mut self, from: NodeId, ballot: Ballot, origin: OriginTag, start: Index) {
+    fn on_leading(&mut self, from: NodeId, ballot: Ballot, origin: OriginTag) {
         let cx = &mut self.cx;
-        self.learner.logs.check(from.shard, Position { ballot, index: start }, cx);
+        self.learner.logs.check(from.shard, ballot, cx);
         self.directory.set_origin(from.shard, origin);
         self.directory.check_ballot(from, ballot, self.learner.held(from.shard).ballot, cx);
         self.directory.confirm(from.shard, ballot);
@@ -154,12 +158,20 @@ impl Replica {
         self.delegate.on_leader_verified();
     }
 
+    /// Only the leader of a later ballot is sure to have every block that a majority has acked.
+    fn on_ask_holds(&mut self, from: NodeId, position: Position) {
+        if self.group.start().is_some() && self.group.promised() > position.ballot {
+            let history = self.group.log().history();
+            let diverged = (!history.holds(position)).then(|| history.start_of(position.index).index);
+            self.cx.send(from, Message::Holds(position, diverged));
+        }
+    }
+
     fn on_who_leads(&mut self, from: NodeId) {
         self.group.on_leader_needed(&mut self.cx);
         match &self.scheduler {
             Some(scheduler) if !self.group.is_log_full(&self.cx) => {
-                let leading =
-                    Message::Leading(scheduler.ballot(), self.cx.origin(), self.group.start().unwrap_or(0));
+                let leading = Message::Leading(scheduler.ballot(), self.cx.origin());
                 say_leading(from, leading, &mut self.cx);
             }
             None if !self.group.follows() && !self.leader_queries.contains(&from) => {
@@ -259,9 +271,9 @@ impl Replica {
             directory.confirm(cx.me.shard, group.promised());
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
-            self.leader_queries.drain(..).for_each(|asker| {
-                say_leading(asker, Message::Leading(group.promised(), cx.origin(), start), cx)
-            });
+            self.leader_queries
+                .drain(..)
+                .for_each(|asker| say_leading(asker, Message::Leading(group.promised(), cx.origin()), cx));
         }
         if directory.is_waiting_for(cx.me.shard) && group.follows() {
             group.on_leader_needed(cx);

@@ -242,7 +242,7 @@ fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> V
     if !report.quarantined.is_empty() {
         let paths: Vec<_> = report.quarantined.iter().map(|copy| copy.path.to_string_lossy()).collect();
         let fate = if report.quarantined.iter().any(Quarantined::is_foreign) {
-            "what ends in `.foreign` holds files that are not this node's (its log says whose), and stays until you delete it"
+            "what ends in `.foreign` holds files that are not this node's, or commits that the shard lacks (its log says which), and stays until you delete it"
         } else if report.quarantined.iter().any(|copy| copy.is_kept) {
             "what ends in `.keep` may hold commits that the shard lacks, and stays until you delete it"
         } else {

@@ -128,7 +128,7 @@ mod tests {
         let messages = vec![
             Message::WhoLeads,
             Message::NotLeader(None),
-            Message::Leading(Default::default(), Default::default(), 0),
+            Message::Leading(Default::default(), Default::default()),
         ];
         let (mut framer, mut stream) = (Framer::default(), Vec::new());
         for batch in messages.chunks(2) {

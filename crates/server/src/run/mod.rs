@@ -120,9 +120,15 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
     connector.join();
     tokio::spawn(stopping::on_signal(observer, signals, accepting));
-    let result = ended.recv().await.unwrap_or(Ok(()));
-    if result.as_ref().is_err_and(Error::is_damage) {
-        dir.mark_damaged()?;
+    mark_for_quarantine(&dir, ended.recv().await.unwrap_or(Ok(())))
+}
+
+/// Has the next start set the data aside, if that is what the node has ended for.
+fn mark_for_quarantine(dir: &DataDir, result: Result<(), Error>) -> Result<(), Error> {
+    match &result {
+        Err(Error::Diverged(_)) => dir.mark_foreign()?,
+        Err(error) if error.is_damage() => dir.mark_damaged()?,
+        _ => {}
     }
     result
 }

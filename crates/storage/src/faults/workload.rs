@@ -26,6 +26,7 @@ pub fn position(index: u64) -> Position {
 
 pub fn checkpoint(index: u64) -> Checkpoint {
     Checkpoint {
+        history: Default::default(),
         position: position(index),
         txn_table: Default::default(),
         token_floor_ms: index.saturating_sub(TOKEN_BLOCKS),

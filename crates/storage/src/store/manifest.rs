@@ -103,6 +103,10 @@ impl Manifest {
             &file_manager.label.get(),
             log,
         )?;
+        if log.contradicts(&saved_manifest.checkpoint) {
+            let what = "it is from another history of the shard than the log".into();
+            return Err(Error::Foreign { path, what });
+        }
         let (saved, log_base) = (saved_manifest.checkpoint.position.index, log.base.index);
         if log_base > saved {
             let what = format!("it ends at block {saved}, but the log begins after block {log_base}");

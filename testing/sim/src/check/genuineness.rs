@@ -91,6 +91,8 @@ fn is_search(message: &Message) -> bool {
         Message::WhoLeads
             | Message::Leading(..)
             | Message::ShardTime(_)
+            | Message::AskHolds(_)
+            | Message::Holds(..)
             | Message::Missing(_)
             | Message::Following(_)
             | Message::HigherBallot(_)

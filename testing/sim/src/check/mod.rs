@@ -233,6 +233,7 @@ impl Checkers {
             | Event::OtherDiskFilled
             | Event::LogRegression(_)
             | Event::Superseded
+            | Event::Diverged(_)
             | Event::Promoted
             | Event::Retired
             | Event::SteppedDown(_) => Ok(()),

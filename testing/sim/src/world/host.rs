@@ -46,13 +46,15 @@ impl World {
             }
             Effect::Apply { index, deliveries } => self.give_store(node, StoreJob::Apply(index, deliveries)),
             Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
-            Effect::FetchSnapshot { from, origin, beyond, .. } => {
-                self.trace(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
+            Effect::FetchSnapshot { from, origin, beyond, base, .. } => {
+                self.trace(node, Topic::Group, || {
+                    format!("asks {from:?} for a snapshot beyond {}", beyond.index)
+                });
                 let from = self.counterpart(node, from).unwrap_or(from);
                 // What arrives is as old as the copying was long.
                 let lender = &self.machine(from).disk;
                 let offered = lender.store.clone().filter(|_| lender.log.hard.origin == origin);
-                let offered = offered.filter(|(checkpoint, _)| checkpoint.position.index > beyond);
+                let offered = offered.filter(|(checkpoint, _)| checkpoint.is_wanted(beyond, base));
                 self.process(node).snapshot_wanted = Some((from, offered));
                 self.start_device(node, Device::SnapshotCopier);
             }
@@ -80,6 +82,12 @@ impl World {
                         self.machine(node).suspect || self.machine(node).has_duplicate,
                         Invariant::Durability,
                         "{node:?} has a sound disk, yet {loss}"
+                    );
+                } else if let Event::Diverged(index) = event {
+                    ensure!(
+                        false,
+                        Invariant::Durability,
+                        "{node:?} has committed block {index}, which its shard lacks"
                     );
                 } else if let Event::LogRegression(regression) = event {
                     let was_emptied = self.reinitialized.contains(&regression.shard);

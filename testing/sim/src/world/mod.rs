@@ -269,7 +269,7 @@ impl World {
                 self.input(
                     0,
                     node,
-                    Input::Message(leader, Message::Leading(Default::default(), FIRST_ORIGIN.into(), 0)),
+                    Input::Message(leader, Message::Leading(Default::default(), FIRST_ORIGIN.into())),
                 );
             }
         }

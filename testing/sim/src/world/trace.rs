@@ -7,7 +7,7 @@ use skein_data::{
 use skein_protocol::{
     Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message, PeerState, Promise,
 };
-use skein_protocol::{NodeId, Outcome, Refusal, Request, Save, Ticket};
+use skein_protocol::{NodeId, Outcome, Recover, Refusal, Request, Save, Ticket};
 
 use super::{Trigger, World};
 
@@ -52,6 +52,7 @@ impl Topic {
         match event {
             Event::Recovered
             | Event::Superseded
+            | Event::Diverged(_)
             | Event::Promoted
             | Event::Retired
             | Event::Elected(_)
@@ -194,6 +195,7 @@ fn outcome(outcome: &Outcome) -> String {
 
 pub(super) fn event(event: &Event) -> String {
     match event {
+        Event::Diverged(index) => format!("finds that its shard lacks block {index}"),
         Event::Superseded => "is superseded".into(),
         Event::DiskLoss(loss) => loss.to_string(),
         Event::OtherDiskFilled => "has filled another disk since it used this one".into(),
@@ -248,8 +250,8 @@ pub(super) fn message(message: &Message) -> String {
             format!("blocks after {after:?}{}, of {tail:?}", blocks(sent))
         }
         Message::Group(_, GroupMessage::Superseded) => "you have a later process".into(),
-        Message::Group(_, GroupMessage::Recover { fence: None, .. }) => "how do you stand?".into(),
-        Message::Group(_, GroupMessage::Recover { fence: Some(fence), .. }) => {
+        Message::Group(_, GroupMessage::Recover(Recover { fence: None, .. })) => "how do you stand?".into(),
+        Message::Group(_, GroupMessage::Recover(Recover { fence: Some(fence), .. })) => {
             format!("promise {fence:?}; how do you stand?")
         }
         Message::Group(_, GroupMessage::RecoverReply { state, .. }) => {

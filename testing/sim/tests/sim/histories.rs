@@ -1,11 +1,16 @@
 //! One shard has two histories: it was initialized again, went back to copies of its disks, or had too many old ones.
 
-use skein_protocol::NodeId;
+use skein_protocol::{Event, NodeId, Role, Settings, Stored, Waiting};
 
 use crate::cluster::settings;
-use crate::unchecked::{UncheckedCluster, nodes};
+use crate::unchecked::{Disk, UncheckedCluster, nodes};
 
 const A: NodeId = NodeId { shard: 0, replica: 0 };
+const B: NodeId = NodeId { shard: 0, replica: 1 };
+const C: NodeId = NodeId { shard: 0, replica: 2 };
+const ALL: [NodeId; 3] = [A, B, C];
+
+const HOUR_US: u64 = 3_600_000_000;
 
 /// A node of the other shard.
 const WITNESS: NodeId = NodeId { shard: 1, replica: 1 };
@@ -23,4 +28,276 @@ fn the_acks_of_a_lost_history_do_not_count_for_the_new_one() {
 
     cluster.isolated.extend(nodes(0, "bc"));
     assert!(!cluster.set(WITNESS, &[0], "sold", 1_000), "only the leader has saved it");
+}
+
+fn start_all_on(cluster: &mut UncheckedCluster, disks: [Disk; 3]) {
+    ALL.into_iter().zip(disks).for_each(|(node, disk)| cluster.start_on(node, disk));
+}
+
+fn write(cluster: &mut UncheckedCluster, delegate: NodeId, value: &'static str, times: usize) {
+    for _ in 0..times {
+        assert!((0..5).any(|_| cluster.set(delegate, &[0], value, 3_000)), "`{value}` is never written");
+    }
+}
+
+/// Has the replicas that take part drop their logs.
+fn trim(cluster: &mut UncheckedCluster, replicas: &[NodeId]) {
+    replicas.iter().for_each(|&node| cluster.replica(node).request_checkpoint());
+    cluster.run(1_500);
+    assert!(replicas.iter().all(|&node| cluster.disk(node).log.base.index > 0));
+}
+
+/// The blocks on a disk.
+fn blocks(cluster: &UncheckedCluster, node: NodeId) -> Stored {
+    Stored { hard: Default::default(), ..cluster.disk(node).log }
+}
+
+/// The shard has just been started on a backup. Returns `C`'s folder from before that, in which `live` has happened, under far
+/// higher ballots than the restored shard will reach.
+fn restore(live: impl FnOnce(&mut UncheckedCluster)) -> (UncheckedCluster, Disk) {
+    let mut cluster = UncheckedCluster::new(settings(1));
+    write(&mut cluster, A, "free", 1);
+    cluster.run(1_500);
+    let backup = ALL.map(|node| cluster.disk(node));
+    cluster.wall_us += HOUR_US;
+    ALL.into_iter().for_each(|node| cluster.restart(node));
+    live(&mut cluster);
+    let mut abandoned = cluster.disk(C);
+    // Otherwise the processes that run later would stop once, and take higher epochs.
+    abandoned.log.hard.epochs = backup[2].log.hard.epochs;
+    cluster.wall_us -= HOUR_US;
+    start_all_on(&mut cluster, backup);
+    (cluster, abandoned)
+}
+
+/// After a power cut `C` starts on the abandoned folder. Nobody serves or changes a block until that is emptied.
+fn survives_power_cut_with(mut cluster: UncheckedCluster, abandoned: Disk) {
+    let disks = [cluster.disk(A), cluster.disk(B), abandoned];
+    start_all_on(&mut cluster, disks);
+    let before = ALL.map(|node| blocks(&cluster, node));
+    cluster.run(9_100);
+    for (node, before) in ALL.into_iter().zip(before) {
+        let waiting = cluster.status(node).waiting;
+        assert!(matches!(waiting, Some(Waiting::Diverged(_))), "{node:?}: {waiting:?}");
+        assert_eq!(blocks(&cluster, node), before, "{node:?}");
+    }
+
+    cluster.start_on(C, Disk::default());
+    [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+    cluster.run(10_000);
+    assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
+}
+
+#[test]
+fn an_abandoned_folder_does_not_undo_what_was_written_after_a_restore() {
+    for (is_trimmed, writes) in [(false, 1), (false, 60), (true, 1), (true, 60)] {
+        let (mut cluster, abandoned) = restore(|cluster| {
+            write(cluster, A, "mistake", 30);
+            if is_trimmed {
+                trim(cluster, &ALL);
+            }
+        });
+        write(&mut cluster, A, "sold", writes);
+        survives_power_cut_with(cluster, abandoned);
+    }
+}
+
+fn sell_without_b(cluster: &mut UncheckedCluster) {
+    let lagging = cluster.disk(B);
+    while [A, C].iter().any(|node| !cluster.events(*node).contains(&Event::Recovered)) {
+        cluster.run(1);
+    }
+    cluster.isolated.insert(B);
+    write(cluster, A, "sold", 1);
+    assert_eq!(cluster.disk(B).log.blocks, lagging.log.blocks);
+    cluster.isolated.clear();
+}
+
+/// `B` has no block of the restored shard, so nothing on its own disk speaks against the abandoned one.
+#[test]
+fn a_replica_that_lags_does_not_side_with_an_abandoned_folder() {
+    let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 30));
+    sell_without_b(&mut cluster);
+    survives_power_cut_with(cluster, abandoned);
+}
+
+/// It was stopped as soon as it had a new leader's first block, so it contradicts nothing that it knows to be committed. `B` lags.
+#[test]
+fn nor_does_an_abandoned_folder_that_has_committed_nothing_of_its_own() {
+    let (mut cluster, abandoned) = restore(|cluster| {
+        let before = cluster.disk(C).log.blocks.len();
+        while cluster.disk(C).log.blocks.len() == before {
+            cluster.run(1);
+        }
+    });
+    assert!(abandoned.log.hard.commit < abandoned.log.blocks.len() as u64);
+    sell_without_b(&mut cluster);
+    survives_power_cut_with(cluster, abandoned);
+}
+
+#[test]
+fn an_abandoned_folder_names_its_peers_and_leaves_the_shard_alone() {
+    let (mut cluster, abandoned) = restore(|cluster| {
+        write(cluster, A, "mistake", 30);
+        trim(cluster, &ALL);
+    });
+    write(&mut cluster, A, "sold", 1);
+    let ballot = cluster.status(A).ballot;
+    cluster.start_on(C, abandoned.clone());
+    // Its peers' logs grow past its own, and are trimmed.
+    write(&mut cluster, A, "sold", 60);
+    [A, B].into_iter().for_each(|node| cluster.replica(node).request_checkpoint());
+    cluster.run(10_000);
+    assert_eq!(cluster.status(C).waiting, Some(Waiting::Diverged(vec![A, B])));
+    assert_eq!(blocks(&cluster, C), Stored { hard: Default::default(), ..abandoned.log });
+    assert_eq!(cluster.status(A).ballot, ballot);
+
+    cluster.start_on(C, Disk::default());
+    cluster.run(3_000);
+    assert_eq!(cluster.reads(C, "sold"), Some(true));
+}
+
+#[test]
+fn a_snapshot_must_have_the_committed_blocks_of_its_receiver_and_of_the_log_that_follows() {
+    let mut fork = Default::default();
+    let (mut cluster, abandoned) = restore(|cluster| {
+        fork = cluster.status(C).committed.end();
+        write(cluster, A, "mistake", 30);
+        trim(cluster, &ALL);
+    });
+    write(&mut cluster, A, "sold", 1);
+    let (sold, (checkpoint, _)) = (cluster.status(A).committed.end(), abandoned.store.unwrap());
+    assert!(checkpoint.is_wanted(fork, checkpoint.position));
+    assert!(!checkpoint.is_wanted(sold, checkpoint.position) && !checkpoint.is_wanted(fork, sold));
+}
+
+/// `A` is cut off, and alone has a commit. `B` has just started on one old disk more than the shard tolerates.
+fn forget_a_commit() -> UncheckedCluster {
+    let mut cluster = UncheckedCluster::new(Settings { rollback_tolerance: 0, ..settings(1) });
+    write(&mut cluster, A, "free", 1);
+    cluster.run(10);
+    let old = cluster.disk(B);
+    cluster.isolated.insert(C);
+    write(&mut cluster, A, "sold", 1);
+    cluster.isolated = [A].into();
+    cluster.start_on(B, old);
+    cluster
+}
+
+/// The other two have gone on without it.
+fn lose_a_commit(is_trimmed: bool) -> UncheckedCluster {
+    let mut cluster = forget_a_commit();
+    cluster.run(3_000);
+    write(&mut cluster, B, "resold", 5);
+    if is_trimmed {
+        for _ in 0..2 * settings(1).limits.retained_checkpoints {
+            write(&mut cluster, B, "resold", 1);
+            [B, C].into_iter().for_each(|node| cluster.replica(node).request_checkpoint());
+        }
+        trim(&mut cluster, &[B, C]);
+    }
+    cluster
+}
+
+#[test]
+fn a_follower_keeps_a_commit_that_its_leader_lacks_and_tells_its_host() {
+    for is_trimmed in [false, true] {
+        let mut cluster = lose_a_commit(is_trimmed);
+        let (before, committed) = (blocks(&cluster, A), cluster.status(A).commit_index);
+        cluster.isolated.clear();
+        cluster.run(3_000);
+        assert!(cluster.events(A).contains(&Event::Diverged(committed)), "{:?}", cluster.events(A));
+        assert_eq!(blocks(&cluster, A), before);
+    }
+}
+
+/// That block follows one which the follower has, so no fetch comes before it.
+#[test]
+fn a_new_leaders_first_block_does_not_replace_a_commit() {
+    let mut cluster = forget_a_commit();
+    let is_elected = |event: &Event| matches!(event, Event::Elected(_));
+    while ![B, C].iter().any(|&node| cluster.events(node).iter().any(is_elected)) {
+        cluster.run(1);
+    }
+    let before = blocks(&cluster, A);
+    cluster.isolated.clear();
+    cluster.run(3_000);
+    assert_eq!(blocks(&cluster, A), before);
+}
+
+#[test]
+fn a_restarted_replica_keeps_a_commit_that_its_peers_lack_and_waits() {
+    let mut cluster = lose_a_commit(false);
+    let before = blocks(&cluster, A);
+    cluster.isolated.clear();
+    cluster.restart(A);
+    cluster.run(5_000);
+    assert_eq!(cluster.status(A).waiting, Some(Waiting::Diverged(vec![B, C])));
+    assert_eq!(blocks(&cluster, A), before);
+}
+
+/// `A` has the highest ballots, and so wins an election. The others must not give way to a leader that no majority follows.
+#[test]
+fn the_history_that_a_majority_has_committed_goes_on_whoever_is_elected() {
+    let mut cluster = UncheckedCluster::new(Settings { rollback_tolerance: 0, ..settings(1) });
+    write(&mut cluster, A, "free", 1);
+    cluster.run(10);
+    let old = [B, C].map(|node| (node, cluster.disk(node)));
+    cluster.isolated.insert(C);
+    cluster.wall_us += HOUR_US;
+    cluster.restart(B);
+    cluster.run(3_000);
+    write(&mut cluster, A, "sold", 1);
+    cluster.isolated = [A].into();
+    // Their epochs stay above those that `A` knows, but their rounds do not.
+    let epochs = cluster.disk(B).log.hard.epochs;
+    cluster.wall_us -= HOUR_US;
+    for (node, mut disk) in old {
+        disk.log.hard.epochs = epochs;
+        cluster.start_on(node, disk);
+    }
+    cluster.run(3_000);
+    write(&mut cluster, B, "resold", 5);
+
+    let leader = [B, C].into_iter().find(|&node| cluster.status(node).role == Role::Leader).unwrap();
+    let elections = |cluster: &UncheckedCluster| {
+        cluster.events(A).iter().filter(|event| matches!(event, Event::Elected(_))).count()
+    };
+    let before = elections(&cluster);
+    cluster.isolated = [leader].into();
+    while elections(&cluster) == before {
+        cluster.run(1);
+    }
+    cluster.isolated.clear();
+    cluster.run(5_000);
+    let has_diverged = |node| cluster.events(node).iter().any(|event| matches!(event, Event::Diverged(_)));
+    assert_eq!(ALL.map(has_diverged), [true, false, false]);
+    assert_eq!(cluster.reads(B, "resold"), Some(true));
+}
+
+/// By the time that the witness uses the shard again, the new log has passed the lost commits, and has had another leader.
+#[test]
+fn lost_commits_are_reported_however_the_shard_has_gone_on() {
+    for (is_restored, clock_goes_back) in [(true, false), (true, true), (false, false)] {
+        let mut cluster = UncheckedCluster::new(settings(2));
+        let backup = ALL.map(|node| cluster.disk(node));
+        cluster.wall_us += HOUR_US;
+        cluster.restart(B);
+        write(&mut cluster, WITNESS, "lost", 30);
+        cluster.isolated.extend(nodes(1, "abc"));
+        cluster.wall_us = if clock_goes_back { cluster.wall_us - HOUR_US } else { cluster.wall_us + HOUR_US };
+        let disks = if is_restored { backup } else { ALL.map(|node| cluster.disk(node)) };
+        start_all_on(&mut cluster, disks);
+        write(&mut cluster, A, "later", 60);
+        ALL.into_iter().for_each(|node| cluster.restart(node));
+        write(&mut cluster, A, "later", 1);
+
+        cluster.isolated.clear();
+        // A leader with a lower ballot may only be deposed. It is asked once it has been told to take a higher one.
+        for _ in 0..if clock_goes_back { 5 } else { 1 } {
+            write(&mut cluster, WITNESS, "again", 1);
+            cluster.run(1_000);
+        }
+        assert_eq!(cluster.status(WITNESS).regression_count, is_restored.into());
+    }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skein_data::{Answer, Key, MapStore, Op, Record, SlotMap, Step, Transaction};
+use skein_data::{Answer, Key, MapStore, Op, Output, Record, SlotMap, Step, Transaction};
 use skein_protocol::{
     Checkpoint, Effect, Event, Message, NodeId, Now, Origin, Prepared, Replica, Settings, Status, Stored,
 };
@@ -70,6 +70,15 @@ impl UncheckedCluster {
         self.replica(node).status()
     }
 
+    /// What the node has reported since it last started.
+    pub fn events(&self, node: NodeId) -> &[Event] {
+        &self.nodes[&node].events
+    }
+
+    pub fn disk(&self, node: NodeId) -> Disk {
+        self.nodes[&node].disk.clone()
+    }
+
     pub fn start_on(&mut self, node: NodeId, disk: Disk) {
         self.starts += 1;
         let nonce = self.starts.wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -87,9 +96,19 @@ impl UncheckedCluster {
         self.nodes.insert(node, Node { disk, process, events: Vec::new() });
     }
 
+    pub fn restart(&mut self, node: NodeId) {
+        self.start_on(node, self.disk(node));
+    }
+
     /// Sets a key on each of `shards`, and returns whether that is acknowledged within `milliseconds`.
     pub fn set(&mut self, delegate: NodeId, shards: &[u16], value: &'static str, milliseconds: u64) -> bool {
         matches!(self.ask(delegate, shards, Op::Set(value.into()), milliseconds), Some(Answer::Committed(_)))
+    }
+
+    /// Whether the key on the delegate's shard has this value. `None` if there is no answer.
+    pub fn reads(&mut self, delegate: NodeId, value: &'static str) -> Option<bool> {
+        let answer = self.ask(delegate, &[delegate.shard], Op::Get, 3_000)?;
+        Some(answer == Answer::Committed(vec![(0, Output::String(value.into()))]))
     }
 
     fn ask(&mut self, delegate: NodeId, shards: &[u16], op: Op, milliseconds: u64) -> Option<Answer> {
@@ -150,6 +169,14 @@ impl UncheckedCluster {
                 Effect::Checkpoint(checkpoint) => {
                     replica.handle_checkpointed(checkpoint.position.index);
                     disk.store = Some((checkpoint, store.clone()));
+                }
+                Effect::FetchSnapshot { from, beyond, base, .. } => {
+                    let offered = self.nodes[&from].disk.store.clone();
+                    let wanted = offered.filter(|(checkpoint, _)| checkpoint.is_wanted(beyond, base));
+                    replica.handle_snapshot(wanted.as_ref().map(|(checkpoint, _)| checkpoint));
+                    if let Some(installed) = wanted {
+                        (*store, disk.store) = (installed.1.clone(), Some(installed));
+                    }
                 }
                 Effect::Reply(ticket, reply) => _ = self.replies.insert(ticket, reply.ok()),
                 Effect::Report(event) => events.push(event),

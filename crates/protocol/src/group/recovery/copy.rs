@@ -3,7 +3,7 @@
 use super::{Recovery, Stage};
 use crate::context::Context;
 use crate::group::{Follower, Group, Phase};
-use crate::{Ballot, Block, Event, GroupMessage, HardState, Index, Mark, NodeId, PeerState, Position};
+use crate::{Ballot, Block, Event, HardState, Index, Mark, NodeId, PeerState, Position};
 
 impl Recovery {
     pub(super) fn begin_copy(&mut self, fence: Ballot, cx: &Context) {
@@ -27,6 +27,16 @@ impl Group {
         let is_stuck = cx.now_us - recovery.since_us > 2 * cx.timing.quorum_us && !self.awaiting_snapshot;
         match recovery.answers.source(&self.hard, self.log.tail()) {
             None if !self.awaiting_snapshot => {
+                // It may have had the most recent log itself, so that no source was asked for these.
+                let lacked =
+                    recovery.committed_at_peers(&self.hard).filter(|&(_, at)| !self.log.history().holds(at));
+                recovery.disagreeing = lacked.map(|(replica, _)| replica).collect();
+                if !recovery.disagreeing.is_empty() {
+                    if is_stuck {
+                        recovery.begin_round(Stage::Confirm(fence), cx);
+                    }
+                    return;
+                }
                 self.become_complete(fence, cx);
                 // Until a crash would keep all that it has copied, its disk is as bad as the one that it started with.
                 if self.saving.has_saved(self.hard, &self.log) {
@@ -36,10 +46,7 @@ impl Group {
             Some(_) if is_stuck => recovery.begin_round(Stage::Confirm(fence), cx),
             Some(replica) if recovery.is_due(2 * cx.timing.retry_us, cx) => {
                 let shared = self.log.position(recovery.matched.max(self.commit).min(self.log.tail().index));
-                cx.send(
-                    NodeId { replica, ..cx.me },
-                    GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: Some(recovery.nonce) },
-                );
+                self.fetch(NodeId { replica, ..cx.me }, shared, cx);
             }
             _ => {}
         }
@@ -62,6 +69,7 @@ impl Group {
         let Some(matched) = self.splice(after, blocks, cx) else { return };
         self.commit = self.commit.max(commit.min(matched));
         let recovery = self.recovery();
+        recovery.disagreeing = Default::default();
         if recovery.snapshot_peer == Some(from.replica)
             && let Some(PeerState { tail: goal, .. }) = recovery.answers.of(from.replica)
         {

@@ -27,7 +27,10 @@ use self::census::Census;
 use super::election::SAVES_PER_PROMISE;
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ballot, BootId, GroupMessage, Index, MAX_REPLICAS, NodeId, PeerState, Replicas};
+use crate::{
+    Ballot, BootId, GroupMessage, HardState, Index, MAX_REPLICAS, NodeId, PeerState, Position, Recover,
+    Replicas,
+};
 
 /// The wall clock raises a fence no higher than this round, which leaves enough for years of elections.
 const HIGHEST_FLOOR: u32 = u32::MAX - (1 << 28);
@@ -43,6 +46,15 @@ enum Stage {
     Fence(Ballot),
     Confirm(Ballot),
     Copy(Ballot),
+}
+
+/// How a peer's answer shows that the shard has two histories.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fork {
+    /// Its committed log contradicts this replica's.
+    Own,
+    /// It says that another peer's contradicts its own.
+    Reported,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -64,6 +76,10 @@ pub(super) struct Recovery {
     /// The peer whose snapshot was installed. Only it is sure to have kept the log from there on, so it is followed to
     /// its present tail, and not just to the one that it had before the copy.
     snapshot_peer: Option<u8>,
+    /// The peers whose last answers showed [two histories](super::divergence), and when. This outlasts the round.
+    forks: [Option<(Fork, u64)>; MAX_REPLICAS],
+    /// The peers whose logs disagree with the one that it would go on from.
+    disagreeing: Replicas,
 }
 
 impl Recovery {
@@ -78,7 +94,14 @@ impl Recovery {
     fn begin_round(&mut self, stage: Stage, cx: &Context) {
         let respondents = (stage != Stage::Probe).then(|| self.answers.boot_ids());
         let next = Self::new(self.nonce.wrapping_add(1));
-        *self = Self { stage, respondents, since_us: cx.now_us, timeouts: self.timeouts, ..next };
+        *self = Self {
+            stage,
+            respondents,
+            since_us: cx.now_us,
+            timeouts: self.timeouts,
+            forks: self.forks,
+            ..next
+        };
     }
 
     /// Starts over if a round with a fence takes too long. A respondent may have gone, and another peer may be back. Or its
@@ -98,7 +121,7 @@ impl Recovery {
         }
     }
 
-    /// Drops the answer of a peer that has turned out to have a later process. Once the last round is complete its
+    /// Drops the answer of a peer that has turned out to have a later process, or another history. Once the last round is complete its
     /// answers stand, as they do when a peer restarts.
     pub fn discard_answer_of(&mut self, peer: NodeId, cx: &Context) {
         match self.stage {
@@ -108,6 +131,32 @@ impl Recovery {
             }
             Stage::Fence(_) | Stage::Confirm(_) | Stage::Copy(_) => {}
         }
+    }
+
+    /// What each peer that has answered knows to be committed.
+    pub fn committed_at_peers(&self, own: &HardState) -> impl Iterator<Item = (u8, Position)> {
+        self.answers.same_origin(own).map(|(replica, peer)| (replica, peer.committed))
+    }
+
+    pub fn on_source_lacks(&mut self, source: NodeId) {
+        self.disagreeing = self.disagreeing.with(source.replica);
+    }
+
+    /// The peers that have lately answered with a fork, by what they know of it. One that has been stopped soon counts as silent.
+    fn forked(&self, fork: Fork, cx: &Context) -> Replicas {
+        let is_it =
+            |(kind, at_us)| kind == fork && cx.now_us - at_us <= SAVES_PER_PROMISE * cx.timing.quorum_us;
+        (0..)
+            .zip(self.forks)
+            .filter(|(_, seen)| seen.is_some_and(is_it))
+            .map(|(replica, _)| replica)
+            .collect()
+    }
+
+    /// The peers that contradict this replica, or else those that contradict each other.
+    fn diverged(&self, cx: &Context) -> Replicas {
+        let own = self.forked(Fork::Own, cx);
+        if own.is_empty() { self.forked(Fork::Reported, cx) } else { own }
     }
 
     /// The peers whose answers this round still hopes for.
@@ -164,6 +213,10 @@ impl Group {
 
     fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
         let census = self.census(recovery, cx);
+        // It takes no side, unless that is the side of a majority that serves.
+        if !recovery.diverged(cx).is_empty() && !census.is_sufficient_however_many_are_old() {
+            return false;
+        }
         // More disks may be old than the setting allows for. A peer that is up would show it, so it gets time to answer.
         let has_waited =
             recovery.awaited(cx).is_empty() || cx.now_us - recovery.since_us > cx.timing.quorum_us;
@@ -184,10 +237,16 @@ impl Group {
     /// Asks all peers again and again, because one that has answered may since have recovered or been confirmed.
     fn ask_peers(&mut self, cx: &mut Context) {
         let (predecessor, fills) = (self.handover.predecessor(cx), !self.hard.complete);
+        let committed = self.committed();
         let recovery = self.recovery();
         recovery.check_timeout(cx);
         if recovery.is_due(cx.timing.heartbeat_us, cx) {
-            let question = GroupMessage::Recover { nonce: recovery.nonce, fence: recovery.fence(), fills };
+            let question = GroupMessage::Recover(Recover {
+                nonce: recovery.nonce,
+                fence: recovery.fence(),
+                fills,
+                committed,
+            });
             cx.peers().chain(predecessor).for_each(|peer| cx.send(peer, question.clone()));
         }
     }
@@ -208,14 +267,8 @@ impl Group {
         self.set_origin(origin.unwrap_or_default(), cx);
     }
 
-    pub(super) fn on_recover(
-        &mut self,
-        from: NodeId,
-        nonce: u64,
-        fence: Option<Ballot>,
-        fills: bool,
-        cx: &mut Context,
-    ) {
+    pub(super) fn on_recover(&mut self, from: NodeId, question: Recover, cx: &mut Context) {
+        let Recover { nonce, fence, fills, committed } = question;
         self.observe(fence.unwrap_or_default(), cx);
         if let Some(fence) = fence.filter(|_| fills) {
             let filled = &mut self.hard.filled[usize::from(from.replica)];
@@ -223,14 +276,38 @@ impl Group {
         }
         let (hard, tail, boot_id, trust) = (self.hard, self.log.tail(), self.boot_id, self.trust());
         let displaced_epoch = self.handover.displaced_epochs[usize::from(from.replica)];
-        let state = Box::new(PeerState { hard, tail, boot_id, trust, displaced_epoch });
+        let (committed, contradicts_asker) = (self.committed(), self.has_committed_otherwise(committed));
+        let is_contradicted =
+            matches!(&self.phase, Phase::Recovering(recovery) if !recovery.forked(Fork::Own, cx).is_empty());
+        let state = Box::new(PeerState {
+            hard,
+            tail,
+            committed,
+            contradicts_asker,
+            is_contradicted,
+            boot_id,
+            trust,
+            displaced_epoch,
+        });
         self.saving.send_after(from, GroupMessage::RecoverReply { nonce, state });
     }
 
     pub(super) fn on_recover_reply(&mut self, from: NodeId, nonce: u64, state: PeerState, cx: &mut Context) {
+        let fork = match () {
+            () if state.hard.origin != self.hard.origin => None,
+            () if state.contradicts_asker || self.has_committed_otherwise(state.committed) => Some(Fork::Own),
+            () => state.is_contradicted.then_some(Fork::Reported),
+        };
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         if recovery.nonce != nonce || matches!(recovery.stage, Stage::Copy(_)) {
             return;
+        }
+        let seen = &mut recovery.forks[usize::from(from.replica)];
+        let is_news = std::mem::replace(seen, fork.map(|fork| (fork, cx.now_us))).is_none();
+        if fork.is_some() {
+            // What that peer has said of this disk may be true only of the other history.
+            self.disk_loss.take_if(|loss| is_news && !loss.was_empty);
+            return recovery.discard_answer_of(from, cx);
         }
         match recovery.respondents.map(|respondents| respondents[usize::from(from.replica)]) {
             Some(None) => return,

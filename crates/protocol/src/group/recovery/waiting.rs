@@ -10,8 +10,13 @@ impl Group {
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
         let Phase::Recovering(recovery) = &self.phase else { return None };
         let source = recovery.answers.source(&self.hard, self.log.tail());
+        let is_copying = matches!(recovery.stage, Stage::Copy(_));
+        let diverged = if is_copying { recovery.disagreeing } else { recovery.diverged(cx) };
         Some(match (recovery.stage, source) {
             _ if self.awaiting_snapshot => Waiting::Snapshot,
+            _ if !diverged.is_empty() => {
+                Waiting::Diverged(diverged.iter().map(|replica| NodeId { replica, ..cx.me }).collect())
+            }
             (Stage::Copy(_), Some(replica)) => Waiting::Log(NodeId { replica, ..cx.me }),
             (Stage::Copy(_), None) => Waiting::Peers(Vec::new(), Shortfall::Answers),
             (Stage::Probe, _) => self.obstacle(recovery, cx),

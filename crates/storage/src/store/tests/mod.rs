@@ -114,6 +114,7 @@ impl Rig {
             txn_table: index.to_string().into(),
             token_floor_ms,
             deletion_floor: token_floor_ms / 10,
+            ..Checkpoint::default()
         };
         self.history.push((checkpoint.clone(), self.model.clone()));
         self.writer.checkpoint(checkpoint);

@@ -236,7 +236,9 @@ impl World {
             }
             Effect::FetchSnapshot { from, beyond, .. } => {
                 self.volume(node).awaits_snapshot = true;
-                self.trace(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
+                self.trace(node, Topic::Group, || {
+                    format!("asks {from:?} for a snapshot beyond {}", beyond.index)
+                });
             }
             // A refusal may come while a turn has the disk.
             Effect::Reply(..) => return Ok(Some(effect)),
