@@ -16,7 +16,7 @@ After `REFUSED` the watches are kept with the block's fingerprint, and guard the
 
 ## Test
 
-`crates/commands/tests/transcripts/resends` (`transcripts::resends`).
+`crates/commands/tests/transcripts/resends` (`transcripts::resends`). `skein check` resends such blocks too, and reports lost updates without the fix.
 
 ## Cost
 

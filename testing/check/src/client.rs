@@ -19,6 +19,8 @@ use crate::workload::{Intent, Workload, unix_ms};
 const LONG_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const SLOW_READ_MS: u64 = 40;
+/// Leaves a fault time to end, and other clients time to write a watched key.
+const SLOW_RESEND_MS: u64 = 400;
 
 /// What the clients of one cluster share.
 pub struct ClientContext {
@@ -149,7 +151,7 @@ impl<'a> Client<'a> {
     fn settle(&mut self, operation: &mut Operation, block: &[String], sent_ms: u64, mut timeout: Duration) {
         let token = self.context.workload.token(operation.id, &operation.intent, sent_ms);
         let outcome = [format!("OUTCOME {token}")];
-        // A `WATCH` ends with its connection or its `EXEC`, and without it a resend would run unguarded.
+        // A `WATCH` ends with its connection, and without it a resend would run unguarded.
         let may_resend = !operation.intent.watches();
         self.exchange(operation, block, timeout);
         while !self.context.over.load(Relaxed) {
@@ -159,6 +161,11 @@ impl<'a> Client<'a> {
                 // The others walk away from a `REFUSED` with the token still open. If the attempt lands after
                 // all, a later read shows it.
                 Ending::Dropped if may_resend && self.rng.bool() => block,
+                // After a refusal the watches still guard the same block, but not this client's next one.
+                Ending::Dropped if self.connection.is_some() && self.rng.u8(..10) > 0 => {
+                    sleep(Duration::from_millis(self.rng.u64(..SLOW_RESEND_MS)));
+                    block
+                }
                 Ending::Dropped => break,
                 // Asking another node once more must give the same answer, and change nothing.
                 Ending::Done | Ending::Rejected if self.rng.u8(..10) == 0 => {
@@ -186,6 +193,9 @@ impl<'a> Client<'a> {
         let exchange = Exchange { node: node.id.clone(), began_us, ended_us, sent: commands.to_vec(), got };
         match exchange.answer() {
             Answer::Lost => {}
+            Answer::Refused if exchange.verb() == "EXEC" && operation.intent.watches() => {
+                self.connection = Some((node, connection));
+            }
             Answer::Refused | Answer::Unexpected(_) => sleep(RETRY_PAUSE),
             _ => self.connection = Some((node, connection)),
         }
