@@ -30,7 +30,7 @@ def through(cluster, work, fault, remedy, when, lasts):
         try:
             cluster.fault(fault, node)
             if fault == "cut":
-                cluster.await_refusals(node)
+                cluster.await_node(node, serves=False)
         finally:
             has_taken_effect.set()
 
@@ -45,7 +45,7 @@ def through(cluster, work, fault, remedy, when, lasts):
             cluster.fault(remedy, *struck)
         result.result()
     expect("nodes struck", len(struck), 1)
-    cluster.status()
+    cluster.await_node(*struck, serves=True)
 
 
 def a_refusal(cluster, work):
