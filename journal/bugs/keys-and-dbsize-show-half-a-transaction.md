@@ -27,7 +27,8 @@ the key. Such a key is read again as in a `SCAN`, so for it alone the answer is 
 
 ## Cost
 
-Each call is one more logged transaction, which the writers of its slots wait for. A leader keeps up to eight snapshots, each with a copy of the names in its
+Each call is one more logged transaction, which the writers of its slots wait for. On a busy machine, `DBSIZE` of two nearly empty shards took 37 ms instead of 12.
+A snapshot that is not read to its end, as by a `KEYS` whose reply is too large, keeps its place for 5 s. A leader keeps up to eight snapshots, each with a copy of the names in its
 memtable, and they keep obsolete files on the disk. A call is refused if a ninth finds no room in time, or if a leader changes before its shard has been read. The wire and log
 formats change.
 
