@@ -79,10 +79,6 @@ marks! {
     Revoted,
     /// A message was sent alone, after it had waited for another to the same node.
     Lingered,
-    /// A delegate passed an outcome on to a passive leader.
-    OutcomePassedOn,
-    /// A passive leader met contention, and asked for a transaction's status.
-    Activated,
     /// A transaction or a read waited for one that it conflicts with.
     Waited,
     /// An add passed others because no condition's answer could change.

@@ -3,6 +3,7 @@
 //! A postponed attempt has changed nothing, and is repeated once the reason for it is removed. A [walk](super::walking)
 //! continues chunk by chunk. The client gets one reply, at the end.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skein_data::{Answer, Due, Part, RetryReason, Transaction, Walk, WalkResult};
@@ -16,10 +17,18 @@ use crate::{Effect, Event, Mark, Prepared, Refusal, Ticket, TxnId};
 pub(super) enum Requester {
     Client(Ticket),
     Walker(Box<Walker>),
-    /// The job expires keys, so that this other one can run.
-    Postponed(Box<Job>),
+    /// The job expires keys, so that the [`Postponed`] one with this number can run.
+    Postponed(u64),
     /// The job deletes expired keys in the background.
     ActiveExpiry,
+}
+
+/// A job that waits for its keys to be expired.
+#[derive(Clone, Debug)]
+pub(super) struct Postponed {
+    pub job: Job,
+    /// How many shards have yet to do that.
+    awaited: usize,
 }
 
 /// A client's walk.
@@ -67,6 +76,32 @@ impl Delegate {
         self.resume(job);
     }
 
+    /// Each shard expires its keys in a transaction of its own. One across shards could be left in doubt, and so a mere read
+    /// would lock keys for as long as another shard is down.
+    fn postpone(&mut self, job: Job, due: Vec<Due>, cx: &Context) {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for due in due {
+            by_shard.entry(cx.settings.slots.shard_of(&due.name)).or_default().push(due);
+        }
+        self.postponements += 1;
+        self.postponed.insert(self.postponements, Postponed { job, awaited: by_shard.len() });
+        for due in by_shard.into_values() {
+            self.expire(due, Requester::Postponed(self.postponements), cx);
+        }
+    }
+
+    /// The postponed job goes on after its last shard, or shares the first refusal.
+    fn on_expired(&mut self, number: u64, result: Result<Answer, Refusal>, cx: &mut Context) {
+        let Some(Postponed { job, awaited }) = self.postponed.remove(&number) else { return };
+        match result {
+            Ok(_) if awaited > 1 => {
+                _ = self.postponed.insert(number, Postponed { job, awaited: awaited - 1 })
+            }
+            Ok(_) => self.resume(job),
+            Err(_) => self.reply(job, result, cx),
+        }
+    }
+
     pub(super) fn resume(&mut self, job: Job) {
         self.held.push(job);
         self.resumed = true;
@@ -93,7 +128,7 @@ impl Delegate {
         match retry_reason {
             RetryReason::Due(due) => {
                 cx.mark(Mark::PostponedForExpiry);
-                self.expire(due, Requester::Postponed(Box::new(job)), cx);
+                self.postpone(job, due, cx);
             }
             RetryReason::Guesses(guesses) => {
                 cx.mark(Mark::GuessedAgain);
@@ -123,8 +158,7 @@ impl Delegate {
                 self.leave_snapshots(&walker.walk, walker.walk.end, cx);
                 cx.emit(Effect::Reply(walker.ticket, result));
             }
-            Requester::Postponed(job) if result.is_ok() => self.resume(*job),
-            Requester::Postponed(job) => self.reply(*job, result, cx),
+            Requester::Postponed(number) => self.on_expired(number, result, cx),
             Requester::ActiveExpiry => self.reaping = false,
         }
     }

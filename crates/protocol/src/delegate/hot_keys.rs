@@ -38,6 +38,8 @@ pub(super) enum Class {
     Wide,
     /// Scripts of several shards.
     Script,
+    /// Wide transactions and scripts, at a key that is in doubt. Whether that stops one depends on its claim.
+    BehindDoubt(Discriminant<Claim>),
     /// All those that have any window. The key is empty.
     AllScripts,
 }
@@ -79,12 +81,21 @@ impl KeyWindow {
 }
 
 impl Job {
+    /// The class whose window a warning narrows: one of a transaction in doubt, or else of congestion.
+    fn class(&self, claim: &Claim, is_doubt: bool) -> Class {
+        match (self.parts.len(), self.script_run) {
+            (1, None) => Class::OneShard(discriminant(claim)),
+            (2, None) => Class::TwoShards(discriminant(claim)),
+            _ if is_doubt => Class::BehindDoubt(discriminant(claim)),
+            (_, None) => Class::Wide,
+            (_, Some(_)) => Class::Script,
+        }
+    }
+
     fn key_classes(&self, part: &Part) -> impl Iterator<Item = KeyClass> {
-        part.claims().into_iter().map(|(key, claim)| match self.parts.len() {
-            _ if self.script_run.is_some() => (key, Class::Script),
-            1 => (key, Class::OneShard(discriminant(&claim))),
-            2 => (key, Class::TwoShards(discriminant(&claim))),
-            _ => (key, Class::Wide),
+        part.claims().into_iter().flat_map(|(key, claim)| {
+            let (usual, behind_doubt) = (self.class(&claim, false), self.class(&claim, true));
+            (behind_doubt != usual).then(|| (key.clone(), behind_doubt)).into_iter().chain([(key, usual)])
         })
     }
 }
@@ -160,8 +171,10 @@ impl HotKeys {
     ) {
         let key = part.steps.get(warning.at as usize).map(|step| &step.key);
         let key = key.or(part.token.as_ref().map(|token| &token.key));
-        let Some(id) = job.key_classes(part).find(|(other, _)| Some(other) == key) else { return };
-        let window = self.congest(id, cx);
+        let Some((key, claim)) = part.claims().into_iter().find(|(other, _)| Some(other) == key) else {
+            return;
+        };
+        let window = self.congest((key, job.class(&claim, warning.stalled_us.is_some())), cx);
         if sequence >= window.narrowed_before {
             cx.mark(Mark::KeyWindowNarrowed);
             window.narrowed_before = next;

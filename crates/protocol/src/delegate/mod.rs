@@ -24,7 +24,7 @@ use skein_data::script::ScriptRun;
 use skein_data::{Answer, Map, Part, ShardId, Verdict};
 use smallvec::{SmallVec, smallvec};
 
-use self::continuations::{Requester, Walker};
+use self::continuations::{Postponed, Requester, Walker};
 use self::hot_keys::{HotKeys, KeyClass};
 use self::quotas::{Footprint, Quotas};
 use self::shard_windows::ShardWindows;
@@ -59,6 +59,9 @@ pub(crate) struct Delegate {
     held: Vec<Job>,
     /// Some held request may be ready, so they are looked at before the next sweep.
     resumed: bool,
+    /// Requests that wait for keys to be expired, and how many there have been, which numbers them.
+    postponed: Map<u64, Postponed>,
+    postponements: u64,
     reaping: bool,
     quotas: Quotas,
     /// When the token bucket for immediate refusals will be full again.

@@ -1,6 +1,6 @@
 //! A delegate alone. The tests play its leaders, and set its clock.
 
-use skein_data::{Key, Op, SlotMap, Step, Transaction};
+use skein_data::{Due, Key, Op, RetryReason, SlotMap, Step, Transaction};
 
 use super::*;
 use crate::{Contention, NodeId, Now, Outcome, Settings, TimeReading};
@@ -96,7 +96,11 @@ impl Rig {
     }
 
     fn end(&mut self, ticket: Ticket, answer: Answer) {
-        let job = self.delegate.finish(self.id(ticket), Some(&answer), &self.cx).unwrap();
+        self.end_attempt(self.id(ticket), answer);
+    }
+
+    fn end_attempt(&mut self, id: TxnId, answer: Answer) {
+        let job = self.delegate.finish(id, Some(&answer), &self.cx).unwrap();
         self.delegate.conclude(job, answer, &mut self.cx);
         self.delegate.advance(&mut self.directory, &mut self.cx);
     }
@@ -375,4 +379,53 @@ fn slow_answers_narrow_a_shards_window_unless_they_met_a_hot_key() {
         rig.pass(20);
         assert_eq!(rig.cx.marks[Mark::Narrowed as usize] > 0, !is_hot);
     }
+}
+
+#[test]
+fn a_read_that_meets_a_key_in_doubt_does_not_stop_the_adds_to_it() {
+    for script_run in [None, Some(ScriptRun::First)] {
+        let (mut rig, mut read) = (Rig::new(), request("hot", Op::Get, &[0, 1, 2]));
+        (read.writes, read.script_run) = (script_run.is_some(), script_run);
+        let first = rig.submit(read.clone());
+        rig.complain(first, Some(400 * MS));
+        rig.send_back(first);
+        let second = rig.submit(read);
+        let adds = rig.submit_many(Prepared { script_run, ..request("hot", Op::Add(1), &[0, 1, 2]) }, 5);
+        rig.pass(2);
+        assert_eq!(rig.in_flight(), adds);
+        assert_eq!(rig.refusals(), [(second, Refusal::Blocked), (first, Refusal::Blocked)]);
+    }
+}
+
+/// Postpones a read of all shards, because its keys are due. Returns the attempts that follow.
+fn postpone_for_expiry(rig: &mut Rig) -> (Ticket, Vec<TxnId>) {
+    let read = request("due", Op::Get, &[0, 1, 2]);
+    let due = read.parts.iter().map(|(_, part)| Due { deadline_ms: 1, name: part.steps[0].key.name.clone() });
+    let answer = Answer::Postponed(Box::new(RetryReason::Due(due.collect())));
+    let ticket = rig.submit(read);
+    rig.end(ticket, answer);
+    (ticket, rig.delegate.sent.keys().map(|&sequence| rig.delegate.id(sequence, &rig.cx)).collect())
+}
+
+#[test]
+fn each_shard_expires_its_keys_alone_and_the_request_waits_for_all() {
+    let mut rig = Rig::new();
+    let (ticket, expiring) = postpone_for_expiry(&mut rig);
+    let widths: Vec<_> = rig.delegate.sent.values().map(|attempt| attempt.job.parts.len()).collect();
+    assert_eq!(widths, [1, 1, 1]);
+    for (ended, id) in expiring.into_iter().enumerate() {
+        assert_eq!(rig.delegate.requests(), 3 - ended);
+        rig.end_attempt(id, COMMITTED);
+    }
+    assert_eq!(rig.in_flight(), [ticket]);
+}
+
+#[test]
+fn a_request_is_refused_once_if_several_shards_fail_to_expire_its_keys() {
+    let mut rig = Rig::new();
+    let (ticket, expiring) = postpone_for_expiry(&mut rig);
+    rig.end_attempt(expiring[0], COMMITTED);
+    rig.pass(rig.deadline_ms() + 2);
+    assert!(rig.refusals().into_iter().map(|(refused, _)| refused).eq([ticket]));
+    assert_eq!(rig.delegate.requests(), 0);
 }

@@ -22,8 +22,7 @@ impl Job {
     fn walk(&self) -> Option<&Walk> {
         match &self.requester {
             Requester::Walker(walker) => Some(&walker.walk),
-            Requester::Postponed(job) => job.walk(),
-            Requester::Client(_) | Requester::ActiveExpiry => None,
+            Requester::Client(_) | Requester::Postponed(_) | Requester::ActiveExpiry => None,
         }
     }
 }
@@ -79,7 +78,9 @@ impl Delegate {
     }
 
     pub(super) fn renew_snapshots(&self, directory: &Directory, cx: &mut Context) {
-        for walk in self.sent.values().map(|attempt| &attempt.job).chain(&self.held).filter_map(Job::walk) {
+        let jobs = self.sent.values().map(|attempt| &attempt.job).chain(&self.held);
+        for walk in jobs.chain(self.postponed.values().map(|postponed| &postponed.job)).filter_map(Job::walk)
+        {
             for (shard, sequence) in snapshots(walk, cx) {
                 cx.send(directory.leader(shard), Request::KeepKeys(self.id(sequence, cx), true));
             }

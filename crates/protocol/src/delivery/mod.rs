@@ -19,7 +19,7 @@
 //! - Failures: a transaction that makes no progress gets a [`status`] query, or is abandoned ([`abandoning`]).
 //! - Other kinds of request: [`reads`] and [`walks`] of one shard bypass the log. See also [`cross_shard_reads`],
 //!   [`key_snapshots`] and [`scripts`].
-//! - Packets: [`publishing`] lets messages share them, and a [`passive`] leader does without some.
+//! - Packets: [`publishing`] lets messages share them.
 //! - Time: [`timekeeping`] fixes the time that a transaction sees, for expiry and for tokens.
 //! - Overload and full disks: [`flow`] delays or refuses work. No safety rule depends on it.
 
@@ -35,7 +35,6 @@ mod forgetting;
 mod inspecting;
 mod key_snapshots;
 mod overlay;
-mod passive;
 mod proposing;
 mod publishing;
 mod reads;
@@ -103,8 +102,6 @@ pub(crate) struct Scheduler {
     forgetting: Forgetting,
     throttle: Throttle,
     stall_timeout: StallTimeout,
-    /// Until then this leader is not [`passive`] in any transaction.
-    contended_until_us: u64,
     timekeeper: Timekeeper,
 }
 
@@ -130,8 +127,6 @@ struct Open {
     reserved: u64,
     /// The summary of acks is not sent to the other leaders until their proposals have arrived.
     withholds_summary: bool,
-    /// This leader is [`passive`] in it.
-    is_passive: bool,
     lock: LockId,
     /// An earlier leader proposed it, and may have voted on it.
     inherited: bool,
@@ -149,8 +144,6 @@ struct Open {
     counted_us: u64,
     /// When it was last voted on, or else opened.
     progress_us: u64,
-    /// Before this the other nodes are not late with it. It is after `opened_us` only if this leader has been passive.
-    due_us: u64,
     next_query: Backoff,
 }
 
@@ -173,7 +166,6 @@ impl Scheduler {
             key_snapshots: KeySnapshots::default(),
             throttle: Throttle::default(),
             stall_timeout: StallTimeout::default(),
-            contended_until_us: 0,
             forgetting: Forgetting::new(env.cx),
             timekeeper: Timekeeper::new(env.txn_table.window, env.txn_table.token_history.clone()),
         };
@@ -256,7 +248,6 @@ impl Scheduler {
                 Owner::Transaction(id) => self.step(id, store, env),
                 Owner::Reads => self.step_reads(lock, store, env),
             }
-            self.note_wait(lock, env);
             ran = true;
         }
         ran || self.serve_throttled(store, env)

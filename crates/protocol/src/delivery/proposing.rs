@@ -26,7 +26,6 @@ impl Open {
             index,
             reserved: 0,
             withholds_summary: false,
-            is_passive: false,
             lock,
             inherited: false,
             timestamp: None,
@@ -38,7 +37,6 @@ impl Open {
             opened_us: cx.now_us,
             counted_us: cx.now_us,
             progress_us: cx.now_us,
-            due_us: cx.now_us,
             next_query: Backoff::new(cx.now_us, cx.timing.retry_us),
         }
     }
@@ -51,7 +49,6 @@ impl Open {
             ballot,
             index: self.index,
             timestamp: *timestamp,
-            is_passive: self.is_passive,
         })
     }
 }
@@ -233,19 +230,11 @@ impl Scheduler {
         assert_eq!(proposed.timestamp.shard, env.cx.me.shard, "{id:?} has another shard's proposal");
         assert!(proposed.timestamp.counter <= self.clock, "{id:?} is proposed above the clock");
         let audience = env.audience(id, &proposed.destinations);
-        if self.may_be_passive(id, &open, env) {
-            (open.is_passive, open.due_us) = (true, env.cx.now_us + env.cx.timing.linger_us);
-        }
-        // The other leaders' proposals will say which of them want a summary.
-        open.withholds_summary = env.group.is_busy() && audience.iter().any(|&to| to != id.delegate);
-        let mut listeners = audience.clone();
-        listeners.retain(|to| !open.withholds_summary || *to == id.delegate);
-        open.reserved = env.reserve(proposed.timestamp, &listeners);
-        for shard in open.others() {
-            if !open.is_passive || env.learner.is_passive(id, shard).is_none() {
-                env.directory.expect(shard, env.cx);
-            }
-        }
+        // A delegate receives the other proposals with their summaries, which is usually after its own summary is
+        // ready.
+        open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
+        open.reserved = env.reserve(proposed.timestamp, if open.withholds_summary { &[] } else { &audience });
+        open.others().for_each(|shard| env.directory.expect(shard, env.cx));
         env.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| {
             to == id.delegate
         });

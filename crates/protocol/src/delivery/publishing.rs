@@ -21,13 +21,6 @@ impl Env<'_> {
         audience
     }
 
-    /// The audience without the [passive](super::passive) leaders.
-    pub(super) fn active_audience(&self, id: TxnId, destinations: &[ShardId]) -> SmallVec<[NodeId; 4]> {
-        let mut audience = self.audience(id, destinations);
-        audience.retain(|to| *to == id.delegate || self.learner.is_passive(id, to.shard) != Some(true));
-        audience
-    }
-
     /// Has the replicas save a clock of at least `timestamp` and ack it to the audience. Returns that clock.
     pub(super) fn reserve(&mut self, timestamp: Timestamp, audience: &[NodeId]) -> u64 {
         let clock = timestamp.counter + self.cx.settings.reservation_us;
@@ -62,9 +55,7 @@ impl Env<'_> {
 
     /// Sends `audience` the summary that was withheld, now or as soon as a majority has acked `needed`.
     pub(super) fn release_summary(&mut self, needed: QuorumAck, audience: &[NodeId]) {
-        if !audience.is_empty() {
-            self.group.promise_summary(needed, audience);
-            self.group.relay(self.learner.held(self.cx.me.shard), self.cx);
-        }
+        self.group.promise_summary(needed, audience);
+        self.group.relay(self.learner.held(self.cx.me.shard), self.cx);
     }
 }

@@ -19,7 +19,6 @@ const QUERIES_PER_SWEEP: usize = 8;
 impl Scheduler {
     /// Sends the other destinations this shard's status of a transaction, and asks for theirs.
     pub(super) fn query_status(&mut self, id: TxnId, env: &mut Env) {
-        self.open.get_mut(&id).expect("only an open transaction is queried").is_passive = false;
         // The learner drops old evidence, including this node's own.
         self.send_status(id, env.cx.me, env);
         for shard in self.open[&id].others().collect::<Destinations>() {

@@ -64,17 +64,12 @@ impl Scheduler {
         }
         if std::mem::take(&mut open.withholds_summary) {
             let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
-            let mut leaders = env.active_audience(id, &open.proposed.destinations);
-            leaders.retain(|to| *to != id.delegate);
-            env.release_summary(needed, &leaders);
+            env.release_summary(needed, &env.audience(id, &open.proposed.destinations));
         }
         // Rule 1, for its successors. The clock that the followers saved with the proposal is usually high enough.
         if !is_final && timestamp.counter > open.reserved {
             let audience = env.audience(id, &open.proposed.destinations);
             open.reserved = env.reserve(timestamp, &audience);
-        }
-        if open.is_passive && self.is_contended(env) {
-            self.activate(id, env);
         }
     }
 
@@ -93,7 +88,7 @@ impl Scheduler {
         // Voting later is always safe. It shortens the wait of reads at the same keys. And a flush, which locks every key, can
         // still be abandoned if one of its shards has lost its majority.
         if !open.is_final && (open.part.flushes() || self.conflicts.votes_late(open.lock, env.cx.now_us)) {
-            return self.become_active(env);
+            return;
         }
         // Rule 2. After a vote for the same timestamp it holds already, and rule 1 keeps it true.
         let had_turn = open.vote.as_ref().is_some_and(|vote| vote.timestamp == timestamp);
@@ -118,7 +113,7 @@ impl Scheduler {
         let run_bytes = open.part.run_bytes(&run);
         let verdict;
         (verdict, open.withheld) = withhold(&open.part, run.verdict, env.cx);
-        let audience = env.active_audience(id, &open.proposed.destinations);
+        let audience = env.audience(id, &open.proposed.destinations);
         self.throttle.charge_vote(run_bytes, &verdict, audience.len(), env.cx);
 
         let spans_origins = open.proposed.origin != env.cx.origin();

@@ -49,8 +49,6 @@ pub struct Proposal {
     pub index: Index,
     /// The proposed timestamp, which includes the shard's number.
     pub timestamp: Timestamp,
-    /// The leader wants no votes or summaries of acks, only the outcome from the delegate, and is in no hurry for that.
-    pub is_passive: bool,
 }
 
 /// One shard's verdict on a transaction, supposing that `timestamp` turns out final.

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::quorum::Quorum;
 use super::regression::LogWatch;
 use crate::context::Context;
-use crate::{Ack, Decision, Event, Evidence, Mark, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
+use crate::{Ack, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
 
 /// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
 /// query.
@@ -60,15 +60,13 @@ struct ShardEvidence {
     /// The proposal with the highest ballot, and the block that a majority must ack for it. The clock is filled in
     /// later.
     proposal: Option<(Timestamp, QuorumAck)>,
-    /// Whether the leader that made that proposal waits to be told the outcome.
-    is_passive: bool,
     vote: Option<Vote>,
 }
 
 impl TxnEvidence {
     fn side(&mut self, shard: ShardId) -> &mut ShardEvidence {
         let at = self.sides.binary_search_by_key(&shard, |side| side.shard).unwrap_or_else(|at| {
-            self.sides.insert(at, ShardEvidence { shard, proposal: None, is_passive: false, vote: None });
+            self.sides.insert(at, ShardEvidence { shard, proposal: None, vote: None });
             at
         });
         &mut self.sides[at]
@@ -78,23 +76,6 @@ impl TxnEvidence {
     fn timestamp(&self) -> Option<Timestamp> {
         let timestamps = || self.sides.iter().filter_map(|side| Some(side.proposal?.0));
         timestamps().max().filter(|_| timestamps().count() == self.destinations)
-    }
-
-    /// Sends a decision to the passive leaders. They hear a refusal from the shard that refuses. And they ask for a
-    /// large decision themselves, which spreads the work of sending it and puts that under the throttle.
-    fn pass_on(&self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
-        if *outcome == Outcome::Refused || outcome.size_bytes() > cx.settings.limits.cheap_bytes {
-            return;
-        }
-        for side in self.sides.iter().filter(|side| side.is_passive) {
-            if let Some(replica) = side.proposal.and_then(|(_, needed)| needed.ballot.owner) {
-                cx.mark(Mark::OutcomePassedOn);
-                cx.send_with_next(
-                    NodeId { shard: side.shard, replica },
-                    Evidence::Outcome(id, outcome.clone()),
-                );
-            }
-        }
     }
 
     fn all_votes_count(&self, timestamp: Timestamp) -> bool {
@@ -124,12 +105,6 @@ impl Learner {
         self.shards[usize::from(shard)].quorum.held()
     }
 
-    /// Whether `shard` has proposed, and if so whether its leader is passive.
-    pub fn is_passive(&self, id: TxnId, shard: ShardId) -> Option<bool> {
-        let side = self.transactions.get(&id)?.sides.iter().find(|side| side.shard == shard)?;
-        side.proposal.map(|_| side.is_passive)
-    }
-
     pub fn hear(&mut self, from: ShardId, evidence: Evidence, cx: &mut Context) {
         match evidence {
             Evidence::Proposal(proposal) => self.hear_proposal(&proposal, cx),
@@ -152,15 +127,13 @@ impl Learner {
     }
 
     fn hear_proposal(&mut self, proposal: &Proposal, cx: &mut Context) {
-        let &Proposal { id, ballot, index, timestamp, is_passive, .. } = proposal;
+        let &Proposal { id, ballot, index, timestamp, .. } = proposal;
         let txn = self.transactions.entry(id).or_default();
         (txn.destinations, txn.touched_us) = (proposal.destinations.len(), cx.now_us);
         let side = txn.side(timestamp.shard);
         if side.proposal.is_some_and(|(_, needed)| needed.ballot >= ballot) {
-            side.is_passive &= is_passive;
             return;
         }
-        side.is_passive = is_passive;
         side.proposal = Some((timestamp, QuorumAck { ballot, index, clock: 0 }));
         (txn.is_final, txn.is_waiting) = (false, false);
         if let Some(timestamp) = txn.timestamp() {
@@ -233,9 +206,7 @@ impl Learner {
     }
 
     fn close(&mut self, id: TxnId, outcome: Outcome, cx: &mut Context) {
-        if let Some(txn) = self.transactions.remove(&id).filter(|_| id.delegate == cx.me) {
-            txn.pass_on(id, &outcome, cx);
-        }
+        self.transactions.remove(&id);
         cx.trace(|| Event::Learned(id, outcome.clone()));
         self.learned.push_back((id, Learned::Outcome(outcome)));
     }

@@ -40,40 +40,30 @@ fn packets_between_leaders(cluster: &TestCluster) -> TestResult<usize> {
 }
 
 #[test]
-fn two_busy_leaders_commit_with_two_packets_and_the_outcome_rides_on_the_next() -> TestResult {
-    let mut cluster = busy_stage()?;
-    let first = cluster.ask("s0a", "append x0 a, append x1 a")?;
-    bustle(&mut cluster, 10)?;
-    let second = cluster.ask("s0a", "append y0 a, append y1 a")?;
-    bustle(&mut cluster, 10)?;
-    // Four delays, and up to one more in which the part waits for its round.
-    let waits_us = [cluster.committed_after_us(first)?, cluster.committed_after_us(second)?];
-    let (packets, delivered_us) =
-        (packets_between_leaders(&cluster)?, cluster.delivered_after_us(first, "s1a")?);
-    let is_quick = waits_us.iter().all(|&wait_us| wait_us <= 5 * DELAY_US);
-    ensure(packets == 4 && is_quick && delivered_us == 11 * DELAY_US, (packets, waits_us, delivered_us))
+fn an_acknowledged_write_is_not_left_locked_when_its_other_shard_dies() -> TestResult {
+    for delegate in ["s1a", "s1b"] {
+        let mut cluster = busy_stage()?;
+        let write = cluster.ask(delegate, "append x0 a, append x1 a")?;
+        while cluster.world.reply(write).is_none() {
+            bustle(&mut cluster, 1)?;
+        }
+        cluster.committed_after_us(write)?;
+        // What is under way arrives.
+        bustle(&mut cluster, 2)?;
+        for name in ["s1a", "s1b", "s1c"] {
+            cluster.world.crash(node(name)?, 0);
+        }
+        let read = cluster.ask("s0b", "get x0")?;
+        cluster.run(2_000_000)?;
+        cluster.committed_after_us(read)?;
+    }
+    Ok(())
 }
 
 #[test]
-fn a_passive_leader_asks_for_the_outcome_as_soon_as_a_request_waits_for_it() -> TestResult {
+fn two_busy_leaders_commit_and_deliver_with_three_packets() -> TestResult {
     let mut cluster = busy_stage()?;
-    cluster.ask("s0a", "append x0 a, append x1 a")?;
-    bustle(&mut cluster, 6)?;
-    let waiter = cluster.ask("s1a", "append x1 b")?;
-    bustle(&mut cluster, 60)?;
-    // A round trip for the outcome, and one for its own entry, which may wait for its round.
-    let wait_us = cluster.committed_after_us(waiter)?;
-    ensure(wait_us <= 5 * DELAY_US, wait_us)
-}
-
-#[test]
-fn after_contention_two_busy_leaders_commit_and_deliver_with_three_packets() -> TestResult {
-    let mut cluster = busy_stage()?;
-    cluster.ask("s0a", "append x0 a, append x1 a")?;
-    cluster.ask("s0a", "append x0 b, append x1 b")?;
-    bustle(&mut cluster, 30)?;
-    cluster.lines.clear();
-    let ticket = cluster.ask("s0a", "append x0 c, append x1 c")?;
+    let ticket = cluster.ask("s0a", "append x0 a, append x1 a")?;
     bustle(&mut cluster, 40)?;
     let waits_us =
         [cluster.committed_after_us(ticket)?, cluster.delivered_after_us(ticket, "s1a")? - DELAY_US];

@@ -53,8 +53,7 @@ impl StallTimeout {
 
     /// Samples the time that `open` has taken to get its final timestamp. Call it before that is recorded.
     pub fn on_final(&mut self, open: &Open, cx: &Context) {
-        let was_passive = open.due_us > open.opened_us;
-        if !open.is_final && !open.inherited && !was_passive && open.proposed.destinations.len() > 1 {
+        if !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
             self.add_sample(cx.now_us - open.opened_us, cx);
         }
     }
@@ -79,7 +78,7 @@ pub(crate) struct Backpressure {
 
 impl Open {
     fn is_stalled(&self, patience_us: u64, env: &Env) -> bool {
-        let still_us = env.cx.now_us.saturating_sub(self.progress_us.max(self.due_us));
+        let still_us = env.cx.now_us - self.progress_us;
         // It may also wait for a shard that answers, and there for something that cannot be abandoned.
         let is_overdue = still_us > if self.is_final { env.cx.timing.failover_us() } else { patience_us };
         self.outcome.is_none()

@@ -33,7 +33,7 @@
 //! | --- | --- | --- |
 //! | Listeners get | Each replica's ack | One [summary](super::summaries) from the leader, a message delay later |
 //! | Votes, and the proposal for the delegate, go | At once | With that summary where it is still to come, or else after `linger_us` |
-//! | Leaders other than the delegate | Get the acks like any listener | Get the summary once all proposals are in, unless theirs says that they are passive |
+//! | The other leaders, if this one is the delegate | Get the acks like any listener | Get the summary once all proposals are in |
 //!
 //! The last two rows are the scheduler's doing, in `delivery/proposing.rs`.
 
