@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// `host:port`, where the host is a name or an IP address. A name is looked up at each connection, so a
+/// `host:port`, where the host is a name or an IP address. A name is looked up again and again, so a
 /// server may come back with another IP address.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

@@ -39,6 +39,8 @@ mod slot_map;
 mod stalls;
 mod strangers;
 #[cfg(target_os = "linux")]
+mod surroundings;
+#[cfg(target_os = "linux")]
 mod time;
 mod transactions;
 mod twins;

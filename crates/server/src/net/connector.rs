@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
+use super::names::Names;
 use super::preauth;
 use crate::error::Error;
 use crate::membership::Membership;
@@ -91,6 +92,7 @@ pub(crate) struct Connector {
     pub runtime: Handle,
     /// Takes the connections that carry messages.
     pub links: Mailbox<LinkTask>,
+    pub names: Names,
     keys: Option<Arc<Keys>>,
     stats: Arc<Stats>,
     shutdown: Shutdown,
@@ -107,7 +109,16 @@ impl Connector {
         shutdown: Shutdown,
     ) -> Self {
         let partition = AtomicU8::new(Partition::None as u8);
-        Self { membership, runtime: Handle::current(), links, keys, stats, shutdown, partition }
+        Self {
+            membership,
+            runtime: Handle::current(),
+            links,
+            names: Names::default(),
+            keys,
+            stats,
+            shutdown,
+            partition,
+        }
     }
 
     pub fn inject(&self, partition: Partition) {
@@ -152,7 +163,7 @@ impl Connector {
         };
         let hello = postcard::to_stdvec(&hello).expect("a hello can be encoded");
         let exchange = async {
-            let tcp = TcpStream::connect(wanted.peer.to_connect()).await?;
+            let tcp = TcpStream::connect(&*self.names.resolve(&wanted.peer).await?).await?;
             let mut stream = match &self.keys {
                 Some(keys) => keys.dial(identity(to, wanted.generation), tcp).await?,
                 None => Stream::Left(tcp),

@@ -6,6 +6,7 @@ pub(crate) mod delay;
 mod frame;
 pub(crate) mod length_prefix;
 mod link_task;
+mod names;
 pub(crate) mod open_files;
 mod peers;
 pub(crate) mod preauth;

@@ -12,6 +12,7 @@ use skein_protocol::Replica;
 use skein_storage::{DataDir, Loaded, Reader};
 use skein_trust::Keys;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use self::ports::listen;
 use crate::disk_host::DiskHost;
@@ -23,7 +24,7 @@ use crate::membership::Membership;
 use crate::monitoring::enrollment::Enrollment;
 use crate::monitoring::{Observer, monitor};
 use crate::net::Peers;
-use crate::net::connector::Connector;
+use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT};
 use crate::replica_handle::ReplicaHandle;
 use crate::security::Security;
 use crate::settings::settings;
@@ -33,7 +34,7 @@ use crate::time_note::{self, TimeNote};
 use crate::worker::{Inbox, Poller, Spawner};
 use crate::{clock, http};
 
-/// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
+/// For reads that wait for the disk, and snapshots. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
 
 /// Runs the node `id` on the folder `data`, until it gets SIGTERM or SIGINT or cannot go on. The process must end
@@ -83,8 +84,12 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         shutdown: shutdown.clone(),
     });
 
-    ports::check_not_running(&connector).await?;
     let own = membership.own();
+    // If the lookup is slow, the check comes later, when probes are answered.
+    let is_name_slow = timeout(HANDSHAKE_TIMEOUT, connector.names.resolve(&own.peer)).await.is_err();
+    if !is_name_slow {
+        ports::check_not_running(&connector).await?;
+    }
     let cluster_clients = own.cluster_client().map(|address| listen("cluster_port", &address)).transpose()?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
@@ -105,9 +110,19 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     // Loading can take long, and a liveness probe must be answered meanwhile.
     tokio::spawn(http::serve(observer.clone(), security, keys.clone(), http));
 
+    let opening = async {
+        if is_name_slow {
+            tracing::warn!(
+                name = own.peer.host,
+                "waits for its own name to be looked up; check the name servers"
+            );
+            ports::check_not_running(&connector).await?;
+        }
+        open(&host, &dir, &folder).await
+    };
     let (replica, disk, reader) = tokio::select! {
         biased;
-        opened = open(&host, &dir, &folder) => opened?,
+        opened = opening => opened?,
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);

@@ -23,12 +23,13 @@ use crate::net::{LinkTask, preauth};
 
 const BACKLOG: u32 = 1024;
 
-/// Fails if another process answers as this node at its peer address. Call it before listening on that address.
+/// Fails if another process answers as this node at its peer address. It waits for that name to be looked up.
 ///
 /// A node listens on every interface, so it also starts on the wrong host. Its peers then see the same node with an
 /// empty disk. That is safe, but they would ignore the first process, which is the one that clients can reach.
 pub(super) async fn check_not_running(connector: &Arc<Connector>) -> Result<(), Error> {
     let (me, own) = (connector.membership.me, connector.membership.own());
+    connector.names.resolve(&own.peer).await.ok();
     match connector.open(me, Purpose::Ping).await {
         Ok(_) => Err(Error::AlreadyRuns { id: own.id.clone(), at: own.peer.clone() }),
         Err(_) => Ok(()),
