@@ -7,6 +7,7 @@ mod output;
 
 mod allocator;
 mod interrupt;
+mod log;
 mod options;
 mod subcommands;
 mod table;

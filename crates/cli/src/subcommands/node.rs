@@ -1,15 +1,23 @@
 //! `skein node`: one server.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Context;
 use nix::sys::socket::{Shutdown, shutdown};
 use skein_cluster::Config;
 use skein_server::Security;
 use tracing_subscriber::EnvFilter;
+
+use crate::log::Log;
+
+/// How long a node that ends waits for its log with its connections open, and then without them.
+const QUICK_FLUSH: Duration = Duration::from_millis(100);
+const SLOW_FLUSH: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,17 +41,31 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_env("SKEIN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let colour = std::io::stderr().is_terminal();
-    let log =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colour);
-    // Otherwise a line that cannot be written is reported with `eprintln!`, which panics for the same reason.
-    log.log_internal_errors(false).init();
+    let log = Log::start(std::io::stderr())?;
+    let lines = tracing_subscriber::fmt().with_env_filter(filter).with_writer(log.clone()).with_ansi(colour);
+    // Otherwise a line that cannot be formatted is reported with `eprintln!`, which may block or panic.
+    lines.log_internal_errors(false).init();
     // Release builds abort anyway. In other builds a node would keep running without the thread that panicked.
-    let report = std::panic::take_hook();
+    let panic_log = log.clone();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let trace =
+            if trace.status() == BacktraceStatus::Captured { trace.to_string() } else { String::new() };
+        panic_log.write_last(&format!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or("<unnamed>")));
+        flush_before_end(&panic_log);
         shut_down_sockets();
         std::process::abort()
     }));
+    let result = serve(args, &log);
+    if let Err(error) = &result {
+        log.write_last(&format!("error: {error:#}\n"));
+    }
+    flush_before_end(&log);
+    // `main` would print the error itself, and wait for as long as that takes.
+    std::process::exit(result.is_err().into())
+}
+
+fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
     let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
@@ -53,6 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.needs_restart() => {
             tracing::error!("{error}");
+            flush_before_end(log);
             let mut words = std::env::args_os();
             let failure = Command::new(std::env::current_exe()?)
                 .arg0(words.next().unwrap_or_default())
@@ -62,6 +85,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Err(failure).context("cannot restart; start the node again, and it will catch up with its peers")
         }
         result => Ok(result?),
+    }
+}
+
+/// Waits a while for the log to be written. The node's other threads still run, so it is cut off first if that is slow.
+fn flush_before_end(log: &Log) {
+    if !log.flush_within(QUICK_FLUSH) {
+        shut_down_sockets();
+        log.flush_within(SLOW_FLUSH);
     }
 }
 

@@ -1,10 +1,13 @@
 //! A shard does not depend on what its machines provide besides disks and the network.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::process::Command;
 
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, Spec};
 
-use crate::harness::{Cluster, ok, preloading, text};
+use crate::harness::{Cluster, SKEIN, eventually, ok, preloading, script, succeeds, text};
 
 #[test]
 fn nodes_restart_while_name_lookups_are_slow() {
@@ -20,4 +23,25 @@ fn nodes_restart_while_name_lookups_are_slow() {
     cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
     cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
+}
+
+#[test]
+fn a_shard_fails_over_and_a_node_stops_while_nobody_reads_their_logs() {
+    let mut pipe = None;
+    let cluster = Cluster::start_after(Spec::default(), 1, |local, scratch| {
+        let path = scratch.join("collector");
+        succeeds(Command::new("mkfifo").arg(&path));
+        let flags = rustix::fs::OFlags::NONBLOCK.bits().cast_signed();
+        pipe = Some(File::options().read(true).write(true).custom_flags(flags).open(&path).unwrap());
+        local.with_program(script(&format!("exec {SKEIN:?} \"$@\" 2>{path:?}"), scratch))
+    });
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let [leader, one, _] = cluster.replicas(0);
+    while pipe.as_ref().unwrap().write(b"\n").is_ok() {}
+    cluster.fault(Fault::Kill, &leader);
+    cluster.wait_until(ClusterStatus::is_serving);
+    assert_eq!(cluster.ask(&one, &["GETSET seat bob"]), text("ada"));
+    let pid = rustix::process::Pid::from_raw(cluster.local.pid(&one).unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    eventually("the node to stop", || cluster.local.pid(&one).is_none());
 }

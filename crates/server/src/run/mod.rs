@@ -47,7 +47,8 @@ pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
     let result = runtime.block_on(serve(config, id, data, security));
-    runtime.shutdown_background();
+    // Threads that still run would panic if they found it shut down.
+    std::mem::forget(runtime);
     result
 }
 
