@@ -14,7 +14,7 @@ use crate::{Error, PeerIdentity, files};
 const KEY: &str = "authority.key";
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-/// A certificate that expires stops a whole cluster at once, so they are made to outlive its machines.
+/// A certificate that expires locks out all clients at once, so they are made to outlive its machines.
 const VALID_DAYS: u32 = 20 * 365;
 
 /// A cluster's certificate authority and user list, kept in a folder.
@@ -118,7 +118,8 @@ fn own_params(key: &KeyPair) -> Result<CertificateParams, Error> {
 fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams, Error> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
-    // The start is left far in the past, so that a server whose clock is behind is not locked out.
+    // It must cover the fixed time at which nodes check it, and should suit a client whose clock is behind.
+    params.not_before = SystemTime::UNIX_EPOCH.into();
     params.not_after = (SystemTime::now() + VALID_DAYS * DAY).into();
     Ok(params)
 }

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, io};
 
 use rustls::client::danger::ServerCertVerifier;
@@ -10,6 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoClientAuth, ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ServerConfig};
 use skein_data::{Rights, ShardId};
 use tokio::net::TcpStream;
@@ -17,6 +19,19 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::users::Users;
 use crate::{Error, Stream, files, tls};
+
+/// The time at which a node checks certificates: 1976, which all that the authority issues cover. So a node whose wall clock
+/// is wrong still reaches its peers.
+const CHECKED_AT: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(189_302_400));
+
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(CHECKED_AT)
+    }
+}
 
 /// The identity under which the protocol counts a node's votes. A certificate is valid for one identity, so
 /// whoever takes over one server cannot pose as a majority, nor as its successor once it has been replaced.
@@ -84,19 +99,20 @@ impl Keys {
         let (servers, peers) = servers.ok().zip(peers.ok()).expect("there is an authority to trust");
         for name in hosts.iter().chain([&identity.name().as_str()]) {
             let name = tls::server_name(name).map_err(|_| invalid(rustls::Error::UnsupportedNameType))?;
-            servers.verify_server_cert(&own, &[], &name, &[], UnixTime::now()).map_err(invalid)?;
+            servers.verify_server_cert(&own, &[], &name, &[], CHECKED_AT).map_err(invalid)?;
         }
 
         let acceptor = |callers: Arc<dyn ClientCertVerifier>| {
-            let mut config = tls::tls13(ServerConfig::builder_with_provider(tls::provider()))
-                .with_client_cert_verifier(callers)
-                .with_single_cert(vec![own.clone()], key.clone_key())?;
+            let mut config =
+                tls::tls13(ServerConfig::builder_with_details(tls::provider(), Arc::new(FixedTime)))
+                    .with_client_cert_verifier(callers)
+                    .with_single_cert(vec![own.clone()], key.clone_key())?;
             // Connections live long, and resuming one would skip the checks of a certificate.
             config.send_tls13_tickets = 0;
             config.ignore_client_order = true;
             Ok(TlsAcceptor::from(Arc::new(config)))
         };
-        let dialler = tls::tls13(ClientConfig::builder_with_provider(tls::provider()))
+        let dialler = tls::tls13(ClientConfig::builder_with_details(tls::provider(), Arc::new(FixedTime)))
             .with_webpki_verifier(servers)
             .with_client_auth_cert(vec![own.clone()], key.clone_key());
         Ok(Self {

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::process::Command;
 
+use skein_check::unix_ms;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, Spec};
 
 use crate::harness::{Cluster, SKEIN, eventually, ok, preloading, script, succeeds, text};
@@ -44,4 +45,20 @@ fn a_shard_fails_over_and_a_node_stops_while_nobody_reads_their_logs() {
     let pid = rustix::process::Pid::from_raw(cluster.local.pid(&one).unwrap() as i32).unwrap();
     rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
     eventually("the node to stop", || cluster.local.pid(&one).is_none());
+}
+
+#[test]
+fn locked_nodes_accept_each_other_whatever_their_clocks_say() {
+    let cluster = Cluster::start_after(Spec { locked: true, ..Spec::default() }, 1, |local, scratch| {
+        fs::write(scratch.join("offset"), 0_i64.to_ne_bytes()).unwrap();
+        local.with_program(preloading("wrong_clock.c", "CLOCK_OFFSET_FILE", &scratch.join("offset"), scratch))
+    });
+    let offset = File::options().write(true).open(cluster.scratch.path().join("offset")).unwrap();
+    let now_s = (unix_ms() / 1_000) as i64;
+    for offset_s in [3_600 - now_s, 80 * 365 * 86_400] {
+        cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+        offset.write_all_at(&offset_s.to_ne_bytes(), 0).unwrap();
+        cluster.local.start().unwrap();
+        cluster.wait_until(ClusterStatus::is_healthy);
+    }
 }
