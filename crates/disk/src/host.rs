@@ -13,7 +13,8 @@ use skein_storage::Error;
 
 use crate::state::DiskState;
 
-/// A [`Stream`] that stands still for this long fails. A snapshot is then begun again, with another peer.
+/// A [`Stream`] that stands still for this long fails. A snapshot is then begun again, with another peer. But the sender
+/// of one must wait longer, since the receiver's disk may pause.
 pub const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The node that the disk threads work for. The server implements it with sockets, and the simulator with events.

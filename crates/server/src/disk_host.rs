@@ -12,6 +12,7 @@ use crate::clock;
 use crate::error::Error;
 use crate::frontend::Frontends;
 use crate::net::connector::{Connector, Purpose};
+use crate::net::sending::Senders;
 use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
@@ -23,6 +24,7 @@ pub(crate) struct DiskHost {
     pub stats: Arc<Stats>,
     pub state: Arc<DiskState>,
     pub shutdown: Shutdown,
+    pub senders: Senders,
 }
 
 impl Host for DiskHost {
@@ -93,21 +95,33 @@ impl Host for DiskHost {
 impl DiskHost {
     /// Turns a peer connection into the blocking stream that the disk threads use.
     pub fn blocking_stream(&self, channel: Channel) -> io::Result<Box<dyn Stream>> {
-        channel.tcp.set_nonblocking(false)?;
-        channel.tcp.set_read_timeout(Some(STREAM_TIMEOUT))?;
-        channel.tcp.set_write_timeout(Some(STREAM_TIMEOUT))?;
+        Ok(Box::new(PeerStream { connector: self.connector.clone(), channel: blocking(channel)? }))
+    }
+
+    /// The same for [sending](crate::net::sending) a snapshot. A disk that is full cannot keep old tables for a peer that hangs.
+    pub fn snapshot_stream(&self, peer: NodeId, channel: Channel) -> io::Result<Box<dyn Stream>> {
+        let state = self.state.clone();
+        let may_wait = move || !state.space.is_full.load(Relaxed);
+        let channel = self.senders.start(peer, blocking(channel)?, STREAM_TIMEOUT, may_wait)?;
         Ok(Box::new(PeerStream { connector: self.connector.clone(), channel }))
     }
 }
 
-/// A blocking stream that fails when the peer falls silent or this node is cut off.
-struct PeerStream {
-    connector: Arc<Connector>,
-    channel: Channel,
+fn blocking(channel: Channel) -> io::Result<Channel> {
+    channel.tcp.set_nonblocking(false)?;
+    channel.tcp.set_read_timeout(Some(STREAM_TIMEOUT))?;
+    channel.tcp.set_write_timeout(Some(STREAM_TIMEOUT))?;
+    Ok(channel)
 }
 
-impl PeerStream {
-    fn channel(&mut self) -> io::Result<&mut Channel> {
+/// A blocking stream that fails when the peer falls silent or this node is cut off.
+struct PeerStream<C> {
+    connector: Arc<Connector>,
+    channel: C,
+}
+
+impl<C> PeerStream<C> {
+    fn channel(&mut self) -> io::Result<&mut C> {
         if self.connector.is_cut() {
             Err(io::ErrorKind::NetworkUnreachable.into())
         } else {
@@ -116,13 +130,13 @@ impl PeerStream {
     }
 }
 
-impl Read for PeerStream {
+impl<C: Read> Read for PeerStream<C> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.channel()?.read(buffer)
     }
 }
 
-impl Write for PeerStream {
+impl<C: Write> Write for PeerStream<C> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.channel()?.write(bytes)
     }

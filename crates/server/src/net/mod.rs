@@ -10,6 +10,7 @@ mod names;
 pub(crate) mod open_files;
 mod peers;
 pub(crate) mod preauth;
+pub(crate) mod sending;
 pub(crate) mod socket;
 pub(crate) mod tcp_state;
 

@@ -82,6 +82,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         frontends,
         stats,
         state: Arc::default(),
+        senders: Default::default(),
         shutdown: shutdown.clone(),
     });
 

@@ -115,7 +115,10 @@ async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observe
     let admit = async {
         let (hello, stream) = connector.greet(tcp).await?;
         let serve = |transfer, stream| {
-            let stream = disk.blocking_stream(ready(stream)?)?;
+            let stream = match transfer {
+                Transfer::Snapshot(_) => disk.snapshot_stream(hello.from, ready(stream)?)?,
+                _ => disk.blocking_stream(ready(stream)?)?,
+            };
             skein_disk::serve(disk.clone(), reader, hello.from, transfer, stream)
         };
         match hello.purpose {
