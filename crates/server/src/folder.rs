@@ -27,6 +27,7 @@ const ORDER_NOTE: &str = "order";
 const OTHERS: Mode = Mode::RWXG.union(Mode::RWXO);
 
 /// The process's working directory.
+#[derive(Clone)]
 pub(crate) struct DataFolder {
     /// The absolute path that it had at the start.
     pub path: PathBuf,

@@ -1,7 +1,9 @@
 /* Preloaded into a node: while the folder HUNG_DISKS has a file named after its pid, its writes and syncs wait.
  * If that file is not empty, only those of the thread that it names do.
- * While it has the file PID.unreadable, its reads fail. While it has PID.reads, those of the thread that this names wait. */
+ * While it has the file PID.unreadable, its reads fail. While it has PID.reads, those of the thread that this names wait.
+ * While it has PID.folders, its listings of folders wait. */
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
@@ -35,6 +37,12 @@ ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
     if (access(path, F_OK) != 0) return syscall(SYS_pread64, file, bytes, length, offset);
     errno = EIO;
     return -1;
+}
+
+DIR *opendir(const char *path) {
+    if (path[0] != '/') wait_while(".folders");
+    int folder = open(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    return folder < 0 ? NULL : fdopendir(folder);
 }
 
 int fsync(int file) {

@@ -64,6 +64,17 @@ fn a_hung_disk_is_noticed_on_a_shard_that_is_only_read() {
 }
 
 #[test]
+fn a_node_answers_and_says_so_while_its_file_system_hangs() {
+    let cluster = start();
+    let hangs = ["", ".folders"].map(|calls| Hang::named(&cluster, "s0c", calls, ""));
+    eventually("the warning", || cluster.get("s0c", "/status").1.contains("folder_hangs"));
+    cluster.wait_until_stalled("s0c", "its log has stalled");
+    assert_eq!(cluster.get("s0c", "/live").0, 200);
+    drop(hangs);
+    cluster.wait_until(ClusterStatus::is_healthy);
+}
+
+#[test]
 fn a_leader_whose_reads_hang_gives_way_although_it_can_save() {
     let cluster = archive_on(start());
     cluster.make_leader("s0a");

@@ -1,19 +1,18 @@
 //! The task that checks a node twice a second, and raises warnings.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use skein_protocol::{Inspection, MAX_CLOCK_SKEW_US, Stall};
-use skein_storage::{Quarantine, Quarantined, Reader};
+use skein_storage::Quarantined;
 use tokio::time::{sleep, timeout};
 
+use super::files::FileWatch;
 use super::observer::{MonitorReport, Observer};
 use super::stuck;
 use crate::clock;
-use crate::folder::DataFolder;
 use crate::stats::ClientTraffic;
 use skein_monitoring::warnings::{LogEvent, Warning, WarningTracker};
 use skein_monitoring::{Follower, Recent};
@@ -38,18 +37,15 @@ const LEAST_FREE_SHARE_OF_STORE: u64 = 4;
 
 struct Monitor {
     node: Arc<Observer>,
-    reader: Reader,
-    folder: DataFolder,
-    quarantine: Quarantine,
+    files: FileWatch,
     warnings: WarningTracker,
     /// The counts at the last round, and its time.
     last: (ClientTraffic, u64, u64),
 }
 
-pub(crate) async fn run(node: Arc<Observer>, reader: Reader, folder: DataFolder, quarantine: Quarantine) {
+pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
     let last = (ClientTraffic::default(), 0, clock::monotonic_us());
-    let mut monitor =
-        Monitor { node: node.clone(), reader, folder, quarantine, warnings: WarningTracker::default(), last };
+    let mut monitor = Monitor { node: node.clone(), files, warnings: WarningTracker::default(), last };
     let mut inspection = Inspection::default();
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.stats.round_trip_us());
@@ -57,16 +53,17 @@ pub(crate) async fn run(node: Arc<Observer>, reader: Reader, folder: DataFolder,
             match timeout(ROUND, &mut answer).await {
                 Ok(Ok(inspection)) => break inspection,
                 Ok(Err(_)) => return,
-                Err(_) => monitor.round(&inspection, true),
+                Err(_) => monitor.round(&inspection, true).await,
             }
         };
-        monitor.round(&inspection, false);
+        monitor.round(&inspection, false).await;
         sleep(ROUND).await;
     }
 }
 
 impl Monitor {
-    fn round(&mut self, inspection: &Inspection, stalled: bool) {
+    async fn round(&mut self, inspection: &Inspection, stalled: bool) {
+        self.files.refresh().await;
         let follower = |lag: &skein_protocol::Lag| Follower {
             id: self.node.membership.config_of(lag.node).id,
             lag_blocks: lag.blocks,
@@ -81,15 +78,14 @@ impl Monitor {
             stays_stalled: false,
             stuck_count: inspection.stuck_count as u64,
             oldest_stuck_us: inspection.stuck.first().map_or(0, |oldest| oldest.age_us),
-            store_bytes: self.reader.disk_bytes(),
-            disk_free_bytes: free_bytes(Path::new(DataFolder::HERE)),
-            quarantined: self.quarantine.copies().unwrap_or_default(),
-            damaged_tables: self.reader.damage().len() as u64,
+            store_bytes: self.files.last.store_bytes,
+            disk_free_bytes: self.files.last.free_bytes.unwrap_or(0),
+            quarantined: self.files.last.quarantined.clone(),
+            damaged_tables: self.files.last.damaged_tables,
             warnings: Vec::new(),
         };
-        report.quarantined.iter_mut().for_each(|copy| copy.path = self.folder.full_path(&copy.path));
         let mut present = of_shard(&self.node, &report);
-        present.extend(of_machine(&self.node, &self.folder, &report));
+        present.extend(of_machine(&self.node, &self.files, &report));
         let (lasting, events) = self.warnings.update(present, clock::monotonic_us());
         for event in events {
             match event {
@@ -124,11 +120,6 @@ impl Monitor {
             latency: traffic.latency.since(&earlier.latency),
         }
     }
-}
-
-/// A disk that cannot be queried counts as full.
-fn free_bytes(folder: &Path) -> u64 {
-    rustix::fs::statvfs(folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
@@ -181,7 +172,7 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     warnings
 }
 
-fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> Vec<Warning> {
+fn of_machine(node: &Observer, files: &FileWatch, report: &MonitorReport) -> Vec<Warning> {
     let mut warnings = Vec::new();
     let mut note = |kind, text| warnings.push(Warning::new(kind, text));
     if report.stalled {
@@ -199,8 +190,14 @@ fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> V
             format!("has a clock that is {skew_s:.1} s {side} its peers'; check NTP on its shard's hosts"),
         );
     }
-    if folder.is_displaced() {
-        let path = folder.path.display();
+    let path = files.folder.display();
+    if files.hangs() {
+        note(
+            "folder_hangs",
+            format!("gets no answer from the file system at {path}; check its disk or volume"),
+        );
+    }
+    if files.last.is_displaced {
         let what =
             "its own has been mounted over, moved or deleted; restart it once the right folder is there";
         note("folder_displaced", format!("does not run on the folder that is now at {path}, because {what}"));
@@ -214,10 +211,11 @@ fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> V
     if save_us > SLOW_SAVE_US && report.recent.applied_per_s > 0 {
         note("slow_disk", format!("takes {} ms to sync its log; give it a disk of its own", save_us / 1_000));
     }
+    let least_free_bytes = LEAST_FREE_BYTES.max(report.store_bytes / LEAST_FREE_SHARE_OF_STORE);
     if node.disk.space.is_full.load(Relaxed) {
         let advice = "its shard refuses new data unless most replicas have room; delete keys or add space";
         note("disk_full", format!("has a full disk, and is using its reserve; {advice}"));
-    } else if report.disk_free_bytes < LEAST_FREE_BYTES.max(report.store_bytes / LEAST_FREE_SHARE_OF_STORE) {
+    } else if files.last.free_bytes.is_some_and(|bytes| bytes < least_free_bytes) {
         let free = ByteSize(report.disk_free_bytes);
         note(
             "disk_filling",

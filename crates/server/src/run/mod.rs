@@ -22,6 +22,7 @@ use crate::folder::DataFolder;
 use crate::frontend::{self, Frontend, FrontendMail, Frontends, SessionHost};
 use crate::membership::Membership;
 use crate::monitoring::enrollment::Enrollment;
+use crate::monitoring::files::FileWatch;
 use crate::monitoring::{Observer, monitor};
 use crate::net::Peers;
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT};
@@ -120,7 +121,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
             );
             ports::check_not_running(&connector).await?;
         }
-        open(&host, &dir, &folder).await
+        let (host, dir, folder) = (host.clone(), dir.clone(), folder.clone());
+        off_main_thread(move || open(&host, &dir, &folder)).await?
     };
     let (replica, disk, reader) = tokio::select! {
         biased;
@@ -133,11 +135,12 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
 
     let accepting =
         tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
-    tokio::spawn(monitor::run(observer.clone(), reader.clone(), folder, dir.quarantine()));
+    tokio::spawn(monitor::run(observer.clone(), FileWatch::start(reader.clone(), folder, dir.quarantine())?));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
     connector.join();
     tokio::spawn(stopping::on_signal(observer, signals, accepting));
-    mark_for_quarantine(&dir, ended.recv().await.unwrap_or(Ok(())))
+    let result = ended.recv().await.unwrap_or(Ok(()));
+    off_main_thread(move || mark_for_quarantine(&dir, result)).await?
 }
 
 /// Has the next start set the data aside, if that is what the node has ended for.
@@ -150,21 +153,19 @@ fn mark_for_quarantine(dir: &DataDir, result: Result<(), Error>) -> Result<(), E
     result
 }
 
+/// For file calls, which may hang. They get a thread of their own, since those of the pool may all be halted.
+async fn off_main_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<T> {
+    let (reply, result) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name("data-folder".into()).spawn(move || drop(reply.send(work())))?;
+    result.await.map_err(std::io::Error::other)
+}
+
 /// Loads the log and the store, recovers the replica from them, and starts the disk threads.
-async fn open(
-    host: &Arc<DiskHost>,
-    dir: &DataDir,
-    folder: &DataFolder,
-) -> Result<(Replica, Disk, Reader), Error> {
+fn open(host: &Arc<DiskHost>, dir: &DataDir, folder: &DataFolder) -> Result<(Replica, Disk, Reader), Error> {
     let membership = &host.connector.membership;
     let (host, memory_bytes) = (host.clone() as Arc<dyn Host>, membership.config.memory.as_u64());
     let reserve = dir.reserve();
-    let loading = tokio::task::spawn_blocking({
-        let (host, dir) = (host.clone(), dir.clone());
-        move || skein_disk::load(&host, &dir, memory_bytes)
-    });
-    let Loaded { log, stored, reader, writer, checkpoint } =
-        loading.await.map_err(std::io::Error::from)??;
+    let Loaded { log, stored, reader, writer, checkpoint } = skein_disk::load(&host, dir, memory_bytes)?;
     tracing::info!(id = membership.own().id, data = %folder.path.display(), checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
 
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
