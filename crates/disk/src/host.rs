@@ -105,7 +105,7 @@ pub enum Event {
     CheckpointWanted,
     /// The disk has become full, or has room again.
     DiskFull(bool),
-    /// Reads for requests have stopped making progress, or go on again.
+    /// A read for a request takes long, or has ended.
     ReadsStuck(bool),
     /// A snapshot has been installed, or its transfer has failed.
     Snapshot(Option<Checkpoint>),

@@ -1,26 +1,58 @@
-//! Whether the reads that requests wait for make progress. A disk may hang on reads alone, and such requests never reach
-//! the log or the applier, whose waits the replica times itself.
+//! Whether a read that a request waits for hangs. A disk may hang on reads alone, even on those of one block, and such requests
+//! never reach the log or the applier, whose waits the replica times itself.
+//!
+//! Each read is timed by itself, without the queue before it, so that load alone is no reason for an election.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Counts the reads that may wait for the disk.
+/// Counts the reads that may wait for the disk, in two generations.
 #[derive(Default)]
 pub(crate) struct Reads {
-    begun: AtomicU64,
-    ended: AtomicU64,
+    under_way: [AtomicUsize; 2],
+    /// The one that new reads join.
+    young: AtomicUsize,
 }
 
 impl Reads {
     pub fn count<T>(&self, read: impl FnOnce() -> T) -> T {
-        self.begun.fetch_add(1, Relaxed);
+        let generation = &self.under_way[self.young.load(Relaxed)];
+        generation.fetch_add(1, Relaxed);
         let found = read();
-        self.ended.fetch_add(1, Relaxed);
+        generation.fetch_sub(1, Relaxed);
         found
     }
 
-    /// Whether some are under way, and none has ended since the last call with `ended`.
-    pub fn are_stuck(&self, ended: &mut u64) -> bool {
-        let before = std::mem::replace(ended, self.ended.load(Relaxed));
-        before == *ended && self.begun.load(Relaxed) > *ended
+    /// Whether a read is under way that began before this last returned false. Only one thread may ask.
+    pub fn are_stuck(&self) -> bool {
+        let old = 1 - self.young.load(Relaxed);
+        let are_stuck = self.under_way[old].load(Relaxed) > 0;
+        if !are_stuck {
+            self.young.store(old, Relaxed);
+        }
+        are_stuck
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_read_that_hangs_is_stuck_however_many_others_end() {
+        let reads = Reads::default();
+        reads.count(|| {
+            assert!(!reads.are_stuck());
+            for _ in 0..5 {
+                reads.count(|| ());
+                assert!(reads.are_stuck());
+            }
+        });
+        assert!(!reads.are_stuck());
+    }
+
+    #[test]
+    fn a_disk_that_is_never_idle_is_not_stuck() {
+        let reads = Reads::default();
+        (0..5).for_each(|_| reads.count(|| assert!(!reads.are_stuck())));
     }
 }

@@ -34,10 +34,10 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         &node.state().space;
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
-    let (mut reads_ended, mut were_stuck) = (0, false);
+    let mut were_stuck = false;
     let mut active_at = Instant::now();
     loop {
-        let are_stuck = node.state().reads.are_stuck(&mut reads_ended);
+        let are_stuck = node.state().reads.are_stuck();
         if std::mem::replace(&mut were_stuck, are_stuck) != are_stuck {
             node.post(Event::ReadsStuck(are_stuck));
         }

@@ -54,7 +54,7 @@ impl View for Store {
 
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         loop {
-            // Not counted: most of these find the record in memory, and would pass for progress of a disk that hangs.
+            // Not counted: these are the event loop's, whose peers notice if it hangs.
             match self.reader.get_if_small(key).unwrap_or_else(|error| self.node.halt(error)) {
                 Err(Skipped::Damaged) => drop(self.get(key)),
                 found => return found.ok(),

@@ -4,7 +4,7 @@
 //! how long it has waited for its host:
 //!
 //! - for a save of the **log**. An idle replica makes one anyway, to [probe](super::saving) its disk.
-//! - for the **store** to apply the next blocks, to finish a checkpoint without which the log cannot go on, or to end any
+//! - for the **store** to apply the next blocks, to finish a checkpoint without which the log cannot go on, or to end the oldest
 //!   of the reads that requests wait for.
 //!
 //! All decisions about the lead follow from that wait, through the replica's [`Fitness`]:
@@ -34,7 +34,7 @@ pub(super) struct StoreProgress {
     applying_since_us: Option<u64>,
     /// Since when the log has needed a checkpoint to go on.
     blocked_since_us: Option<u64>,
-    /// Since when reads have been under way, and none has ended.
+    /// Since when one and the same read has been under way.
     reading_since_us: Option<u64>,
 }
 
