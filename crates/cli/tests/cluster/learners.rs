@@ -275,3 +275,27 @@ fn a_deployment_is_given_a_learner_in_two_steps_and_that_outlives_its_disk() {
     cluster.fault(Fault::Kill, "s0a");
     assert_eq!(cluster.ask("s0c", &["GETSET seat bob"]), text("ada"));
 }
+
+#[test]
+fn a_cancelled_learner_that_starts_again_does_not_displace_the_next() {
+    let mut cluster = Cluster::start(1);
+    let cancelled = cluster.add_learner("s0b");
+    let installed = cluster.copy_config("installed");
+    succeeds(&mut skein(cluster.local.dir(), "replace s0b --cancel"));
+    // Generations count seconds. And a learner of another node takes the ports that the cancelled one had, for now.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.add_learner("s0a");
+    let learner = cluster.add_learner("s0b");
+    succeeds(&mut skein(cluster.local.dir(), "replace s0a --cancel"));
+
+    let log = installed.join("log");
+    let mut node = Command::new(SKEIN);
+    node.args(["node", "--id", &cancelled, "--config", "cluster.toml", "--data", "data"])
+        .current_dir(&installed);
+    let _stray = Process(node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
+    eventually("it to be turned away", || fs::read_to_string(&log).unwrap().contains("a later learner"));
+    succeeds(&mut skein(cluster.local.dir(), "replace s0b"));
+    cluster.reopen();
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ids()[1], learner);
+}

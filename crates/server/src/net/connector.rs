@@ -20,10 +20,12 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
+use super::learners::CurrentLearner;
 use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
 use super::names::Names;
 use super::preauth;
+use crate::clock;
 use crate::error::Error;
 use crate::membership::Membership;
 use crate::shutdown::Shutdown;
@@ -97,6 +99,7 @@ pub(crate) struct Connector {
     stats: Arc<Stats>,
     shutdown: Shutdown,
     partition: AtomicU8,
+    learner: CurrentLearner,
 }
 
 impl Connector {
@@ -118,6 +121,7 @@ impl Connector {
             stats,
             shutdown,
             partition,
+            learner: CurrentLearner::default(),
         }
     }
 
@@ -192,8 +196,25 @@ impl Connector {
         })
     }
 
-    pub fn is_replaced(&self, hello: &Hello) -> bool {
+    fn is_replaced(&self, hello: &Hello) -> bool {
         hello.generations.0 < self.membership.config_of(hello.from).generation
+    }
+
+    fn is_from_learner(&self, hello: &Hello) -> bool {
+        hello.from == self.membership.me && hello.generations.0 > self.membership.own().generation
+    }
+
+    /// Whether a dialler that was accepted has given way to a later server.
+    pub fn is_outdated(&self, hello: &Hello) -> bool {
+        self.is_replaced(hello) || (self.is_from_learner(hello) && !self.learner.is(hello.generations.0))
+    }
+
+    /// Whether the dialler is a learner of this server, but not [the current one](CurrentLearner).
+    fn turns_learner_away(&self, hello: &Hello) -> bool {
+        if self.is_from_learner(hello) && self.learner.hear(hello.generations.0, clock::monotonic_us()) {
+            self.links.post(LinkTask::Replaced(hello.from));
+        }
+        self.is_outdated(hello)
     }
 
     /// During an injected partition a node still connects, but neither sends nor learns replacements.
@@ -289,6 +310,8 @@ impl Connector {
             "this server has been replaced"
         } else if hello.generations.1 != self.membership.own().generation {
             "another server holds that place"
+        } else if self.turns_learner_away(&hello) {
+            "it has a later learner; stop whichever of the two was cancelled"
         } else {
             ""
         };

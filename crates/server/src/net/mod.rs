@@ -4,6 +4,7 @@ mod bulk;
 pub(crate) mod connector;
 pub(crate) mod delay;
 mod frame;
+mod learners;
 pub(crate) mod length_prefix;
 mod link_task;
 mod names;

@@ -123,7 +123,7 @@ async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observe
         };
         match hello.purpose {
             // The replacement may have become known while the handshake's reply was being sent.
-            _ if connector.is_replaced(&hello) => {}
+            _ if connector.is_outdated(&hello) => {}
             Purpose::Messages => {
                 connector.links.post(LinkTask::Accepted(hello.from, Box::new(ready(stream)?)))
             }
