@@ -23,7 +23,7 @@ pub use deploy::{Deployment, Host};
 pub use error::Error;
 pub use folder::{CONFIG_FILE, issue_certificate};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
-pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Stuck, resp};
+pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Stuck, Turn, resp};
 pub use replacement::{Start, add_successor, cancel_learner, promote_learner};
 pub use skein_config::{Address, Config, MAX_ID_BYTES, NodeConfig, ShardConfig};
 pub use skein_monitoring::{NodeStatus, Origin};

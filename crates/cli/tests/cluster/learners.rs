@@ -143,6 +143,21 @@ fn all_servers_of_a_shard_that_are_replaced_at_once_take_turns() {
 }
 
 #[test]
+fn of_promotions_from_copies_of_the_folder_that_come_at_once_only_one_goes_ahead() {
+    let mut cluster =
+        Cluster::start_like(Spec { delay: Some(Duration::from_millis(20)), ..Spec::default() }, 1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let ids = ["s0a", "s0b", "s0c"];
+    let learners = ids.map(|id| cluster.add_learner(id));
+    let commands = ids.map(|id| skein(&cluster.copy_config(id), &format!("replace {id}")));
+    let commands = commands.map(|mut it| it.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let outputs = commands.map(|command| command.wait_with_output().unwrap());
+    let winners = Vec::from_iter((0..3).filter(|&at| outputs[at].status.success()));
+    assert_eq!(winners.len(), 1, "{:#?}", outputs.each_ref().map(printed));
+    assert_eq!(cluster.ask(&learners[winners[0]], &["GETSET seat bob"]), text("ada"));
+}
+
+#[test]
 fn a_learner_finds_peers_that_were_replaced_while_it_copied() {
     let mut cluster = Cluster::start(1);
     let learner = cluster.add_learner("s0c");

@@ -7,6 +7,7 @@ mod diagnostics;
 mod http;
 pub mod resp;
 mod status;
+mod turn;
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -19,6 +20,7 @@ use skein_config::{Address, Config, NodeConfig};
 pub use self::diagnostics::{Answers, Stuck};
 use self::resp::{Connection, Reply};
 pub use self::status::{ClusterStatus, NodeReport, ShardStatus};
+pub use self::turn::Turn;
 use crate::{CONFIG_FILE, Credentials, Error, folder};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(10);

@@ -6,6 +6,7 @@ mod enroll;
 mod metrics;
 mod origin;
 mod probes;
+mod turn;
 
 use std::sync::Arc;
 
@@ -44,8 +45,10 @@ pub(crate) async fn serve(
         .route("/reinitialize/{origin}", post(origin::reinitialize))
         .route("/confirm-not-restored", post(origin::confirm_not_restored))
         .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))
+        .route("/turn/{action}/{command}", post(turn::serve))
         .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))
+        .layer(Extension(Arc::<turn::Turn>::default()))
         .layer(Extension(Arc::<Overview>::default()))
         .layer(from_fn_with_state(node.clone(), probes::wait_for_replica))
         .with_state(node);

@@ -52,6 +52,18 @@ pub fn check_other_successors(status: &ClusterStatus, config: &Config, place: No
             peer.problem.as_deref().unwrap_or("recovering"),
         );
     }
+    // The command that promoted it may have been interrupted, and so have lost its turn.
+    let is_promoted = |learner: &NodeReport| {
+        learner.status.as_ref().is_some_and(|it| matches!(it.learner, None | Some(LearnerState::Promoted)))
+    };
+    let learners = status.shards[usize::from(place.shard)].learners.iter();
+    for learner in learners.filter(|it| config.learner(place).is_none_or(|own| own.id != it.id)) {
+        ensure!(
+            !is_promoted(learner),
+            "{} has been promoted from another copy of this folder; get the folder from whoever did that",
+            learner.id,
+        );
+    }
     for peer in peers().filter(|&at| config.learner(at).is_none()).map(|at| status.node(at)) {
         ensure!(
             !peer.status.as_ref().is_some_and(|status| status.has_successor),

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use skein_cluster::{Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start};
+use skein_cluster::{Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn};
 use skein_cluster::{add_successor, cancel_learner, promote_learner};
 
 use self::checks::{check_folder, check_not_promoted, check_other_successors, check_peers, learner_state};
@@ -67,8 +67,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "{} has been promoted, which cannot be cancelled; run the command without --cancel",
             node.id
         );
-        let _turn = take_turn(&args.dir, place)?;
-        return take_over(&args, place);
+        let _lock = lock_folder(&args.dir, place)?;
+        return take_over(&args, place, &Turn::new(&cluster, place));
     }
     let (place, _) = config.find(&args.node)?;
     match config.learner(place) {
@@ -85,9 +85,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-/// Waits until no other command is taking a server out of the shard, and keeps the others waiting until the file is dropped.
-/// Each checks that the shard can do without one server. If all went at once, no successor could recover.
-fn take_turn(dir: &Path, place: NodeId) -> anyhow::Result<File> {
+/// Waits until no other command changes the shard in this folder, and keeps the others waiting until the file is dropped.
+/// Commands in other copies of the folder are kept apart by the shard's [`Turn`].
+fn lock_folder(dir: &Path, place: NodeId) -> anyhow::Result<File> {
     let path = dir.join(format!(".replace-{}.lock", place.shard));
     let file = File::create(&path).with_context(|| format!("cannot write {}", path.display()))?;
     if file.try_lock().is_err() {
@@ -99,7 +99,7 @@ fn take_turn(dir: &Path, place: NodeId) -> anyhow::Result<File> {
 
 /// Adds a successor for the node at `place`, and returns how it begins.
 fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
-    let _turn = take_turn(&args.dir, place)?;
+    let _lock = lock_folder(&args.dir, place)?;
     let cluster = RemoteCluster::load(&args.dir)?;
     let status = cluster.status(TIMEOUT)?;
     if !args.force && cluster.config.replicas() > 1 {
@@ -188,8 +188,10 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
         say!("{} has caught up. Run the command without --no-promote to promote it.", learner.id);
         return Ok(());
     }
-    let _turn = take_turn(&args.dir, place)?;
+    let _lock = lock_folder(&args.dir, place)?;
     let cluster = RemoteCluster::load(&args.dir)?;
+    let turn = Turn::new(&cluster, place);
+    progress::wait_for_turn(&turn, place);
     if !args.force && cluster.config.learner(place).is_some() {
         let status = cluster.status(TIMEOUT)?;
         check_folder(&cluster, &status, place)?;
@@ -197,14 +199,20 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
         if args.now || !status.node(place).is_active() {
             check_peers(&status, place)?;
         }
+        ensure!(
+            turn.keep(),
+            "most servers of shard {} have not confirmed that no other `skein replace` is promoting a learner; see \
+             `skein status`, and run the command again. If they are only out of reach from here, add --force",
+            place.shard
+        );
     }
     promote_learner(&args.dir, &learner.id)?;
-    take_over(args, place)
+    take_over(args, place, &turn)
 }
 
 /// Sees a successor that the folder has promoted into its place.
-fn take_over(args: &Args, place: NodeId) -> anyhow::Result<()> {
-    progress::take_over(&RemoteCluster::load(&args.dir)?, place)?;
+fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
+    progress::take_over(&RemoteCluster::load(&args.dir)?, place, turn)?;
     if !LocalCluster::is_in(&args.dir) {
         say!(
             "Disable the old server's service, and copy {}/cluster.toml to every server.",

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use skein_cluster::{ClusterStatus, LearnerState, NodeId, NodeReport, RemoteCluster};
+use skein_cluster::{ClusterStatus, LearnerState, NodeId, NodeReport, RemoteCluster, Turn};
 
 use super::Args;
 use super::checks::{check_peers, learner_state};
@@ -85,10 +85,23 @@ pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
     }
 }
 
+/// Returns once no other command has the shard's turn.
+pub fn wait_for_turn(turn: &Turn, place: NodeId) {
+    if !turn.try_take() {
+        say!("Waiting for another `skein replace` in shard {}, or for its turn to lapse.", place.shard);
+        while !turn.try_take() {
+            sleep(POLL);
+        }
+    }
+}
+
 /// Tells the successor at `place` that it has been promoted, and returns once it is an active replica.
-pub fn take_over(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
+pub fn take_over(cluster: &RemoteCluster, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
     let mut progress = Progress::new();
     loop {
+        if !turn.keep() {
+            wait_for_turn(turn, place);
+        }
         // This is repeated, because a learner that restarts forgets it. A failure shows in the status.
         cluster.notify_promotion(cluster.config.node(place)).ok();
         let status = cluster.status(ClusterStatus::TIMEOUT)?;

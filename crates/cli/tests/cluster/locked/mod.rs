@@ -125,6 +125,7 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
         "POST /unsafe-recover/1",
         "POST /confirm-not-restored",
         "POST /promote/s0a",
+        "POST /turn/take/1",
         "POST /enroll",
         "POST /initialize/1",
         "POST /reinitialize/1",

@@ -1,0 +1,62 @@
+//! A shard's turn to promote a learner, which its servers grant to one command at a time.
+//!
+//! Each promotion checks that the shard can do without one server. If all went at once, no successor could recover. A
+//! lock in the folder cannot prevent that, because operators may each have a copy.
+
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+use hyper::Method;
+use skein_config::Address;
+use skein_protocol::NodeId;
+
+use super::{RemoteCluster, http};
+use crate::{Credentials, Error};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// One command's claim. The servers let it lapse if it is not renewed, and dropping it ends it.
+#[derive(Debug)]
+pub struct Turn {
+    servers: Vec<Address>,
+    credentials: Option<Credentials>,
+    command: u64,
+}
+
+impl Turn {
+    /// A claim, not yet granted, on the turn of the shard of `place`.
+    pub fn new(cluster: &RemoteCluster, place: NodeId) -> Self {
+        let servers = cluster.config.nodes().filter(|(at, _)| at.shard == place.shard);
+        Self {
+            servers: servers.map(|(_, node)| node.http.clone()).collect(),
+            credentials: cluster.credentials.clone(),
+            command: RandomState::new().hash_one(std::process::id()),
+        }
+    }
+
+    /// Takes or renews it at all servers that answer, and is false if another command has it at one. They are asked in the
+    /// order of their places, so that two commands never wait for each other.
+    pub fn try_take(&self) -> bool {
+        let path = format!("/turn/take/{}", self.command);
+        let take = |server| http::call(server, self.credentials.as_ref(), Method::POST, &path, TIMEOUT);
+        !self.servers.iter().any(|server| matches!(take(server), Err(Error::Unavailable { .. })))
+    }
+
+    /// Renews it. True if a majority of the servers have granted it, and to no other command since.
+    pub fn keep(&self) -> bool {
+        self.tell_all("keep") > self.servers.len() / 2
+    }
+
+    /// Returns how many agreed.
+    fn tell_all(&self, action: &str) -> usize {
+        let (servers, path) = (self.servers.clone(), format!("/turn/{action}/{}", self.command));
+        let answers = http::call_all(servers, self.credentials.as_ref(), Method::POST, &path, TIMEOUT);
+        answers.iter().flatten().flatten().count()
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.tell_all("end");
+    }
+}
