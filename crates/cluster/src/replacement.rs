@@ -130,8 +130,19 @@ fn next_generation(old: Generation) -> Generation {
 /// config.
 fn next_id(old: &NodeConfig, generation: Generation) -> String {
     let stem = old.id.rsplit_once('-').filter(|_| old.generation > 0).map_or(&*old.id, |(stem, _)| stem);
+    with_suffix(stem, generation)
+}
+
+fn with_suffix(stem: &str, generation: Generation) -> String {
     let suffix = format!("-{:07x}", generation % (1 << RANDOM_BITS));
-    format!("{}{suffix}", &stem[..stem.len().min(MAX_ID_BYTES - suffix.len())])
+    String::from_iter(stem.chars().take(MAX_ID_BYTES - suffix.len())) + &suffix
+}
+
+/// Whether `node` is a successor, and its name shows that it holds the place of a server called `id`, which may be itself.
+pub fn is_in_place_of(node: &NodeConfig, id: &str) -> bool {
+    let is_suffix = |text: &str| text.len() == 7 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let stem = id.rsplit_once('-').filter(|(_, suffix)| is_suffix(suffix)).map(|(stem, _)| stem);
+    node.generation > 0 && stem.into_iter().chain([id]).any(|it| with_suffix(it, node.generation) == node.id)
 }
 
 #[cfg(test)]
@@ -142,6 +153,25 @@ mod tests {
     fn a_node_with_the_longest_id_can_have_a_successor() {
         let old = addresses::node("x".repeat(MAX_ID_BYTES), "db1", 1, 0).unwrap();
         assert_eq!(next_id(&old, next_generation(0)).len(), MAX_ID_BYTES);
+    }
+
+    #[test]
+    fn a_successor_is_found_by_the_name_of_any_predecessor_and_by_no_other() {
+        let next = |old: &NodeConfig| {
+            let generation = next_generation(old.generation);
+            NodeConfig { id: next_id(old, generation), generation, ..old.clone() }
+        };
+        for id in ["s0a".to_owned(), "db-1".to_owned(), "x".repeat(MAX_ID_BYTES)] {
+            let first = addresses::node(id, "db1", 1, 0).unwrap();
+            let second = next(&first);
+            let third = next(&second);
+            assert!([&first, &second, &third].iter().all(|node| is_in_place_of(&third, &node.id)));
+            assert!(
+                ["db", "db-2", "s0"]
+                    .iter()
+                    .all(|id| !is_in_place_of(&first, id) && !is_in_place_of(&third, id))
+            );
+        }
     }
 
     #[test]

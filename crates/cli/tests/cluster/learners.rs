@@ -191,6 +191,26 @@ fn an_interrupted_promotion_must_be_finished_first_and_can_be_repeated() {
 }
 
 #[test]
+fn the_replacement_of_a_successor_or_by_a_named_host_can_be_repeated() {
+    let mut cluster = Cluster::start(1);
+    let dir = &cluster.local.dir().to_owned();
+    succeeds(&mut skein(dir, "replace s0b"));
+    cluster.reopen();
+    let words = format!("replace {}", cluster.ids()[1]);
+    succeeds(&mut skein(dir, &words));
+    assert!(succeeds(&mut skein(dir, &words)).contains("has already been replaced by"));
+    cluster.reopen();
+    cluster.wait_until(ClusterStatus::is_healthy);
+
+    let prod = cluster.copy_config("prod");
+    for _ in 0..2 {
+        let said = succeeds(&mut skein(&prod, "replace s0c --now --host 127.0.0.2"));
+        assert!(said.contains("systemctl enable"), "{said}");
+    }
+    fails_saying(&mut skein(&prod, "replace s0c --host 127.0.0.3"), "has already been replaced by");
+}
+
+#[test]
 fn an_outdated_folder_cannot_cancel_a_learner_that_has_taken_over() {
     let mut cluster = Cluster::start(1);
     let learner = cluster.add_learner("s0b");

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use skein_cluster::{Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn};
-use skein_cluster::{add_successor, cancel_learner, promote_learner};
+use skein_cluster::{add_successor, cancel_learner, is_in_place_of, promote_learner};
 
 use self::checks::{check_folder, check_not_promoted, check_other_successors, check_peers, learner_state};
 
@@ -53,20 +53,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (config, status) = (&cluster.config, cluster.status(TIMEOUT)?);
     let names_server = args.host.is_some() || args.port.is_some();
     // An earlier run may have promoted the learner in the folder, whether or not it got as far as telling it.
-    let stem = |id: &str| id.rsplit_once('-').map_or(id, |(stem, _)| stem).to_owned();
-    let is_named = |node: &NodeConfig| [args.node.clone(), stem(&args.node)].contains(&stem(&node.id));
-    let is_repeated = config.find(&args.node).is_err() && !names_server;
+    let is_gone = config.find(&args.node).is_err();
     let is_promoted = |place, node: &NodeConfig| {
-        (is_repeated && stem(&node.id) == args.node) || learner_state(status.node(place)).is_some()
+        is_in_place_of(node, &args.node) && (is_gone || learner_state(status.node(place)).is_some())
     };
-    if let Some((place, node)) =
-        config.nodes().find(|&(place, node)| is_named(node) && is_promoted(place, node))
-    {
+    if let Some((place, node)) = config.nodes().find(|&(place, node)| is_promoted(place, node)) {
         ensure!(
             !args.cancel,
             "{} has been promoted, which cannot be cancelled; run the command without --cancel",
             node.id
         );
+        if is_gone {
+            let replaced =
+                format!("{} has already been replaced by {} at {}", args.node, node.id, node.client);
+            let is_same_server =
+                args.host.iter().all(|host| host.trim_matches(['[', ']']) == node.client.host)
+                    && args.port.is_none_or(|port| port == node.client.port);
+            ensure!(is_same_server, "{replaced}; to replace that one in turn, give its id");
+            say!("{replaced}.");
+            if args.host.is_some() && status.node(place).role.is_none() {
+                say!(
+                    "Install and start {0} there, if that is yet to be done: systemctl enable --now skein@{0}",
+                    node.id
+                );
+                return Ok(());
+            }
+        }
         let _lock = lock_folder(&args.dir, place)?;
         return take_over(&args, place, &Turn::new(&cluster, place));
     }

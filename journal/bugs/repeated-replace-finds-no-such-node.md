@@ -1,0 +1,29 @@
+# A repeated `skein replace` said that there is no such node
+
+Status: fixed.
+
+## How it showed
+
+The help says that the command can be repeated at any point. That failed once the folder had the successor, if the command had `--host` or `--port`, or if the old server was itself a
+successor. An interrupted promotion of such a server could not be finished with the same command.
+
+## Cause
+
+The command looked for the successor only by a first server's name, and only without those options.
+
+## Fix
+
+`is_in_place_of` finds a successor by the name of any of its predecessors. The command says who has the place, and goes on. If it names another host or port than that
+successor's, it fails, and says which id to give.
+
+## Test
+
+`the_replacement_of_a_successor_or_by_a_named_host_can_be_repeated`, in the cluster tests' `learners.rs`, and a unit test in `crates/cluster/src/replacement.rs`.
+
+## Cost
+
+The folder keeps no former ids, so a successor's id with a mistyped suffix passes for one that has been replaced.
+
+## Attempts that failed
+
+None.
