@@ -94,7 +94,7 @@ pub enum Refusal {
     Recovering,
     /// This replica has too much to do.
     Overloaded,
-    /// No leader of this shard answers.
+    /// No leader of this shard has answered this node lately. The fault may be the node's own, or the leader only busy.
     Unreachable(ShardId),
     /// It waited too long for other transactions.
     Blocked,
@@ -111,7 +111,9 @@ impl fmt::Display for Refusal {
         match self {
             Self::Recovering => f.write_str("this node is catching up with its peers"),
             Self::Overloaded => f.write_str("this node is overloaded"),
-            Self::Unreachable(shard) => write!(f, "shard {shard} is unreachable"),
+            Self::Unreachable(shard) => {
+                write!(f, "shard {shard} is unreachable from this node, or too slow to answer")
+            }
             Self::DiskFull(shard) => {
                 write!(f, "the disks of shard {shard} are full; delete keys with a plain DEL, or add space")
             }
