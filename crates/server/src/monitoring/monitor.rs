@@ -85,7 +85,8 @@ impl Monitor {
             warnings: Vec::new(),
         };
         let mut present = of_shard(&self.node, &report);
-        present.extend(of_machine(&self.node, &self.files, &report));
+        present.extend(of_machine(&self.node, &report));
+        present.extend(of_disk(&self.node, &self.files, &report));
         let (lasting, events) = self.warnings.update(present, clock::monotonic_us());
         for event in events {
             match event {
@@ -172,7 +173,7 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     warnings
 }
 
-fn of_machine(node: &Observer, files: &FileWatch, report: &MonitorReport) -> Vec<Warning> {
+fn of_machine(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     let mut warnings = Vec::new();
     let mut note = |kind, text| warnings.push(Warning::new(kind, text));
     if report.stalled {
@@ -190,6 +191,16 @@ fn of_machine(node: &Observer, files: &FileWatch, report: &MonitorReport) -> Vec
             format!("has a clock that is {skew_s:.1} s {side} its peers'; check NTP on its shard's hosts"),
         );
     }
+    if node.disk.forces_all.load(Relaxed) {
+        let advice = "once its shard serves, take `all` out of its `force-apply` file, and restart it";
+        note("verdicts_unchecked", format!("has the check for verdict mismatches turned off; {advice}"));
+    }
+    warnings
+}
+
+fn of_disk(node: &Observer, files: &FileWatch, report: &MonitorReport) -> Vec<Warning> {
+    let mut warnings = Vec::new();
+    let mut note = |kind, text| warnings.push(Warning::new(kind, text));
     let path = files.folder.display();
     if files.hangs() {
         note(
@@ -201,10 +212,6 @@ fn of_machine(node: &Observer, files: &FileWatch, report: &MonitorReport) -> Vec
         let what =
             "its own has been mounted over, moved or deleted; restart it once the right folder is there";
         note("folder_displaced", format!("does not run on the folder that is now at {path}, because {what}"));
-    }
-    if node.disk.forces_all.load(Relaxed) {
-        let advice = "once its shard serves, take `all` out of its `force-apply` file, and restart it";
-        note("verdicts_unchecked", format!("has the check for verdict mismatches turned off; {advice}"));
     }
     // An idle node's last saves may be long past.
     let save_us = node.disk.save_us.load(Relaxed);

@@ -12,7 +12,6 @@ use skein_protocol::Replica;
 use skein_storage::{DataDir, Loaded, Reader};
 use skein_trust::Keys;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::timeout;
 
 use self::ports::listen;
 use crate::disk_host::DiskHost;
@@ -25,7 +24,7 @@ use crate::monitoring::enrollment::Enrollment;
 use crate::monitoring::files::FileWatch;
 use crate::monitoring::{Observer, monitor};
 use crate::net::Peers;
-use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT};
+use crate::net::connector::Connector;
 use crate::replica_handle::ReplicaHandle;
 use crate::security::Security;
 use crate::settings::settings;
@@ -87,12 +86,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         shutdown: shutdown.clone(),
     });
 
+    let is_checked = ports::try_check_not_running(&connector).await?;
     let own = membership.own();
-    // If the lookup is slow, the check comes later, when probes are answered.
-    let is_name_slow = timeout(HANDSHAKE_TIMEOUT, connector.names.resolve(&own.peer)).await.is_err();
-    if !is_name_slow {
-        ports::check_not_running(&connector).await?;
-    }
     let cluster_clients = own.cluster_client().map(|address| listen("cluster_port", &address)).transpose()?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
@@ -113,20 +108,9 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     // Loading can take long, and a liveness probe must be answered meanwhile.
     tokio::spawn(http::serve(observer.clone(), security, keys.clone(), http));
 
-    let opening = async {
-        if is_name_slow {
-            tracing::warn!(
-                name = own.peer.host,
-                "waits for its own name to be looked up; check the name servers"
-            );
-            ports::check_not_running(&connector).await?;
-        }
-        let (host, dir, folder) = (host.clone(), dir.clone(), folder.clone());
-        off_main_thread(move || open(&host, &dir, &folder)).await?
-    };
     let (replica, disk, reader) = tokio::select! {
         biased;
-        opened = opening => opened?,
+        opened = check_and_open(is_checked, &host, &dir, &folder) => opened?,
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
@@ -135,7 +119,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
 
     let accepting =
         tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
-    tokio::spawn(monitor::run(observer.clone(), FileWatch::start(reader.clone(), folder, dir.quarantine())?));
+    let files = FileWatch::start(reader.clone(), folder, dir.quarantine())?;
+    tokio::spawn(monitor::run(observer.clone(), files));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
     connector.join();
     tokio::spawn(stopping::on_signal(observer, signals, accepting));
@@ -158,6 +143,20 @@ async fn off_main_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 's
     let (reply, result) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("data-folder".into()).spawn(move || drop(reply.send(work())))?;
     result.await.map_err(std::io::Error::other)
+}
+
+async fn check_and_open(
+    is_checked: bool,
+    host: &Arc<DiskHost>,
+    dir: &DataDir,
+    folder: &DataFolder,
+) -> Result<(Replica, Disk, Reader), Error> {
+    if !is_checked {
+        tracing::warn!("waits for its own name to be looked up; check the name servers");
+        ports::check_not_running(&host.connector).await?;
+    }
+    let (host, dir, folder) = (host.clone(), dir.clone(), folder.clone());
+    off_main_thread(move || open(&host, &dir, &folder)).await?
 }
 
 /// Loads the log and the store, recovers the replica from them, and starts the disk threads.

@@ -36,6 +36,15 @@ pub(super) async fn check_not_running(connector: &Arc<Connector>) -> Result<(), 
     }
 }
 
+/// Makes [that check](check_not_running) unless the lookup is slow, and returns whether it has. If not, the node should answer
+/// probes while it waits.
+pub(super) async fn try_check_not_running(connector: &Arc<Connector>) -> Result<bool, Error> {
+    match timeout(HANDSHAKE_TIMEOUT, connector.names.resolve(&connector.membership.own().peer)).await {
+        Ok(_) => check_not_running(connector).await.map(|()| true),
+        Err(_) => Ok(false),
+    }
+}
+
 /// `setting` is the address's name in the config.
 pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
     let address = address.listen_on();
