@@ -13,12 +13,12 @@ The command looked for the successor only by a first server's name, and only wit
 
 ## Fix
 
-`is_in_place_of` finds a successor by the name of any of its predecessors. The command says who has the place, and goes on. If it names another host or port than that
-successor's, it fails, and says which id to give.
+`is_in_place_of` finds a successor by the name of any of its predecessors. The command says who has the place, and goes on. With `--host` or `--port` it has no server
+to add, so it fails, and says what to do next.
 
 ## Test
 
-`the_replacement_of_a_successor_or_by_a_named_host_can_be_repeated`, in the cluster tests' `learners.rs`, and a unit test in `crates/cluster/src/replacement.rs`.
+`a_repeated_replacement_names_the_successor`, in the cluster tests' `learners.rs`, and a unit test in `crates/cluster/src/replacement.rs`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ The folder keeps no former ids, so a successor's id with a mistyped suffix passe
 
 ## Attempts that failed
 
-None.
+Succeeding if the host is the successor's. Of several operators who add a server at once, only one may be told that it worked.

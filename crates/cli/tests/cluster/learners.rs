@@ -191,7 +191,7 @@ fn an_interrupted_promotion_must_be_finished_first_and_can_be_repeated() {
 }
 
 #[test]
-fn the_replacement_of_a_successor_or_by_a_named_host_can_be_repeated() {
+fn a_repeated_replacement_names_the_successor() {
     let mut cluster = Cluster::start(1);
     let dir = &cluster.local.dir().to_owned();
     succeeds(&mut skein(dir, "replace s0b"));
@@ -203,11 +203,8 @@ fn the_replacement_of_a_successor_or_by_a_named_host_can_be_repeated() {
     cluster.wait_until(ClusterStatus::is_healthy);
 
     let prod = cluster.copy_config("prod");
-    for _ in 0..2 {
-        let said = succeeds(&mut skein(&prod, "replace s0c --now --host 127.0.0.2"));
-        assert!(said.contains("systemctl enable"), "{said}");
-    }
-    fails_saying(&mut skein(&prod, "replace s0c --host 127.0.0.3"), "has already been replaced by");
+    succeeds(&mut skein(&prod, "replace s0c --now --host 127.0.0.2"));
+    fails_saying(&mut skein(&prod, "replace s0c --now --host 127.0.0.2"), "has already been replaced by");
 }
 
 #[test]
@@ -329,6 +326,8 @@ fn a_cancelled_learner_that_starts_again_does_not_displace_the_next() {
         .current_dir(&installed);
     let _stray = Process(node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
     eventually("it to be turned away", || fs::read_to_string(&log).unwrap().contains("a later learner"));
+    cluster
+        .wait_until(|status| status.shards[0].nodes[0].status.as_ref().is_some_and(|it| !it.has_successor));
     succeeds(&mut skein(cluster.local.dir(), "replace s0b"));
     cluster.reopen();
     cluster.wait_until(ClusterStatus::is_healthy);

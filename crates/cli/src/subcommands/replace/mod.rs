@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use skein_cluster::{Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn};
+use skein_cluster::{Config, Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn};
 use skein_cluster::{add_successor, cancel_learner, is_in_place_of, promote_learner};
 
 use self::checks::{check_folder, check_not_promoted, check_other_successors, check_peers, learner_state};
@@ -52,6 +52,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = RemoteCluster::load(&args.dir)?;
     let (config, status) = (&cluster.config, cluster.status(TIMEOUT)?);
     let names_server = args.host.is_some() || args.port.is_some();
+    if names_server {
+        check_not_replaced(config, &args.node)?;
+    }
     // An earlier run may have promoted the learner in the folder, whether or not it got as far as telling it.
     let is_gone = config.find(&args.node).is_err();
     let is_promoted = |place, node: &NodeConfig| {
@@ -64,20 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             node.id
         );
         if is_gone {
-            let replaced =
-                format!("{} has already been replaced by {} at {}", args.node, node.id, node.client);
-            let is_same_server =
-                args.host.iter().all(|host| host.trim_matches(['[', ']']) == node.client.host)
-                    && args.port.is_none_or(|port| port == node.client.port);
-            ensure!(is_same_server, "{replaced}; to replace that one in turn, give its id");
-            say!("{replaced}.");
-            if args.host.is_some() && status.node(place).role.is_none() {
-                say!(
-                    "Install and start {0} there, if that is yet to be done: systemctl enable --now skein@{0}",
-                    node.id
-                );
-                return Ok(());
-            }
+            say!("{} has already been replaced by {} at {}.", args.node, node.id, node.client);
         }
         let _lock = lock_folder(&args.dir, place)?;
         return take_over(&args, place, &Turn::new(&cluster, place));
@@ -109,10 +99,22 @@ fn lock_folder(dir: &Path, place: NodeId) -> anyhow::Result<File> {
     Ok(file)
 }
 
+/// Fails if the folder already has a successor in the place of node `id`.
+fn check_not_replaced(config: &Config, id: &str) -> anyhow::Result<()> {
+    match config.nodes().find(|(_, node)| is_in_place_of(node, id)).filter(|_| config.find(id).is_err()) {
+        Some((_, NodeConfig { id: successor, client, .. })) => bail!(
+            "{id} has already been replaced by {successor} at {client}; install and start that if need be, and run the \
+             command without --host and --port to wait for it. To replace it in turn, give its id"
+        ),
+        None => Ok(()),
+    }
+}
+
 /// Adds a successor for the node at `place`, and returns how it begins.
 fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
     let _lock = lock_folder(&args.dir, place)?;
     let cluster = RemoteCluster::load(&args.dir)?;
+    check_not_replaced(&cluster.config, &args.node)?;
     let status = cluster.status(TIMEOUT)?;
     if !args.force && cluster.config.replicas() > 1 {
         check_folder(&cluster, &status, place)?;
