@@ -11,7 +11,7 @@ leader's shard was refused as unreachable, and nothing ever changed that.
 | The leader cannot be reached | A follower answers the same probes for 150 ms, and the leader none | `ComplaintsGoUnheard` |
 | The leader, or its machine, is stalled | The leader itself decides, and only after hearing the same complaint for 150 ms of its own waking time. One that was stalled has answered by then. A backlogged one ignores complaints | `FirstComplaintOusts` |
 | The complainer is cut off from everybody | Its complaints reach nobody. When the partition ends, one connection may mend seconds before another, so it waits as long again as it heard nobody, up to 3 s | `ComplainsRightAfterACut` |
-| The complainer is cut off from the leaders | It waits longer for each leader that it misses, so that their complaints of it come first. If it misses more than half, it never complains | `ComplainerNeverBlamesItself` |
+| The complainer is cut off from the leaders | It waits longer for each leader that it misses, so that their complaints of it come first. If it misses more than half, it complains only of those that it [still needs 3 s later](bugs/two-unreachable-leaders-never-give-way.md) | `ComplainerNeverBlamesItself` |
 
 The heir is the follower that brought the complaint, for that is the one known to be reachable.
 
@@ -19,7 +19,7 @@ The heir is the follower that brought the complaint, for that is the one known t
 600 elections in ten minutes. So a replica that has given way is shunned for a minute, then two, up to about an hour. It takes no
 complaints meanwhile, and does not get the lead back for being first in the config. The test allows 12 elections. The cost is that
 somebody stays cut off in between, and that a first replica which is still unreachable gets the lead back after a minute and a half,
-and blocks its shard's cross-shard work once more for half a second.
+and blocks its shard's cross-shard work once more for half a second. A cooldown now [ends early](bugs/complaint-cooldown-leaves-shard-unreachable.md) if it is in the way and helps nobody.
 
 **Traffic.** None while all is well. A node that doubts a leader was already probing all of that shard's replicas. The complaint rides on
 those probes, and what is new is the followers' answers, and one message to the leader for each complaint.

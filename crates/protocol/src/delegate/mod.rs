@@ -338,6 +338,9 @@ impl Delegate {
                 attempt.stranded = true;
                 self.windows.on_ended(&attempt.job, None, cx);
             }
+            if attempt.stranded {
+                attempt.job.shards().for_each(|shard| directory.need(shard, cx));
+            }
             let leaders = || attempt.job.shards().map(|shard| directory.leader(shard));
             if !attempt.job.writes && leaders().any(|leader| cx.is_reply_arriving(leader, id)) {
                 // However long that takes, another attempt would take as long.

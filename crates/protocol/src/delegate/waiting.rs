@@ -114,6 +114,7 @@ impl Delegate {
         }
         let suspected = job.shards().filter_map(|shard| Some((directory.suspected_us(shard, cx)?, shard)));
         if let Some((_, shard)) = suspected.max() {
+            job.shards().for_each(|shard| directory.need(shard, cx));
             return Err(Wait::Failover(shard));
         }
         // A retry that went to a silent shard could not be refused until a leader gave it up.

@@ -69,6 +69,9 @@ impl Scheduler {
         let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
         for (&id, open) in &self.open {
+            if open.outcome.is_none() {
+                open.others().for_each(|shard| env.directory.need(shard, env.cx));
+            }
             // The throttle lets a large part vote only once the followers have it. An abandon entry would commit no sooner.
             let is_replicating = || open.index > env.group.commit() && self.throttle.holds(id);
             if to_abandon.len() == OVERDUE_PER_SWEEP {

@@ -10,6 +10,10 @@
 //! CPU steal stops the whole process, which then answers late. So the timeout of a check grows with the lateness of
 //! recent answers, until the total wait is `election_us`. A noisy machine thus gets a slower failover instead of more
 //! elections. A replica that has just started assumes that its machine is noisy.
+//!
+//! A new leader's first turns can be long for a reason that its successor would have too: it takes over all open transactions.
+//! So a replica that replaces a busy leader asks its followers for four times as long, until it has served for a while. They
+//! keep checking its process meanwhile, and no answer buys more than twice `election_us`.
 
 use super::{Group, Phase};
 use crate::context::Context;
@@ -23,6 +27,21 @@ const MARGIN: u64 = 3;
 
 /// A replica trusts its measurements once it has run for `noise_half_life_us` divided by this.
 const START_UP_PARTS: u64 = 12;
+
+/// The longest wait for a busy leader is 77 s, after this many in a row have been replaced.
+const MAX_BUSY_LEADERS: u8 = 4;
+
+/// A leader that has served for this many `quorum_us`, not counting its long turns, gets the usual wait again.
+const SETTLING_QUORUMS: u64 = 10;
+
+/// The backoff of the wait for a leader whose process answers.
+#[derive(Clone, Debug, Default)]
+pub(super) struct BusyLeaders {
+    /// How many have been replaced in a row. The leader tells its followers.
+    pub count: u8,
+    /// When this replica, as leader, last waited for its store to apply the inherited log.
+    taking_over_us: u64,
+}
 
 /// How late the answers to checks have been.
 #[derive(Clone, Debug, Default)]
@@ -41,6 +60,31 @@ pub(super) struct LeaderWatch {
     is_idle: bool,
     /// When it checked the leader's process, on the host's monotonic clock.
     checked_us: Option<u64>,
+    /// The leader's process has answered since the last heartbeat.
+    is_busy: bool,
+    /// When to check that process again.
+    recheck_us: u64,
+}
+
+impl BusyLeaders {
+    /// The silence that a leader is allowed while its process answers.
+    fn wait_us(&self, cx: &Context) -> u64 {
+        2 * cx.timing.election_us * 4u64.pow(self.count.min(MAX_BUSY_LEADERS).into())
+    }
+
+    /// This follower campaigns.
+    pub fn on_giving_up(&mut self, watch: Option<LeaderWatch>) {
+        let is_busy = watch.is_some_and(|watch| watch.is_busy);
+        self.count = self.count.saturating_add(is_busy.into()).min(MAX_BUSY_LEADERS);
+    }
+
+    pub fn on_leading(&mut self, is_taking_over: bool, cx: &Context) {
+        if is_taking_over {
+            self.taking_over_us = cx.now_us;
+        } else if cx.now_us - self.taking_over_us > SETTLING_QUORUMS * cx.timing.quorum_us {
+            self.count = 0;
+        }
+    }
 }
 
 impl CheckLateness {
@@ -72,7 +116,8 @@ impl CheckLateness {
 impl LeaderWatch {
     pub fn new(leader: NodeId, is_idle: bool, cx: &Context) -> Self {
         let interval_us = if is_idle { cx.timing.idle_heartbeat_us } else { cx.timing.heartbeat_us };
-        Self { leader, due_us: cx.now_us + interval_us, is_idle, checked_us: None }
+        let due_us = cx.now_us + interval_us;
+        Self { leader, due_us, is_idle, checked_us: None, is_busy: false, recheck_us: u64::MAX }
     }
 
     /// The watch after a request for a heartbeat, if one is needed.
@@ -91,7 +136,7 @@ impl LeaderWatch {
     }
 
     pub fn check_due_us(&self, cx: &Context) -> u64 {
-        if self.checked_us.is_none() { self.end_us(cx.timing.suspicion_us, cx) } else { u64::MAX }
+        if self.checked_us.is_none() { self.end_us(cx.timing.suspicion_us, cx) } else { self.recheck_us }
     }
 }
 
@@ -106,23 +151,30 @@ impl Group {
         let Some(watch) = follower.watch.as_mut().filter(|watch| cx.now_us >= watch.check_due_us(cx)) else {
             return;
         };
-        watch.checked_us = Some(cx.monotonic_us);
+        (watch.checked_us, watch.recheck_us) = (Some(cx.monotonic_us), u64::MAX);
         cx.mark(Mark::LeaderChecked);
         cx.emit(Effect::CheckAlive { peer: watch.leader, asked_us: cx.monotonic_us });
-        // The timeout runs from now, not from the last heartbeat: whatever delayed this replica may have stopped the
-        // leader too.
-        follower.wait_for_leader(self.noise.answer_us(cx), cx);
+        if !watch.is_busy {
+            // The timeout runs from now, not from the last heartbeat: whatever delayed this replica may have stopped
+            // the leader too.
+            follower.wait_for_leader(self.noise.answer_us(cx), cx);
+        }
     }
 
     /// A peer's process has answered the check that began at `asked_us`.
     pub fn on_alive(&mut self, asked_us: u64, cx: &mut Context) {
         self.noise.on_answer(cx.monotonic_us - asked_us, cx);
         if let Phase::Follower(follower) = &mut self.phase
-            && let Some(watch) = follower.watch.take_if(|watch| watch.checked_us == Some(asked_us))
-            && let Some(left_us) = watch.end_us(2 * cx.timing.election_us, cx).checked_sub(cx.now_us)
+            && let Some(watch) = follower.watch.as_mut().filter(|watch| watch.checked_us == Some(asked_us))
+            && let Some(left_us) = watch.end_us(self.busy_leaders.wait_us(cx), cx).checked_sub(cx.now_us)
         {
             cx.mark(Mark::LeaderWasAlive);
-            follower.wait_for_leader(left_us, cx);
+            let wait_us = left_us.min(2 * cx.timing.election_us);
+            watch.is_busy = true;
+            if wait_us < left_us {
+                watch.recheck_us = cx.now_us + cx.timing.election_us / 2;
+            }
+            follower.wait_for_leader(wait_us, cx);
         }
     }
 }

@@ -109,6 +109,9 @@ impl Group {
         assert!(self.incarnation.is_some(), "a replica campaigns before it has recovered");
         assert!(!self.awaiting_snapshot, "a replica campaigns while its log may be replaced");
         cx.mark(Mark::Campaigned);
+        if let Phase::Follower(follower) = &self.phase {
+            self.busy_leaders.on_giving_up(follower.watch);
+        }
         self.hard.promised = self.hard.promised.next_for(cx.me.replica, self.boot_id);
         let promises = Promises::new(self.boot_id);
         self.phase =

@@ -32,7 +32,7 @@ pub(super) struct Follower {
     pub pre_votes: Option<u8>,
     /// When its first unsuccessful pre-vote began.
     pub leaderless_since_us: Option<u64>,
-    /// The failure detector's state, from the leader's last message until its process has been checked.
+    /// The failure detector's state, since the leader's last message.
     pub watch: Option<LeaderWatch>,
 }
 
@@ -165,6 +165,7 @@ impl Group {
             return;
         }
         self.unsafe_recovery = None;
+        self.busy_leaders.count = append.busy_leaders;
         cx.peers().for_each(|peer| self.note_acked(peer.replica, append.everyone_holds));
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
         let congested = self.is_congested(cx);

@@ -18,6 +18,9 @@
 //! A leader whose store is late serves from memory meanwhile, which is why it gets more time: on a disk that is only
 //! slow, an election would not help. And the leadership goes only to a follower that is fit. So when all replicas are
 //! stalled, the leader stays and the shard serves what it can.
+//!
+//! A new leader serves nothing until its store has applied the inherited log. So for that it gets `quorum_us` in all,
+//! whether the store makes progress or not.
 
 use super::Group;
 use crate::context::Context;
@@ -36,6 +39,8 @@ pub(super) struct StoreProgress {
     blocked_since_us: Option<u64>,
     /// Since when one and the same read has been under way.
     reading_since_us: Option<u64>,
+    /// Since when this leader's first block has been committed, and not applied.
+    taking_over_since_us: Option<u64>,
 }
 
 impl Group {
@@ -44,11 +49,18 @@ impl Group {
         // Only an urgent checkpoint is timed. Others are rate-limited, and may take minutes.
         let needs_checkpoint = is_checkpointing && (self.full_disks.own || self.is_paused(cx));
         let is_blocked = needs_checkpoint || self.is_congested(cx);
+        let delays_start = self.start().is_some_and(|start| applied < start && start <= self.commit);
         let store = &mut self.store;
         let has_advanced = std::mem::replace(&mut store.applied, applied) != applied;
         let since = |since_us: Option<u64>, waits: bool| waits.then_some(since_us.unwrap_or(cx.now_us));
         store.applying_since_us = since(store.applying_since_us.filter(|_| !has_advanced), is_applying);
         store.blocked_since_us = since(store.blocked_since_us, is_blocked);
+        store.taking_over_since_us = since(store.taking_over_since_us, delays_start);
+    }
+
+    /// Whether it leads, and its store has yet to apply the log that it inherited.
+    pub(super) fn is_taking_over(&self) -> bool {
+        self.start().is_some_and(|start| self.store.applied < start)
     }
 
     pub fn watch_reads(&mut self, are_stuck: bool, cx: &Context) {
@@ -105,13 +117,14 @@ impl Group {
 
     /// If this leader must transfer its leadership, the least fitness that the transferee needs.
     pub(super) fn gives_way_to(&self, cx: &Context) -> Option<Fitness> {
-        let serves = self.start().is_some_and(|start| self.store.applied >= start) && !self.is_congested(cx);
+        let serves = !self.is_taking_over() && !self.is_congested(cx);
+        let taking_over_us = self.store.taking_over_since_us.map_or(0, |since_us| cx.now_us - since_us);
         let patience_us = if serves { STALL_QUORUMS * cx.timing.quorum_us } else { cx.timing.quorum_us };
         if cx.is_leaving() || self.log_hangs(cx) {
             Some(Fitness::Behind)
         } else {
             // Where all stores are slow, one that has just moved a little is no better than this one.
-            (self.store_wait_us(cx) > patience_us).then_some(Fitness::Able)
+            (self.store_wait_us(cx).max(taking_over_us) > patience_us).then_some(Fitness::Able)
         }
     }
 }

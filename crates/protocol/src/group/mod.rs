@@ -42,7 +42,7 @@ mod saving;
 use std::collections::VecDeque;
 
 use self::complaints::Complaints;
-use self::detector::CheckLateness;
+use self::detector::{BusyLeaders, CheckLateness};
 use self::election::Candidate;
 use self::follow::Follower;
 use self::full_disks::FullDisks;
@@ -103,6 +103,7 @@ pub(crate) struct Group {
     complaints: Complaints,
     save_time: SaveTime,
     noise: CheckLateness,
+    busy_leaders: BusyLeaders,
 }
 
 /// The replica's role, with the state that only this role needs.
@@ -153,6 +154,7 @@ impl Group {
             complaints: Complaints::default(),
             save_time: SaveTime::default(),
             noise: CheckLateness::default(),
+            busy_leaders: BusyLeaders::default(),
         };
         if group.is_retired(cx) {
             cx.report(Event::Retired);

@@ -204,6 +204,8 @@ pub struct Append {
     pub everyone_holds: Index,
     /// Whether the leader has lately had an answer from the receiver.
     pub is_heard: bool,
+    /// How many leaders in a row have lately been replaced while they were busy. This one gets longer for each.
+    pub busy_leaders: u8,
     /// The follower raises its clock to this.
     pub clock: u64,
     /// The number of the replication round, which the ack repeats.

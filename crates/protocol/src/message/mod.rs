@@ -12,7 +12,7 @@ use skein_data::Verdict;
 pub use self::evidence::{Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
 pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise, Recover, Trust};
 pub use self::request::{Contention, Horizon, Request};
-use crate::{Ballot, Epochs, Index, Origin, OriginTag, Position, TimeReading, TxnId};
+use crate::{Ballot, Epochs, Index, NodeId, Origin, OriginTag, Position, TimeReading, TxnId};
 
 /// A message, grouped by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,8 +51,9 @@ pub enum Message {
     Missing(Option<Complaint>),
     /// A follower's answer to `Missing`: it hears the leader of this ballot, and could succeed it.
     Following(Ballot),
-    /// From a follower to its leader: a complaint, and the end of the follower's log.
-    PassedOn(Complaint, Position),
+    /// From a follower to its leader: a complaint, the end of the follower's log, and the node whose complaint has put
+    /// the follower in cooldown, if any.
+    PassedOn(Complaint, Position, Option<NodeId>),
     /// Who leads every shard, for the slot map.
     Gossip(Arc<LeaderMap>),
     /// To the sender's own shard: its disk is full.

@@ -132,6 +132,11 @@ impl Directory {
         }
     }
 
+    /// Records that some work waits for a shard, in case its leader is missing.
+    pub fn need(&mut self, shard: ShardId, cx: &Context) {
+        self.missing.on_needed(shard, cx);
+    }
+
     /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it.
     pub fn verify(&mut self, shard: ShardId, cx: &mut Context) -> bool {
         let LeaderEntry { state, verified_us, .. } = self.shards[usize::from(shard)];

@@ -18,6 +18,10 @@ const MAX_UNANSWERED: u8 = 4;
 /// off, and a host drops a connection that is silent for two seconds.
 const MENDING_QUORUMS: u64 = 3;
 
+/// A node that misses most leaders complains only of those that it still needs this many `quorum_us` after their followers
+/// began to answer.
+const SELF_BLAME_QUORUMS: u64 = 3;
+
 /// The shards whose leader is suspected, and of which some follower has answered.
 #[derive(Clone, Debug, Default)]
 pub(super) struct MissingLeaders(BTreeMap<ShardId, MissingLeader>);
@@ -26,6 +30,8 @@ pub(super) struct MissingLeaders(BTreeMap<ShardId, MissingLeader>);
 struct MissingLeader {
     /// When the leader was first suspected.
     since_us: u64,
+    /// When a request or a transaction last waited for it.
+    needed_us: u64,
     followers: [Option<Streak>; MAX_REPLICAS],
 }
 
@@ -40,11 +46,20 @@ struct Streak {
 impl MissingLeaders {
     /// Records an answer from a follower of the leader that has been suspected since `since_us`.
     pub fn hear(&mut self, from: NodeId, since_us: u64, cx: &Context) {
-        let missing =
-            self.0.entry(from.shard).or_insert(MissingLeader { since_us, followers: [None; MAX_REPLICAS] });
+        let missing = self.0.entry(from.shard).or_insert(MissingLeader {
+            since_us,
+            needed_us: 0,
+            followers: [None; MAX_REPLICAS],
+        });
         let streak = &mut missing.followers[usize::from(from.replica)];
         let first_us = streak.map_or(cx.now_us, |streak| streak.first_us);
         *streak = Some(Streak { first_us, last_us: cx.now_us, unanswered: 0 });
+    }
+
+    pub fn on_needed(&mut self, shard: ShardId, cx: &Context) {
+        if let Some(missing) = self.0.get_mut(&shard) {
+            missing.needed_us = cx.now_us;
+        }
     }
 
     /// Drops the shards whose leader is no longer suspected, or whose followers have stopped answering too.
@@ -74,7 +89,8 @@ impl MissingLeaders {
         let mending_us = (streak.first_us - missing.since_us).min(MENDING_QUORUMS * timing.quorum_us);
         // The more leaders a node cannot reach, the likelier the fault is its own. If it leads, it waits long enough
         // for the complaints about itself to take effect first.
-        let is_to_blame = 2 * missed_leaders > cx.settings.slots.shards().into();
+        let is_to_blame = 2 * missed_leaders > cx.settings.slots.shards().into()
+            && missing.needed_us < streak.first_us + SELF_BLAME_QUORUMS * timing.quorum_us;
         let is_proven =
             streak.last_us - streak.first_us >= mending_us.max(missed_leaders * timing.election_us);
         Message::Missing((is_proven && !is_to_blame).then_some(Complaint { ballot, by: cx.me, since_us }))

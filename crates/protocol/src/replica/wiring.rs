@@ -109,9 +109,9 @@ impl Replica {
             Message::AskRelease(id) => self.delegate.on_ask_release(from, id, cx),
             Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
             Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
-            Message::PassedOn(complaint, tail) => {
+            Message::PassedOn(complaint, tail, complainant) => {
                 if is_peer && self.scheduler.is_some() {
-                    self.group.on_complaint(from, complaint, tail, cx);
+                    self.group.on_complaint(from, complaint, tail, complainant, cx);
                 }
             }
             Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
@@ -127,7 +127,10 @@ impl Replica {
             Message::HigherBallot(_) => {}
             Message::Gossip(map) => self.gossip.receive(&map, cx),
             Message::Ping(sent_us) => cx.send(from, Message::Pong(sent_us, cx.wall_us)),
-            Message::Pong(sent_us, wall_us) => cx.on_pong(from, sent_us, wall_us),
+            Message::Pong(sent_us, wall_us) => {
+                cx.on_pong(from, sent_us, wall_us);
+                self.group.on_pong(from, cx);
+            }
             Message::NotLeader(followed) => {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);

@@ -134,3 +134,84 @@ fn every_replica_is_out_of_somebodys_reach() -> TestResult {
     // Each gives way at once, and then after one, three and seven minutes.
     expect_elections(&cluster, 2..=12)
 }
+
+/// Sends a request ten times a second until it commits, and fails if that takes too long.
+fn expect_service(cluster: &mut TestCluster, delegate: &str, steps: &str, within_s: u64) -> TestResult {
+    for _ in 0..10 * within_s {
+        let ticket = cluster.ask(delegate, steps)?;
+        cluster.run(SECOND_US / 10)?;
+        if cluster.committed_after_us(ticket).is_ok() {
+            return Ok(());
+        }
+    }
+    Err(format!("{delegate} gets no answer to `{steps}`").into())
+}
+
+/// Cuts shard 1's leader off from a node until it has given way.
+fn oust(cluster: &mut TestCluster, by: &str, within_s: u64) -> TestResult {
+    let leader = cluster.world.leader(1).ok_or("nobody leads")?;
+    sever(cluster, by, leader, FOR_EVER_US)?;
+    expect_service(cluster, by, "get x1", within_s)?;
+    cluster.world.heal();
+    cluster.run(2 * SECOND_US)
+}
+
+#[test]
+fn a_cooldown_ends_when_it_is_in_the_way_and_its_cause_has_healed() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    ["s0a", "s0b", "s0c", "s0c"].repeat(3).into_iter().try_for_each(|by| oust(&mut cluster, by, 2))?;
+    expect_elections(&cluster, 12..=12)
+}
+
+#[test]
+fn a_cooldown_is_overruled_if_its_complainant_has_died() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    (0..2).try_for_each(|_| oust(&mut cluster, "s0b", 2))?;
+    cluster.world.crash(node("s0b")?, 0);
+    oust(&mut cluster, "s0c", 5)
+}
+
+/// No leader hears the complainants of its followers, but it hears of them.
+#[test]
+fn each_replica_is_the_only_one_in_somebodys_reach() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    let delegates = ["s0a", "s0b", "s0c"];
+    for (delegate, reached) in delegates.into_iter().zip(0..) {
+        for replica in (0..3).filter(|&replica| replica != reached) {
+            sever(&mut cluster, delegate, NodeId { shard: 1, replica }, FOR_EVER_US)?;
+        }
+    }
+    for _ in 0..170 {
+        delegates.iter().try_for_each(|delegate| cluster.ask(delegate, "get x1").map(drop))?;
+        cluster.run(SECOND_US)?;
+        cluster.lines.retain(|line| line.text.starts_with("is elected"));
+    }
+    expect_elections(&cluster, 2..=6)
+}
+
+#[test]
+fn most_leaders_are_cut_off_from_other_shards() -> TestResult {
+    for steps in ["get x0", "get x1", "set x0 a, set x1 a"] {
+        let mut cluster = TestCluster::new(settings(3))?;
+        for leader in ["s0a", "s1a"] {
+            let shard = node(leader)?.shard;
+            for outsider in cluster.world.nodes().filter(|node| node.shard != shard) {
+                sever(&mut cluster, leader, outsider, FOR_EVER_US)?;
+            }
+        }
+        cluster.ask("s2b", "get x0, get x1")?;
+        cluster.run(SECOND_US / 20)?;
+        expect_service(&mut cluster, "s2b", steps, 5)?;
+    }
+    Ok(())
+}
+
+/// The delegate reaches everybody, and every leader misses both others.
+#[test]
+fn no_leader_reaches_another() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    for (one, other) in [("s0a", "s1a"), ("s0a", "s2a"), ("s1a", "s2a")] {
+        sever(&mut cluster, one, node(other)?, FOR_EVER_US)?;
+    }
+    expect_service(&mut cluster, "s0b", "set x0 a, set x1 a, set x2 a", 8)
+}

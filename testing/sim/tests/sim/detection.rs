@@ -117,3 +117,71 @@ fn a_machine_that_stops_all_replicas_at_once_causes_no_election() -> TestResult 
     }
     Ok(())
 }
+
+/// Replaces shard 0's leader, and keeps each new one busy from when it begins to serve, until ten have been or one
+/// has lasted. Returns how many there were.
+fn busy_leaders(cluster: &mut TestCluster, busy_us: u64) -> TestResult<usize> {
+    let (mut last, mut count, mut until_us) = (cluster.world.leader(0), 0, u64::MAX);
+    cluster.world.transfer_leadership(last.ok_or("shard 0 has no leader")?);
+    while count < 10 && cluster.world.now_us() < until_us {
+        cluster.run(MS)?;
+        if let Some(leader) = cluster.world.leader(0).filter(|&leader| Some(leader) != last) {
+            // Each takes a little longer than the last, or it might be done while the others are too busy to replace it.
+            cluster.world.keep_busy(leader, busy_us + count as u64 * 400 * MS);
+            (last, count) = (Some(leader), count + 1);
+            until_us = cluster.world.now_us() + 2 * busy_us + 2_000 * MS;
+        }
+    }
+    Ok(count)
+}
+
+/// Each takes over the same open transactions, in one long turn.
+#[test]
+fn a_long_first_turn_does_not_depose_every_leader() -> TestResult {
+    for (busy_ms, most) in [(200, 1), (500, 2), (2_000, 3), (15_000, 4)] {
+        let mut cluster = quiet()?;
+        let leaders = busy_leaders(&mut cluster, busy_ms * MS)?;
+        ensure(leaders <= most, (busy_ms, leaders))?;
+        let took_us = failover_us(&mut cluster, FAILURES[1])?;
+        ensure(took_us < 100 * MS, (busy_ms, took_us))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_busy_leader_that_fails_or_restarts_is_not_waited_for() -> TestResult {
+    let restart: Failure = |world, leader| {
+        world.crash(leader, 0);
+        world.start(leader);
+    };
+    for fail in FAILURES.into_iter().chain([restart]) {
+        let mut cluster = quiet()?;
+        for busy_ms in [500, 2_000] {
+            cluster.world.keep_busy(cluster.world.leader(0).ok_or("shard 0 has no leader")?, busy_ms * MS);
+            cluster.run(4_000 * MS)?;
+        }
+        let leader = cluster.world.leader(0).ok_or("shard 0 has no leader")?;
+        cluster.ask("s1b", "set x0 a")?;
+        cluster.run(10 * MS)?;
+        cluster.world.keep_busy(leader, 4_000 * MS);
+        cluster.run(1_500 * MS)?;
+        ensure(cluster.world.leader(0) == Some(leader), cluster.world.leader(0))?;
+        cluster.world.keep_busy(leader, 0);
+        fail(&mut cluster.world, leader);
+        cluster.lines.clear();
+        cluster.run(350 * MS)?;
+        ensure(cluster.lines.iter().any(|line| line.text.starts_with("is elected")), "no election")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_has_settled_gets_the_usual_wait_again() -> TestResult {
+    let mut cluster = quiet()?;
+    busy_leaders(&mut cluster, 500 * MS)?;
+    cluster.run(12_000 * MS)?;
+    cluster.lines.clear();
+    cluster.world.keep_busy(cluster.world.leader(0).ok_or("shard 0 has no leader")?, 700 * MS);
+    cluster.run(700 * MS)?;
+    ensure(elections(&cluster) > 0, "no election")
+}

@@ -78,6 +78,37 @@ fn one_that_cannot_apply_but_has_the_only_winning_log_passes_that_on() -> TestRe
 }
 
 #[test]
+fn one_that_is_elected_far_behind_gives_way_although_its_store_goes_on() -> TestResult {
+    let mut settings = settings(1);
+    settings.limits.block_bytes = 16;
+    let mut cluster = TestCluster::new(settings)?;
+    let crawl = |cluster: &mut TestCluster| -> TestResult {
+        cluster.world.stall(node("s0c")?, Device::Applier, SECOND_US / 2);
+        let (slow, until_us) = (node("s0c")?, cluster.world.now_us() + SECOND_US);
+        let applied = |cluster: &TestCluster| cluster.world.status(slow).map(|status| status.applied_index);
+        let before = applied(cluster);
+        while applied(cluster) == before && cluster.world.step(until_us)? {}
+        Ok(())
+    };
+    cluster.world.stall(node("s0c")?, Device::Applier, SECOND_US * 3 / 4);
+    for _ in 0..100 {
+        cluster.ask("s0a", "set x0 a")?;
+        cluster.run(5 * DELAY_US)?;
+    }
+    // Only the slow replica has the last write.
+    cluster.world.cut(node("s0a")?, node("s0b")?, FOR_EVER_US);
+    cluster.ask("s0a", "set x0 b")?;
+    crawl(&mut cluster)?;
+    cluster.world.crash(node("s0a")?, 0);
+    (0..4).try_for_each(|_| crawl(&mut cluster))?;
+    cluster.world.stall(node("s0c")?, Device::Applier, SECOND_US / 2);
+    cluster.run(DELAY_US)?;
+    ensure(elections(&cluster) == 2, elections(&cluster))?;
+    ensure_leads(&cluster, "s0b")?;
+    write(&mut cluster, 1)
+}
+
+#[test]
 fn the_lead_stays_while_no_replica_can_apply() -> TestResult {
     let mut cluster = TestCluster::new(settings(1))?;
     stall(&mut cluster, &["s0a", "s0b", "s0c"], Device::Applier)?;

@@ -147,6 +147,7 @@ impl Group {
             probation: Probation::new(self.commit, cx),
         }));
         (self.unsafe_recovery, self.hard.former_origin) = (None, None);
+        self.busy_leaders.on_leading(true, cx);
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }

@@ -159,6 +159,7 @@ impl Group {
             is_idle,
             everyone_holds: self.everyone_holds,
             is_heard,
+            busy_leaders: self.busy_leaders.count,
             clock: self.hard.clock,
             round,
             listeners: Vec::new(),

@@ -37,6 +37,7 @@ impl Leader {
 
 impl Group {
     pub(in crate::group) fn tick_leader(&mut self, cx: &mut Context) {
+        self.busy_leaders.on_leading(self.is_taking_over(), cx);
         let mut heard_us =
             self.leader().replicas.map(|replica| replica.unanswered_since_us.unwrap_or(cx.now_us));
         // A follower answers only through its disk, and the leader counts itself by the same rule.

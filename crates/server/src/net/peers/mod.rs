@@ -398,7 +398,12 @@ impl Peers {
             tracing::warn!(peer = self.connector.membership.config_of(peer).id, "dropped a link: {error}");
         }
         if matches!(self.links.get(&peer), Some(&Link::Up(used)) if used == key) {
-            self.links.remove(&peer);
+            // If both sides have dialled there is another connection, and this node may be unable to open a third.
+            let others = self.connections.iter().filter(|(_, other)| other.peer == peer && !other.is_bulk);
+            match others.max_by_key(|(_, other)| other.socket.serial) {
+                Some((newest, _)) => self.links.insert(peer, Link::Up(newest)),
+                None => self.links.remove(&peer),
+            };
             self.bulk_queues.clear(peer);
             self.lost.push(peer);
         } else if self.bulk_links.get(&peer) == Some(&BulkLink::Up(key)) {

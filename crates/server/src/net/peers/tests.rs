@@ -329,3 +329,17 @@ fn part_of_a_large_frame_is_reported_with_the_read_that_it_answers() {
         assert!(matches!(rig.events[..], [PeerEvent::Arriving(named)] if named == read));
     }
 }
+
+/// The rig's dials never end, like those of a node behind an outbound firewall.
+#[test]
+fn a_link_falls_back_on_the_connection_that_the_peer_has_opened() {
+    let mut rig = Rig::new();
+    let dialled = rig.connect(|channel| LinkTask::Dialled(node(1), Some(channel)));
+    let accepted = rig.main_link(1);
+    let _bulk = rig.connect(|channel| LinkTask::BulkAccepted(node(1), channel));
+    drop(dialled);
+    rig.run_until(|rig| rig.events.iter().any(|event| matches!(event, PeerEvent::Lost)));
+    assert!(matches!(rig.peers.links.get(&node(1)), Some(Link::Up(_))));
+    rig.send(1, reply(1, 10));
+    assert_eq!(rig.drain_main(1, &accepted), [1]);
+}
