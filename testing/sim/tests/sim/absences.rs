@@ -194,12 +194,14 @@ fn a_replaced_server_and_the_replica_that_was_away_make_no_confirmed_majority() 
     commit_behind_a(&mut shard, Second::Successor, false)?;
     shard.0.world.reroute(0, [0, 0]);
     shard.0.world.swap_with_spare(node("s0a")?);
+    shard.kill("s0b")?;
     shard.connect(&["ac"])?;
     ["s0a", "s0c"].into_iter().try_for_each(|name| shard.restart(name, false))?;
     shard.confirm()?;
     shard.read_nothing_stale("s0c")?;
     shard.kill("s0a")?;
     shard.0.world.swap_with_spare(node("s0a")?);
+    shard.restart("s0b", false)?;
     bring_back_the_second(&mut shard, "s0c")
 }
 
