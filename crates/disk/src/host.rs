@@ -105,6 +105,8 @@ pub enum Event {
     CheckpointWanted,
     /// The disk has become full, or has room again.
     DiskFull(bool),
+    /// The disk is small, and so the margin of its reserve has only this many bytes.
+    SmallMargin(u64),
     /// A read for a request takes long, or has ended.
     ReadsStuck(bool),
     /// A snapshot has been installed, or its transfer has failed.
@@ -130,6 +132,7 @@ impl Event {
             Self::Checkpointed(index) => replica.handle_checkpointed(index),
             Self::CheckpointWanted => replica.request_checkpoint(),
             Self::DiskFull(is_full) => replica.set_disk_full(is_full),
+            Self::SmallMargin(bytes) => replica.set_small_margin(bytes),
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Self::Prefetched(from, message) => replica.handle_message(from, message),

@@ -36,6 +36,9 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
     let mut were_stuck = false;
     let mut active_at = Instant::now();
+    if let Some(bytes) = reserve.small_margin_bytes() {
+        node.post(Event::SmallMargin(bytes));
+    }
     loop {
         let are_stuck = node.state().reads.are_stuck();
         if std::mem::replace(&mut were_stuck, are_stuck) != are_stuck {

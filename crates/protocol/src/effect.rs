@@ -102,6 +102,8 @@ pub enum Refusal {
     Late,
     /// It would take space on this shard, whose disks are full.
     DiskFull(ShardId),
+    /// It would write more on this shard than the reserve of its smallest disk allows for.
+    DiskTooSmall(ShardId),
     /// It needs data that is damaged at this shard's leader, and that no peer has supplied in time. Only a host says this.
     Damaged(ShardId),
 }
@@ -116,6 +118,12 @@ impl fmt::Display for Refusal {
             }
             Self::DiskFull(shard) => {
                 write!(f, "the disks of shard {shard} are full; delete keys with a plain DEL, or add space")
+            }
+            Self::DiskTooSmall(shard) => {
+                write!(
+                    f,
+                    "a disk of shard {shard} is too small for this transaction; split it, or use larger disks"
+                )
             }
             Self::Damaged(shard) => write!(f, "a key on shard {shard} is damaged, and waits for a repair"),
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),

@@ -74,6 +74,11 @@ impl Reserve {
         }
     }
 
+    /// The margin, if the disk is too small for the usual one. Leaders must then refuse what it cannot hold.
+    pub fn small_margin_bytes(&self) -> Option<u64> {
+        (self.margin_bytes < MARGIN_BYTES).then_some(self.margin_bytes)
+    }
+
     /// How much the log may write between two checkpoints. The less is free, the less may be tied up in the log and in
     /// the reserve for what is not saved yet.
     pub fn log_allowance_bytes(&self) -> u64 {

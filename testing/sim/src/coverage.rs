@@ -134,7 +134,7 @@ impl Observation {
             Err(Refusal::Recovering) => Self::RefusedRecovering,
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,
-            Err(Refusal::DiskFull(_)) => Self::RefusedDiskFull,
+            Err(Refusal::DiskFull(_) | Refusal::DiskTooSmall(_)) => Self::RefusedDiskFull,
             Err(Refusal::Blocked | Refusal::Late | Refusal::Damaged(_)) => Self::RefusedBlocked,
         }
     }

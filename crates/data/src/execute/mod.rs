@@ -66,6 +66,13 @@ impl Applied {
         self
     }
 
+    /// The size of the keys and values that it writes. Until it is settled, all members of a batch count.
+    #[inline]
+    pub fn written_bytes(&self) -> u64 {
+        let writes = self.writes.iter().chain(self.member_writes.iter().flatten());
+        writes.map(|(key, record)| Cost::of(key, record.as_ref()).bytes).sum()
+    }
+
     /// Turns the writes of a part that was run into those to make, given the verdicts of all its shards.
     pub fn settle(&mut self, part: &Part, window: TokenWindow, verdicts: &[Verdict]) {
         self.cost += settle(&mut self.writes, &mut self.member_writes, part, window, verdicts);

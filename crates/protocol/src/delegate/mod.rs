@@ -113,6 +113,8 @@ struct Attempt {
     hot_keys: Vec<KeyClass>,
     /// A leader has warned that one of its keys is congested.
     contended: bool,
+    /// This shard has said that its disks are too small for it, so another attempt would be refused too.
+    too_large_for: Option<ShardId>,
     /// For a read of several shards, the verdict of each part whose shard has replied. Empty until any has.
     replies: Vec<Option<Verdict>>,
     /// The read is known to be decided, so a reply that is long overdue was lost.
@@ -301,6 +303,7 @@ impl Delegate {
             stranded: false,
             hot_keys,
             contended: false,
+            too_large_for: None,
             replies: Vec::new(),
             is_decided: false,
         };

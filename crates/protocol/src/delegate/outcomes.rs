@@ -85,7 +85,11 @@ impl Delegate {
             }
             Outcome::Refused => {
                 let is_paced_by_key = attempt.contended && !attempt.job.is_urgent();
+                let too_large_for = attempt.too_large_for;
                 let Some(mut job) = self.finish(id, None, cx) else { return };
+                if let Some(shard) = too_large_for {
+                    return self.reply(job, Err(Refusal::DiskTooSmall(shard)), cx);
+                }
                 if !is_paced_by_key {
                     // The cause is likely to persist, so retries back off exponentially.
                     let pause_us = cx.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
@@ -109,6 +113,13 @@ impl Delegate {
         self.hot_keys.on_warning(job, part, contention, [id.sequence, self.next_sequence], cx);
         if job.is_read() {
             self.on_outcome(id, &Outcome::Refused, cx);
+        }
+    }
+
+    /// The attempt is refused only by its outcome, since the leader that abandons it may yet be deposed.
+    pub fn on_margin_exceeded(&mut self, id: TxnId, shard: ShardId, cx: &Context) {
+        if let Some(attempt) = self.attempt_mut(id, cx) {
+            attempt.too_large_for = Some(shard);
         }
     }
 

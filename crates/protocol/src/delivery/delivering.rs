@@ -38,6 +38,7 @@ impl Scheduler {
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         let token_delay_ms = part.has_token().then(|| window.token_clock_ms - proposed.window.token_clock_ms);
         applied.settle(part, window, &decision.verdicts);
+        self.throttle.rest_after_writing(applied.written_bytes(), env);
         self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.timestamp));
         let effects = (applied.writes, applied.cost);
@@ -80,6 +81,7 @@ impl Scheduler {
         env: &mut Env,
     ) {
         self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
+        self.throttle.rest_after_writing(applied.written_bytes(), env);
         let Applied { verdict, writes, cost, .. } = applied;
         let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
         env.cx.trace(|| Event::RanAhead(id, timestamp));

@@ -132,6 +132,7 @@ impl Scheduler {
             && self.is_uncontended(id, &part, timestamp, is_script, store, env.cx)
             && let Some(applied) =
                 ran.or_else(|| self.run_alone(&part, window, timestamp, allowance, store, env))
+            && part.lacks_room(id, part.disk_bytes(&applied), env).is_none()
         {
             return self.deliver_alone(id, &part, timestamp, applied, 0, env);
         }

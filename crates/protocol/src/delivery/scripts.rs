@@ -221,7 +221,13 @@ impl Scheduler {
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         let (timestamp, token_delay_ms) =
             (proposed.timestamp, window.token_clock_ms - proposed.window.token_clock_ms);
-        let ran = match self.refresh(&part, &program, (window, timestamp), store, env) {
+        let refreshed = self.refresh(&part, &program, (window, timestamp), store, env);
+        if let Refreshed::Fresh(fresh, applied) = &refreshed
+            && self.abandon_for_room(id, fresh.disk_bytes(applied), env)
+        {
+            return self.throttle.charge(applied.cost.total_bytes(), env.cx);
+        }
+        let ran = match refreshed {
             Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => {
                 // A vote is quicker and releases its keys sooner, but it may not pass a delivered script.
                 if self.conflicts.may_pass_as_plain(lock, &self.overlay.over(store), env.cx) {

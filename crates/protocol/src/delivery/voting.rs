@@ -106,6 +106,10 @@ impl Scheduler {
     /// Certifies the part at `timestamp`, and publishes the verdict. The transaction keeps its lock (rule 3).
     pub(super) fn vote(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
         let Some(run) = self.run_or_defer(id, timestamp, None, store, env) else { return };
+        if self.abandon_for_room(id, self.open[&id].part.disk_bytes(&run), env) {
+            return self.throttle.charge(run.cost.total_bytes(), env.cx);
+        }
+        self.throttle.rest_after_writing(run.written_bytes(), env);
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
         assert!(!open.is_ending && open.outcome.is_none(), "{id:?} is voted on after its end");
         assert!(timestamp.counter <= self.clock, "{id:?} is voted on above the clock");

@@ -1,4 +1,4 @@
-//! Which of a shard's disks are full.
+//! Which of a shard's disks are full, or small.
 //!
 //! A replica whose disk is full goes on saving into a reserve, which must last until data has been deleted. So unless
 //! a majority is up and has room, the leader rejects every part that is not on a short
@@ -12,7 +12,7 @@ use super::Group;
 use crate::context::Context;
 use crate::{Index, MAX_REPLICAS, Message, NodeId};
 
-/// A replica announces a full disk this many times per `quorum_us`. Each announcement is valid for one `quorum_us`.
+/// A replica announces a full or small disk this many times per `quorum_us`. Each announcement is valid for one `quorum_us`.
 const REPEATS: u64 = 4;
 
 /// The most log that a full shard keeps ahead of its last checkpoint.
@@ -27,29 +27,54 @@ pub(super) struct FullDisks {
     tell_us: u64,
     /// Until when each replica's disk counts as full.
     until_us: [u64; MAX_REPLICAS],
+    own_small_margin_bytes: Option<u64>,
+    /// Each small margin that a replica has announced, and until when that is valid.
+    small_margins: [(u64, u64); MAX_REPLICAS],
 }
 
 impl FullDisks {
-    /// When this replica next has to say that its disk is full.
+    /// When this replica next has to say that its disk is full or small.
     pub fn wake_us(&self) -> u64 {
-        if self.own { self.tell_us } else { u64::MAX }
+        if self.own || self.own_small_margin_bytes.is_some() { self.tell_us } else { u64::MAX }
     }
 }
 
 impl Group {
     pub fn set_disk_full(&mut self, is_full: bool) {
+        if is_full && !self.full_disks.own {
+            self.full_disks.tell_us = 0;
+        }
         self.full_disks.own = is_full;
+    }
+
+    pub fn set_small_margin(&mut self, bytes: u64) {
+        self.full_disks.own_small_margin_bytes = Some(bytes);
+    }
+
+    pub fn on_small_margin(&mut self, from: NodeId, bytes: u64, cx: &Context) {
+        self.full_disks.small_margins[usize::from(from.replica)] = (bytes, cx.now_us + cx.timing.quorum_us);
+    }
+
+    /// The smallest margin among the replicas that are up, if any is smaller than usual.
+    pub fn small_margin_bytes(&self, cx: &Context) -> Option<u64> {
+        let valid = self.full_disks.small_margins.iter().filter(|(_, until_us)| cx.now_us < *until_us);
+        valid.map(|(bytes, _)| *bytes).chain(self.full_disks.own_small_margin_bytes).min()
     }
 
     fn disk_bytes(&self, after: Index, to: Index) -> u64 {
         self.log.bytes_between(after, to) + to.saturating_sub(after) * PAGE_BYTES
     }
 
-    /// Tells the peers if this replica's disk is full.
+    /// Tells the peers if this replica's disk is full or small.
     pub fn announce_full_disk(&mut self, cx: &mut Context) {
-        if self.full_disks.own && cx.now_us >= self.full_disks.tell_us {
+        if cx.now_us >= self.full_disks.wake_us() {
             self.full_disks.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
-            cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, Message::DiskFull));
+            let full = self.full_disks.own.then_some(Message::DiskFull);
+            for message in
+                full.into_iter().chain(self.full_disks.own_small_margin_bytes.map(Message::SmallMargin))
+            {
+                cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, message.clone()));
+            }
         }
     }
 

@@ -58,8 +58,12 @@ pub enum Message {
     Gossip(Arc<LeaderMap>),
     /// To the sender's own shard: its disk is full.
     DiskFull,
+    /// To the sender's own shard: its disk is small, and so the margin of its reserve has only this many bytes.
+    SmallMargin(u64),
     /// From a leader to a delegate: the shard takes no more data for now.
     ShardFull,
+    /// From a leader to a delegate: it abandons this transaction, which writes too much for the shard's small disks.
+    ExceedsMargin(TxnId),
     /// Asks for a [`Message::Pong`], to measure the round trip. It carries the time by the sender's own clock.
     Ping(u64),
     /// The answer to `Ping`, which repeats the time and adds the sender's wall time.
@@ -140,7 +144,7 @@ impl Message {
             | Self::HigherBallot(_) => "directory",
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
-            Self::DiskFull | Self::ShardFull => "full",
+            Self::DiskFull | Self::SmallMargin(_) | Self::ShardFull | Self::ExceedsMargin(_) => "full",
             Self::Ping(_) | Self::Pong(..) => "ping",
         }
     }

@@ -203,6 +203,11 @@ impl Replica {
         self.apply_queue.want_checkpoint();
     }
 
+    /// Says that the disk is too small for a reserve whose margin holds every transaction, and how large the margin is.
+    pub fn set_small_margin(&mut self, bytes: u64) {
+        self.group.set_small_margin(bytes);
+    }
+
     /// Says whether the disk is down to its reserve, which must be kept for deleting data.
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.group.set_disk_full(is_full);

@@ -75,7 +75,8 @@ impl Replica {
             }
             Message::Group(header, message) if is_peer => self.receive_from_peer(from, header, message),
             Message::DiskFull if is_peer => self.group.on_disk_full(from, cx),
-            Message::Group(..) | Message::DiskFull => {}
+            Message::SmallMargin(bytes) if is_peer => self.group.on_small_margin(from, bytes, cx),
+            Message::Group(..) | Message::DiskFull | Message::SmallMargin(_) => {}
             Message::Ack(ack) => {
                 if is_peer {
                     self.group.observe(ack.ballot, cx);
@@ -102,6 +103,7 @@ impl Replica {
                 self.delegate.on_read_reply(id, from.shard, verdict, cx);
             }
             Message::ShardFull => self.directory.hear_full(from.shard, cx),
+            Message::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
             Message::Contended(id, contention) => {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);

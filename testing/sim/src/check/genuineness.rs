@@ -106,6 +106,7 @@ fn named_in(message: &Message) -> &[TxnId] {
         Message::Evidence(Evidence::Outcome(id, _))
         | Message::ReadReply(id, _)
         | Message::AskRelease(id)
+        | Message::ExceedsMargin(id)
         | Message::Contended(id, _) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::QueryStatus(id) | Request::TooOld(id) | Request::Arriving(id)) => id,

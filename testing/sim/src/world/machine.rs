@@ -59,6 +59,7 @@ pub(crate) struct Machine {
     /// Until then its event loop stands still, although its process runs.
     pub(super) busy_until_us: u64,
     pub(super) full_until_us: u64,
+    pub(super) small_margin_bytes: Option<u64>,
     pub(super) stalled_until_us: [u64; 4],
 }
 
@@ -318,6 +319,11 @@ impl World {
         let until_us = self.now_us + for_us;
         let stalled_until_us = &mut self.machine_mut(node).stalled_until_us[device as usize];
         *stalled_until_us = until_us.max(*stalled_until_us);
+    }
+
+    /// Gives the node a small disk, whose reserve has this margin. It has no effect with real storage.
+    pub fn shrink_disk(&mut self, node: NodeId, margin_bytes: u64) {
+        self.machine_mut(node).small_margin_bytes = Some(margin_bytes);
     }
 
     /// Leaves the node's disk only its reserve for a while.

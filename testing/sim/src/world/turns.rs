@@ -154,6 +154,7 @@ impl World {
         self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
         let (now_us, true_wall_us) = (self.now_us, self.true_wall_us());
         let is_full = self.now_us < self.machine(node).full_until_us;
+        let small_margin_bytes = self.machine(node).small_margin_bytes;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();
         process.admission.take(now_us, is_saturated, |ticket, request| {
@@ -167,6 +168,7 @@ impl World {
             return Ok(());
         }
         replica.set_disk_full(is_full);
+        small_margin_bytes.into_iter().for_each(|bytes| replica.set_small_margin(bytes));
         let alarm_us = replica.advance(now, &process.store.data);
         drop(replica);
         self.finish_work(node, alarm_us)

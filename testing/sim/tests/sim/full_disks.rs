@@ -116,3 +116,57 @@ fn a_full_shard_keeps_no_long_log_for_a_replica_that_is_away() -> TestResult {
     }
     Ok(())
 }
+
+/// Shard 0 has three keys of 25 kB, and a follower whose margin holds the writing of two.
+fn small_disk() -> TestResult<TestCluster> {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.world.shrink_disk(node("s0b")?, 64_000);
+    for name in ["x0", "y0", "z0"] {
+        let ticket = cluster.ask("s0a", &format!("set {name} {}", "v".repeat(25_000)))?;
+        cluster.run(300 * DELAY_US)?;
+        cluster.committed_after_us(ticket)?;
+    }
+    Ok(cluster)
+}
+
+#[test]
+fn a_transaction_that_the_smallest_margin_cannot_hold_is_refused() -> TestResult {
+    let mut cluster = small_disk()?;
+    let appends = "append x0 a, append y0 a, append z0 a";
+    let (value, across) = (format!("set x0 {}", "v".repeat(40_000)), format!("{appends}, set x1 a"));
+    let (script, names) = (
+        "for _, key in ipairs(KEYS) do redis.call('APPEND', key, 'a') end",
+        ["x0", "y0", "z0"].map(String::from),
+    );
+    for delegate in ["s0a", "s0c", "s1a"] {
+        for steps in [Some(&*value), Some(appends), Some(&across), None] {
+            let ticket = match steps {
+                Some(steps) => cluster.ask(delegate, steps)?,
+                None => cluster.eval(delegate, script, &names)?,
+            };
+            cluster.run(300 * DELAY_US)?;
+            let is_refused = cluster.world.reply(ticket) == Some(&Err(Refusal::DiskTooSmall(0)));
+            ensure(is_refused, (delegate, steps.map(str::len)))?;
+        }
+    }
+    for steps in
+        ["append x0 a, append y0 a", "get x0, get y0, get z0, get x1", "delete x0, delete y0, delete z0"]
+    {
+        let ticket = cluster.ask("s1a", steps)?;
+        cluster.run(500 * DELAY_US)?;
+        cluster.committed_after_us(ticket)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn large_writes_that_came_together_stop_once_small_disks_are_full() -> TestResult {
+    let mut cluster = small_disk()?;
+    let tickets: Vec<_> =
+        (0..20).map(|_| cluster.ask("s1a", "append x0 a, append y0 a")).collect::<TestResult<_>>()?;
+    // The nodes take this long to notice.
+    cluster.run(100 * DELAY_US)?;
+    fill_all(&mut cluster)?;
+    let committed = tickets.into_iter().filter(|&ticket| cluster.committed_after_us(ticket).is_ok()).count();
+    ensure(committed == 1, committed)
+}

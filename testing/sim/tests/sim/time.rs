@@ -3,7 +3,7 @@
 use skein_data::{Answer, Key, Op, Output, Step, Token, TokenUse, Transaction};
 use skein_protocol::{NodeId, Settings};
 
-use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 const DAY_MS: i64 = 86_400_000;
 const KEEP_MS: u64 = 4_000;
@@ -247,5 +247,25 @@ fn tokens_are_kept_for_the_longest_time_that_any_replica_is_set_to() -> TestResu
     set_others(&mut shard, KEEP_MS)?;
     pass_time(&mut shard, "lowered")?;
     assert_eq!(shard.once("first", Some(sent_ms))?, None, "the setting cannot be lowered");
+    Ok(())
+}
+
+#[test]
+fn a_read_of_expired_keys_leaves_none_locked_whenever_its_other_shard_dies() -> TestResult {
+    for delays in 0..16 {
+        let mut cluster = TestCluster::new(settings(2))?;
+        let set = cluster.ask("s0b", "set x0 a for 30, set x1 a for 30")?;
+        cluster.run_until("s0b", &format!("answers #{set}:"))?;
+        cluster.run(29 * DELAY_US)?;
+        cluster.ask("s0b", "get x0, get x1")?;
+        cluster.run(delays * DELAY_US)?;
+        for name in ["s1a", "s1b", "s1c"] {
+            cluster.world.crash(node(name)?, 100);
+        }
+        cluster.run(1_000 * DELAY_US)?;
+        let write = cluster.ask("s0a", "set x0 b")?;
+        cluster.run(1_000 * DELAY_US)?;
+        cluster.committed_after_us(write)?;
+    }
     Ok(())
 }

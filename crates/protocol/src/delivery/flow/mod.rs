@@ -1,9 +1,10 @@
 //! Flow control at a leader. It delays or refuses work, and never changes a verdict or the order of transactions.
 //!
 //! This file decides whether an arriving part is proposed at all. [`throttle`] keeps expensive requests from delaying
-//! cheap ones, and [`shedding`] keeps the wait at each key short.
+//! cheap ones, [`shedding`] keeps the wait at each key short, and [`small_disks`] keeps large writes from using up a reserve.
 
 mod shedding;
+mod small_disks;
 mod throttle;
 
 use std::sync::Arc;
@@ -30,6 +31,12 @@ impl Scheduler {
             env.cx.send(id.delegate, Message::ShardFull);
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
         }
+        // Most large parts are values, which go into the log and into the store.
+        let logged_bytes = part.packed().len() as u64;
+        if let Some(why) = part.lacks_room(id, 2 * logged_bytes, env) {
+            env.cx.send(id.delegate, why);
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
+        }
         let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
         if self.is_overloaded(env) {
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
@@ -48,6 +55,7 @@ impl Scheduler {
             }
         }
         self.on_admitted(id, destinations, part, (allowance, limit), store, env);
+        self.throttle.rest_after_writing(logged_bytes, env);
     }
 
     /// Queues a part at the throttle, or rejects it if that queue is full.

@@ -95,6 +95,11 @@ impl Throttle {
         *if is_cheap { &mut self.cheap_bytes } else { &mut self.expensive_bytes } += bytes;
     }
 
+    /// Puts off the next expensive work by this much more.
+    pub fn rest(&mut self, for_us: u64, cx: &Context) {
+        self.rest_until_us = self.rest_until_us.max(cx.now_us) + for_us;
+    }
+
     /// Charges for certifying a part, and for sending the verdict to `recipients` nodes.
     pub fn charge_vote(&mut self, run_bytes: u64, verdict: &Verdict, recipients: usize, cx: &Context) {
         self.charge(run_bytes, cx);
