@@ -51,3 +51,18 @@ Both followers must agree before anything changes, so one that is cut off or sta
 as evidence: they come after 58 ms, and under load they are often false, so they would have bought 90 ms at the price of needless elections.
 
 The results are in [`docs/performance.md`](../docs/performance.md).
+
+## One shard dead for 30 s
+
+After [the](bugs/acknowledged-write-stays-locked-on-a-healthy-shard.md) [three](bugs/read-of-expired-keys-blocks-writers.md) [fixes](bugs/refused-read-stops-other-bookings.md) for small convoys, I ran `skein bench --duration 60s --fault shard-down` at 8 × 3.
+A throwaway build printed each refused booking that had no key on the dead shard, and the keys of each transaction that a healthy leader had held in doubt for 10 s.
+
+| Bookings a second | Delay | In doubt | Keys that they held on healthy shards | Bookings without the dead shard that were refused during the outage |
+| --- | --- | --- | --- | --- |
+| 8,000, standard | 1 ms | 11 | 31 | 0 |
+| 2,000, hot counters | 1 ms | 0 | 0 | 0 |
+| 1,500, hot counters | 10 ms | 7 | 4, among them both counters | 0 |
+| 1,500 scripts, 3,000 riders | 10 ms | 9 | 18 | 0 |
+
+Every audit was clean. In the third run every booking added to the two counters in doubt and went on, while the reads of those counters were refused.
+The machine had other work, at a load of 100 to 240 on 32 cores, so no run kept the bounds on waits. The third also had 91 refusals, most of them for overload, all at least 9 s before the outage or 3 s after it.
