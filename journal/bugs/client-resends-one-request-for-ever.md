@@ -20,8 +20,12 @@ The client rejects unsent what could close or confuse a shared link: too many wo
 
 ## Cost
 
-A link that dies silently just after a large upload is given up later. A new leader is found as soon as before. A link slower than 100 kB/s still cannot carry a large request.
+A link that dies silently just after a large upload is given up later. A new leader is found as soon as before.
 
 ## Attempts that failed
 
 None.
+
+## Review
+
+An upload slower than 100 kB/s [still restarted for ever](client-restarts-a-slow-upload-for-ever.md), which is now fixed. Reading the table of commands showed no other one that closes a shared link.

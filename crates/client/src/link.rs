@@ -28,6 +28,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 const DEAD_AFTER: Duration = Duration::from_secs(2);
 /// A check waits behind the requests before it, so it gets this much longer for each of their bytes.
 const UPLOAD_PER_BYTE: Duration = Duration::from_micros(10);
+/// That doubles with each link in a row that was given up, this often at most, or a slower upload would restart for ever.
+const MAX_DOUBLINGS: u32 = 12;
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -118,10 +120,11 @@ impl Link {
         }
     }
 
-    /// Sends a health check if one is due. Returns false if the link seems dead.
-    pub fn check(&mut self, now: Instant) -> bool {
+    /// Sends a health check if one is due. Returns false if the link seems dead, as the `given_up` before it did.
+    pub fn check(&mut self, now: Instant, given_up: u32) -> bool {
         self.ask_if_due(now);
-        let patience = DEAD_AFTER + UPLOAD_PER_BYTE * self.bytes_before_check;
+        let per_byte = UPLOAD_PER_BYTE * (1 << given_up.min(MAX_DOUBLINGS));
+        let patience = DEAD_AFTER + per_byte * self.bytes_before_check;
         !self.check_unanswered || now < self.heard_at.max(self.checked_at) + patience
     }
 
@@ -154,7 +157,7 @@ mod tests {
             let mut link =
                 Link::new(Found { connection: Connection::open(&address).await.unwrap(), status }, start);
             link.queue(0, &vec![0; request_bytes]);
-            let mut is_alive = |seconds| link.check(start + CHECK_EVERY + Duration::from_secs(seconds));
+            let mut is_alive = |seconds| link.check(start + CHECK_EVERY + Duration::from_secs(seconds), 0);
             assert_eq!([0, alive_s, 3 * alive_s].map(&mut is_alive), [true, true, false]);
         }
     }

@@ -75,22 +75,7 @@ impl Route {
     pub fn spawn(replicas: Arc<[String]>, credentials: Option<Credentials>) -> Self {
         let (inbox, arrivals) = mpsc::channel(MAX_REQUESTS);
         let (announce, linked) = watch::channel(replicas[0].clone());
-        let task = RouteTask {
-            replicas,
-            credentials,
-            linked: announce,
-            link: None,
-            ballot: None,
-            search: None,
-            pending: HashMap::default(),
-            unsent: VecDeque::new(),
-            next_id: 0,
-            waiting_since: None,
-            used_at: Instant::now(),
-            silence: SILENCE,
-            false_alarm_at: Instant::now(),
-        };
-        tokio::spawn(task.run(arrivals));
+        tokio::spawn(RouteTask::new(replicas, credentials, announce).run(arrivals));
         Self { inbox, linked }
     }
 
@@ -117,6 +102,8 @@ struct RouteTask {
     credentials: Option<Credentials>,
     linked: watch::Sender<String>,
     link: Option<Link>,
+    /// How many links have failed their health check since the last reply.
+    links_given_up: u32,
     /// The ballot of the last leader that was linked; `None` before the first link.
     ballot: Option<u64>,
     search: Option<Search>,
@@ -134,6 +121,25 @@ struct RouteTask {
 }
 
 impl RouteTask {
+    fn new(replicas: Arc<[String]>, credentials: Option<Credentials>, linked: watch::Sender<String>) -> Self {
+        Self {
+            replicas,
+            credentials,
+            linked,
+            link: None,
+            links_given_up: 0,
+            ballot: None,
+            search: None,
+            pending: HashMap::default(),
+            unsent: VecDeque::new(),
+            next_id: 0,
+            waiting_since: None,
+            used_at: Instant::now(),
+            silence: SILENCE,
+            false_alarm_at: Instant::now(),
+        }
+    }
+
     async fn run(mut self, mut arrivals: mpsc::Receiver<Pending>) {
         let mut batch = Vec::new();
         let mut ticks = tokio::time::interval(TICK);
@@ -195,6 +201,7 @@ impl RouteTask {
         let Some(link) = &mut self.link else { return Ok(()) };
         let mut answered = false;
         while let Some((id, reply)) = link.next_reply()? {
+            self.links_given_up = 0;
             answered |= !reply.is_refusal();
             if let Some(pending) = self.pending.remove(&id) {
                 let _ = pending.caller.send(Response { reply, resent: pending.copies_sent > 1 });
@@ -216,7 +223,8 @@ impl RouteTask {
     }
 
     fn tick(&mut self, now: Instant) {
-        if self.link.as_mut().is_some_and(|link| !link.check(now)) {
+        if self.link.as_mut().is_some_and(|link| !link.check(now, self.links_given_up)) {
+            self.links_given_up += 1;
             self.unlink();
         }
         if self.search.is_none() && now >= self.false_alarm_at + FALSE_ALARM_MEMORY {
@@ -287,5 +295,33 @@ async fn if_some<F: Future>(future: Option<F>) -> F::Output {
     match future {
         Some(future) => future.await,
         None => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Connection;
+    use crate::search::NodeStatus;
+
+    #[tokio::test]
+    async fn an_upload_that_is_too_slow_for_one_link_gets_more_time_on_the_next() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let mut task = RouteTask::new([address.clone()].into(), None, watch::channel(String::new()).0);
+        let request = Request { encoded: vec![0; 1_000_000].into(), writes: true, deadline: Instant::now() };
+        let (caller, _response) = oneshot::channel();
+        task.admit(&mut vec![Pending { request, caller, copies_sent: 0 }]);
+        let mut links_kept = Vec::new();
+        for _ in 0..5 {
+            let status = NodeStatus::of(&Reply::String("skein_role:leader\nskein_ballot:1".into())).unwrap();
+            task.relink(Found { connection: Connection::open(&address).await.unwrap(), status });
+            task.send_unsent();
+            // At 10 kB/s.
+            let checked_at = Instant::now() + Duration::from_secs(1);
+            [0, 100].into_iter().for_each(|seconds| task.tick(checked_at + Duration::from_secs(seconds)));
+            links_kept.push(task.link.is_some());
+        }
+        assert_eq!(links_kept, [false, false, false, false, true]);
     }
 }
