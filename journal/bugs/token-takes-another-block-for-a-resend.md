@@ -25,3 +25,7 @@ Each block is hashed with SHA-256, with or without a token, since watches need t
 ## Attempts that failed
 
 None.
+
+## Review
+
+Two scripts with one SHA-1 [still had one fingerprint](token-takes-a-script-for-its-sha1-twin.md), which is now fixed. The words are hashed with their count and lengths, so no other two blocks have the same input.

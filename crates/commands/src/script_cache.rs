@@ -35,11 +35,13 @@ impl ScriptCache {
         self.0.read().by_sha1.get(sha1).cloned()
     }
 
-    /// Fails if another script has this SHA-1. Such pairs can be made, and the one must not run in place of the other.
+    /// Fails if another script has this SHA-1. Such pairs can be made, and the one must not run in place of the other, nor
+    /// get its saved answer. The other may be on another node, so a script that bears the marks of a collision attack fails too.
     pub(crate) fn insert(&self, sha1: [u8; 20], source: &[u8], is_loaded: bool) -> Result<Cached, Error> {
-        let cached = self.get(&sha1).unwrap_or_else(|| self.add(sha1, source, is_loaded));
-        let is_same = cached.source[..] == *source;
-        is_same.then_some(cached).ok_or(Error::Invalid("another script has the same SHA-1; change this one"))
+        let is_crafted = || sha1_checked::Sha1::try_digest(source).has_collision();
+        let cached = self.get(&sha1).or_else(|| (!is_crafted()).then(|| self.add(sha1, source, is_loaded)));
+        let same = cached.filter(|cached| cached.source[..] == *source);
+        same.ok_or(Error::Invalid("another script has the same SHA-1; change this one"))
     }
 
     fn add(&self, sha1: [u8; 20], source: &[u8], is_loaded: bool) -> Cached {
