@@ -33,3 +33,9 @@ Such a client waits at a node that is cut off until the cut ends, or until its o
 ## Attempts that failed
 
 None.
+
+## Review
+
+Each rule was taken out alone, and its tests failed, but for one: nothing noticed if the node stopped reading while such a write was in flight. `a_connection_is_read_on_while_it_has_a_write_without_a_token` now does. HAProxy's drill was not rerun.
+
+A node that stops or is replaced [could still destroy replies](stopping-node-resets-its-last-replies.md), which is now fixed. Eviction stays a lost connection: it exists to free at once what a client holds.

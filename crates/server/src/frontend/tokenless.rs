@@ -2,6 +2,8 @@
 //!
 //! - Libraries resend what a lost connection has left unanswered, and some of them the whole pipeline. So the node does not
 //!   hang up by choice while that could repeat a write.
+//! - Input that meets a closed socket resets the connection, and the client may lose replies that it has yet to read. So a
+//!   socket **lingers** after the node has hung up on it: it sends no more, but stays open.
 //! - A client that gives up closes its connection, and goes on elsewhere. What it has left behind must not run later, and
 //!   overwrite what it has written since. Nothing tells such a connection from one that is half closed, but its silence.
 
@@ -19,11 +21,15 @@ const CHECK_US: u64 = 250_000;
 /// A connection that is not idle for this long after a write is taken to be shared, and no longer in that write's pipeline.
 const PIPELINE_US: u64 = 10_000_000;
 
+/// A socket lingers until the reply to its last such write has had this long to be read.
+const LINGER_US: u64 = 500_000;
+
 #[derive(Default)]
 pub(super) struct TokenlessWrites {
     in_flight: usize,
     /// When the last one that was not refused ended, unless the connection has been idle since.
     answered_us: Option<u64>,
+    linger_until_us: u64,
     is_abandoned: bool,
     check_us: u64,
 }
@@ -40,8 +46,15 @@ impl TokenlessWrites {
         }
     }
 
-    pub fn on_idle(&mut self) {
-        self.answered_us = None;
+    /// All replies have been given to the kernel.
+    pub fn on_idle(&mut self, now_us: u64) {
+        if self.answered_us.take().is_some() {
+            self.linger_until_us = now_us + LINGER_US;
+        }
+    }
+
+    pub fn linger_until_us(&self) -> u64 {
+        self.linger_until_us
     }
 
     /// Whether hanging up could make the client send a write again that has been applied, or may still be.

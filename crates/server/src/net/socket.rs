@@ -1,6 +1,7 @@
 //! A non-blocking TCP stream, with or without TLS, that remembers its readiness for an edge-triggered poller.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -125,6 +126,15 @@ impl Socket {
     /// The bytes on their way out that the kernel does not have yet.
     pub fn backlog_bytes(&self) -> usize {
         self.unsent.len() + self.delayed_bytes
+    }
+
+    /// Ends the output, and the poller's events. The input is left unread.
+    pub fn shut_down(&mut self, registry: &mio::Registry) -> io::Result<()> {
+        if let Some(mut cipher) = self.cipher.take() {
+            let _ = cipher.close(&mut self.stream);
+        }
+        registry.deregister(&mut self.stream)?;
+        self.stream.shutdown(Shutdown::Write)
     }
 
     /// The room that its buffer has beside the backlog.

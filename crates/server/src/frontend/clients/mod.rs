@@ -1,6 +1,7 @@
 //! One frontend's connections. It moves bytes between their sockets and sessions, and tracks their requests.
 
 mod dropping;
+mod lingering;
 mod not_ready;
 mod passing_on;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use skein_data::Answer;
 use skein_protocol::{Prepared, Refusal, Ticket};
 use slab::Slab;
 
+use self::lingering::Lingering;
 use super::connection::{Client, IN_TRANSIT_BYTES, QUIET_BYTES};
 use super::eviction::Evictor;
 use super::frontends::{self, Frontends};
@@ -87,6 +89,7 @@ pub(super) struct Clients {
     is_over_budget: bool,
     needs_other_frontends: bool,
     closing: Option<Closing>,
+    lingering: Vec<Lingering>,
     buffer: Box<[u8]>,
     traffic: ClientTraffic,
 }
@@ -129,6 +132,7 @@ impl Clients {
             ready_maps: 0,
             impatient_until_us: 0,
             closing: None,
+            lingering: Vec::new(),
             buffer: vec![0; READ_BYTES].into(),
             traffic: ClientTraffic::default(),
         }
@@ -400,16 +404,19 @@ impl Clients {
             }
             let written = self.write(key, now_us);
             self.observe(key, now_us);
-            if written.is_err() || self.clients[key].is_done(self.closing.is_some()) {
+            if written.is_err() {
                 self.clients.remove(key);
+            } else if self.clients[key].is_done(self.closing.is_some()) {
+                self.hang_up(key, now_us);
             } else if self.clients[key].wants_to_read() {
                 self.poll_soon(key);
             } else if self.clients[key].is_idle() {
-                self.clients[key].tokenless.on_idle();
+                self.clients[key].tokenless.on_idle(now_us);
             }
         }
         self.evict_due(now_us);
         let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.evictor.due_us());
+        let due_us = due_us.min(self.close_lingering(now_us));
         if self.to_poll.iter().all(VecDeque::is_empty) && self.ready_maps == 0 { due_us } else { now_us }
     }
 

@@ -229,6 +229,59 @@ fn a_connection_that_the_node_has_stopped_reading_starts_no_write_without_a_toke
 }
 
 #[test]
+fn a_connection_is_read_on_while_it_has_a_write_without_a_token() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let _stream = connect(&mut frontend, "ASYNC 1\r\nGET k\r\nASYNC 2\r\nSET k v\r\n");
+    let read = take_up(&mut frontend, 1)[0];
+    frontend.clients[0].close_by_us = Some(2);
+    frontend.reply(read, Err(Refusal::Blocked), 2);
+    frontend.on_not_ready(false, 3);
+    assert!(!frontend.clients[0].input_ended);
+}
+
+#[test]
+fn a_node_that_stops_or_is_replaced_does_not_reset_a_connection_that_it_has_just_told_of_a_write() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    for is_replaced in [false, true] {
+        let mut frontend = node.clients(0, &poll);
+        let mut stream = connect(&mut frontend, "SET k v\r\n");
+        let write = take_up(&mut frontend, 1)[0];
+        match is_replaced {
+            true => [1, SECOND_US].into_iter().for_each(|now_us| frontend.on_not_ready(true, now_us)),
+            false => frontend.close(Closing::WhenAnswered),
+        }
+        stream.write_all(b"SET k w\r\n").unwrap();
+        frontend.reply(write, COMMITTED, SECOND_US);
+        assert!(take_up(&mut frontend, SECOND_US).is_empty() && frontend.clients.is_empty());
+
+        // A library that fails to write gives up its connection, and resends all that it has not seen answered.
+        stream.write_all(b"SET k x\r\n").unwrap();
+        let mut replies = String::new();
+        stream.read_to_string(&mut replies).unwrap();
+        assert_eq!((replies.lines().count(), node.frontends.connections()), (1, 1));
+        frontend.flush(2 * SECOND_US);
+        assert_eq!(node.frontends.connections(), 0);
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_late_reply_does_not_hide_that_its_connection_was_abandoned() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let stream = connect(&mut frontend, "GET k\r\n");
+    let read = take_up(&mut frontend, 1)[0];
+    frontend.clients[0].take_input(b"SET k v\r\n");
+    stream.shutdown(Shutdown::Write).unwrap();
+    std::thread::sleep(Duration::from_millis(1_200));
+    frontend.reply(read, Err(Refusal::Blocked), SECOND_US);
+    frontend.flush(SECOND_US);
+    assert!(take_up(&mut frontend, 2 * SECOND_US).is_empty());
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn the_writes_of_a_closed_and_silent_connection_are_refused_unless_they_have_tokens() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
@@ -271,6 +324,21 @@ fn the_room_in_a_clients_buffers_counts_against_the_budget() {
     (1..10).for_each(|now_us| _ = take_up(&mut frontend, now_us));
     let [kept, shrunk, idle] = [0, 1, 2].map(|key| frontend.clients[key].reservation.bytes());
     assert!(kept > 850_000 && shrunk < 60_000 && idle == 0, "{kept} {shrunk} {idle}");
+}
+
+#[test]
+fn replies_that_have_been_sent_count_for_as_long_as_their_buffer_is_kept() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let mut stream = connect(&mut frontend, "");
+    let (client, mut buffer) = (&mut frontend.clients[0], vec![0; 64 << 10]);
+    client.socket.write(&vec![0; 48 << 20]).unwrap();
+    let backlog_bytes = client.socket.backlog_bytes();
+    while client.socket.backlog_bytes() > backlog_bytes / 2 {
+        assert!(stream.read(&mut buffer).unwrap() > 0);
+        client.socket.write(&[]).unwrap();
+    }
+    assert!(client.memory_bytes() >= backlog_bytes);
 }
 
 /// A frontend with 64 new connections, whose first requests are in flight.
