@@ -21,8 +21,9 @@ COMMIT = rb"\*[23]\r\n\+OK\r\n"
 ATTEMPTS = 10
 
 
-def through(cluster, work, fault, remedy, when, lasts):
-    """Runs `work`, strikes the node of its first EXEC `when` that goes out or has committed, and heals it after `lasts`."""
+def through(cluster, launch, command, fault, remedy, when, lasts):
+    """Runs `command`, strikes the node of its first EXEC `when` that goes out or has committed, and heals it after `lasts`.
+    Returns the command's output once that node serves again."""
     struck, has_taken_effect = [], threading.Event()
 
     def strike(node):
@@ -36,33 +37,34 @@ def through(cluster, work, fault, remedy, when, lasts):
 
     proxy = FaultProxy(cluster.status(), reply=COMMIT, **{when: strike})
     with contextlib.closing(proxy), ThreadPoolExecutor() as pool:
-        result = pool.submit(work, SKEIN_URL=f"redis://{OWN}:{cluster.port}")
+        result = pool.submit(launch, command, SKEIN_URL=f"redis://{OWN}:{cluster.port}")
         while not struck and not result.done():
             time.sleep(0.01)
         if struck:
             has_taken_effect.wait()
             lasts(proxy, result)
             cluster.fault(remedy, *struck)
-        result.result()
+        output = result.result()
     expect("nodes struck", len(struck), 1)
     cluster.await_node(*struck, serves=True)
+    return output
 
 
-def a_refusal(cluster, work):
+def a_refusal(cluster, launch, work):
     def until_refused(proxy, result):
         # A cluster-mode client may have timed out and gone to another node.
         while not proxy.refused.wait(0.01) and not result.done():
             pass
 
-    through(cluster, work, "cut", "heal", "before", until_refused)
+    work(lambda it: through(cluster, launch, it, "cut", "heal", "before", until_refused))
 
 
-def a_paused_node(cluster, work):
-    through(cluster, work, "pause", "resume", "before", lambda _, result: wait([result], PAUSE_S))
+def a_paused_node(cluster, launch, work):
+    work(lambda it: through(cluster, launch, it, "pause", "resume", "before", lambda _, result: wait([result], PAUSE_S)))
 
 
-def a_killed_node(cluster, work):
-    through(cluster, work, "kill", "restart", "after", lambda _, result: wait([result], 0.5))
+def a_killed_node(cluster, launch, work):
+    work(lambda it: through(cluster, launch, it, "kill", "restart", "after", lambda _, result: wait([result], 0.5)))
 
 
 FAULTS = [a_refusal, a_paused_node, a_killed_node]

@@ -31,3 +31,7 @@ A connection in use costs up to four more system calls a second. The wire format
 ## Attempts that failed
 
 None.
+
+## Review
+
+The check for silence was taken out alone, and its test failed. No test noticed if it was left out only before a reply is written; `a_late_reply_does_not_hide_that_its_connection_was_abandoned` now does. The time limit is reviewed in [delayed-write-overwrites-later-ones](delayed-write-overwrites-later-ones.md).

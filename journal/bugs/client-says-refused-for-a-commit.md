@@ -25,3 +25,7 @@ An allocation for each token. A restored token waits for a dead shard, and is no
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read against concurrent calls with one token, a dropped call, a call after a commit, and `NOSCRIPT` after a lost copy. None gives `Refused` for a token that may have been applied. Two tokens that `Token::new` makes with one name know nothing of each other: a resend needs a clone, or `Token::restore`.

@@ -25,3 +25,7 @@ While a shard is down, cluster-mode clients get a connection error for its keys 
 ## Attempts that failed
 
 None. `MOVED` was not tried, because libraries then resend writes out of order.
+
+## Review
+
+The fix was taken out alone, and its cluster test failed. Reading it showed no way around it.

@@ -25,3 +25,7 @@ More copying for connections with large commands. Clients with large buffers rea
 ## Attempts that failed
 
 None.
+
+## Review
+
+The charge for spare room, the shrinking, and the freeing of an inline command's text were each taken out alone, and the test failed. No test covered the socket's output buffer; `replies_that_have_been_sent_count_for_as_long_as_their_buffer_is_kept` now does.

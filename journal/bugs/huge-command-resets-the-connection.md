@@ -25,3 +25,7 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+By reading: skipping keeps no words, and the longest header that is allowed fits its 16 bytes and cannot overflow. The changed case of `malformed` still tests a count beyond the limit.

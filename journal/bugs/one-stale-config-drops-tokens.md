@@ -25,3 +25,7 @@ About 4 bytes in each message within a shard; the wire format changes.
 ## Attempts that failed
 
 None.
+
+## Review
+
+By reading: the floor below which tokens are forgotten never falls, so a longer time that is heard of late cannot make a forgotten token look new.

@@ -25,3 +25,7 @@ A command that has waited a deadline behind a refused one of its shard is refuse
 ## Attempts that failed
 
 None.
+
+## Review
+
+By reading: only refusals are passed on, and only to entries that have not been sent or whose shared transaction was refused. An overdue `WATCH` stops its `EXEC`, and an overdue block keeps its watches. A jump of the wall clock can only cause a refusal sooner or later.

@@ -29,3 +29,7 @@ During an overload a new connection may wait. Without one, nothing changes.
 ## Attempts that failed
 
 Neither of these made a difference in one run on that machine: counting a connection as new until it gets an answer other than a refusal, and counting it until it has sent something.
+
+## Review
+
+Parking, and the release of stuck permits, were each taken out alone, and their tests failed.

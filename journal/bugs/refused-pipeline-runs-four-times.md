@@ -25,3 +25,7 @@ The interface changes: applications see every refusal, and must resend.
 ## Attempts that failed
 
 None.
+
+## Review
+
+For its new checks of faults, `scripts/stock-clients` had let all its own reads and writes take 60 s and meet a closed port. They have their 10 s again, and any failure counts: the new checks verify once the node is back.

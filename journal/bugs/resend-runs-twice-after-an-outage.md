@@ -25,3 +25,8 @@ The interface changes: `ONCE` and `OUTCOME` without `SENT` get an error.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The tests that changed with `SENT` were compared with their old forms. `a_token_outlives_a_transaction_that_was_in_doubt_for_longer_than_tokens_are_kept` had come to ignore every first reply but a commit;
+it now ignores only `REFUSED` and `EXPIRED`. The fuzzer's races are as strict as before.

@@ -25,3 +25,7 @@ Somebody who types `REQUIRE` outside a block must send `DISCARD`.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read against `ASYNC`, a login that is still awaited, and an oversized or malformed `ONCE`. Nothing runs in any of them.

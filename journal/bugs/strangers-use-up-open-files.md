@@ -27,3 +27,7 @@ A node with a low limit takes fewer clients: 1,536 at 4,096. Nothing changes fro
 ## Attempts that failed
 
 None.
+
+## Review
+
+The fix was taken out alone, and its cluster test failed. Reading it showed no way around it.

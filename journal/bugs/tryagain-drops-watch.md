@@ -25,3 +25,8 @@ A connection with kept watches is not idle, so a node that is stopping or not re
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read against combined transactions, overdue entries and a repeated `WATCH`; none loses the guards. A pool's next user who sends the very same commands, even under another token, is guarded too and can get a null.
+That stays: the node cannot tell that user from one who resends, a null applies nothing, and the other choice loses updates.

@@ -198,7 +198,8 @@ fn a_token_outlives_a_transaction_that_was_in_doubt_for_longer_than_tokens_are_k
         followers.iter().for_each(|id| cluster.fault(Fault::Resume, id));
         let first = block.map(|_| connection.receive().unwrap()).into_iter().last().unwrap();
         let second = cluster.ask(&leader, &block);
-        let is_conclusive = matches!(first, Reply::Array(_)) && resumed.elapsed() < KEEP;
+        let has_run = !first.is_error("REFUSED") && !first.is_error("EXPIRED");
+        let is_conclusive = has_run && resumed.elapsed() < KEEP;
         assert!(!is_conclusive || first == second, "{first:?}, and then {second:?}");
         is_conclusive
     };

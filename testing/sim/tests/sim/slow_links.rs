@@ -60,13 +60,19 @@ fn a_block_that_is_long_on_its_way_causes_no_election() -> TestResult {
 fn a_node_that_exchanges_a_large_message_with_a_leader_does_not_depose_it() -> TestResult {
     let (delegate, leader) = (node("s2b")?, node("s1a")?);
     for (from, to) in [(delegate, leader), (leader, delegate)] {
-        let mut cluster = TestCluster::new(settings(3))?;
-        cluster.world.hold(from, to, TRANSFER_US);
-        cluster.world.hint_arriving(from, to, None, TRANSFER_US);
-        let ticket = cluster.ask_under(token(), "s2b", "set x1 a")?;
-        cluster.run(TRANSFER_US + 500 * MS)?;
-        ensure(count(&cluster, "(Campaigned)") == 0, (from, to))?;
-        cluster.committed_after_us(ticket)?;
+        for token in [None, token()] {
+            let (mut cluster, is_late) = (TestCluster::new(settings(3))?, token.is_none() && to == leader);
+            cluster.world.hold(from, to, TRANSFER_US);
+            cluster.world.hint_arriving(from, to, None, TRANSFER_US);
+            let ticket = cluster.ask_under(token, "s2b", "set x1 a")?;
+            cluster.run(TRANSFER_US + 500 * MS)?;
+            ensure(count(&cluster, "(Campaigned)") == 0, (from, to))?;
+            let reply = cluster.world.reply(ticket);
+            match is_late {
+                true => ensure(matches!(reply, Some(Err(_))), reply)?,
+                false => cluster.committed_after_us(ticket).map(drop)?,
+            }
+        }
     }
     Ok(())
 }
@@ -94,15 +100,20 @@ fn a_leader_that_dies_in_the_middle_of_a_block_is_replaced() -> TestResult {
 
 /// Submits a write at s2b, with a large part for shard 1.
 fn write(cluster: &mut TestCluster) -> TestResult<Ticket> {
-    cluster.ask_under(token(), "s2b", &format!("set x0 a, set x1 {}", "v".repeat(10_000)))
+    write_under(None, 10_000, cluster)
+}
+
+fn write_under(token: Option<Token>, bytes: usize, cluster: &mut TestCluster) -> TestResult<Ticket> {
+    cluster.ask_under(token, "s2b", &format!("set x0 a, set x1 {}", "v".repeat(bytes)))
 }
 
 #[test]
 fn a_transaction_is_not_abandoned_while_its_part_arrives() -> TestResult {
-    for for_us in [300 * MS, TRANSFER_US] {
+    let cases = [(300 * MS, None, 10_000), (TRANSFER_US, token(), 10_000), (TRANSFER_US, None, 1_000_000)];
+    for (for_us, token, bytes) in cases {
         let mut cluster = TestCluster::new(settings(3))?;
         transfer(&mut cluster, "s2b", "s1a", None, for_us)?;
-        let ticket = write(&mut cluster)?;
+        let ticket = write_under(token, bytes, &mut cluster)?;
         cluster.run(for_us + 100 * MS)?;
         ensure(count(&cluster, "(Abandoned") == 0, for_us)?;
         cluster.committed_after_us(ticket)?;
