@@ -27,12 +27,13 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
                 Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
             Scan::Walk(ScanChunk { id, walk, end, now_ms, snapshot: None }) => {
-                Event::Walked(id, retry_on_damage(node, || reader.walk(&walk, end, now_ms)))
+                let read = || node.state().count_read(|| reader.walk(&walk, end, now_ms));
+                Event::Walked(id, retry_on_damage(node, read))
             }
             // No repair mends a snapshot's files, so the leg is dropped if they are damaged.
             Scan::Walk(ScanChunk { id, walk, end, now_ms, snapshot: Some((taker, gone_ms)) }) => {
                 let Some(keys) = store.key_snapshots.get(taker) else { continue };
-                let read = || keys.walk(&walk, end, now_ms, Some(gone_ms));
+                let read = || node.state().count_read(|| keys.walk(&walk, end, now_ms, Some(gone_ms)));
                 let Some(walked) = retry_on_damage_until(node, 0, read) else { continue };
                 Event::Walked(id, walked)
             }

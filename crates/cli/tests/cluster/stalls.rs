@@ -88,6 +88,17 @@ fn a_leader_whose_reads_hang_gives_way_although_it_can_save() {
     cluster.wait_until(ClusterStatus::is_healthy);
 }
 
+#[test]
+fn a_leader_whose_walk_over_the_keys_hangs_gives_way() {
+    let cluster = archive_on(start());
+    cluster.make_leader("s0a");
+    let hang = Hang::of_reads(&cluster, "s0a", "scanner");
+    assert!(matches!(cluster.ask("s0b", &["DBSIZE"]), Reply::Integer(_)));
+    cluster.wait_until_stalled("s0a", "its store has stalled");
+    drop(hang);
+    cluster.wait_until(ClusterStatus::is_healthy);
+}
+
 /// Those that are served from memory say nothing of the disk.
 #[test]
 fn reads_count_as_hung_although_other_requests_go_on() {
