@@ -150,10 +150,10 @@ fn of_promotions_from_copies_of_the_folder_that_come_at_once_only_one_goes_ahead
     let ids = ["s0a", "s0b", "s0c"];
     let learners = ids.map(|id| cluster.add_learner(id));
     let commands = ids.map(|id| skein(&cluster.copy_config(id), &format!("replace {id}")));
-    let commands = commands.map(|mut it| it.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
-    let outputs = commands.map(|command| command.wait_with_output().unwrap());
-    let winners = Vec::from_iter((0..3).filter(|&at| outputs[at].status.success()));
-    assert_eq!(winners.len(), 1, "{:#?}", outputs.each_ref().map(printed));
+    let mut commands = commands.map(|mut it| Process(it.stdout(Stdio::null()).spawn().unwrap()));
+    eventually("the commands to end", || commands.iter_mut().all(|it| it.0.try_wait().unwrap().is_some()));
+    let winners = Vec::from_iter((0..3).filter(|&at| commands[at].0.wait().unwrap().success()));
+    assert_eq!(winners.len(), 1);
     assert_eq!(cluster.ask(&learners[winners[0]], &["GETSET seat bob"]), text("ada"));
 }
 
@@ -265,7 +265,7 @@ fn a_learner_whose_predecessor_dies_takes_its_place_like_any_successor() {
     assert_eq!(cluster.ask(&learner, &["GET seat"]), text("ada"));
 }
 
-/// A node that is started by hand, and killed when this is dropped.
+/// A node or a command that is started by hand, and killed when this is dropped.
 struct Process(Child);
 
 impl Drop for Process {
