@@ -12,11 +12,11 @@ The delegate expired the due keys of all shards in one transaction. That is a wr
 
 ## Fix
 
-`Delegate::postpone` sends one expiring transaction to each shard, all at once. The request goes on after the last, or shares the first refusal. One after the other, they would have taken a wide request past its deadline.
+`Delegate::postpone` sends one expiring transaction to each shard, as many at once as the quotas allow. The request goes on after the last, or shares the first refusal. One after the other, they would have taken a wide request past its deadline.
 
 ## Test
 
-`each_shard_expires_its_keys_alone_and_the_request_waits_for_all` in `crates/protocol/src/delegate/tests.rs`. The test after it covers the refusals.
+`each_shard_expires_its_keys_alone_and_the_request_waits_for_all` in `crates/protocol/src/delegate/tests.rs`. The two tests after it cover the quotas and the refusals.
 
 The script that first showed the bug no longer stages it, with or without the fix. A node's first write without a token now asks for the shard's time, so the keys' deadlines came 40 ms after the script expected them.
 With one write before those, it fails without the fix and passes with it. Its replacement is `a_read_of_expired_keys_leaves_none_locked_whenever_its_other_shard_dies` in `testing/sim/tests/sim/time.rs`.
@@ -27,4 +27,4 @@ Such a request counts once more in the delegate's quotas for each shard with due
 
 ## Attempts that failed
 
-None.
+The first version asked all shards at once whatever the quotas. In seeds 4896 and 19278 a delegate then worked on more requests than its limit.

@@ -27,7 +27,9 @@ pub(super) enum Requester {
 #[derive(Clone, Debug)]
 pub(super) struct Postponed {
     pub job: Job,
-    /// How many shards have yet to do that.
+    /// The due keys of each shard that has not been asked yet.
+    unsent: Vec<Vec<Due>>,
+    /// How many shards have been asked, and have yet to answer.
     awaited: usize,
 }
 
@@ -84,21 +86,31 @@ impl Delegate {
             by_shard.entry(cx.settings.slots.shard_of(&due.name)).or_default().push(due);
         }
         self.postponements += 1;
-        self.postponed.insert(self.postponements, Postponed { job, awaited: by_shard.len() });
-        for due in by_shard.into_values() {
-            self.expire(due, Requester::Postponed(self.postponements), cx);
+        let postponed = Postponed { job, unsent: by_shard.into_values().collect(), awaited: 0 };
+        self.advance_postponed(self.postponements, postponed, cx);
+    }
+
+    /// Asks as many shards at once as the quotas allow, and at least one. The job goes on after the last has answered.
+    fn advance_postponed(&mut self, number: u64, mut postponed: Postponed, cx: &Context) {
+        while (postponed.awaited == 0 || self.has_room(cx))
+            && let Some(due) = postponed.unsent.pop()
+        {
+            postponed.awaited += 1;
+            self.expire(due, Requester::Postponed(number), cx);
+        }
+        match postponed.awaited {
+            0 => self.resume(postponed.job),
+            _ => _ = self.postponed.insert(number, postponed),
         }
     }
 
-    /// The postponed job goes on after its last shard, or shares the first refusal.
+    /// A postponed job shares the first refusal of any of its shards.
     fn on_expired(&mut self, number: u64, result: Result<Answer, Refusal>, cx: &mut Context) {
-        let Some(Postponed { job, awaited }) = self.postponed.remove(&number) else { return };
+        let Some(mut postponed) = self.postponed.remove(&number) else { return };
+        postponed.awaited -= 1;
         match result {
-            Ok(_) if awaited > 1 => {
-                _ = self.postponed.insert(number, Postponed { job, awaited: awaited - 1 })
-            }
-            Ok(_) => self.resume(job),
-            Err(_) => self.reply(job, result, cx),
+            Ok(_) => self.advance_postponed(number, postponed, cx),
+            Err(_) => self.reply(postponed.job, result, cx),
         }
     }
 

@@ -421,6 +421,19 @@ fn each_shard_expires_its_keys_alone_and_the_request_waits_for_all() {
 }
 
 #[test]
+fn the_shards_take_turns_to_expire_keys_if_the_quotas_are_used_up() {
+    let mut rig = Rig::new();
+    rig.cx.settings.limits.requests = 2;
+    let (ticket, _) = postpone_for_expiry(&mut rig);
+    for _ in 0..SHARDS {
+        assert_eq!(rig.delegate.requests(), 1);
+        let sequence = *rig.delegate.sent.keys().next().unwrap();
+        rig.end_attempt(rig.delegate.id(sequence, &rig.cx), COMMITTED);
+    }
+    assert_eq!(rig.in_flight(), [ticket]);
+}
+
+#[test]
 fn a_request_is_refused_once_if_several_shards_fail_to_expire_its_keys() {
     let mut rig = Rig::new();
     let (ticket, expiring) = postpone_for_expiry(&mut rig);
