@@ -10,13 +10,14 @@
 //! - `persistent` follows that in a storage run, where nodes have the real log and store. A shard must serve while a
 //!   minority of its disks stay bad.
 //! - `load` replaces the nemesis in a load run: steady traffic, one fault, and bounds on the recovery.
-//! - `run` and `sweep` run one seed and many.
+//! - `run` and `sweep` run one seed and many, and `expected` lists the load seeds that are known to fail.
 
 mod check;
 mod coverage;
 mod disk;
 mod enum_with_all;
 mod event_queue;
+mod expected;
 mod fault;
 mod liveness;
 mod load;
@@ -31,6 +32,7 @@ pub mod world;
 pub use check::{Invariant, Violation};
 pub use coverage::Coverage;
 pub use disk::Disk;
+pub use expected::ExpectedFailures;
 pub use load::{Family, Report};
 pub use nemesis::eval;
 pub use run::{Run, STORAGE_RUNS_LEAK, run, run_load, run_storage, trace, trace_storage};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 
-use crate::{Coverage, Invariant, Run, Violation};
+use crate::{Coverage, Run, Violation};
 
 /// A sweep stops once this many seeds have failed. Load runs that only miss a bound on speed do not count, because how many
 /// do is the result.
@@ -57,10 +57,9 @@ pub fn sweep(
         for (seed, run) in runs {
             summary.add(seed, run);
             progress(&summary);
-            let is_slow = |it: &Violation| {
-                matches!(it.invariant, Invariant::Recovery | Invariant::Goodput | Invariant::Bystanders)
-            };
-            if summary.failures.iter().filter(|(_, violation)| !is_slow(violation)).count() >= MAX_FAILURES {
+            if summary.failures.iter().filter(|(_, violation)| !violation.invariant.is_about_speed()).count()
+                >= MAX_FAILURES
+            {
                 break;
             }
         }

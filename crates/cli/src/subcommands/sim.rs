@@ -3,11 +3,12 @@
 use std::io::{self, BufWriter, Write};
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use skein_sim::Family;
+use skein_sim::{ExpectedFailures, Family};
 
 use crate::options::parse_range;
 
@@ -38,6 +39,12 @@ pub struct Args {
     /// Fail if some branch or fault was never reached
     #[arg(long, conflicts_with = "seed")]
     reach_all: bool,
+    /// A list of load seeds that are known to miss a bound. Fail unless exactly those do
+    #[arg(long, requires = "load", conflicts_with = "seed", value_name = "FILE")]
+    expect: Option<PathBuf>,
+    /// Rewrite that list with the seeds that now miss a bound
+    #[arg(long, requires = "expect")]
+    update: bool,
 }
 
 fn parse_family(name: &str) -> Result<(&'static str, Family), String> {
@@ -93,6 +100,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
         !(storage && skein_sim::STORAGE_RUNS_LEAK),
         "a release build cannot free the memory of many such runs; build with `--profile sim`, or use --seed"
     );
+    let expected = args.expect.as_deref().map(read_expected).transpose()?;
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left")?;
     let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
     let began = Instant::now();
@@ -110,7 +118,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
         None if storage => "--storage --trace".into(),
         None => "--trace".into(),
     };
-    let summary = skein_sim::sweep(seeds, jobs, run, |so_far| bar.set_position(so_far.seeds));
+    let summary = skein_sim::sweep(seeds.clone(), jobs, run, |so_far| bar.set_position(so_far.seeds));
     bar.finish_and_clear();
 
     say!("{}", summary.coverage);
@@ -120,10 +128,27 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
     let (failed, seconds) = (summary.failures.len() as u64, began.elapsed().as_secs_f64());
     say!("{} requests and {} events in {seconds:.1} s", summary.requests, summary.events);
     say!("seeds: {} passed, {failed} failed", summary.seeds - failed);
-    if let Some((seed, _)) = summary.failures.first() {
+    if let Some((path, mut expected)) = args.expect.as_ref().zip(expected) {
+        if args.update {
+            expected.update(&seeds, &summary.failures);
+            std::fs::write(path, expected.to_string())?;
+        }
+        let differences = expected.differences(&seeds, &summary.failures);
+        ensure!(
+            differences.is_empty(),
+            "{}\n`skein sim --seed SEED {options}` shows one. If a change has only reshuffled the seeds, add --update.",
+            differences.join("\n")
+        );
+        say!("Those that failed are listed in {}.", path.display());
+    } else if let Some((seed, _)) = summary.failures.first() {
         bail!("some seeds fail; `skein sim --seed {seed} {options}` shows the first");
     }
     let unreached = summary.coverage.unreached();
     ensure!(!reach_all || unreached.is_empty(), "never reached {}; play more seeds", unreached.join(", "));
     Ok(())
+}
+
+fn read_expected(path: &Path) -> anyhow::Result<ExpectedFailures> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    ExpectedFailures::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))
 }

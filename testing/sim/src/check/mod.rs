@@ -64,7 +64,7 @@ pub enum Invariant {
     Liveness,
     /// Logs and queues stay within their limits, and what has ended is forgotten.
     BoundedMemory,
-    /// Soon after a fault under load, the backlog has drained and latency is back within its bound.
+    /// Soon after a fault under load, latency is back within its bound.
     Recovery,
     /// Under overload the cluster goes on answering at nearly its capacity, and it does not refuse a fixed crowd.
     Goodput,
@@ -80,6 +80,13 @@ pub enum Invariant {
     Availability,
     /// No assertion fails.
     NoPanic,
+}
+
+impl Invariant {
+    /// Whether it is only a bound on how fast a load run is served.
+    pub(crate) fn is_about_speed(self) -> bool {
+        matches!(self, Self::Recovery | Self::Goodput | Self::Bystanders)
+    }
 }
 
 /// A broken invariant.

@@ -17,7 +17,7 @@ pub use self::report::Report;
 pub use self::scenario::Family;
 use self::scenario::{DELAY_US, LATENCY_US, LoadFault, MS, SECOND, Scenario};
 use self::service::{Outage, Service};
-use crate::check::{CheckResult, Invariant, Violation, ensure, serializability};
+use crate::check::{CheckResult, Invariant, ensure, serializability};
 use crate::liveness::settled;
 use crate::rng::Rng;
 use crate::world::World;
@@ -30,6 +30,9 @@ const PERIOD_US: u64 = 500 * MS;
 
 /// This long after the last arrival, nothing may be left to do.
 const DRAIN_US: u64 = SECOND;
+
+/// An overload that outlasts its cause by this long is taken to last for ever.
+const COLLAPSE_US: u64 = 10 * SECOND;
 
 /// A cluster that holds this rate is scaled down further, as far as [`MAX_SCALE`].
 const HIGH_RATE: u64 = 3_000;
@@ -78,10 +81,9 @@ impl Load {
         let healed_us = bench.world.now_us();
         bench.clients.rate = rate;
         bench.run(fault.recovery_us() + SECOND, false)?;
-        let now_us = bench.world.now_us();
-        if !report::is_prompt(&bench.clients.requests, now_us - SECOND, now_us - LATENCY_US) {
-            // It has missed its bound. Go on, to see whether it also outlasts the clients' own backlog.
-            bench.run(self.scenario.backlog_us().unwrap_or(0).saturating_sub(fault.recovery_us()), false)?;
+        // If it has missed its bound, go on, to tell a slow recovery from none.
+        while !bench.was_prompt() && bench.world.now_us() < healed_us + COLLAPSE_US {
+            bench.run(SECOND, false)?;
         }
         let last_arrival_us = bench.world.now_us();
         bench.clients.rate = 0;
@@ -109,9 +111,11 @@ impl Load {
         serializability::check_without_search(&world.checkers.history)?;
         report.check_work()?;
         report.check_leaders()?;
-        report.check_recovery()?;
+        ensure!(recovery_us.is_some(), Invariant::Liveness, "the overload after {fault:?} does not end");
         check_drained(&clients, world)?;
         settled::check_converged(world)?;
+        // The bounds on speed come last, so that a seed which is expected to miss one hides nothing worse.
+        report.check_recovery()?;
         report.service.check()
     }
 
@@ -129,7 +133,7 @@ impl Load {
         }
         loop {
             rate = rate * 4 / 5;
-            ensure!(rate >= LOW_RATE, Invariant::Recovery, "no rate holds, even without a fault");
+            ensure!(rate >= LOW_RATE, Invariant::Liveness, "no rate holds, even without a fault");
             if self.holds(rate)? {
                 return Ok(rate);
             }
@@ -153,16 +157,21 @@ impl Load {
 }
 
 fn check_drained(clients: &Clients, world: &World) -> CheckResult {
-    let as_backlog = |violation: Violation| Violation { invariant: Invariant::Recovery, ..violation };
-    ensure!(clients.backlog == 0, Invariant::Recovery, "{} requests are left over", clients.backlog);
-    settled::check_answered(world).map_err(as_backlog)?;
-    settled::check_settled(world).map_err(as_backlog)
+    ensure!(clients.backlog == 0, Invariant::Liveness, "{} requests are left over", clients.backlog);
+    settled::check_answered(world)?;
+    settled::check_settled(world)
 }
 
 impl<'a> Bench<'a> {
     fn start(scenario: &Scenario, rate: u64, world: &'a mut World, seed: u64) -> CheckResult<Self> {
         world.run_until(BOOT_US)?;
         Ok(Self { clients: Clients::new(scenario, rate, world, seed), world, periods: Vec::new() })
+    }
+
+    /// Whether p99 has been within its bound in the last second.
+    fn was_prompt(&self) -> bool {
+        let now_us = self.world.now_us();
+        report::is_prompt(&self.clients.requests, now_us - SECOND, now_us - LATENCY_US)
     }
 
     fn run(&mut self, for_us: u64, is_faulty: bool) -> CheckResult {
