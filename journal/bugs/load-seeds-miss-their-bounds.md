@@ -1,0 +1,55 @@
+# About one load seed in twenty misses a bound on recovery, goodput or bystanders
+
+Status: open.
+
+## How it showed
+
+`skein sim --load --seeds 0..200` failed 12 seeds at 499dc03, and fails 10 after f4691b2. Which ones changes with every change to the protocol. The current ones are in
+[`load-failures.txt`](../../testing/sim/load-failures.txt). None gives a wrong answer or loses a write, and every one recovers.
+
+Seeds 28 and 115 were reported as never recovering. Their backlogs had in fact drained, but the run ended 3.3 s after the fault, before a whole second had been prompt.
+Seed 115 takes 2.6 s. Seed 28 now passes, but nothing was done for it.
+
+## Cause
+
+| Seeds | Miss | Cause |
+| --- | --- | --- |
+| 10, 76, 145, 168; earlier 28 | Recovery in 2.3 to 3.2 s, not 2 | Clients resend for 1 to 1.5 s, so that much traffic has gathered. The shards serve it at about 90 to 95% of the measured capacity while 70% keeps coming. A node serves resends and new requests alike, so new ones are late until all are gone. |
+| 115, 148 | Recovery in 2.4 and 2.6 s | The same, and after a pause of all nodes they first run the requests of clients that have given up. With those left out, as an experiment, the seeds take 0.6 and 1.3 s. |
+| 35; earlier 105 | Goodput of 77%, not 80 | The windows let so many wide transactions in that they queue at each other's keys. Narrower windows give 88%. In seed 105 the capacity had measured a step higher than it now does. |
+| 130, 169 | 90 and 96% of bystanders prompt, not 99 | The late ones come after the failover, and most take 50 to 80 ms. Leaders that are over 90% busy then also serve what was held. In seed 169 nine of ten were sent to one follower of the old leader, probably its successor. |
+| 26 | 94% of bystanders | All eight late requests read one account, and are answered just after the failover. Most likely the leader that was cut off had answered a write of it as its delegate, while its vote reached nobody. That is the exception in promise 5, but the check excuses it only until the client has its answer. |
+
+Seeds 32 and 160 failed at 499dc03 and now pass. They were not traced.
+
+## Fix
+
+None. No bound and no workload was changed.
+
+A run that misses the bound on recovery now goes on for up to 10 s. One that has not recovered by then, or leaves a request unanswered, breaks Liveness, which cannot be listed as expected.
+The bounds on speed are checked last, so a listed seed hides nothing worse.
+
+## Test
+
+`.ci/run` plays the seeds 0 to 199 with `--expect testing/sim/load-failures.txt`. It fails if a listed seed passes or breaks another invariant, or if another seed fails. `--update` rewrites the list.
+
+## Cost
+
+That step takes 17 minutes of processor time, and twice that on a busy machine: about a minute on 32 cores.
+
+## Attempts that failed
+
+Each was tried on two to nine seeds that fail or nearly fail.
+
+| Attempt | Result |
+| --- | --- |
+| Half the delay that a shard's window tolerates | Seeds 35 and 168 pass. Seeds 115 and 130 pass only because their capacity falls by a fifth. Five others still fail. It was not measured on real processes, and not kept. |
+| Always serve the newest request first | Up to 1 s sooner in seed 148, and 0 to 0.2 s in the others. It [starves a crowd](../crowds-and-conflicts.md). |
+| No short deadline for impatient clients | Recovery takes up to 7.4 s. |
+| Warn of a hot key three times later | No gain. |
+| Under overload, serve guarded writes before reads | Seed 35 gets worse. |
+| Fewer status queries in a failover: only to the shard that was found, none for what can be abandoned, one in each sweep | No gain in seeds 130 and 169. |
+| Release what a failover has held at half the rate | Seed 130 gets worse, and 169 stays. |
+
+Two ideas were not built. A node could serve by `SENT`, so that new writes pass resends, but reads have no `SENT` and clients' clocks differ. And it could refuse all that it reads just after a pause, but it cannot tell
+the old requests from the new, and would refuse clients that are still waiting.
