@@ -29,3 +29,8 @@ Such a replica restarts and copies a snapshot, even if room would have come a mo
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a discard of the only copy: by a leader, with a waiting save that cuts the log, by a learner, and beside another history. None was found.
+The simulator's new exception was too wide, for it held at any crash in a save on a disk that had once been full. It now holds only if the disk was full during that save.

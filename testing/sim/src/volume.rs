@@ -24,8 +24,8 @@ pub(crate) struct Volume {
     pub checkpointed: Index,
     /// Its replica has asked for a snapshot, and has had no answer.
     pub awaits_snapshot: bool,
-    /// Another program has filled it at some time.
-    pub has_been_filled: bool,
+    /// Another program has had it filled at some time since its last save began.
+    pub was_filled_in_save: bool,
     /// The starts that have failed in a row.
     pub failed_starts: u32,
     /// Each with the time at which it ends.
@@ -59,7 +59,7 @@ impl Volume {
             checkpoint_asked: 0,
             checkpointed: 0,
             awaits_snapshot: false,
-            has_been_filled: false,
+            was_filled_in_save: false,
             failed_starts: 0,
             faults,
         }
@@ -73,6 +73,10 @@ impl Volume {
         self.faults
             .iter()
             .any(|(volume_fault, _)| matches!(volume_fault, VolumeFault::LoseWrites | VolumeFault::FailReads))
+    }
+
+    pub fn is_filled(&self) -> bool {
+        self.faults.iter().any(|(volume_fault, _)| matches!(volume_fault, VolumeFault::Fill(_)))
     }
 
     /// Drops the faults that have ended by `now_us`, and applies the rest to the file system.
@@ -93,8 +97,8 @@ impl Volume {
                 |volume_fault| if let VolumeFault::Hang(hang) = volume_fault { Some(hang) } else { None },
             );
         self.files.set_hang(hangs.max());
-        if faults().any(|volume_fault| matches!(volume_fault, VolumeFault::Fill(_))) {
-            self.has_been_filled = true;
+        if self.is_filled() {
+            self.was_filled_in_save = true;
         } else {
             self.files.set_fill(None);
         }
@@ -104,9 +108,9 @@ impl Volume {
 /// A copy on a healthy device, as a power cut would leave it.
 impl Clone for Volume {
     fn clone(&self) -> Self {
-        let Self { is_damaged, checkpointed, has_been_filled, .. } = *self;
+        let Self { is_damaged, checkpointed, was_filled_in_save, .. } = *self;
         let unfinished_save = self.unfinished_save.clone();
-        Self { is_damaged, unfinished_save, checkpointed, has_been_filled, ..Self::on(self.files.copy()) }
+        Self { is_damaged, unfinished_save, checkpointed, was_filled_in_save, ..Self::on(self.files.copy()) }
     }
 }
 

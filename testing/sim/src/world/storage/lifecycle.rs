@@ -97,7 +97,7 @@ impl World {
         let (unfinished, is_damaged) =
             (self.volume(node).unfinished_save.take(), self.volume(node).is_damaged);
         let awaited_snapshot = std::mem::take(&mut self.volume(node).awaits_snapshot);
-        let awaited_room = unfinished.is_some() && self.volume(node).has_been_filled;
+        let awaited_room = unfinished.is_some() && self.volume(node).was_filled_in_save;
         let machine = self.machine_mut(node);
         let is_discarded =
             |hard| (awaited_snapshot || awaited_room) && stored == Stored { hard, ..Stored::default() };

@@ -227,7 +227,11 @@ impl World {
     /// Gives an effect to the real disk threads and to the model, or gives it back if it is not for a disk.
     pub(super) fn give_real_disk(&mut self, node: NodeId, effect: Effect) -> CheckResult<Option<Effect>> {
         match &effect {
-            Effect::Save(save) => self.begin_save(node, save.clone())?,
+            Effect::Save(save) => {
+                let volume = self.volume(node);
+                volume.was_filled_in_save = volume.is_filled();
+                self.begin_save(node, save.clone())?
+            }
             Effect::Apply { index, deliveries } => self.apply_to_model(node, *index, deliveries)?,
             Effect::Checkpoint(checkpoint) => {
                 self.volume(node).checkpoint_asked = checkpoint.position.index;
