@@ -30,3 +30,7 @@ The commit index in each frame of the log. It causes no save of its own, so on a
 ## Attempts that failed
 
 None.
+
+## Review
+
+A `rebuild` of the node that waits [deleted the last copy](rebuild-deletes-last-copy-of-a-commit.md). That is fixed.

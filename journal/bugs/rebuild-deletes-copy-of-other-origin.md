@@ -28,3 +28,7 @@ A quarantined log is read once before it is deleted. A copy that is put back and
 ## Attempts that failed
 
 None. A copy that is moved in by hand, and whose log and manifest are both unreadable, cannot be told from the node's own.
+
+## Review
+
+The same mistake remained for [another history of the same origin](rebuild-deletes-last-copy-of-a-commit.md), and is fixed.

@@ -2,6 +2,7 @@
 //!
 //! That takes three things. It has caught up with its peers, in the same history of the shard that those copies belong
 //! to. A durable checkpoint covers the log that it had by then. And the whole store has been read back against its checksums.
+//! A copy that shows a commit which that checkpoint lacks is left to the operator.
 
 use std::io;
 use std::sync::Arc;
@@ -60,9 +61,9 @@ fn settle(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader, origin: Origin) 
         sleep(ROUND);
     }
     // What this finds is repaired, and then it is done again.
-    reader.export(io::sink(), Default::default(), BYTES_PER_S)?;
-    dir.quarantine().release()?;
-    tracing::info!("has a verified copy from its peers, and has deleted the quarantined one");
+    let checkpoint = reader.export(io::sink(), Default::default(), BYTES_PER_S)?;
+    dir.quarantine().release(&checkpoint.history)?;
+    tracing::info!("has a verified copy from its peers, and has cleaned up its quarantine folder");
     Ok(())
 }
 

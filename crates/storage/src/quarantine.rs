@@ -14,7 +14,7 @@ use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 
 use skein_env::fs;
-use skein_protocol::Origin;
+use skein_protocol::{History, Origin};
 
 use crate::error::{At, Error};
 use crate::{files, log, store};
@@ -50,6 +50,17 @@ impl Quarantined {
         log::last_origin(&self.path.join(LOG)).or_else(|| store::label_in(&self.path.join(STORE))?.origin)
     }
 
+    /// Whether its log or its store can still be seen to have a committed block that `history` lacks. This reads the whole log.
+    fn has_commits_outside(&self, history: &History) -> bool {
+        let committed =
+            [log::last_committed(&self.path.join(LOG)), store::position_in(&self.path.join(STORE))];
+        committed.into_iter().flatten().any(|position| !history.holds(position))
+    }
+
+    fn keep(&self) -> Result<(), Error> {
+        files::rename(&self.path, &self.path.with_extension(KEEP))
+    }
+
     /// Whether it holds files that are not this node's, or of another history of the shard.
     pub fn is_foreign(&self) -> bool {
         self.path.extension().is_some_and(|extension| extension == FOREIGN)
@@ -75,12 +86,18 @@ impl Quarantine {
     /// Leaves every copy that is there now to an operator, durably.
     pub fn keep_all(&self) -> Result<(), Error> {
         let mut copies = self.copies()?.into_iter().filter(|copy| !copy.is_kept);
-        copies.try_for_each(|copy| files::rename(&copy.path, &copy.path.with_extension(KEEP)))
+        copies.try_for_each(|copy| copy.keep())
     }
 
-    /// Deletes the copies that are not kept. The caller has made sure that the node has everything that they held.
-    pub fn release(&self) -> Result<(), Error> {
+    /// Deletes the copies that are not kept. The caller has made sure that the node has caught up, and has a sound store with
+    /// this `history`. A copy with other commits may be the last of them, and is kept instead.
+    pub fn release(&self, history: &History) -> Result<(), Error> {
         for copy in self.copies()?.into_iter().filter(|copy| !copy.is_kept) {
+            if copy.has_commits_outside(history) {
+                tracing::error!(copy = %copy.path.display(), "keeps a copy that has commits which its shard lacks");
+                copy.keep()?;
+                continue;
+            }
             // So that a crash leaves no half of a copy that could be taken for a whole one.
             self.empty_trash()?;
             files::rename(&copy.path, &self.folder.join(TRASH))?;

@@ -5,7 +5,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use skein_protocol::{HardState, Position, Save, Stored};
+use skein_protocol::{Ballot, Block, HardState, Position, Save, Stored};
 use skein_storage::{DataDir, Error, Loaded};
 use tempfile::TempDir;
 
@@ -212,7 +212,24 @@ fn a_copy_that_is_put_back_releases_no_other() {
     assert_eq!(load(&dir).unwrap().stored.hard.clock, 7);
     quarantine_anew();
     assert_eq!(copies(&dir), ["2.keep", "3.keep", "4"]);
-    dir.quarantine().release().unwrap();
+    dir.quarantine().release(&Default::default()).unwrap();
     assert_eq!(copies(&dir), ["2.keep", "3.keep"]);
     assert_eq!(fs::read_dir(quarantine).unwrap().count(), 2);
+}
+
+#[test]
+fn a_copy_is_kept_if_it_has_a_commit_that_the_shard_lacks() {
+    let ballot = |round| Ballot { round, ..Ballot::default() };
+    // The copy has the blocks of rounds 1, 2 and 3, and knows that the second is committed.
+    for (shard, left) in [(&[1, 2, 4][..], &[][..]), (&[1, 4, 4], &["1.keep"]), (&[1], &["1.keep"])] {
+        let folder = TempDir::new().unwrap();
+        let dir = DataDir::open(folder.path(), "c", 0, "n").unwrap();
+        let (hard, start) = (HardState { commit: 2, ..HardState::default() }, Position::default());
+        let blocks = [1, 2, 3].map(|round| Block { ballot: ballot(round), payload: Default::default() });
+        load(&dir).unwrap().log.save(&Save::new(hard, start, start, blocks.into(), false)).unwrap();
+        dir.mark_damaged().unwrap();
+        load(&dir).unwrap();
+        dir.quarantine().release(&shard.iter().map(|&round| ballot(round)).collect()).unwrap();
+        assert_eq!(copies(&dir), left);
+    }
 }

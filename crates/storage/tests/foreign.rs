@@ -106,7 +106,7 @@ fn any_file_of_anybody_else_is_caught_and_kept() {
 
             node.dir.mark_foreign().unwrap();
             assert_eq!(node.load().unwrap().checkpoint, Checkpoint::default());
-            node.dir.quarantine().release().unwrap();
+            node.dir.quarantine().release(&Default::default()).unwrap();
             assert!(node.path("quarantine/1.foreign/store/manifest").exists());
         }
     }

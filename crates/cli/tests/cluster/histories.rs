@@ -45,6 +45,30 @@ fn a_follower_keeps_the_last_copy_of_a_commit_in_quarantine() {
 }
 
 #[test]
+fn a_rebuild_keeps_the_last_copy_of_a_commit() {
+    let cluster = Cluster::start_like(Spec { rollback_tolerance: Some(0), ..Spec::default() }, 1);
+    let (copy, folder) = (cluster.back_up("s0b"), cluster.local.data_dir("s0a"));
+    eventually("the note", || folder.join("origin.note").exists());
+    cluster.fault(Fault::Kill, "s0c");
+    // The third is saved once the second is known to be committed.
+    for command in ["SET seat sold", "SET other 1", "SET other 2"] {
+        assert_eq!(cluster.ask("s0a", &[command]), ok());
+    }
+    IDS[..2].iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    disk::copy(&copy, &cluster.local.data_dir("s0b")).unwrap();
+    IDS[1..].iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    assert_eq!(cluster.ask("s0b", &["SET seat resold"]), ok());
+    cluster.fault(Fault::Restart, "s0a");
+    eventually("the reason", || status_says(&cluster, "two histories"));
+
+    fs::write(folder.join("rebuild"), "").unwrap();
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    eventually("the verdict on the copy", || !folder.join("quarantine/1").exists());
+    assert!(folder.join("quarantine/1.keep").exists());
+}
+
+#[test]
 fn an_abandoned_folder_waits_and_repairs_no_table() {
     let cluster = Cluster::start(1);
     let copy_all = |name: &str| {

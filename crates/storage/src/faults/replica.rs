@@ -196,7 +196,9 @@ impl Replica {
                 65..80 => self.check(process)?,
                 80..83 => process.reader.set_reclaiming(self.rng.bool()),
                 83..87 => _ = process.reader.scrub(u64::MAX),
-                87..89 => dir.quarantine().release()?,
+                87..89 => dir
+                    .quarantine()
+                    .release(&self.history.blocks.iter().map(|block| block.ballot).collect())?,
                 89 if self.peer.durable > process.applied => self.install(process)?,
                 _ => self.advance_peer(process.applied + 4),
             }

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 
-use skein_protocol::{Origin, Stored};
+use skein_protocol::{Origin, Position, Stored};
 
 use super::frame::{self, Body, DecodeError, Frame, Header};
 use super::pool;
@@ -100,6 +100,29 @@ pub(crate) fn last_origin(folder: &Path) -> Option<Origin> {
         found_frames.intact.pop_last().map(|(number, found)| (number, found.body.hard.origin))
     };
     files::numbers(folder).ok()?.into_iter().filter_map(newest_in).max_by_key(|&(number, _)| number)?.1
+}
+
+/// The last block that a log knows to be committed, as far as its frames can still be read. It is not open.
+pub(crate) fn last_committed(folder: &Path) -> Option<Position> {
+    let (salt, mut found_frames) = (pool::salt_in(folder).ok()?, FrameScan::default());
+    for number in files::numbers(folder).ok()? {
+        if let Ok((_, bytes)) = Segment::read_file(&Segment::path(folder, number)) {
+            drop(found_frames.scan(&bytes, salt, 0));
+        }
+    }
+    // The ballots that the frames have given to their blocks, since the last edit that is lost and may have replaced them.
+    let (mut ballots, mut end_edit, mut committed) = (BTreeMap::new(), 0, Position::default());
+    for Found { header, body, .. } in found_frames.intact.into_values() {
+        if std::mem::replace(&mut end_edit, header.end_edit) + u64::from(header.is_edit) != header.end_edit {
+            ballots.clear();
+        }
+        ballots.split_off(&(body.after_index + 1));
+        ballots.extend((body.after_index + 1..).zip(body.blocks.iter().map(|block| block.ballot)));
+        ballots.insert(body.base.index, body.base.ballot);
+        let last = ballots.range(..=body.hard.commit.max(body.base.index)).next_back();
+        committed = last.map_or(committed, |(&index, &ballot)| committed.max(Position { ballot, index }));
+    }
+    Some(committed)
 }
 
 impl FrameScan {

@@ -291,6 +291,21 @@ fn a_save_that_found_no_room_to_extend_its_segment_can_be_repeated() {
 }
 
 #[test]
+fn a_damaged_log_names_no_block_as_committed_that_a_lost_frame_has_replaced() {
+    let mut rig = Rig::new();
+    let at = |round, index| Position { ballot: Ballot { round, ..Ballot::default() }, index };
+    // Each frame takes a page. The fourth replaces the third's block.
+    for (after, round, commit) in [(0, 1, 0), (1, 1, 1), (2, 1, 1), (2, 2, 2), (3, 2, 3)] {
+        let hard = HardState { commit, ..HardState::default() };
+        let block = Block { ballot: at(round, 0).ballot, payload: Default::default() };
+        rig.log.save(&Save::new(hard, position(0), position(after), vec![block], false)).unwrap();
+    }
+    assert_eq!(last_committed(rig.folder.path()), Some(at(2, 3)));
+    overwrite(rig.folder.path(), 0, 4 * PAGE_BYTES, &[0; PAGE_BYTES]);
+    assert_eq!(last_committed(rig.folder.path()), Some(at(1, 1)));
+}
+
+#[test]
 fn an_old_list_of_segments_is_noticed_and_no_segment_is_removed() {
     let mut rig = Rig::new();
     let list = rig.folder.path().join("segments");

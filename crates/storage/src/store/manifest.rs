@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, Record, Space};
-use skein_protocol::{Checkpoint, Stored};
+use skein_protocol::{Checkpoint, Position, Stored};
 use smallvec::SmallVec;
 
 use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};
@@ -76,6 +76,12 @@ impl SavedManifest {
 /// The label of the store in `folder`, unless that is damaged.
 pub(crate) fn label_in(folder: &Path) -> Option<Label> {
     files::read_sealed(&folder.join(FILE)).ok().map(|saved_manifest: SavedManifest| saved_manifest.label)
+}
+
+/// Where the store in `folder` stands, unless its manifest is damaged.
+pub(crate) fn position_in(folder: &Path) -> Option<Position> {
+    let saved_manifest: SavedManifest = files::read_sealed(&folder.join(FILE)).ok()?;
+    Some(saved_manifest.checkpoint.position)
 }
 
 /// Fails if the store in `folder` can be seen to be another node's. Damage is left for [`Manifest::load`] to find.
