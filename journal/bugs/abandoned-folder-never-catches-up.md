@@ -26,3 +26,8 @@ An operator must empty the folder. No snapshot does that in the end any more.
 ## Attempts that failed
 
 None. Answering `TooFarBehind` was rejected: it overwrites what may be the only copy.
+
+## Review
+
+On real processes, `skein replace` of the waiting node, with and without `--now`, gave a successor with the shard's data. `skein unsafe-recover` beside it changed no data: the nodes went on
+reporting two histories, and served once the folder was emptied.

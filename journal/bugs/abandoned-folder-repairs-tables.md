@@ -26,3 +26,8 @@ One more round trip at the start of each transfer.
 ## Attempts that failed
 
 None.
+
+## Review
+
+A folder that hears no sound peer does not know that it is abandoned, and [its snapshot was installed](lagging-replica-installs-abandoned-snapshot.md) by a replica that lagged. That is fixed.
+By reading, a patch from it is harmless to such a replica, which asks only for data from before the fork. Its snapshot can still replace that replica's damaged store, after which the replica reports two histories. This was not staged.

@@ -32,3 +32,9 @@ unless a majority serves without the two.
 ## Attempts that failed
 
 At first a replica that lagged behind the fork believed what the abandoned folder remembered of its disk. It called itself rolled back, and advised `unsafe-recover`. Now its peers tell it of the fork.
+
+## Review
+
+Three holes were found, and fixed: [a copied log](copied-log-forgets-its-commits.md), [a snapshot](lagging-replica-installs-abandoned-snapshot.md) and [the shard's time](abandoned-folder-sets-the-time.md).
+After that, 6,000 random schedules with three and five replicas changed no sound replica's history, and made none give up its data. `testing/sim/tests/sim/forks.rs` plays the first 100.
+Two waits remain: [replaced servers](abandoned-folder-spreads-its-replacements.md) and [a disk that lags](abandoned-folder-outdates-a-lagging-disk.md).

@@ -26,3 +26,7 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for an id that the union covers and neither horizon does, within an incarnation and across two. There is none.

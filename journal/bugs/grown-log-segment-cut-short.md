@@ -30,3 +30,7 @@ while the disk has no room for a spare. A save that finds the next spare unfinis
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a crash or a full disk at each step of growing. A new segment is removed only after `DiskFull`, and no step after the list's rename reports that, so a listed segment is never removed.

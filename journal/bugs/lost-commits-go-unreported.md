@@ -26,3 +26,7 @@ Two small messages after each election, for each node that has counted the shard
 ## Attempts that failed
 
 None. Sending the last few ballots with `Leading` was rejected: that list may not reach back far enough, and a node that learns of a leader from its acks never gets it.
+
+## Review
+
+Read for false alarms from deposed leaders, trimmed logs, snapshots and unsafe recoveries. None was found.

@@ -29,3 +29,8 @@ A compaction that reclaims garbage in the expiry index, and a purge of it, look 
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read against repairs, snapshots and a deadline that is set again. No transaction reads the index, and a dropped entry raises the horizon of repairs, so nothing was found.
+The simulator still demands every entry whose key has that deadline, and that no key keeps a deadline for good.

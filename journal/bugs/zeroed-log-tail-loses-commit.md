@@ -32,3 +32,7 @@ The disk format changes. Filling writes as many bytes as before. A file system t
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for zeros that a start overlooks, and for honest ones that it takes for damage. None were found. The two changed tests tear the same sectors as before, and demand the same result.

@@ -25,7 +25,7 @@ use crate::snapshot::{self, Request};
 const LEAST_GAIN_BYTES: u64 = 256 << 10;
 
 /// Whether the replica that made `request` has a store that it may discard.
-pub(super) fn is_obsolete(node: &Arc<dyn Host>, reader: &Reader, request: Request) -> bool {
+pub(super) fn is_obsolete(node: &Arc<dyn Host>, reader: &Reader, request: &Request) -> bool {
     is_superseded(node, reader, request.origin, request.tail, request.is_complete, u64::MAX)
 }
 

@@ -45,7 +45,7 @@ pub(super) fn fetch(
     jobs: mpsc::Sender<Job>,
     failures: Arc<Failures>,
 ) {
-    let (node, Request { from, origin, beyond, base, .. }) = (store.node.clone(), request);
+    let (node, &Request { from, origin, beyond, ref goal, .. }) = (store.node.clone(), &request);
     let peer = node.name_of(from);
     let attempt = failures.count().saturating_add(1);
     // Of a long series of failures, ever fewer are logged.
@@ -57,12 +57,12 @@ pub(super) fn fetch(
     let has_install_failed = node.state().space.install_failed.load(Relaxed);
     if has_install_failed {
         thread::sleep(PAUSE_AFTER_FAILURE);
-        if attempt >= DISCARD_FROM_ATTEMPT && discard::is_obsolete(&node, &store.reader, request) {
+        if attempt >= DISCARD_FROM_ATTEMPT && discard::is_obsolete(&node, &store.reader, &request) {
             return node.end(discard::at_next_start(dir));
         }
     }
     let staged = stage(&node, &store.reader, from, origin);
-    let is_of_use = staged.as_ref().is_ok_and(|staged| staged.checkpoint().is_wanted(beyond, base));
+    let is_of_use = staged.as_ref().is_ok_and(|staged| staged.checkpoint().is_wanted(beyond, goal));
     failures.set(if is_of_use && !has_install_failed { 0 } else { attempt });
     match staged {
         Ok(staged) if is_of_use => {
@@ -76,7 +76,7 @@ pub(super) fn fetch(
             }
             if matches!(error, Error::DiskFull { .. })
                 && attempt >= DISCARD_FROM_ATTEMPT
-                && discard::is_obsolete(&node, &store.reader, request)
+                && discard::is_obsolete(&node, &store.reader, &request)
             {
                 // The replica is not answered, so its log stays as it is.
                 return node.end(discard::at_next_start(dir));

@@ -133,8 +133,8 @@ impl Disk {
             Effect::Save(save) => self.saves.send(save).expect("the log writer outlives the event loop"),
             Effect::Apply { index, deliveries } => self.apply(index, deliveries),
             Effect::Checkpoint(checkpoint) => self.give(Job::Checkpoint(checkpoint)),
-            Effect::FetchSnapshot { from, origin, beyond, base, tail, is_complete } => {
-                self.fetch_snapshot(snapshot::Request { from, origin, beyond, base, tail, is_complete });
+            Effect::FetchSnapshot { from, origin, beyond, goal, tail, is_complete } => {
+                self.fetch_snapshot(snapshot::Request { from, origin, beyond, goal, tail, is_complete });
             }
             Effect::FindDue { now_ms, most } => self.find_due(now_ms, most),
             Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),

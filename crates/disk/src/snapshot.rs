@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use skein_protocol::{NodeId, Origin, Position};
+use skein_protocol::{History, NodeId, Origin, Position};
 use skein_storage::{Error, Reader, StagedSnapshot};
 
 use crate::history;
@@ -14,12 +14,11 @@ use crate::host::{Host, Stream, Transfer};
 pub(super) const BYTES_PER_S: u64 = 200 << 20;
 
 /// The fields of an [`Effect::FetchSnapshot`](skein_protocol::Effect::FetchSnapshot).
-#[derive(Clone, Copy)]
 pub(super) struct Request {
     pub from: NodeId,
     pub origin: Option<Origin>,
     pub beyond: Position,
-    pub base: Position,
+    pub goal: History,
     pub tail: Position,
     pub is_complete: bool,
 }

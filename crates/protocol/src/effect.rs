@@ -5,8 +5,8 @@ use std::fmt;
 use skein_data::{Answer, ShardId, Timestamp, Transaction, Walk};
 
 use crate::{
-    Ballot, Checkpoint, Delivery, Destinations, DiskLoss, Index, LogRegression, Message, NodeId, Origin,
-    Outcome, Position, Save, TxnId,
+    Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, NodeId,
+    Origin, Outcome, Position, Save, TxnId,
 };
 
 /// The host's name for a client's request.
@@ -47,8 +47,8 @@ pub enum Effect {
         origin: Option<Origin>,
         /// The last block that this replica knows to be committed.
         beyond: Position,
-        /// Where the log begins that it is to go on with.
-        base: Position,
+        /// The committed part of the log that it is to go on with.
+        goal: History,
         /// The end of its log, which does not change until the host is done.
         tail: Position,
         /// Whether its disk is [complete](crate::HardState::complete). If not, no quorum counts on what it holds.

@@ -33,6 +33,11 @@ impl History {
         position.index <= self.end.index && !self.holds(position)
     }
 
+    /// Whether the leader of `ballot` wrote any of its blocks.
+    pub(crate) fn has_leader(&self, ballot: Ballot) -> bool {
+        self.starts.binary_search_by_key(&ballot, |start| start.ballot).is_ok()
+    }
+
     /// The first block of the ballot that wrote block `index`, or else the last block.
     pub(crate) fn start_of(&self, index: Index) -> Position {
         self.starts_up_to(index).last().copied().unwrap_or_default()

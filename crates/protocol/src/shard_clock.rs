@@ -7,6 +7,8 @@
 //!   to arrive, so it is never ahead, and a replica keeps the latest that it can infer.
 //! - A reading under a higher ballot replaces one under a lower, even if it is earlier. That leader may have started
 //!   from an estimate that lagged, and the deadlines that it has set count from there.
+//! - A replica takes a peer's reading only if its own log has a block of that leader. Any other may be the count of a history
+//!   that the shard has abandoned.
 //!
 //! So the time never runs ahead of real time, and falls behind only by a message delay at each failover, and by the time
 //! for which no replica was running, unless a host can [tell how long](crate::Replica::resume_time) that was.

@@ -45,7 +45,7 @@ impl Group {
                 GroupMessage::Blocks { nonce, after, blocks, tail: self.log.tail(), commit: self.commit }
             }
             (None, _) if after[1].index < self.log.base().index => {
-                GroupMessage::TooFarBehind { base: self.log.base() }
+                GroupMessage::TooFarBehind { base: self.log.base(), committed: self.committed_history() }
             }
             (None, _) => return,
         };
@@ -75,8 +75,14 @@ impl Group {
         Some(spliced.matched)
     }
 
-    /// Handles the news that the log of `from` begins only after `base`.
-    pub(super) fn on_too_far_behind(&mut self, from: NodeId, base: Position, cx: &mut Context) {
+    /// Handles the news that the log of `from` begins only after `base`. It has committed `goal`.
+    pub(super) fn on_too_far_behind(
+        &mut self,
+        from: NodeId,
+        base: Position,
+        goal: History,
+        cx: &mut Context,
+    ) {
         if self.awaiting_snapshot || self.leads_or_campaigns() {
             return;
         }
@@ -96,7 +102,7 @@ impl Group {
                 from: source,
                 origin,
                 beyond,
-                base,
+                goal,
                 tail,
                 is_complete: self.hard.complete,
             });

@@ -11,6 +11,8 @@
 //! - A **recovering** replica cannot tell which branch is wanted, so it waits and changes nothing. It sets aside the answer of a
 //!   peer whose committed log contradicts its own, with all that the peer remembers of other disks, and tells the rest. And the log that it goes on from
 //!   must have what *any* answer knows to be committed, or a replica that lags could side with the wrong branch.
+//! - A replica that needs a **snapshot** takes one only if it agrees with the committed log that it is to go on with. Its own log
+//!   may end before the fork, and the peer that it asks may not know yet that it is on the other branch.
 //! - A **follower** does not follow a leader that lacks its committed blocks. If that leader has committed a block of its own, a
 //!   majority serves the other branch. The follower's host then keeps its data for the operator, and starts it empty.
 //!
@@ -44,6 +46,13 @@ impl Group {
             required.extend(recovery.committed_at_peers(&self.hard).map(|(_, committed)| committed));
         }
         required
+    }
+
+    /// Records that the copied blocks are committed, as far as any answer says so. A source that has restarted does not pass
+    /// that on with them, and this disk may be the next to stand for its branch.
+    pub(super) fn adopt_peers_commits(&mut self) {
+        let held = self.required().into_iter().filter(|&position| self.log.history().holds(position));
+        self.hard.commit = held.map(|position| position.index).fold(self.hard.commit, u64::max);
     }
 
     /// Handles the news that the log of `from` lacks a required block.

@@ -253,10 +253,12 @@ impl Group {
             (Some(_), GroupMessage::Blocks { after, blocks, commit, .. }) => {
                 self.copy_committed(after, blocks, commit, cx)
             }
-            (Some(copying), GroupMessage::TooFarBehind { base }) if base.index > self.log.tail().index => {
+            (Some(copying), GroupMessage::TooFarBehind { base, committed })
+                if base.index > self.log.tail().index =>
+            {
                 // Asking a peer for a snapshot would tell it of this server.
                 (copying.heard_us, self.snapshot_source) = (Some(cx.now_us), None);
-                self.on_too_far_behind(cx.me, base, cx);
+                self.on_too_far_behind(cx.me, base, committed, cx);
             }
             (
                 None,

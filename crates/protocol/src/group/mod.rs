@@ -233,7 +233,9 @@ impl Group {
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);
             }
-            GroupMessage::TooFarBehind { base } => self.on_too_far_behind(from, base, cx),
+            GroupMessage::TooFarBehind { base, committed } => {
+                self.on_too_far_behind(from, base, committed, cx)
+            }
             GroupMessage::NeedCheckpoint(index) => self.checkpoint_needed = self.checkpoint_needed.max(index),
             GroupMessage::Append(append) => self.on_append(from, append, cx),
             GroupMessage::Superseded | GroupMessage::FetchAsLearner { .. } => {}

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::Epoch;
-use crate::{Ballot, Block, BootId, HardState, Index, NodeId, Position};
+use crate::{Ballot, Block, BootId, HardState, History, Index, NodeId, Position};
 
 /// A report from a node that can reach a follower of this shard, but not its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +64,8 @@ pub enum GroupMessage {
     TooFarBehind {
         /// Where the log begins. A replica whose own log does not hold this needs a snapshot that reaches this far.
         base: Position,
+        /// The sender's log as far as it knows it to be committed. The snapshot must not contradict that.
+        committed: History,
     },
     /// The sender is about to ask for a snapshot, which must reach this index.
     NeedCheckpoint(Index),

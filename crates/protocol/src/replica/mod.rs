@@ -110,7 +110,8 @@ impl Replica {
     /// Tells a new replica the [time](Replica::time) of an earlier process, [advanced](TimeReading::after) by no more than has
     /// elapsed since. Calling this is optional.
     pub fn resume_time(&mut self, origin: Origin, reading: TimeReading) {
-        if self.group.saved().origin == Some(origin) {
+        if self.group.saved().origin == Some(origin) && self.group.log().history().has_leader(reading.ballot)
+        {
             self.cx.shard_clock.hear(Some(reading), self.cx.monotonic_us);
         }
     }

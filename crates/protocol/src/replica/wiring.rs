@@ -192,11 +192,13 @@ impl Replica {
             return;
         }
         cx.peers_keep_tokens_ms[usize::from(from.replica)] = header.keep_tokens_ms;
-        if header.origin == cx.header.origin {
-            cx.shard_clock.hear(header.time, cx.monotonic_us);
-        }
         if let Some(message) = group.screen(header.origin, message, cx) {
             group.receive(from, message, cx);
+        }
+        // Afterwards, for the message may have brought that leader's first block.
+        let time = header.time.filter(|time| group.log().history().has_leader(time.ballot));
+        if header.origin == cx.header.origin {
+            cx.shard_clock.hear(time, cx.monotonic_us);
         }
     }
 

@@ -46,7 +46,7 @@ impl World {
             }
             Effect::Apply { index, deliveries } => self.give_store(node, StoreJob::Apply(index, deliveries)),
             Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
-            Effect::FetchSnapshot { from, origin, beyond, base, .. } => {
+            Effect::FetchSnapshot { from, origin, beyond, goal, .. } => {
                 self.trace(node, Topic::Group, || {
                     format!("asks {from:?} for a snapshot beyond {}", beyond.index)
                 });
@@ -54,7 +54,7 @@ impl World {
                 // What arrives is as old as the copying was long.
                 let lender = &self.machine(from).disk;
                 let offered = lender.store.clone().filter(|_| lender.log.hard.origin == origin);
-                let offered = offered.filter(|(checkpoint, _)| checkpoint.is_wanted(beyond, base));
+                let offered = offered.filter(|(checkpoint, _)| checkpoint.is_wanted(beyond, &goal));
                 self.process(node).snapshot_wanted = Some((from, offered));
                 self.start_device(node, Device::SnapshotCopier);
             }

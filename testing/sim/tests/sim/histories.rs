@@ -157,6 +157,27 @@ fn an_abandoned_folder_names_its_peers_and_leaves_the_shard_alone() {
     assert_eq!(cluster.reads(C, "sold"), Some(true));
 }
 
+/// The abandoned history has run for a minute longer, and its reading of the shard's time has the higher ballot.
+#[test]
+fn an_abandoned_folder_does_not_set_the_shards_time() {
+    let (mut cluster, abandoned) = restore(|cluster| {
+        cluster.run(60_000);
+        write(cluster, A, "mistake", 3);
+        trim(cluster, &ALL);
+    });
+    write(&mut cluster, A, "sold", 1);
+    let time_us = |cluster: &mut UncheckedCluster| cluster.replica(A).time().unwrap().1.time_us;
+    let before_us = time_us(&mut cluster);
+    cluster.start_on(C, abandoned);
+    cluster.run(100);
+    let is_written = cluster.set(B, &[0], "sold", 2_000);
+
+    cluster.start_on(C, Disk::default());
+    cluster.run(3_000);
+    assert!(time_us(&mut cluster) - before_us < 6_000_000, "keys expire early");
+    assert!(is_written);
+}
+
 #[test]
 fn a_snapshot_must_have_the_committed_blocks_of_its_receiver_and_of_the_log_that_follows() {
     let mut fork = Default::default();
@@ -166,9 +187,53 @@ fn a_snapshot_must_have_the_committed_blocks_of_its_receiver_and_of_the_log_that
         trim(cluster, &ALL);
     });
     write(&mut cluster, A, "sold", 1);
-    let (sold, (checkpoint, _)) = (cluster.status(A).committed.end(), abandoned.store.unwrap());
-    assert!(checkpoint.is_wanted(fork, checkpoint.position));
-    assert!(!checkpoint.is_wanted(sold, checkpoint.position) && !checkpoint.is_wanted(fork, sold));
+    let (sold, (checkpoint, _)) = (cluster.status(A).committed, abandoned.store.unwrap());
+    assert!(checkpoint.is_wanted(fork, &checkpoint.history));
+    assert!(!checkpoint.is_wanted(sold.end(), &checkpoint.history) && !checkpoint.is_wanted(fork, &sold));
+}
+
+/// `B` lags behind the fork, so it agrees with both histories. The abandoned folder does not hear `A`, and so knows of no other.
+#[test]
+fn a_replica_that_lags_takes_no_snapshot_from_an_abandoned_folder() {
+    let (mut cluster, abandoned) = restore(|cluster| {
+        write(cluster, A, "mistake", 3);
+        trim(cluster, &ALL);
+    });
+    while [A, B, C].iter().any(|node| !cluster.events(*node).contains(&Event::Recovered)) {
+        cluster.run(1);
+    }
+    cluster.isolated.insert(B);
+    for _ in 0..2 * settings(1).limits.retained_checkpoints {
+        write(&mut cluster, A, "sold", 1);
+        [A, C].into_iter().for_each(|node| cluster.replica(node).request_checkpoint());
+    }
+    trim(&mut cluster, &[A, C]);
+    let ballot = cluster.status(A).ballot;
+    assert_eq!(ballot.owner, Some(A.replica));
+
+    cluster.start_on(C, abandoned);
+    (cluster.isolated, cluster.failing_snapshots) = ([C].into(), 1);
+    cluster.run(5_000);
+    assert_eq!(cluster.failing_snapshots, 0);
+    assert_eq!(cluster.reads(B, "sold"), Some(true));
+}
+
+/// `A` has lost its disk, and has been filled from `C`. No leader has told it since what is committed.
+#[test]
+fn a_replica_that_copies_a_log_learns_what_is_committed() {
+    let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 3));
+    sell_without_b(&mut cluster);
+    // With a longer log, no disk looks rolled back to the abandoned folder.
+    cluster.isolated.insert(B);
+    write(&mut cluster, A, "sold", 30);
+    cluster.isolated.clear();
+    let disks = [Disk::default(), cluster.disk(B), cluster.disk(C)];
+    start_all_on(&mut cluster, disks);
+    [B, C].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+    while !cluster.events(A).contains(&Event::Recovered) {
+        cluster.run(1);
+    }
+    survives_power_cut_with(cluster, abandoned);
 }
 
 /// `A` is cut off, and alone has a commit. `B` has just started on one old disk more than the shard tolerates.

@@ -13,6 +13,7 @@ mod duplicate_nodes;
 mod failover;
 mod fairness;
 mod five;
+mod forks;
 mod full_disks;
 mod handover;
 mod histories;

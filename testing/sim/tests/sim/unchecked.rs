@@ -31,6 +31,8 @@ pub struct UncheckedCluster {
     in_flight: Vec<(NodeId, NodeId, Message)>,
     /// The nodes that neither send nor receive.
     pub isolated: BTreeSet<NodeId>,
+    /// So many of the next copies of a snapshot fail.
+    pub failing_snapshots: u32,
     now_us: u64,
     /// It stands still unless a test moves it, so nothing can rest on it.
     pub wall_us: u64,
@@ -47,8 +49,18 @@ impl UncheckedCluster {
     pub fn new(settings: Settings) -> Self {
         let (nodes, in_flight, isolated, replies) = Default::default();
         let shards = settings.slots.shards();
-        let mut cluster =
-            Self { settings, nodes, in_flight, isolated, now_us: 0, wall_us: 1_000_000, starts: 0, replies };
+        let (failing_snapshots, now_us, wall_us, starts) = (0, 0, 1_000_000, 0);
+        let mut cluster = Self {
+            settings,
+            nodes,
+            in_flight,
+            isolated,
+            failing_snapshots,
+            now_us,
+            wall_us,
+            starts,
+            replies,
+        };
         (0..shards).for_each(|shard| cluster.initialize(shard, 1));
         cluster
     }
@@ -170,9 +182,11 @@ impl UncheckedCluster {
                     replica.handle_checkpointed(checkpoint.position.index);
                     disk.store = Some((checkpoint, store.clone()));
                 }
-                Effect::FetchSnapshot { from, beyond, base, .. } => {
-                    let offered = self.nodes[&from].disk.store.clone();
-                    let wanted = offered.filter(|(checkpoint, _)| checkpoint.is_wanted(beyond, base));
+                Effect::FetchSnapshot { from, beyond, goal, .. } => {
+                    let offered =
+                        self.nodes[&from].disk.store.clone().filter(|_| self.failing_snapshots == 0);
+                    self.failing_snapshots = self.failing_snapshots.saturating_sub(1);
+                    let wanted = offered.filter(|(checkpoint, _)| checkpoint.is_wanted(beyond, &goal));
                     replica.handle_snapshot(wanted.as_ref().map(|(checkpoint, _)| checkpoint));
                     if let Some(installed) = wanted {
                         (*store, disk.store) = (installed.1.clone(), Some(installed));

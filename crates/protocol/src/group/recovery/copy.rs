@@ -68,6 +68,7 @@ impl Group {
         }
         let Some(matched) = self.splice(after, blocks, cx) else { return };
         self.commit = self.commit.max(commit.min(matched));
+        self.adopt_peers_commits();
         let recovery = self.recovery();
         recovery.disagreeing = Default::default();
         if recovery.snapshot_peer == Some(from.replica)
