@@ -34,3 +34,6 @@ None.
 
 Read for a discard of the only copy: by a leader, with a waiting save that cuts the log, by a learner, and beside another history. None was found.
 The simulator's new exception was too wide, for it held at any crash in a save on a disk that had once been full. It now holds only if the disk was full during that save.
+
+`a_replica_that_has_no_room_to_apply_does_not_keep_the_lead` failed now and then, because the log stalled before the store did. It assumed that the log's segments had room left,
+which depends on where the last write ended. That replica's log now lies on another file system. The test's writes, waits and assertions are the same, and its twin covers a log that stalls.

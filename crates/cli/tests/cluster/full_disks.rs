@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use skein_check::disk;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
 
@@ -330,6 +331,16 @@ fn keys_can_be_deleted_after_another_program_has_filled_the_disks() {
 fn a_full_replica_does_not_keep_the_lead(values: usize, complaint: &str) {
     let Some(shard) = Shard::start(3, 128) else { return };
     let cluster = &shard.cluster;
+    if !complaint.contains("log") {
+        // On the full disk the log would have only what is left of its segments, which may be next to nothing.
+        let (log, roomy) = (cluster.local.data_dir("s0a").join("log"), cluster.scratch.path().join("log"));
+        cluster.fault(Fault::Kill, "s0a");
+        disk::copy(&log, &roomy).unwrap();
+        fs::remove_dir_all(&log).unwrap();
+        std::os::unix::fs::symlink(roomy, log).unwrap();
+        cluster.fault(Fault::Restart, "s0a");
+        cluster.wait_until(ClusterStatus::is_healthy);
+    }
     for number in 0..values {
         assert_eq!(cluster.ask("s0a", &[format!("SET old:{number} {}", value(number))]), ok());
     }
@@ -365,6 +376,5 @@ fn a_replica_that_has_no_room_to_save_does_not_keep_the_lead() {
 
 #[test]
 fn a_replica_that_has_no_room_to_apply_does_not_keep_the_lead() {
-    // The log has grown files by then that it can write over.
     a_full_replica_does_not_keep_the_lead(600, "its store has stalled");
 }
