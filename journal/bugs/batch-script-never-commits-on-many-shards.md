@@ -27,3 +27,7 @@ A round for each shard on which a script of several shards writes to a large col
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

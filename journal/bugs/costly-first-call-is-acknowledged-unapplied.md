@@ -29,3 +29,7 @@ One more round before such an error.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

@@ -28,3 +28,8 @@ A change to such a page writes all of it, up to 1 MiB. The cost limit and the th
 ## Attempts that failed
 
 None.
+
+## Review
+
+The larger pages let [one block depose a leader](changes-to-a-full-page-depose-the-leader.md), and longer values could pass their limit. Both are fixed.
+The test fails with this fix alone taken out.

@@ -26,3 +26,7 @@ A flush takes one more message delay.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read only. A later vote changes no safety rule, and the transcript `flush` tests the same case one delay later.

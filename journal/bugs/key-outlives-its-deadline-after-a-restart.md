@@ -28,3 +28,8 @@ One small file, which is written off the event loop after each election and abou
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a note that is ahead: an old one, one of a lower ballot or another origin, and the order in which the clocks are read. None found, as long as no two boots share a boot id.
+The cluster test fails with this fix alone taken out.

@@ -16,8 +16,8 @@ The walk begins with a logged read of all its shards, whose lock conflicts with 
 names where that is delivered, and the walk reads those (`crates/protocol/src/delivery/key_snapshots.rs`). The lock is not held during the walk. The read
 may be abandoned at any time, even by a new leader, so it is never in doubt. `RANDOMKEY` takes a snapshot only after it has found nothing.
 
-A key that is due in the snapshot is absent, if it was due for every transaction that was still open. If an open one has an earlier time, that might yet renew
-the key. Such a key is read again as in a `SCAN`, so for it alone the answer is that of a slightly later instant.
+A key that is due in the snapshot is absent, unless an open transaction with an earlier time uses it. Then the command is
+[refused](keys-misses-a-key-that-moves-at-its-deadline.md).
 
 ## Test
 
@@ -28,10 +28,16 @@ the key. Such a key is read again as in a `SCAN`, so for it alone the answer is 
 ## Cost
 
 Each call is one more logged transaction, which the writers of its slots wait for. On a busy machine, `DBSIZE` of two nearly empty shards took 37 ms instead of 12.
-A snapshot that is not read to its end, as by a `KEYS` whose reply is too large, keeps its place for 5 s. A leader keeps up to eight snapshots, each with a copy of the names in its
+A snapshot whose delegate has died keeps its place for 5 s. A leader keeps up to eight snapshots, each with a copy of the names in its
 memtable, and they keep obsolete files on the disk. A call is refused if a ninth finds no room in time, or if a leader changes before its shard has been read. The wire and log
 formats change.
 
 ## Attempts that failed
 
 None.
+
+## Review
+
+Two attacks succeeded, and are fixed: [a key that moves at its deadline](keys-misses-a-key-that-moves-at-its-deadline.md), and [walks that stop early or are slow](stopped-keys-gets-others-dbsize-refused.md).
+The simulator had stopped checking keys with lifetimes in these walks, and again checks those that are shown. The cluster test fails with this fix alone taken out.
+The snapshots' memory is bounded only by their number and by the memtable's size. The manual's figure for floods allows for it by an estimate, not by a measurement.

@@ -29,3 +29,7 @@ A script can no longer catch the error of a result over 8 MiB with `pcall`.
 ## Attempts that failed
 
 Skipping the reads alone. An `LPOP` whose output is too large writes, removes nothing, and could be repeated for free.
+
+## Review
+
+The change was read, and nothing found. A search for other work that the meter misses found [shifts in a full page](changes-to-a-full-page-depose-the-leader.md).

@@ -26,3 +26,7 @@ A few bytes in each header. A draw from an uneven table reads more pages. The di
 ## Attempts that failed
 
 None.
+
+## Review
+
+Every place that changes a page was read, and each keeps the counts. The test fails with this fix alone taken out.

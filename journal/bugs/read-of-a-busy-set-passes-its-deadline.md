@@ -30,3 +30,7 @@ A read that is offered to the leader goes through the log. If its shard loses it
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

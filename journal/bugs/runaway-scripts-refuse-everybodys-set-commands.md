@@ -24,9 +24,13 @@ threads free. Connections whose last run was long come last among the brief ones
 
 ## Cost
 
-A long script wastes 20 ms once. Two more threads may each hold 8 MiB of Lua's memory, 16 MiB of records and a reply. Long runs still compete with
+A long script wastes 20 ms once. Two more threads may each hold 8 MiB of Lua's memory, 16 MiB of records and a reply, which the manual's figure for floods includes. Long runs still compete with
 runaways, and may be refused.
 
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

@@ -25,3 +25,7 @@ A chunk's arrival computes the slots of the keys that voted transactions write.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for an acknowledged write that a chunk no longer waits for, such as an add, an expiry or a flush. None found.

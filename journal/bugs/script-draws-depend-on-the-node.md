@@ -26,3 +26,7 @@ None beyond that seed.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

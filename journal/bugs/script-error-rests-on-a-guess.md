@@ -27,3 +27,8 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Its control requests are refused on a starved machine, so they were sent to the old and the new binary in turn. On a busy machine neither refused any of 75 (medians 157 and 194 ms).
+On two overloaded cores the old one refused 4 of 33 and the new one 9 (medians 735 and 694 ms). Both fetch the wrong path's 8 MiB once, by the bytes that they send, and that fetch must meet the deadline.

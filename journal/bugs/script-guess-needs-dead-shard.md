@@ -30,3 +30,8 @@ need a failed shard may be refused only at its second try.
 ## Attempts that failed
 
 None. Sending every such run to the shard of its first guess alone would take a round for each shard.
+
+## Review
+
+Read for a fetch that could commit, or a refusal that is retried for ever. None found. The transcript `scripts` once showed the first attempt of before this fix. That was in a checkout which was
+moved onto this fix at about that time, and a test binary reads its transcripts when it runs. No clock decides that attempt, and 163 runs on a starved machine passed.

@@ -26,3 +26,7 @@ Up to 10 bytes for each script on the wire.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for calls whose seeds give overlapping draws. They do not: each draw is a hash of a counter, keyed by the seed.

@@ -29,3 +29,7 @@ refresh it.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Pinning [could end a lifetime early](script-that-reads-a-deadline-ends-it-early.md) in two ways. Both are fixed.

@@ -27,3 +27,7 @@ Each run compares its source with the cached one.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

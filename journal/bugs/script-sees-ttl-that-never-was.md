@@ -28,3 +28,7 @@ The wire and disk formats have one more kind of expectation.
 ## Attempts that failed
 
 None. Comparing the resulting deadline cannot work: it moves with the time, so `SET … EX` followed by `TTL` would never commit.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

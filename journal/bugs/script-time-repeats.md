@@ -28,3 +28,7 @@ An atomic update for each run, and a reading of the clock for each run at a lead
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

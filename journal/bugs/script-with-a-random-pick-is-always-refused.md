@@ -27,3 +27,7 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and nothing found. No new case was staged.

@@ -26,3 +26,7 @@ Reading the time takes two clocks and a shared lock. Lifetimes may end late by 0
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a count that goes back or runs fast, as when a thread is preempted between the two clocks. None found. Its tests fail with this fix alone taken out.

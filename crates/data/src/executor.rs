@@ -13,6 +13,14 @@ use crate::{
 /// A record larger than this is read from the view, and paid for, only once.
 const REREAD_BYTES: u64 = 512;
 
+/// The last deadline that a step of the transaction has given a key.
+#[derive(Clone, Copy)]
+pub(crate) struct GivenDeadline {
+    pub deadline: Deadline,
+    /// The deadline that it has replaced only because it is later (`GT`). So [pinning](crate::ExpiryOp::PinnedUnixTime) must not go back to that.
+    pub outlasted_ms: Option<u64>,
+}
+
 pub(crate) struct Executor<'a, V> {
     view: &'a V,
     pub timestamp: Timestamp,
@@ -34,8 +42,7 @@ pub(crate) struct Executor<'a, V> {
     pub flushed: bool,
     /// The keys that were found to be past their deadlines. If there are any, the run has no verdict.
     pub due: Vec<Due>,
-    /// The last deadline that a step has given each key.
-    pub given_deadlines: BTreeMap<Key, Deadline>,
+    pub given_deadlines: BTreeMap<Key, GivenDeadline>,
     pub guess_check: GuessCheck,
     /// The keys on which a script saw other results.
     pub stale: BTreeSet<Key>,

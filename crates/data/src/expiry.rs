@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::executor::Executor;
+use crate::executor::{Executor, GivenDeadline};
 use crate::{Blob, Condition, Deadline, Due, Key, Output, StepError, Value, View};
 
 /// The `NX`, `XX`, `GT` and `LT` options of `EXPIRE`. A key without a deadline counts as having an infinite one.
@@ -101,14 +101,16 @@ impl<V: View> Executor<'_, V> {
                     let old_ms = old.and_then(|old| old.deadline_ms);
                     let new_ms = deadline.map(|deadline| self.time_of(deadline)).or(old_ms);
                     self.limit(key, Value::String(value.clone()), old_ms, new_ms);
-                    self.given_deadlines.extend(deadline.map(|deadline| (key.clone(), deadline)));
+                    deadline.into_iter().for_each(|deadline| self.give(key, deadline, None));
                 }
                 holds
             }
             ExpiryOp::Limit(deadline, only) => {
                 let new_ms = self.time_of(deadline);
                 let old = self.get(key)?.filter(|old| only.allows(old.deadline_ms, new_ms));
-                self.given_deadlines.extend(old.is_some().then(|| (key.clone(), deadline)));
+                if let Some(old) = &old {
+                    self.give(key, deadline, old.deadline_ms.filter(|_| only.later == Some(true)));
+                }
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, Some(new_ms))).is_some()
             }
             ExpiryOp::Persist => {
@@ -128,6 +130,15 @@ impl<V: View> Executor<'_, V> {
             Deadline::At(unix_ms) => unix_ms.saturating_add_signed(self.time.offset_ms),
         };
         time_ms.min(i64::MAX as u64)
+    }
+
+    fn give(&mut self, key: &Key, deadline: Deadline, outlasted_ms: Option<u64>) {
+        let outlasted_ms = outlasted_ms.and_then(|old_ms| match self.given_deadlines.get(key) {
+            // The two lifetimes count from the same time, whichever that is.
+            Some(&GivenDeadline { deadline: Deadline::In(_), outlasted_ms }) => outlasted_ms,
+            _ => Some(old_ms),
+        });
+        self.given_deadlines.insert(key.clone(), GivenDeadline { deadline, outlasted_ms });
     }
 
     /// Writes the key with a new deadline, or deletes it if that has passed.

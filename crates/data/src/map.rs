@@ -69,7 +69,7 @@ impl MapStore for Records {
         let is_met = |(key, _): &(&Key, &Record)| {
             key.space == Space::Data && (walk.cursor..end).contains(&cursor_at(slot_of(&key.name)))
         };
-        let mut walked = WalkResult { next: end, ..WalkResult::default() };
+        let mut walked = WalkResult { next: end, source: walk.source, ..WalkResult::default() };
         for (key, record) in self.iter().filter(is_met) {
             if record.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
                 walked.due.push(key.name.clone());

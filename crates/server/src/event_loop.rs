@@ -225,6 +225,7 @@ impl EventLoop {
             Mail::FindLeaders => {
                 self.leaders_found_us = self.leaders_found_us.min(self.replica.survey_leaders(clock::now()))
             }
+            Mail::WalkStopped(walk) => self.replica.handle_walk_stopped(&walk),
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
             Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
             Mail::UnsafeRecover(origin, left_out) => self.replica.unsafe_recover(origin, left_out),

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use skein_data::ShardId;
+use skein_data::{ShardId, Walk};
 use skein_protocol::{Admission, Inspection, Origin, Replicas, TURN_REQUESTS};
 use tokio::sync::oneshot;
 
@@ -43,6 +43,8 @@ pub(crate) enum Mail {
     FindLeaders,
     /// A client has asked for this node's role, as it does when the leader does not answer.
     LeaderNeeded,
+    /// A client will not ask for the rest of this walk.
+    WalkStopped(Walk),
     /// A peer has answered a liveness check.
     Alive {
         asked_us: u64,

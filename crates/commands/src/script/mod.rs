@@ -185,7 +185,7 @@ impl Execution {
         if self.runs > 0 && !self.is_fetching {
             self.time_us = host.reserve_unix_us(times_needed(&self.program));
         }
-        let source = self.read_cache.over(host);
+        let source = self.read_cache.over(host, self.began_us);
         let Some(run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
         else {
             self.is_slow = true;

@@ -94,11 +94,12 @@ impl ReadCache {
         self.keys.contains_key(key)
     }
 
-    /// The source for one run: this, and under it the node's own store.
-    pub fn over<'a>(&'a self, host: &'a dyn ScriptHost) -> LayeredSource<'a> {
+    /// The source for one run of a request that came at `began_us`: this, and under it the node's own store.
+    pub fn over<'a>(&'a self, host: &'a dyn ScriptHost, began_us: u64) -> LayeredSource<'a> {
         LayeredSource {
             read_cache: self,
             host,
+            began_us,
             is_confirmed: true.into(),
             unknown_keys: RefCell::default(),
             has_used_store: false.into(),
@@ -109,6 +110,7 @@ impl ReadCache {
 pub(super) struct LayeredSource<'a> {
     read_cache: &'a ReadCache,
     host: &'a dyn ScriptHost,
+    began_us: u64,
     is_confirmed: Cell<bool>,
     unknown_keys: RefCell<BTreeSet<Key>>,
     has_used_store: Cell<bool>,
@@ -157,5 +159,11 @@ impl Source for LayeredSource<'_> {
 
     fn time(&self, key: &Key) -> Option<ShardTime> {
         self.read_cache.keys.get(key).map(|known| known.time)
+    }
+
+    fn time_spread_ms(&self) -> u64 {
+        // The limit is for a wall clock that has jumped.
+        const MAX_SPREAD_MS: u64 = 10_000;
+        self.host.unix_us().abs_diff(self.began_us).div_ceil(1_000).min(MAX_SPREAD_MS)
     }
 }

@@ -56,6 +56,40 @@ fn the_deadline_that_a_script_sets_is_the_one_that_it_reads() {
 }
 
 #[test]
+fn a_script_that_reads_its_deadline_does_not_shorten_a_lifetime_by_gt() {
+    let script = "redis.call('PEXPIRE', 'lease', 999, 'GT') redis.call('PEXPIRE', 'lease', 1000, 'GT')
+        return redis.call('PEXPIRETIME', 'lease')";
+    let (mut memory, mut requests) = (Memory::default(), 0);
+    ask(&mut memory, &["SET", "lease", "1", "PX", "500"]);
+    let seen = ask_while(&mut memory, &["EVAL", script, "0"], |memory| {
+        requests += 1;
+        // Between the script's fetch and its commit, another client renews the lease until 1,050.
+        if requests == 2 {
+            memory.window.now_ms += 20;
+            ask(memory, &["PEXPIREAT", "lease", "1050"]);
+            memory.window.now_ms += 20;
+        }
+        memory.window.now_ms += 20;
+    });
+    assert_eq!([seen, ask(&mut memory, &["PEXPIRETIME", "lease"])], [":1080", ":1080"]);
+}
+
+/// The destination is fetched before the source, and so has the earlier time.
+#[test]
+fn a_script_that_reads_the_deadline_of_a_renamed_key_does_not_bring_that_forward() {
+    let script = "redis.call('SET', '{c}', 1)
+        if redis.call('GET', '{a}') then redis.call('RENAME', '{b}', '{a}') end
+        local seen = redis.call('PEXPIRETIME', '{a}')
+        return seen == redis.call('PEXPIRETIME', '{a}') and seen";
+    let mut memory = Memory::default();
+    ask(&mut memory, &["SET", "{a}", "old"]);
+    ask(&mut memory, &["SET", "{b}", "hold", "PX", "1000"]);
+    let seen = ask_while(&mut memory, &["EVAL", script, "0"], |memory| memory.window.now_ms += 20);
+    assert_eq!(seen, ask(&mut memory, &["PEXPIRETIME", "{a}"]));
+    assert!(seen[1..].parse().is_ok_and(|deadline_ms: u64| (1_000..1_100).contains(&deadline_ms)), "{seen}");
+}
+
+#[test]
 fn scripts_that_run_at_one_time_draw_different_numbers() {
     let mut memory = Memory::default();
     eval(&mut memory, "for i = 1, 1000 do redis.call('SADD', 'set', i) end");

@@ -36,6 +36,8 @@ pub(super) const FIELD_WORK_BYTES: u64 = 128;
 pub(super) const CHANGE_WORK_BYTES: u64 = 256;
 /// The same for each member of a step that looks up many.
 const LOOKUP_WORK_BYTES: u64 = 64;
+/// The same for each field that an insertion or a removal shifts within its page. A page is paid for only once.
+const SHIFT_WORK_BYTES: u64 = 1;
 
 impl Table {
     /// The page at a cursor, and the cursor of the next page or else 0.
@@ -95,6 +97,11 @@ impl Table {
 /// The page that page `number` was split from.
 fn parent(number: u32) -> u32 {
     number - (1 << number.ilog2())
+}
+
+/// Whether this name and value would take more room in a page than `old` does.
+fn would_grow(old: &Field, name: &Blob, value: &Blob) -> bool {
+    (old.bytes_in_page() + 1..=MAX_SMALL_FIELD_BYTES).contains(&(name.len() + value.len()))
 }
 
 impl<V: View> OpenCollection<'_, '_, V> {
@@ -168,13 +175,23 @@ impl<V: View> OpenCollection<'_, '_, V> {
         let number = self.header.table.page_at(cursor).0;
         let mut page = self.read_page(number)?;
         let (found, old) = self.find_in_page(&page, cursor, name)?.unzip();
-        match found {
-            Some(at) => self.discard_field(&page.entries[at].field)?,
-            None if value.is_none() => return Ok(None),
-            None if page.size_bytes() >= MAX_PAGE_BYTES || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR => {
+        let is_full = page.size_bytes() >= MAX_PAGE_BYTES;
+        match (found, &value) {
+            (None, None) => return Ok(None),
+            (None, Some(_)) if is_full || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR => {
                 return Err(StepError::FieldsCollide);
             }
-            None => {}
+            (Some(at), Some(value)) if is_full && would_grow(&page.entries[at].field, name, value) => {
+                return Err(StepError::FieldsCollide);
+            }
+            _ => {}
+        }
+        let at = found.unwrap_or_else(|| page.seek(cursor));
+        if found.is_some() != value.is_some() {
+            self.executor.charge(SHIFT_WORK_BYTES * (page.entries.len() - at) as u64)?;
+        }
+        if found.is_some() {
+            self.discard_field(&page.entries[at].field)?;
         }
         let field = value.map(|value| self.make_field(name.clone(), value)).transpose()?;
         if self.header.table.pages > 0 {
@@ -184,7 +201,6 @@ impl<V: View> OpenCollection<'_, '_, V> {
             let new_fields = fields + usize::from(field.is_some()) - usize::from(found.is_some());
             self.header.table.recount_pages(&[fields], &[new_fields]);
         }
-        let at = found.unwrap_or_else(|| page.seek(cursor));
         let replaced = at..at + usize::from(found.is_some());
         Arc::make_mut(&mut page).splice(replaced, field.map(|field| Entry { cursor, field }));
         self.write_page(number, page)?;

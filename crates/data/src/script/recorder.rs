@@ -18,6 +18,11 @@ pub trait Source {
 
     /// The time on the key's shard, at some instant since the request came.
     fn time(&self, key: &Key) -> Option<ShardTime>;
+
+    /// At most this long has passed between the instants of any two of its times.
+    fn time_spread_ms(&self) -> u64 {
+        0
+    }
 }
 
 /// Runs a request's scripts on a source, given a Unix time in microseconds and an allowance of work. The host passes this
@@ -49,6 +54,10 @@ pub struct Recorder<'a> {
     /// The collections of which a page was unknown. No further step on them can be run.
     unreadable: BTreeSet<Key>,
     has_missed: bool,
+    /// A script has seen how much is left of a lifetime from before the transaction.
+    has_read_lifetime: bool,
+    /// For each key and the lifetime that it was given, the deadline that a script has seen.
+    pins: BTreeMap<(Key, u64), u64>,
 }
 
 /// An unknown key is guessed to be absent.
@@ -91,6 +100,8 @@ impl<'a> Recorder<'a> {
             indexed: 0,
             unreadable: BTreeSet::new(),
             has_missed: false,
+            has_read_lifetime: false,
+            pins: BTreeMap::new(),
         }
     }
 
@@ -139,6 +150,9 @@ impl<'a> Recorder<'a> {
             expected => expected,
         };
         self.has_missed |= expected == Expected::Unknown;
+        self.has_read_lifetime |=
+            matches!(expected, Expected::StoredDeadline(_) | Expected::GivenDeadline(Deadline::At(_)))
+                && matches!(op, Op::Expiry(op) if **op == ExpiryOp::Left);
         let expectation = Step { position, key: key.clone(), op: Op::Expect(expected) };
         let result = if result == Err(StepError::PageUnknown) {
             self.unreadable.insert(key.clone());
@@ -178,10 +192,14 @@ impl<'a> Recorder<'a> {
     }
 
     /// The operation to run in place of `op`, if that reads a deadline which depends on the transaction's time.
-    fn pinned(&self, key: &Key, op: &Op) -> Option<Op> {
-        let deadline @ Deadline::In(_) = *self.executor.given_deadlines.get(key)? else { return None };
-        matches!(op, Op::Expiry(op) if **op == ExpiryOp::UnixTime)
-            .then(|| ExpiryOp::PinnedUnixTime(self.executor.time_of(deadline)).into())
+    fn pinned(&mut self, key: &Key, op: &Op) -> Option<Op> {
+        let Deadline::In(lifetime_ms) = self.executor.given_deadlines.get(key)?.deadline else { return None };
+        matches!(op, Op::Expiry(op) if **op == ExpiryOp::UnixTime).then(|| {
+            // The lifetime may be what was left of another key's, as in a `RENAME`, and at a later instant than this key's time.
+            let spread_ms = if self.has_read_lifetime { self.source.time_spread_ms() } else { 0 };
+            let pin_ms = self.executor.time_of(Deadline::In(lifetime_ms.saturating_add(spread_ms)));
+            ExpiryOp::PinnedUnixTime(*self.pins.entry((key.clone(), lifetime_ms)).or_insert(pin_ms)).into()
+        })
     }
 
     /// Asks for the key of a step that was too expensive, for it may have been so only on a guess.

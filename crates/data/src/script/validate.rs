@@ -4,12 +4,12 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::recorder::Recorder;
-use crate::executor::Executor;
+use crate::executor::{Executor, GivenDeadline};
 use crate::expected::Expected;
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::record::Snapshot;
 use crate::{Budget, Cost, Key, Op, Output, Part, Record, Rejection, Space, StepError, Timestamp};
-use crate::{Due, ShardTime, Step, View};
+use crate::{Due, ExpiryOp, ShardTime, Step, View};
 
 impl Part {
     /// Whether it holds only if some results are those that a script saw.
@@ -147,8 +147,14 @@ impl<V: View> Executor<'_, V> {
     pub(super) fn expectation(&mut self, key: &Key, op: &Op, result: &Result<Output, StepError>) -> Expected {
         match (op, result) {
             (Op::Expiry(op), Ok(Output::Integer(0..))) if op.outputs_deadline() => {
-                if let Some(&deadline) = self.given_deadlines.get(key) {
-                    return Expected::GivenDeadline(deadline);
+                if let Some(&GivenDeadline { deadline, outlasted_ms }) = self.given_deadlines.get(key) {
+                    // The key has been renewed since the run, to beyond the deadline that the script saw.
+                    let shortens = matches!(**op, ExpiryOp::PinnedUnixTime(pinned_ms) if Some(pinned_ms) <= outlasted_ms);
+                    return if shortens {
+                        Expected::StoredDeadline(outlasted_ms)
+                    } else {
+                        Expected::GivenDeadline(deadline)
+                    };
                 }
                 let before = self.get_before(key).ok().flatten();
                 Expected::StoredDeadline(before.and_then(|record| record.deadline_ms))

@@ -5,9 +5,9 @@ use std::cell::Cell;
 use proptest::prelude::*;
 use skein_data::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
 use skein_data::{
-    Answer, Blob, Budget, Condition, Cost, Deadline, Due, ExpiryOp, HashOp, Key, MapStore, Op, Part, Record,
-    Records, Rejection, Space, Step, StepError, Timestamp, Transaction, Verdict, View, apply_alone, certify,
-    replay, run_within,
+    Answer, Blob, Budget, Condition, Contents, Cost, Deadline, Due, ExpiryOp, HashOp, Key, MapStore, Op,
+    Part, Record, Records, Rejection, SetOp, Space, Step, StepError, Timestamp, Transaction, Verdict, View,
+    apply_alone, certify, replay, run_within,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -117,6 +117,37 @@ fn a_page_cannot_be_made_to_grow_without_end() {
         (0..5_000).map(|_| add()).enumerate().find(|(_, answer)| !matches!(answer, Answer::Committed(_)));
     let failure = Rejection::Failed { position: 0, error: StepError::FieldsCollide };
     assert_eq!(refusal, Some((MAX_VALUE_BYTES.div_ceil(544), Answer::Rejected(failure))));
+}
+
+#[test]
+fn a_page_cannot_be_made_to_grow_by_longer_values() {
+    let (mut database, names) = (Database::default(), Vec::from_iter(colliding_names().take(2_500)));
+    let mut set = |name: &Blob, bytes| {
+        database.run(transaction([("a", HashOp::Set(name.clone(), large(bytes)).into())]))
+    };
+    let is_committed = |answer| matches!(answer, Answer::Committed(_));
+    assert!(names.iter().all(|name| is_committed(set(name, 0))));
+    let last = names.iter().find(|name| !is_committed(set(name, 500))).expect("the page has no limit");
+    let failure = Rejection::Failed { position: 0, error: StepError::FieldsCollide };
+    assert_eq!(set(last, 500), Answer::Rejected(failure));
+    // These take no more room in the page.
+    assert!(is_committed(set(&names[0], 500)) && is_committed(set(last, 5_000)));
+}
+
+#[test]
+fn a_change_pays_for_the_fields_that_it_shifts_in_its_page() {
+    let (mut database, mut names) = (Database::default(), Vec::from_iter(colliding_names().take(5_000)));
+    names.sort_by_cached_key(|name| (xxh3_64_with_seed(name, xxh3_64(b"a")) as u32).reverse_bits());
+    database.run(transaction([("a", Contents::Set(names.clone()).into())]));
+    let mut churn = |name: &Blob| {
+        let ops = [SetOp::Remove(vec![name.clone()]), SetOp::Add(vec![name.clone()])];
+        database.run(transaction(ops.iter().cycle().take(MAX_STEPS).map(|op| ("a", op.clone().into()))))
+    };
+    assert!(matches!(churn(&names[4_999]), Answer::Committed(_)));
+    assert!(matches!(
+        churn(&names[0]),
+        Answer::Rejected(Rejection::Failed { error: StepError::TooExpensive, .. })
+    ));
 }
 
 #[test]

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::script::ScriptRun;
-use skein_data::{Answer, Map, Part, ShardId, Verdict};
+use skein_data::{Answer, Map, Part, ShardId, Verdict, Walk};
 use smallvec::{SmallVec, smallvec};
 
 use self::continuations::{Postponed, Requester, Walker};
@@ -71,6 +71,8 @@ pub(crate) struct Delegate {
     unreleased: u64,
     /// The snapshots of keys that walks are done with, by shard and sequence number.
     snapshots_to_drop: Vec<(ShardId, u64)>,
+    /// What is left of each walk that has moved since the last renewal, by its snapshots' sequence number.
+    snapshots_to_renew: BTreeMap<u64, Walk>,
     release_us: u64,
 }
 

@@ -18,13 +18,6 @@ impl Job {
             (walker.walk.source, walker.walked.next) = (KeySource::Snapshot(id.sequence), walker.walk.cursor);
         }
     }
-
-    fn walk(&self) -> Option<&Walk> {
-        match &self.requester {
-            Requester::Walker(walker) => Some(&walker.walk),
-            Requester::Client(_) | Requester::Postponed(_) | Requester::ActiveExpiry => None,
-        }
-    }
 }
 
 /// The shards on which a walk has yet to read a snapshot, each with the snapshot's sequence number.
@@ -48,6 +41,9 @@ impl Delegate {
             }
             _ => walker.walked.settle_due(&walker.walk, outputs),
         }
+        if let KeySource::Snapshot(sequence) = walker.walk.source {
+            self.snapshots_to_renew.insert(sequence, walker.walk.clone());
+        }
         let rest = || walker.walk.after(&walker.walked).map(Walk::request);
         match walker.walked.read_due().or_else(rest) {
             Some(rest) => {
@@ -65,7 +61,7 @@ impl Delegate {
     }
 
     /// Gives up the snapshots that a walk no longer needs once it has come to the cursor `next`.
-    pub(super) fn leave_snapshots(&mut self, walk: &Walk, next: u64, cx: &Context) {
+    pub fn leave_snapshots(&mut self, walk: &Walk, next: u64, cx: &Context) {
         let end = |shard| cursor_at(cx.settings.slots.slots(shard).end() + 1).min(walk.end);
         self.snapshots_to_drop
             .extend(snapshots(walk, cx).into_iter().filter(|(shard, _)| end(*shard) <= next));
@@ -77,10 +73,9 @@ impl Delegate {
         }
     }
 
-    pub(super) fn renew_snapshots(&self, directory: &Directory, cx: &mut Context) {
-        let jobs = self.sent.values().map(|attempt| &attempt.job).chain(&self.held);
-        for walk in jobs.chain(self.postponed.values().map(|postponed| &postponed.job)).filter_map(Job::walk)
-        {
+    /// Renews the snapshots of the walks that have moved since the last call. Just now one may be with its client, or in any queue.
+    pub(super) fn renew_snapshots(&mut self, directory: &Directory, cx: &mut Context) {
+        for walk in std::mem::take(&mut self.snapshots_to_renew).values() {
             for (shard, sequence) in snapshots(walk, cx) {
                 cx.send(directory.leader(shard), Request::KeepKeys(self.id(sequence, cx), true));
             }

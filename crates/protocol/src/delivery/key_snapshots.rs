@@ -6,8 +6,13 @@
 //!
 //! Only that delivery makes a snapshot, and the walk needs one on every shard. So a leader may abandon the transaction at any
 //! time, even an inherited one, and may drop a snapshot at any time. The walk is then refused.
+//!
+//! A key that is due at the snapshot's time is absent from it, though it has not been deleted. Only a transaction that was open then
+//! can have an earlier time, and so still find the key alive. If one of those uses the key, the walk is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use skein_data::{Blob, KeySource, WalkResult};
 
 use super::{Env, Scheduler};
 use crate::context::Context;
@@ -27,6 +32,8 @@ pub(super) struct KeySnapshot {
     renewed_us: u64,
     /// `None` until its transaction is delivered.
     pub taken: Option<Taken>,
+    /// The keys that open transactions with earlier times had yet to look at.
+    contested: BTreeSet<Blob>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +56,7 @@ impl KeySnapshots {
     }
 
     pub(super) fn on_proposed(&mut self, id: TxnId, cx: &mut Context) {
-        self.0.insert(id, KeySnapshot { renewed_us: cx.now_us, taken: None });
+        self.0.insert(id, KeySnapshot { renewed_us: cx.now_us, taken: None, contested: BTreeSet::new() });
         self.tell_host(cx);
     }
 
@@ -59,6 +66,13 @@ impl KeySnapshots {
         } else if self.0.remove(&id).is_some() {
             self.tell_host(cx);
         }
+    }
+
+    /// Whether the due keys that the chunk `id` has found in a snapshot are absent for all later transactions.
+    pub fn are_gone(&self, id: TxnId, walked: &WalkResult) -> bool {
+        let KeySource::Snapshot(sequence) = walked.source else { return false };
+        let snapshot = self.get(TxnId { sequence, ..id });
+        snapshot.is_some_and(|snapshot| walked.due.iter().all(|name| !snapshot.contested.contains(name)))
     }
 
     pub fn drop_all(&self, cx: &mut Context) {
@@ -78,7 +92,13 @@ impl Scheduler {
         let Some(snapshot) = self.key_snapshots.0.get_mut(&id) else { return };
         cx.count_steps(self.open.len());
         let now_ms = self.open[&id].proposed.window.now_ms;
-        let earliest_ms = self.open.values().map(|open| open.proposed.window.now_ms).fold(now_ms, u64::min);
+        let mut earliest_ms = now_ms;
+        for open in self.open.values().filter(|open| open.proposed.window.now_ms < now_ms) {
+            earliest_ms = earliest_ms.min(open.proposed.window.now_ms);
+            cx.count_steps(open.part.steps.len());
+            let looks = open.part.steps.iter().filter(|step| step.op.may_find_alive());
+            snapshot.contested.extend(looks.map(|step| step.key.name.clone()));
+        }
         snapshot.taken = Some(Taken { index, now_ms, earliest_ms });
     }
 

@@ -4,7 +4,7 @@ mod wiring;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use skein_data::{Due, Output, ShardId, Verdict, View, WalkResult};
+use skein_data::{Due, KeySource, Output, Rejection, ShardId, Verdict, View, Walk, WalkResult};
 
 use crate::active_expiry::ActiveExpiry;
 use crate::context::Context;
@@ -121,6 +121,11 @@ impl Replica {
         self.inbox.push_back(Input::Submit(ticket, transaction));
     }
 
+    /// A client will not ask for this rest of a walk. This is only a hint, without which the walk's snapshots are kept for some seconds.
+    pub fn handle_walk_stopped(&mut self, walk: &Walk) {
+        self.delegate.leave_snapshots(walk, walk.end, &self.cx);
+    }
+
     /// Whether it has so much under way at this shard that the host had better keep further requests waiting.
     pub fn is_saturated(&self, shard: ShardId) -> bool {
         self.delegate.is_saturated(shard)
@@ -194,8 +199,15 @@ impl Replica {
     }
 
     /// An [`Effect::Walk`] has found this.
-    pub fn handle_walked(&mut self, id: TxnId, walked: WalkResult) {
-        let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
+    pub fn handle_walked(&mut self, id: TxnId, mut walked: WalkResult) {
+        if self.scheduler.as_ref().is_some_and(|scheduler| scheduler.key_snapshots.are_gone(id, &walked)) {
+            walked.due.clear();
+        }
+        // A later read can settle the due keys of a store, but not those of a snapshot.
+        let verdict = match walked.due.is_empty() || walked.source == KeySource::Store {
+            true => Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]),
+            false => Verdict::No(Rejection::Conflict),
+        };
         self.cx.send(id.delegate, Message::ReadReply(id, verdict));
     }
 

@@ -10,6 +10,7 @@ use skein_protocol::Refusal;
 use super::eviction::Activity;
 use super::memory::Reservation;
 use super::newcomers::Permit;
+use super::open_walk::OpenWalk;
 use super::tokenless::TokenlessWrites;
 use crate::net::socket::Socket;
 
@@ -36,6 +37,8 @@ pub(super) struct Client {
     /// Large answers that the session has not encoded yet.
     pub answers: VecDeque<(RequestId, Answer)>,
     pub answer_bytes: usize,
+    /// The walks that have got a page, until the session asks for the next or does not.
+    pub walks: Vec<(RequestId, Box<OpenWalk>)>,
     pub delayed_input_bytes: usize,
     pub input_ended: bool,
     /// Whether it is queued in `to_poll`, and in `to_flush`.

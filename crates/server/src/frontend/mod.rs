@@ -14,6 +14,7 @@ mod frontends;
 mod mail;
 mod memory;
 mod newcomers;
+mod open_walk;
 mod session_host;
 mod slow_scripts;
 mod thread;

@@ -69,7 +69,7 @@ impl KeySnapshot {
             }
             Ok(name_bytes < MAX_NAME_BYTES)
         })?;
-        Ok(WalkResult { next: next.0 / GRAIN, ..walked })
+        Ok(WalkResult { next: next.0 / GRAIN, source: walk.source, ..walked })
     }
 }
 

@@ -40,7 +40,7 @@ impl Call {
 
 /// A scan is not a snapshot, but what it reports about each single key must be as consistent as a read of that key. A walk over
 /// a snapshot must be as consistent as one read of all keys. It may leave out a due key before that is deleted, which the model
-/// cannot do, so such a walk is held only to the keys that are not `mortal`.
+/// cannot do, so of the `mortal` keys only those that it shows are checked, each by itself.
 pub(super) fn reads_in_walks(calls: &[Call], mortal: &BTreeSet<Key>) -> Vec<Call> {
     let steps =
         || calls.iter().flat_map(|call| &call.transaction.steps).filter(|step| step.key.space == Space::Data);
@@ -56,7 +56,12 @@ pub(super) fn reads_in_walks(calls: &[Call], mortal: &BTreeSet<Key>) -> Vec<Call
         if walked.source == KeySource::Store {
             reads.extend(keys.map(|key| call.with_steps([read(key)])));
         } else {
-            reads.push(call.with_steps(keys.filter(|key| !mortal.contains(key)).map(read)));
+            let (mortal, lasting): (Vec<_>, Vec<_>) =
+                keys.map(read).partition(|(key, ..)| mortal.contains(key));
+            reads.push(call.with_steps(lasting));
+            reads.extend(
+                mortal.into_iter().filter(|(.., times_met)| *times_met > 0).map(|met| call.with_steps([met])),
+            );
         }
     }
     reads

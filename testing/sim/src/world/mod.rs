@@ -18,7 +18,7 @@ mod trigger;
 mod turns;
 
 use skein_commands::script::Execution;
-use skein_data::{Answer, Map, ShardId, Transaction};
+use skein_data::{Answer, Map, ShardId, Transaction, Walk};
 use skein_protocol::{
     Index, Message, NodeId, Origin, Receipt, Refusal, Role, ScanChunk, Settings, Status, Ticket, TxnId,
 };
@@ -114,6 +114,7 @@ enum Input {
     TurnOver,
     Request(Ticket, Transaction),
     RunScripts(Ticket),
+    WalkStopped(Walk),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     Arriving(NodeId, Option<TxnId>),
@@ -289,6 +290,11 @@ impl World {
             if is_plain { Input::Request(ticket, transaction) } else { Input::RunScripts(ticket) },
         );
         Some(ticket)
+    }
+
+    /// A client of `node` will not ask for this rest of a walk.
+    pub fn stop_walk(&mut self, node: NodeId, rest: Walk) {
+        self.input(0, node, Input::WalkStopped(rest));
     }
 
     fn record_request(&mut self, node: NodeId, transaction: &Transaction, role: CallRole) -> Ticket {

@@ -243,6 +243,7 @@ impl World {
                 unreachable!("these are never queued")
             }
             Input::Disk(event) => event.deliver(replica),
+            Input::WalkStopped(rest) => replica.handle_walk_stopped(&rest),
             Input::Message(from, message) => replica.handle_message(from, message),
             Input::Unsent(to, message) => replica.handle_unsent(to, message),
             Input::Arriving(from, read) => replica.handle_arriving(from, read),

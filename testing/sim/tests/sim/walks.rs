@@ -23,6 +23,18 @@ impl TestCluster {
         }
     }
 
+    /// Has `s0b` read one page, and returns the rest of the walk.
+    fn read_page(&mut self, walk: Walk) -> TestResult<Walk> {
+        let ticket = self.walk("s0b", walk.clone())?;
+        self.run(100 * DELAY_US)?;
+        match self.world.reply(ticket) {
+            Some(Ok(Answer::Committed(outputs))) if let [(_, Output::Walked(page))] = &outputs[..] => {
+                Ok(Walk { cursor: page.next, source: page.source, ..walk })
+            }
+            other => Err(format!("#{ticket} has got {other:?}").into()),
+        }
+    }
+
     /// Two shards with the key `x0`. Shard 1 has just lost its majority.
     fn with_failing_shard() -> TestResult<Self> {
         let mut cluster = Self::new(settings(2))?;
@@ -71,6 +83,54 @@ fn writers_wait_until_their_shard_has_taken_its_snapshot() -> TestResult {
     cluster.run(SECOND_US)?;
     cluster.committed_after_us(write)?;
     ensure(cluster.found(walk)? == Some(1), cluster.found(walk))
+}
+
+/// The move is proposed before the key's deadline and the snapshot after it, but the snapshot is ordered first.
+#[test]
+fn a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive() -> TestResult {
+    for (touched, moves) in [("require x0 = 1, delete x0", true), ("delete y0", false)] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.ask("s0a", "set x0 1 for 30")?;
+        cluster.run(20 * DELAY_US)?;
+        cluster.world.hold(node("s0b")?, node("s1a")?, 16 * DELAY_US);
+        let write = cluster.ask("s0b", &format!("{touched}, set x1 1"))?;
+        cluster.run(13 * DELAY_US)?;
+        let walk = cluster.walk("s1b", Walk::all(None).at_one_instant())?;
+        cluster.run(SECOND_US)?;
+        cluster.committed_after_us(write)?;
+        ensure(cluster.found(walk)? == (!moves).then_some(0), (touched, cluster.found(walk)))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_walk_that_its_client_has_stopped_makes_room_for_others_at_once() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.ask("s0a", "set x0 1")?;
+    cluster.run(20 * DELAY_US)?;
+    for _ in 0..20 {
+        let rest = cluster.read_page(Walk::all(Some(1)).at_one_instant())?;
+        ensure(rest.cursor < rest.end, &rest)?;
+        cluster.world.stop_walk(node("s0b")?, rest);
+    }
+    Ok(())
+}
+
+/// The walk takes longer than a snapshot's lease, and is with its client for most of the time.
+#[test]
+fn a_slow_walk_keeps_its_snapshots() -> TestResult {
+    let mut cluster = TestCluster::new(settings(4))?;
+    cluster.ask("s0a", "set x0 1, set x1 1, set x2 1, set x3 1")?;
+    cluster.run(SECOND_US)?;
+    let mut walk = Walk::all(Some(1)).at_one_instant();
+    for _ in 0..4 {
+        walk = cluster.read_page(walk)?;
+        for _ in 0..24 {
+            cluster.ask("s0b", "get x0")?;
+            cluster.run(SECOND_US / 10)?;
+        }
+    }
+    ensure(walk.cursor == walk.end, &walk)
 }
 
 #[test]

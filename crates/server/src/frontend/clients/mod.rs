@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use skein_commands::script::Attempt;
 use skein_commands::{Request, RequestId};
-use skein_data::Answer;
+use skein_data::{Answer, Op, Step};
 use skein_protocol::{Prepared, Refusal, Ticket};
 use slab::Slab;
 
@@ -23,6 +23,7 @@ use super::eviction::Evictor;
 use super::frontends::{self, Frontends};
 use super::mail::{Closing, Completion, Reply};
 use super::newcomers::{Newcomer, Permit};
+use super::open_walk::OpenWalk;
 use super::session_host::SessionHost;
 use super::tokenless::TokenlessWrites;
 use crate::clock;
@@ -101,6 +102,7 @@ struct Pending {
     is_tokenless_write: bool,
     /// Only a connection's first request holds one.
     permit: Option<Permit>,
+    walk: Option<Box<OpenWalk>>,
     /// Kept so that its memory is freed by the thread that allocated it, and not by the event loop.
     _transaction: Option<Prepared>,
 }
@@ -157,6 +159,7 @@ impl Clients {
             reservation: self.frontends.memory.open(),
             answers: VecDeque::new(),
             answer_bytes: 0,
+            walks: Vec::new(),
             delayed_input_bytes: 0,
             input_ended,
             polling,
@@ -317,13 +320,15 @@ impl Clients {
         while let Some((request_id, request)) =
             self.clients[key].session.poll_request_within(&*self.host, budget_bytes)
         {
-            let mut ticket = || {
+            let walk = self.open_walk(key, request_id, &request);
+            let ticket = || {
                 let pending = Pending {
                     client: id,
                     request_id,
                     arrived_us: now_us,
                     is_tokenless_write: false,
                     permit: None,
+                    walk,
                     _transaction: None,
                 };
                 frontends::ticket(self.frontend, self.tickets.insert(pending))
@@ -334,6 +339,21 @@ impl Clients {
                 Request::FindLeaders => self.request_map(id, request_id),
             }
         }
+        // The session has had the pages of the others, and wants no more.
+        let Client { walks, answers, .. } = &mut self.clients[key];
+        walks.retain(|(walker, _)| answers.iter().any(|(answered, _)| answered == walker));
+    }
+
+    fn open_walk(&mut self, key: usize, request_id: RequestId, request: &Request) -> Option<Box<OpenWalk>> {
+        let Request::Run(attempt) = request else { return None };
+        let [Step { op: Op::Walk(walk), .. }] = &attempt.transaction.steps[..] else { return None };
+        let (walk, walks) = ((**walk).clone(), &mut self.clients[key].walks);
+        let Some(at) = walks.iter().position(|(walker, _)| *walker == request_id) else {
+            return Some(Box::new(OpenWalk { walk, event_loop: self.event_loop.clone() }));
+        };
+        let (_, mut open) = walks.swap_remove(at);
+        open.walk = walk;
+        Some(open)
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now_us: u64) {
@@ -341,13 +361,19 @@ impl Clients {
     }
 
     pub fn finish(&mut self, ticket: Ticket, completion: Completion, now_us: u64) {
-        let Pending { client, request_id, arrived_us, is_tokenless_write, .. } =
+        let Pending { client, request_id, arrived_us, is_tokenless_write, walk, .. } =
             self.tickets.remove(frontends::split_ticket(ticket).1);
         let wait_us = now_us.saturating_sub(arrived_us);
         if let Completion::Reply(reply) = &completion {
             self.count(reply, client, wait_us, now_us);
             if let Some(client) = self.find(client).filter(|_| is_tokenless_write) {
                 client.tokenless.on_ended(reply.is_err(), now_us);
+            }
+        }
+        if let Some(mut walk) = walk {
+            walk.advance(&completion);
+            if let Some(client) = self.find(client) {
+                client.walks.push((request_id, walk));
             }
         }
         self.complete(client, request_id, completion);

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
 use skein_config::Config;
-use skein_data::{Answer, Output};
+use skein_data::{Answer, KeySource, Output, ValueType, Walk, WalkResult};
 use skein_storage::DataDir;
 use skein_trust::Channel;
 
@@ -143,6 +143,44 @@ fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
         receive(&mut frontend, now_us);
         assert_eq!(frontend.clients[0].session.requests(), left);
         assert!(frontend.clients[0].is_busy);
+    }
+}
+
+#[test]
+fn the_replica_learns_of_each_walk_that_stops_before_its_end() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let (mut frontend, (event_loop, inbox)) =
+        (node(folder.path()).clients(0, &poll), Poller::new().unwrap().mailbox());
+    frontend.event_loop = event_loop;
+    let stopped = || -> Vec<_> {
+        let cursor = |mail| if let Mail::WalkStopped(rest) = mail { Some(rest.cursor) } else { None };
+        inbox.take().into_iter().filter_map(cursor).collect()
+    };
+    let page = |next, names| {
+        let keys = vec![(vec![b'x'; 4_000].into(), ValueType::String); names];
+        let page = WalkResult { next, keys, source: KeySource::Snapshot(7), ..WalkResult::default() };
+        Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(page)))]))
+    };
+    // Its reply is too large, its client leaves during a page or between two, or it comes to its end.
+    for (next, names, leaves, expected) in [
+        (3, 3_000, [false, false], &[3][..]),
+        (3, 1, [true, false], &[3]),
+        (3, 1, [false, true], &[3]),
+        (Walk::all(None).end, 1, [false, false], &[]),
+    ] {
+        let _stream = connect(&mut frontend, "KEYS *\r\n");
+        let mut ticket = receive(&mut frontend, 1)[0].0;
+        for (next, names) in [(1, 0), (2, 1)] {
+            frontend.reply(ticket, page(next, names), 1);
+            ticket = receive(&mut frontend, 1)[0].0;
+        }
+        assert!(stopped().is_empty());
+        frontend.clients.retain(|_, _| !leaves[0]);
+        frontend.reply(ticket, page(next, names), 1);
+        frontend.clients.retain(|_, _| !leaves[1]);
+        assert!(receive(&mut frontend, 1).is_empty());
+        assert_eq!(stopped(), expected);
+        frontend.clients.clear();
     }
 }
 
