@@ -1,0 +1,111 @@
+# The list of promises
+
+This is what Skein's requirements and documents promised at commit 499dc03, listed by somebody who wrote none of the code. The numbers stay fixed, so
+that every [check](promise-check.md) is made against the same list. Where the documents promised less than the requirements, the stronger promise is given,
+and the last column has the exception that the documents made then. An exception does not excuse a wrong answer or a lost commit. Benchmark figures are left out.
+
+The refusal was called `TRYAGAIN` then, and is `REFUSED` now. For P44 to P46, P51 and P53, a shard now [waits in more cases](counting-every-replica.md), so as not to lose a commit.
+For P56, a node now answers a write without a token before it hangs up.
+
+## Saved data
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P1 | No kill, pause, cut or restart loses a write whose client got the reply. | The limits of P6 to P11. |
+| P2 | When the reply is sent, a majority of the disks of each shard that the write touches have synced it. | One page said: each shard that it writes. |
+| P3 | Once a replica has acted on a final timestamp or an outcome, no new leader picks another. All of a transaction's shards apply it, or none. | `unsafe-recover`, `bootstrap --lost-shard`, `force-apply`, too many rollbacks. |
+| P4 | If all processes are killed together, nothing is lost or applied twice. | |
+| P5 | A node with an empty disk neither votes nor answers until it has caught up. However many disks are empty, damaged or foreign, the shard waits rather than serve without a commit. | |
+| P6 | A node with an old disk neither votes nor answers until it has caught up. | At most `rollback_tolerance` old disks at once. |
+| P7 | Starting a node twice loses no commit. The later process takes the place, and the earlier exits once it reaches a peer. | It counts as a bad disk. Not beside an excluded peer, nor with one replica. |
+| P8 | `skein replace` loses no commit, planned or not. If the old server returns it is ignored and exits. The command may be interrupted, repeated, or run by two people. | One learner of a shard at a time, one copy of the folder, no `--force`. |
+| P9 | With a true statement `confirm-not-restored` breaks no promise. It refuses if absent replicas may have the only copy, and may be repeated. | A displaced server beside a hung disk; a lost disk after a readmission. |
+| P10 | A shard never starts from empty disks. `bootstrap` works once, and real folders that return are not overwritten. | All folders empty, and the file `uninitialized` present. |
+| P11 | No command but `unsafe-recover` and `bootstrap --lost-shard` loses data by itself. Both warn, need `--accept-data-loss`, overwrite no missing copy and stop no replica. | `force-apply`. |
+| P12 | Damage is never served. Peers repair a damaged table, even if each replica is damaged somewhere else, and it is kept until its replacement is durable and verified. | A stall if all peers are damaged in that range. |
+| P13 | Foreign folders and files are noticed, and neither copied nor deleted. A copy in quarantine is never deleted for space, and can be put back. | Files moved in under a running node; unlisted files. |
+| P14 | A replica that computes another verdict than the logged one stops before it applies the transaction. | Only transactions that its shard voted for. |
+| P15 | Nothing is lost to a full disk. A replica discards its store only if a majority without it has saved something newer. | |
+| P16 | A config with changed shards or replicas is refused. Nodes may differ in `rollback_tolerance` safely. | |
+| P17 | Copying all folders while all nodes are stopped gives a consistent backup. | |
+| P18 | Old and emptied disks are reported, and so is a shard that has lost commits. | Only if a peer remembers. |
+
+## Right answers
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P19 | Through any node, each command, script and block happens on all its shards at one instant between request and reply. | `SCAN`, `KEYS`, `RANDOMKEY`, `DBSIZE`. |
+| P20 | Failed nodes and networks cause delays and refusals, and never a wrong answer. | Malicious nodes, faulty memory. |
+| P21 | A read is refused, or sees all writes acknowledged before it was sent: at any node, on either port, and at a leader that was paused or cut off. | |
+| P22 | One connection's commands and blocks take effect in order. Nobody sees a later one without an earlier one. | `ASYNC`. Those after a refused one still run. |
+| P23 | Pipelining changes no reply. Each command, block and token has its own outcome, and `REQUIRE` sees earlier blocks. | |
+| P24 | A block is applied whole or not at all, also if a command fails as it runs. | |
+| P25 | A decline or conflict means that the condition was false at some instant of the request. `DECLINED` names the first false `REQUIRE`, tested on the state before the transaction. | |
+| P26 | Although `ADD`s pass each other, they are serializable with `GE` and `LE` tests, and cross no bound. | |
+| P27 | `WATCH` notices any write to the key or its elements, even of the same value. No `EXEC` runs unguarded after a refused `WATCH`. | A key that comes and goes; a counter that is rebuilt alike. |
+| P28 | Moves, renames, copies, pops of several keys and set algebra are atomic across shards. | 8 MiB read; refusals on busy keys. |
+| P29 | A script is one transaction across shards. Nothing from a run on stale data reaches the client. Raising an error undoes the script and its block. | |
+| P30 | Supported commands answer like Redis 7. | The listed differences. |
+| P31 | `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE` are refused or show all earlier acknowledged commits. A full scan gives each lasting key once, across nodes and failovers. | One shard on the cluster-mode port. |
+| P32 | `FLUSHALL` removes every key of every shard at one instant, and leaves tokens. | |
+| P33 | Counted from the command's sending, no key expires early. `COPY` and `RENAME` shorten no lifetime. | |
+| P34 | A command that starts after a key's deadline does not see it, and a key seen gone stays gone. | A message delay for each failover; the outage and 2 s if all replicas were down. |
+| P35 | A wrong wall clock changes no commit, no lifetime and no token's lifetime. | `EXPIREAT`, `SENT`, a script's `TIME`. |
+
+## Definite outcomes
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P36 | No reply says "maybe". A refusal, or any reply to `EXEC` but the array, means that the attempt is never applied. | A lost reply without a token; a node that is not ready hangs up. |
+| P37 | A block with a `ONCE` token runs at most once. Any node gives a resend the first answer, whatever that was. | An hour, unless it has `SENT`. |
+| P38 | Other commands under a used token get `ERR` and do not run. `EVAL` and `EVALSHA` are the same, even where the script is not cached. | |
+| P39 | `OUTCOME` is true and final, and nothing commits after `ABORTED`. | An hour, unless it has `SENT`. |
+| P40 | However late, a resend with `SENT` gets the saved answer or `EXPIRED`. Tokens are not forgotten early. | |
+| P41 | Each `ASYNC` unit gets one reply, with its id. | |
+| P42 | A client that has closed its sending side gets its replies. | A node that is half a second behind with accepting. |
+| P43 | SIGTERM makes a node hand over, answer what it has read, and exit. It ignores SIGHUP, SIGUSR1 and SIGUSR2. | |
+
+## Availability
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P44 | While a majority of its replicas are up and in touch, a shard serves. A failed minority costs a failover. | They must be caught up, and a restarted one may wait for its peers. |
+| P45 | The manual's table of waits is right in each cell: what serves, what a confirmation ends, and what it refuses to end. | |
+| P46 | Once a cause is gone, everything heals unaided. | No room for a snapshot; most disks lost. |
+| P47 | Each request is answered or refused in the end. Transactions that wait for a shard finish when it returns. | |
+| P48 | Without a majority a shard's requests are refused in half a second, and later in about 150 ms. Any request with no attempt under way is refused after 0.7 s and twelve round trips. | Writes of the first 3 s; 1 s for scripts in conflict; 5 s for damaged keys. |
+| P49 | Requests that do not touch a dead shard, or one with a paused leader, are not held up by it. | Keys of transactions in doubt and of their pipelines; `FLUSHALL`; `total-order`. |
+| P50 | A transaction is ordered only by the shards that it touches. | And by its client's node. |
+| P51 | A leader with a hung, full or damaged disk hands over in 1 to 3 s and reports it after 3 s. A sound majority serves. | A peer that hangs at its start or in its event loop counts as down. |
+| P52 | A leader that only its followers can hear hands over. | |
+| P53 | With one of three replicas dead and one store beyond repair, the shard mends itself from the third. | Unless the third lags by more than the kept log. |
+| P54 | With full disks a shard reads, deletes and answers for known tokens, refuses all else, and resumes writing when there is room. | Another program takes the reserve; a compressing file system. |
+| P55 | A planned replacement or a rolling restart pauses a shard for only about 20 ms. | |
+| P56 | `/health` is 200 only while the node is ready. Otherwise it disconnects waiting clients within a second. `/live`, `INFO` and `skein status` always work. | A node that reaches only its own shard is ready. |
+| P57 | A leader whose clock is more than 0.5 s from the majority's warns, and hands over within seconds. | |
+| P58 | Overload and hot keys cause refusals and no backlog in the cluster. In a flood, clients with one small request at a time are answered. | They may wait 0.7 s; retries can prolong an overload. |
+
+## Not crashing
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P59 | Failures of other nodes or of the network make no node exit. | Replaced, started twice, a verdict mismatch, most I/O errors, a clock set back. |
+| P60 | With the memory that the manual asks for, no legal command of any size or frequency stops a node. | |
+| P61 | No one transaction causes an election, or delays other keys by 250 ms. | Needs a free core and a disk that keeps up. `FLUSHALL`. |
+| P62 | What is too large gets an error that names the limit and is the same on all replicas. It changes nothing, and the connection stays open. | Broken framing, overlong inline commands. |
+| P63 | Clients hold bounded memory in connections, input, open blocks, watches and unread replies. | |
+| P64 | Scripts have limits on steps, time and memory. Passing one changes nothing, and gives an error that `pcall` cannot catch. | |
+
+## Security
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P65 | A node with neither `--keys` nor `--insecure` listens on loopback only, and no mode falls back to another. | |
+| P66 | A locked node speaks only TLS 1.3, and without a password gives only the status codes of `/health` and `/live`. | |
+| P67 | A role can do only what is listed for it, in commands, scripts and HTTP. `monitor` sees no values. | No rights by key; monitors see some names. |
+| P68 | Nodes prove their identity to each other. No key votes as two replicas, no user passes as a node, and a replaced server's key is refused. | Once the replacement is known; a cancelled learner's key; clients. |
+| P69 | Only the owner can read secrets, and world-readable ones are refused. None shows in a command line, log, error or HTTP response. Passwords have 256 random bits. | |
+| P70 | After the nodes restart, a removed user or an old password no longer works. | |
+| P71 | Connections that have not logged in are limited in time, number and memory, and cannot keep users out. | Not in CPU. |
+| P72 | A script cannot leave its sandbox, or leave anything behind. | |
+| P73 | A RESP port closes on an HTTP request, and runs nothing of it. | |
