@@ -70,6 +70,21 @@ fn a_dead_node_is_not_replaced_beside_a_disk_that_is_or_may_be_old() {
     }
 }
 
+/// Only the two volumes have the write, and a server that has been replaced cannot bring its own back.
+#[test]
+fn nor_is_one_that_runs_without_its_volume_beside_another_such() {
+    let cluster = Cluster::start(1);
+    cluster.fault(Fault::Cut, "s0c");
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.unmount(&["s0a", "s0b"]);
+    cluster.fault(Fault::Heal, "s0c");
+    ["s0a", "s0b"].into_iter().for_each(|id| _ = cluster.wait_until_waiting(id));
+    fails_saying(&mut skein(cluster.local.dir(), "replace s0a"), "s0a may have the last copy");
+    cluster.mount("s0a");
+    cluster.confirm_without("s0b");
+    assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ada"));
+}
+
 #[test]
 fn a_dead_node_is_replaced_after_a_confirmation() {
     let cluster = Cluster::start(1);

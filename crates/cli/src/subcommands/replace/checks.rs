@@ -90,7 +90,8 @@ pub fn check_folder(cluster: &RemoteCluster, status: &ClusterStatus, place: Node
 }
 
 /// Fails unless the other replicas have every commit, so that the shard can do without the old server's disk. This is the rule
-/// of a recovery, in which that disk counts as lost: a node that has been replaced can never rejoin.
+/// of a recovery, in which that disk counts as lost: a node that has been replaced can never rejoin. It holds even if the old
+/// server answers with an empty disk, for its data may be in quarantine or on a volume that is not mounted.
 pub fn check_peers(status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> {
     let (old, replicas) = (status.node(place), &status.shards[usize::from(place.shard)].nodes);
     let peers = replicas.iter().filter(|peer| peer.id != old.id);
@@ -104,9 +105,6 @@ pub fn check_peers(status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> 
         Vec::from_iter(silent.iter().map(|peer| peer.id.as_str())).join(" or "),
         old.id,
     );
-    if old.has_lost_disk() {
-        return Ok(());
-    }
     let origin = commonest_origin(&answering);
     let (lost, complete): (Vec<_>, Vec<_>) = answering
         .into_iter()
