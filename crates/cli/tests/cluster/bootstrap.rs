@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 
 use skein_check::disk;
-use skein_cluster::{ClusterStatus, Fault, Spec};
+use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
 
 use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
 
@@ -124,10 +124,16 @@ fn a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished() {
     let (ids, again) = (cluster.ids(), cluster.scratch.path().join("again"));
     let steps: Vec<_> =
         ["/enroll", "/initialize/7"].iter().flat_map(|path| ids.iter().map(move |id| (id, path))).collect();
-    for done in 1..=steps.len() {
+    // Two disks of the first shard wait beside the third, until that is initialized too or an operator confirms them.
+    for (done, confirms) in (1..=steps.len()).map(|done| (done, false)).chain([(ids.len() + 2, true)]) {
         cluster.make_new();
         steps[..done].iter().for_each(|(id, path)| assert!(cluster.post(id, path).contains(" 200 ")));
-        if done >= ids.len() + 3 {
+        if confirms {
+            cluster.confirm_without("s0c");
+            cluster.wait_until(|status| status.shards[0].nodes.iter().all(NodeReport::is_active));
+        }
+        let has_served = confirms || done >= ids.len() + 3;
+        if has_served {
             // The first shard goes ahead, and even takes writes.
             assert_eq!(cluster.ask("s0a", &[format!("SET {} ada", cluster.key(0, "seat"))]), ok());
         }
@@ -137,5 +143,8 @@ fn a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished() {
         let flag = if done < ids.len() { " --accept-data-loss" } else { "" };
         succeeds(&mut skein(&again, &format!("bootstrap --wait 120s{flag}")));
         assert_eq!(cluster.ask("s0a", &[format!("SET {} ada", cluster.key(1, "seat"))]), ok());
+        if has_served {
+            assert_eq!(cluster.ask("s0c", &[format!("GET {}", cluster.key(0, "seat"))]), text("ada"));
+        }
     }
 }

@@ -173,7 +173,7 @@ fn a_restart_beside_a_peer_whose_log_hangs_waits_for_a_confirmation() -> TestRes
     Ok(())
 }
 
-/// An answer waits for two saves. If those outlast a round, the three rounds are made again with more time.
+/// An answer waits for two saves, which may be long although neither is long enough to count as hung.
 #[test]
 fn a_restart_beside_a_peer_whose_log_is_slow_ends_by_itself() -> TestResult {
     for (slow, restarted) in [("s0a", "s0b"), ("s0c", "s0a"), ("s0c", "s0b")] {
@@ -183,9 +183,24 @@ fn a_restart_beside_a_peer_whose_log_is_slow_ends_by_itself() -> TestResult {
             cluster.ask("s0b", "set x0 a")?;
             cluster.run(3 * SECOND_US)?;
             restart(&mut cluster, restarted)?;
-            cluster.run(5 * SECOND_US + if save_ms < 1_000 { 0 } else { 6 * save_ms * 1_000 })?;
+            cluster.run(5 * SECOND_US)?;
             write(&mut cluster, 1).map_err(|error| format!("{slow} takes {save_ms} ms to save: {error}"))?;
         }
+    }
+    Ok(())
+}
+
+/// If two saves outlast a round, the three rounds are made again with more time.
+#[test]
+fn and_so_does_one_beside_saves_that_outlast_a_round() -> TestResult {
+    for save_us in [2_500_000, 5_000_000, 12_000_000] {
+        let mut cluster = TestCluster::new(settings(1))?;
+        cluster.world.slow_down(node("s0c")?, save_us);
+        cluster.ask("s0b", "set x0 a")?;
+        cluster.run(3 * SECOND_US)?;
+        restart(&mut cluster, "s0b")?;
+        cluster.run(15 * save_us)?;
+        write(&mut cluster, 1).map_err(|error| format!("a save takes {save_us} us: {error}"))?;
     }
     Ok(())
 }

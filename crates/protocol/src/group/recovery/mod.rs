@@ -35,8 +35,12 @@ use crate::{
 /// The wall clock raises a fence no higher than this round, which leaves enough for years of elections.
 const HIGHEST_FLOOR: u32 = u32::MAX - (1 << 28);
 
+/// The first attempt at a round allows for saves of this many `quorum_us`. A slow peer is needed, and starting over costs more of
+/// its saves.
+const SLOW_SAVE_QUORUMS: u64 = 2;
+
 /// The time of a round is doubled at most so often, which with the usual timers makes it about a minute.
-const MOST_DOUBLINGS: u32 = 5;
+const MOST_DOUBLINGS: u32 = 4;
 
 /// How far a recovery has come. From the second stage on it has a fence.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -107,8 +111,8 @@ impl Recovery {
     /// Starts over if a round with a fence takes too long. A respondent may have gone, and another peer may be back. Or its
     /// disk is slow, so the next attempt gets twice the time.
     fn check_timeout(&mut self, cx: &Context) {
-        let timeout_us = (SAVES_PER_PROMISE * cx.timing.quorum_us) << self.timeouts.min(MOST_DOUBLINGS);
-        if self.stage != Stage::Probe && cx.now_us - self.since_us > timeout_us {
+        let save_us = (SLOW_SAVE_QUORUMS * cx.timing.quorum_us) << self.timeouts.min(MOST_DOUBLINGS);
+        if self.stage != Stage::Probe && cx.now_us - self.since_us > SAVES_PER_PROMISE * save_us {
             self.timeouts += 1;
             self.start_over(cx);
         }

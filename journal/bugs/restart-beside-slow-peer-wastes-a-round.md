@@ -1,0 +1,28 @@
+# A restart beside a peer whose saves take just over a second took eight of its saves
+
+Status: fixed.
+
+## How it showed
+
+Once [only saved answers counted](confirm-loses-write-after-hung-disk.md), the test of a restart beside a slow log missed its limit of 5 s, and the limit was raised.
+With saves of 1.1 s the recovery took 7.7 s, and with 1.55 s it took 12.5 s.
+
+## Cause
+
+An answer may wait for two saves, and a round had 2 s. So the first attempt timed out, and the recovery started over.
+
+## Fix
+
+The first attempt at a round has 4 s. Those recoveries now take 3.3 s and 4.8 s, and the test has its old limit again.
+
+## Test
+
+`testing/sim/tests/sim/stalls.rs`: `a_restart_beside_a_peer_whose_log_is_slow_ends_by_itself`. The doubling has its own, `and_so_does_one_beside_saves_that_outlast_a_round`.
+
+## Cost
+
+If a peer that is needed fails in the midst of a round, the recovery starts over after 4 s instead of 2 s.
+
+## Attempts that failed
+
+None.
