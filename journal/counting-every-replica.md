@@ -47,7 +47,8 @@ Three replicas at tolerance 1, unless it says otherwise. "Confirm" is `confirm-n
 | A restart beside a peer that is long dead, or whose disk hangs or cannot save | serves | **confirm** |
 | A restart or a power cut while a peer's disk is empty, in quarantine or foreign | serves, perhaps with a loss | **confirm** |
 | A restart while a successor or an empty disk is already copying | serves | **confirm**, or serves once the copy has ended |
-| A restart beside a peer whose saves take over a second | serves within 5 s | serves after up to six more of its saves |
+| A restart beside a peer whose saves take over a second | serves within 5 s | serves after three or four of its saves (4.8 s at 1.55 s each), and after more if they take over 2 s |
+| A volume that is mounted after a fill has only begun | counts | **counts as lost** |
 | An empty disk or a successor beside a long dead peer, or one that cannot save | serves | **waits** |
 | A store that is beyond repair, beside a dead peer | mends itself | **mends once the peer is back or replaced** |
 | An old disk beside an empty one, or two that are known to be old | serves, perhaps with a loss | **waits** for a newer disk |
@@ -58,6 +59,11 @@ Three replicas at tolerance 1, unless it says otherwise. "Confirm" is `confirm-n
 | Five replicas: a power cut, one is empty and one is old | serves | **stop the old one, confirm**, and start it again |
 
 The wire and disk formats changed. Nothing on the commit path did, but that ballots and appends are smaller.
+
+## The old rules under the simulator's new faults
+
+The new faults were ported to the last commit with the old rules. Of seeds 0 to 19,999, 20 fail there, each with old disks beside empty ones. Of about 90,000 more, over 80 fail,
+and 21 of those have a late volume and no such disks. No seed fails without one of these two faults, so seeds do not find the losses through exclusion, with a clone or a server that returns. Those rest on the directed tests in `absences.rs`.
 
 ## Rejected
 

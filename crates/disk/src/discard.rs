@@ -7,7 +7,8 @@
 //! The replica keeps its promises, its clock and the rest of its hard state. So it does not count as a lost disk, and the
 //! shard can bear one as before. With less evidence it waits: were a peer gone, it might be one of the last two copies.
 //!
-//! A replica that is still being rebuilt has acked nothing, and counts as a lost disk already. For it one such peer is enough.
+//! A replica that is still being rebuilt counts as a lost disk already. For it one such peer is enough. That includes a volume that
+//! was mounted late: a majority has committed that peer's checkpoint without it.
 //!
 //! The replica and the store's readers cannot go back in the log, so the process restarts, and the next start deletes.
 

@@ -54,6 +54,51 @@ fn a_rebuilt_replica_inherits_what_its_peers_know_of_that() -> TestResult {
     mount_late(0, true)
 }
 
+/// Only `a` has saved the fence, so the volume may go on with `c`. At its next start `a` has it given up, and it keeps its log.
+#[test]
+fn a_fill_that_only_one_peer_has_heard_of_loses_nothing() -> TestResult {
+    let mut shard = Shard::tolerating(3, 0)?;
+    let volume = shard.back_up("s0b")?;
+    shard.restart("s0b", true)?;
+    shard.0.run_until("s0b", "from s0c: promised")?;
+    shard.kill("s0c")?;
+    shard.run(100)?;
+    shard.connect(&["bc"])?;
+    shard.mount("s0b", volume)?;
+    shard.restart("s0c", false)?;
+    shard.run(4_000)?;
+    shard.write("s0b")?;
+    shard.connect(&["ab"])?;
+    shard.restart("s0b", false)?;
+    shard.run(2_000)?;
+    ensure(!shard.status("s0b")?.complete, "a volume that still counts")?;
+    shard.read_nothing_stale("s0a")?;
+    shard.find_the_write()?;
+    shard.read_the_write("s0b")
+}
+
+/// The fill is cut short, so only the volume that has been given up has the write.
+#[test]
+fn an_unsafe_recovery_goes_on_from_the_log_of_a_volume_that_was_given_up() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.write_among("ab")?;
+    let volume = shard.back_up("s0b")?;
+    shard.connect(&["ab", "bc"])?;
+    shard.restart("s0b", true)?;
+    shard.0.run_until("s0b", "from s0c: promised")?;
+    shard.run(2)?;
+    shard.kill("s0a")?;
+    shard.mount("s0b", volume)?;
+    shard.confirm()?;
+    ensure(!shard.status("s0b")?.complete, "a volume that still counts")?;
+    shard.0.world.unsafe_recover(0, [0].into_iter().collect());
+    shard.run(3_000)?;
+    shard.read_the_write("s0c")?;
+    shard.restart("s0b", false)?;
+    shard.confirm()?;
+    shard.read_the_write("s0b")
+}
+
 #[test]
 fn a_restart_on_the_same_disk_outdates_nothing() -> TestResult {
     let mut shard = Shard::tolerating(3, 0)?;
@@ -160,4 +205,33 @@ fn an_old_disk_has_recovered_only_once_it_has_saved_what_it_copied() -> TestResu
     shard.connect(&["abc"])?;
     shard.confirm()?;
     shard.find_the_write()
+}
+
+/// This is a limit of the promises. `b` and `c` cannot tell the revert from a pause in which nothing was written, and after that
+/// they must serve.
+#[test]
+fn a_machine_that_is_reverted_with_its_memory_looks_paused_and_loses_a_write() -> TestResult {
+    let seen_by_survivors = |is_reverted: bool| -> TestResult<_> {
+        let (mut shard, b) = (Shard::new(3)?, node("s0b")?);
+        shard.connect(&["ab"])?;
+        let image = shard.0.world.machine_image(b).ok_or("it is busy")?;
+        if is_reverted {
+            shard.write("s0a")?;
+            shard.0.world.revert(b, image);
+        } else {
+            shard.connect(&[])?;
+            shard.0.world.pause(b, 400 * DELAY_US);
+            shard.run(400)?;
+        }
+        shard.kill("s0a")?;
+        shard.connect(&["bc"])?;
+        shard.run(2_000)?;
+        let read = shard.0.ask("s0c", "get x0")?;
+        shard.run(400)?;
+        shard.0.committed_after_us(read)?;
+        let logs = [shard.status("s0b")?, shard.status("s0c")?].map(|it| (it.log_ballot, it.log_index));
+        Ok((shard.0.world.reply(read).cloned(), logs))
+    };
+    let (paused, reverted) = (seen_by_survivors(false)?, seen_by_survivors(true)?);
+    ensure(paused == reverted, (paused, reverted))
 }
