@@ -28,3 +28,7 @@ costs](../counting-every-replica.md#the-cost). The wire and disk formats changed
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read against the census and the operator's statement. Nothing was found, and the sequence that showed the bug held again.

@@ -27,3 +27,8 @@ costs](../counting-every-replica.md#the-cost). The wire and disk formats changed
 ## Attempts that failed
 
 Without the doubling, a restart beside a disk that needs over a second to save never ends.
+
+## Review
+
+The limit of the test with a slow log had been raised without need. [The cause is fixed](restart-beside-slow-peer-wastes-a-round.md), and the limit is back. An epoch alone causes no save, but the
+fence that follows always does. The sequence that showed the bug held again.

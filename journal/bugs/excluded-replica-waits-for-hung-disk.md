@@ -26,3 +26,7 @@ costs](../counting-every-replica.md#the-cost). The wire and disk formats changed
 ## Attempts that failed
 
 None.
+
+## Review
+
+Beside a disk that hung after the first round, the status did not name the command until the round timed out. It now does. The sequence that showed the bug held again.

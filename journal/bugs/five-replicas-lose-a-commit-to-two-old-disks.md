@@ -26,3 +26,7 @@ Four of five need `confirm-not-restored` after a power cut.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read against the census and the operator's statement. Nothing was found, and the sequence that showed the bug held again.

@@ -26,3 +26,7 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a fill that only the predecessor and one peer have saved. Every earlier disk is of an earlier generation, or incomplete. Nothing was found, and the sequence that showed the bug held again.

@@ -27,3 +27,7 @@ The shard waits for a newer disk, even if the others happen to have every commit
 ## Attempts that failed
 
 None.
+
+## Review
+
+`skein replace` [skipped the census](replace-shuts-out-unmounted-volume.md) if the old server answered with an empty disk. That is fixed. The sequence that showed the bug held again.

@@ -29,3 +29,7 @@ costs](../counting-every-replica.md#the-cost). The wire and disk formats changed
 ## Attempts that failed
 
 The deletion alone passes the first case, and leaves the loss if all peers were up when the folder was filled.
+
+## Review
+
+See [the same at a tolerance of 0](late-mounted-volume-at-tolerance-0.md#review). The sequence that showed the bug held again.

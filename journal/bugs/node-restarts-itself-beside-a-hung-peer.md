@@ -26,3 +26,7 @@ The store is replaced only once that peer can save again. Peers have one more ki
 ## Attempts that failed
 
 None. A peer whose log has hung for less than 3 s, or whose event loop is blocked, still counts. The restart then waits for it or for a confirmation, and loses nothing.
+
+## Review
+
+Only read. A peer of another origin also counts, so a node with a store beyond repair may restart beside it, and then needs a confirmation. Two of three disks are bad then, and nothing is lost.

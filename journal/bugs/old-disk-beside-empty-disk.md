@@ -28,3 +28,8 @@ A restart or a power cut while a peer's disk is empty needs a confirmation: see 
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test of an interrupted bootstrap had lost the case in which two initialized nodes take writes. It is back, with a confirmation, and now also reads the write afterwards.
+Seeds find this loss under the old rules. The sequence that showed the bug held again.

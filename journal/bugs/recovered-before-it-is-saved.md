@@ -26,3 +26,7 @@ A restart that copies anything takes one more save.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for answers and fences that arrive while the last save is under way, which only add a save. Nothing was found, and the sequence that showed the bug held again.

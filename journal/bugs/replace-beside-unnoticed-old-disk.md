@@ -26,3 +26,7 @@ Replacing a dead node while a peer is recovering takes a confirmation first.
 ## Attempts that failed
 
 None.
+
+## Review
+
+`skein replace` [skipped the census](replace-shuts-out-unmounted-volume.md) if the old server answered with an empty disk. That is fixed. The sequence that showed the bug held again.

@@ -27,3 +27,8 @@ costs](../counting-every-replica.md#the-cost). The wire and disk formats changed
 ## Attempts that failed
 
 None was built. Counting only members in the read index would mend this symptom and none of the losses.
+
+## Review
+
+Read against the census, the epochs and the handover. Nothing was found, and the sequence that showed the bug held again. Seeds do not find
+this loss [under the old rules](../counting-every-replica.md#the-old-rules-under-the-simulators-new-faults), so its directed test is what guards it.

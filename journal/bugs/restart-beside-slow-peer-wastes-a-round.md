@@ -25,4 +25,5 @@ If a peer that is needed fails in the midst of a round, the recovery starts over
 
 ## Attempts that failed
 
-None.
+The longer round alone. Beside a disk that had only just hung, the status named `confirm-not-restored`, and then for the rest of that round only "waiting for s0b to answer",
+which failed a cluster test. Every round now reports the same reasons as the first (`it_says_so_in_whichever_round_the_peer_falls_silent`).

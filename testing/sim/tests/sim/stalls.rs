@@ -173,6 +173,20 @@ fn a_restart_beside_a_peer_whose_log_hangs_waits_for_a_confirmation() -> TestRes
     Ok(())
 }
 
+/// The peer still answers the first round, which needs no save.
+#[test]
+fn it_says_so_in_whichever_round_the_peer_falls_silent() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    stall(&mut shard.0, &["s0c"], Device::Log)?;
+    shard.restart("s0b", false)?;
+    shard.0.run_until("s0b", "from s0c: promised")?;
+    (0..20).try_for_each(|_| {
+        shard.run(500)?;
+        let waiting = shard.status("s0b")?.waiting.ok_or("it does not wait")?;
+        ensure(waiting.confirmable() == [node("s0c")?], waiting)
+    })
+}
+
 /// An answer waits for two saves, which may be long although neither is long enough to count as hung.
 #[test]
 fn a_restart_beside_a_peer_whose_log_is_slow_ends_by_itself() -> TestResult {

@@ -19,12 +19,11 @@ impl Group {
             }
             (Stage::Copy(_), Some(replica)) => Waiting::Log(NodeId { replica, ..cx.me }),
             (Stage::Copy(_), None) => Waiting::Peers(Vec::new(), Shortfall::Answers),
-            (Stage::Probe, _) => self.obstacle(recovery, cx),
-            _ => Waiting::Peers(recovery.awaited(cx), Shortfall::Answers),
+            _ => self.obstacle(recovery, cx),
         })
     }
 
-    /// Why the answers to the first round are not enough.
+    /// Why the answers to this round are not enough.
     fn obstacle(&self, recovery: &Recovery, cx: &Context) -> Waiting {
         let (census, tolerance) = (self.census(recovery, cx), cx.settings.rollback_tolerance);
         let nodes = |replicas: Replicas| replicas.iter().map(|replica| NodeId { replica, ..cx.me }).collect();
