@@ -1,6 +1,6 @@
 //! A node is started a second time while its first process is out of reach, and that one comes back.
 
-use crate::cluster::{DELAY_US, TestResult, ensure, node};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::shard::Shard;
 
 /// Starts a second s0a with an empty disk while the first, which leads, is paused. Then it commits a write with only `holders`.
@@ -77,4 +77,20 @@ fn an_empty_disk_and_a_clock_that_is_behind_do_not_stop_a_restart() -> TestResul
     }
     shard.write("s0b")?;
     ensure(shard.0.lines.iter().all(|line| line.text != "is superseded"), "a process that had to stop")
+}
+
+/// They know nothing of generations, and would take its ack and the leader's for a majority.
+#[test]
+fn a_replaced_server_acks_nothing_to_other_shards() -> TestResult {
+    let (mut cluster, replaced) = (TestCluster::new(settings(2))?, node("s0c")?);
+    cluster.world.replace(replaced, [0, 0]);
+    cluster.world.start(replaced);
+    // The leader has heard of the successor, but no fence, so the old server has missed no block.
+    cluster.run_until("s0a", "from s0c: how do you stand")?;
+    cluster.world.crash(replaced, 0);
+    cluster.world.reroute(0, [100, 100]);
+    cluster.world.crash(node("s0b")?, 0);
+    let write = cluster.ask("s1a", "set x0 a, set x1 a")?;
+    cluster.run(400 * DELAY_US)?;
+    ensure(cluster.committed_after_us(write).is_err(), cluster.world.reply(write))
 }

@@ -5,6 +5,7 @@ use skein_protocol::{NodeId, Waiting};
 use skein_sim::world::{Conditions, World};
 
 use crate::cluster::{DELAY_US, START_US, TestCluster, TestResult, ensure, node, settings};
+use crate::shard::Shard;
 
 const A: NodeId = NodeId { shard: 0, replica: 0 };
 const B: NodeId = NodeId { shard: 0, replica: 1 };
@@ -72,6 +73,30 @@ fn the_real_disks_come_back_after_a_second_initialization() -> TestResult {
     cluster.run(100 * DELAY_US)?;
     let found = Ok(Answer::Committed(vec![(0, Output::String("a".into()))]));
     ensure(cluster.world.reply(read) == Some(&found), cluster.world.reply(read))
+}
+
+/// Neither holder has saved that the write is committed, so only their origin keeps it from being overwritten.
+#[test]
+fn so_do_those_that_an_unsafe_recovery_went_on_without() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.connect(&["ab"])?;
+    let write = shard.0.ask("s0a", "set x0 a")?;
+    shard.run(10)?;
+    shard.0.committed_after_us(write)?;
+    let disks = [A, B].map(|node| (node, shard.0.world.swap_disk(node, Default::default())));
+    shard.connect(&["abc"])?;
+    ["s0b", "s0c"].into_iter().try_for_each(|name| shard.restart(name, false))?;
+    shard.0.world.unsafe_recover(0, [A.replica].into_iter().collect());
+    shard.run(3_000)?;
+    ensure(shard.0.world.leader(0).is_some(), "the operator is not obeyed")?;
+
+    for (node, disk) in disks {
+        shard.0.world.return_disk(node, disk);
+        shard.0.world.start(node);
+        shard.run(3_000)?;
+    }
+    shard.confirm()?;
+    shard.read_the_write("s0a")
 }
 
 /// It has saved the old origin, and none of the log. Were the new shard to get that origin, it would overwrite the real disks.
