@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
 use skein_protocol::{NodeId, Origin};
-use skein_storage::{Error, MAX_PATCH_BYTES, Reader};
+use skein_storage::{Error, MAX_PATCH_BYTES, Reader, StagedSnapshot};
 
 use crate::history;
 use crate::host::{Event, Host, Stream, Transfer};
@@ -29,6 +29,9 @@ const POLL_EVERY: Duration = Duration::from_millis(2);
 /// A replica that lags may come to be one that its peers can help. After this long its store is better
 /// [replaced](crate::replace).
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// The same while no read needs the range. It doubles with each failure, since a copy may fill the disk.
+const UNNEEDED_GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+const MAX_DOUBLINGS: usize = 7;
 
 /// A repair that has lacked a patch for this long is reported as stalled, and asks less often.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
@@ -88,14 +91,13 @@ fn repair(node: &Arc<dyn Host>, reader: &Reader) {
     thread.get_or_init(thread::current);
     let peers = node.peers();
     let (mut told, mut first_peer, mut missing_since) = (Vec::new(), 0, None);
-    // Since when a read has needed a range that some peer will never supply, and how often a snapshot has been tried.
-    let (mut needed_since, mut attempts) = (None, 0);
+    let mut replacement = Replacement::default();
     loop {
         let damage: Vec<_> = reader.damage().iter().map(Error::to_string).collect();
         damage.iter().filter(|line| !told.contains(*line)).for_each(|line| tracing::error!("{line}"));
         told = damage;
         if told.is_empty() {
-            (missing_since, needed_since) = (None, None);
+            (missing_since, replacement) = (None, Replacement::default());
             stalled_ranges.store(0, Relaxed);
             thread::park_timeout(LOOK_EVERY);
             continue;
@@ -123,19 +125,12 @@ fn repair(node: &Arc<dyn Host>, reader: &Reader) {
         missing_since = (repairs.missing_ranges > 0).then(|| missing_since.unwrap_or_else(Instant::now));
         let is_stalled = missing_since.is_some_and(|since| since.elapsed() > STALLED_AFTER);
         stalled_ranges.store(if is_stalled { repairs.missing_ranges } else { 0 }, Relaxed);
-        needed_since = needed_since
-            .or(is_awaited.swap(false, Relaxed).then(Instant::now))
-            .filter(|_| repairs.is_hopeless || !repairs.unable_peers.is_empty());
-        if needed_since.is_some_and(|since| since.elapsed() > GIVE_UP_AFTER) && can_restart(node) {
-            let unable: Vec<_> =
-                repairs.unable_peers.iter().map(|at| peers[(first + at) % peers.len()]).collect();
-            let source = unable.iter().cycle().nth(attempts % peers.len().max(1));
-            let failure = source.map(|&source| replace_store(node, reader, source));
-            if repairs.is_hopeless && failure != Some(Failure::NotNow) {
-                rebuild(node, reader);
-            }
-            (needed_since, attempts) = (None, attempts + 1);
+        let unable = repairs.unable_peers.iter().map(|at| peers[(first + at) % peers.len()]);
+        let is_needed = is_awaited.swap(false, Relaxed);
+        if is_needed && repairs.is_hopeless && replacement.is_overtaken_while_needed && can_restart(node) {
+            rebuild(node, reader);
         }
+        replacement.consider(node, reader, unable.collect(), is_needed);
         thread::sleep(RETRY_AFTER);
         if is_stalled {
             // A read that waits for a patch cuts this short.
@@ -144,7 +139,50 @@ fn repair(node: &Arc<dyn Host>, reader: &Reader) {
     }
 }
 
-/// The last resort, where no peer can supply a range and no snapshot fits the log: the node starts again empty.
+/// The attempts to [replace](crate::replace) a store with a range that some peer will never supply.
+#[derive(Default)]
+struct Replacement {
+    unable_since: Option<Instant>,
+    /// When a read first waited during that time.
+    needed_since: Option<Instant>,
+    failures: usize,
+    overtaken: Option<(NodeId, StagedSnapshot)>,
+    /// The last round has copied a snapshot in vain, although a read had waited for it.
+    is_overtaken_while_needed: bool,
+}
+
+impl Replacement {
+    /// Makes an attempt with one of the `unable` peers, if it is time.
+    fn consider(&mut self, node: &Arc<dyn Host>, reader: &Reader, mut unable: Vec<NodeId>, is_needed: bool) {
+        self.is_overtaken_while_needed = false;
+        if unable.is_empty() {
+            return *self = Self { failures: self.failures, ..Self::default() };
+        }
+        self.needed_since = self.needed_since.or(is_needed.then(Instant::now));
+        let patience = UNNEEDED_GIVE_UP_AFTER * (1 << self.failures.min(MAX_DOUBLINGS));
+        let is_time = self.needed_since.is_some_and(|since| since.elapsed() > GIVE_UP_AFTER)
+            || self.unable_since.get_or_insert_with(Instant::now).elapsed() > patience;
+        if !is_time || !can_restart(node) {
+            return;
+        }
+        unable.sort();
+        let (source, overtaken) = self.overtaken.take().unzip();
+        let source = source.unwrap_or(unable[self.failures % unable.len()]);
+        match replace_store(node, reader, source, overtaken) {
+            Failure::NotNow => self.failures += 1,
+            Failure::Overtaken(staged) => {
+                self.overtaken = Some((source, staged));
+                self.is_overtaken_while_needed = self.needed_since.is_some();
+            }
+        }
+        (self.unable_since, self.needed_since) = (None, None);
+        // The next round must see only reads that still wait.
+        node.state().repair.is_awaited.store(false, Relaxed);
+    }
+}
+
+/// The last resort, where a read waits for a range that no peer can supply, and a peer's sound snapshot does not fit the log:
+/// the node starts again empty.
 fn rebuild(node: &Arc<dyn Host>, reader: &Reader) {
     if let Some(Error::Damaged { path, what }) = reader.damage().pop() {
         node.halt(Error::Corrupt { path, what: format!("{what}, and no peer can repair that") });

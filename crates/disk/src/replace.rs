@@ -11,36 +11,44 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use skein_protocol::{NodeId, Role, Stall};
-use skein_storage::{Error, Reader};
+use skein_storage::{Error, Reader, StagedSnapshot};
 
 use crate::host::{Host, Stream, Transfer};
 use crate::snapshot;
 
 /// Why a store has not been replaced.
-#[derive(PartialEq, Eq)]
 pub(super) enum Failure {
     /// It is worth trying again, perhaps with another peer.
     NotNow,
-    /// This store's checkpoints have passed the snapshot, so the log no longer reaches back to it.
-    Overtaken,
+    /// This store's checkpoints have passed the snapshot, so the log no longer reaches back to it. The next one from the
+    /// same peer shares most of its tables, and so is copied before that can happen again.
+    Overtaken(StagedSnapshot),
 }
 
-/// Returns only if it fails.
-pub(super) fn replace_store(node: &Arc<dyn Host>, reader: &Reader, from: NodeId) -> Failure {
+/// Returns only if it fails. The tables of an `overtaken` snapshot are not copied again.
+pub(super) fn replace_store(
+    node: &Arc<dyn Host>,
+    reader: &Reader,
+    from: NodeId,
+    overtaken: Option<StagedSnapshot>,
+) -> Failure {
     let origin = || node.status()?.origin;
     let (peer, own_origin) = (node.name_of(from), origin());
     tracing::warn!(peer, "no peer can repair its store; copying a snapshot to replace it");
     let replace = || {
-        let staged = snapshot::stage(node, reader, from, own_origin)?;
-        staged.verify()?;
+        let mut local_tables = reader.local_tables();
+        overtaken.iter().for_each(|overtaken| local_tables.extend(overtaken));
+        let stream = snapshot::ask(node, from, own_origin, local_tables.checksums())?;
+        let staged = reader.stage(stream, local_tables)?;
+        staged.verify(overtaken.as_ref())?;
         // An operator may give a running node a new origin.
         if origin() != own_origin || !can_restart(node) {
             return Ok(Failure::NotNow);
         }
-        if reader.replace_at_next_start(staged)? {
+        if reader.replace_at_next_start(&staged)? {
             node.halt(Error::Replaced)
         } else {
-            Ok(Failure::Overtaken)
+            Ok(Failure::Overtaken(staged))
         }
     };
     replace().unwrap_or_else(|error| match error {

@@ -35,7 +35,7 @@ pub fn archive_on(cluster: Cluster) -> Cluster {
     cluster
 }
 
-fn wait_for_compactions(cluster: &Cluster, id: &str) {
+pub fn wait_for_compactions(cluster: &Cluster, id: &str) {
     eventually("the store to come to rest", || {
         let before = tables(&cluster.local.data_dir(id));
         sleep(Duration::from_millis(500));
@@ -226,8 +226,21 @@ fn a_running_node_that_no_peer_can_repair_keeps_its_copy() {
     fill_archive(&cluster);
     wait_for_compactions(&cluster, "s0a");
     let damage = Damage::new(&cluster, "s0a", 1, |_, value| vec![value]);
-    assert!(cluster.connect("s0a").call("GET past:1").map_or(true, |answer| answer.is_error("REFUSED")));
-    eventually("the quarantine", || damage.copy().exists());
-    damage.put_back(&cluster, "s0a");
+    assert!(cluster.connect("s0a").call("GET past:1").unwrap().is_error("REFUSED"));
+    eventually("a line in the status", || {
+        succeeds(&mut skein(cluster.local.dir(), "status")).contains("cannot repair its tables")
+    });
+    // By the second refusal a node with peers would have given up its store.
+    assert!(cluster.connect("s0a").call("GET past:1").unwrap().is_error("REFUSED"));
+    assert!(!damage.copy().exists());
+    let kept = tables(&damage.data);
+    assert!(damage.flipped.iter().any(|(name, _)| kept.get(name) == damage.tables.get(name)));
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+
+    // A compaction may have dropped a table in which the bit was not needed.
+    for (name, at) in damage.flipped.iter().filter(|(name, _)| kept.get(name) == damage.tables.get(name)) {
+        disk::flip_bit_at(&damage.data.join(name), *at, 0).unwrap();
+    }
     check_archive(&cluster, "s0a");
+    eventually("the repair", || cluster.metric("s0a", "skein_damaged_tables", |_| true) == 0);
 }

@@ -1,10 +1,15 @@
 //! Damage to tables is found and repaired with no operator, and no replica is rebuilt for it.
 
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use skein_check::disk;
 use skein_cluster::{ClusterStatus, Fault};
 
 use crate::disks::{archive_value, check_archive, snapshots_installed};
 use crate::harness::{Cluster, eventually, skein, succeeds, text};
-use crate::quarantine::{Damage, archive};
+use crate::quarantine::{Damage, archive, wait_for_compactions};
 
 const IDS: [&str; 3] = ["s0a", "s0b", "s0c"];
 
@@ -109,4 +114,38 @@ fn a_range_that_is_damaged_everywhere_is_reported_as_beyond_repair() {
         status.matches("cannot repair its tables").count() == IDS.len()
     });
     assert!(IDS.iter().all(|id| !cluster.local.data_dir(id).join("quarantine").exists()));
+}
+
+#[test]
+fn a_store_with_a_range_too_large_for_a_patch_is_replaced_although_nobody_reads_it() {
+    let cluster = Cluster::start(1);
+    let bytes = |file: &PathBuf| file.metadata().map_or(0, |metadata| metadata.len());
+    let largest = || {
+        let files = disk::files(&cluster.local.data_dir("s0b").join("store")).unwrap_or_default();
+        files.into_iter().max_by_key(bytes).unwrap_or_default()
+    };
+    // Each value takes 1 MiB, and 4 KiB in a table. Sooner or later a compaction puts 80 of them in one.
+    let mut keys = 0;
+    while bytes(&largest()) < 80 * 4_200 {
+        cluster.ask("s0a", &[format!("SETRANGE wide:{keys} {} x", (1 << 20) - 1)]);
+        keys += 1;
+    }
+    // The restart leaves no dead table.
+    wait_for_compactions(&cluster, "s0b");
+    cluster.fault(Fault::Restart, "s0b");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    wait_for_compactions(&cluster, "s0b");
+    let table = largest();
+    let zeros = vec![0; bytes(&table) as usize * 9 / 10];
+    fs::File::options().write(true).open(&table).unwrap().write_all_at(&zeros, 0).unwrap();
+
+    eventually("the replacement", || cluster.log("s0b").contains("copying a snapshot to replace it"));
+    eventually("the table to go", || !fs::read(&table).is_ok_and(|bytes| bytes.starts_with(&zeros)));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    cluster.make_leader("s0b");
+    for key in 0..keys {
+        assert_eq!(cluster.ask("s0b", &[format!("GETRANGE wide:{key} -1 -1")]), text("x"));
+    }
+    assert_eq!(metric(&cluster, "s0b", "skein_damaged_tables"), 0);
+    assert!(!cluster.local.data_dir("s0b").join("quarantine").exists());
 }

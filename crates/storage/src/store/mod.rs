@@ -185,7 +185,9 @@ impl Writer {
     /// and not reported. Until this returns, readers may see the old store for some keys and the new for
     /// others. After [`Error::DiskFull`] nothing has changed.
     pub fn install(&mut self, staged: StagedSnapshot) -> Result<(), Error> {
-        self.store.versions.install(staged.into_manifest(&self.store.file_manager), &self.store.memtable)?;
+        self.store
+            .versions
+            .install(staged.manifest(&self.store.file_manager).clone(), &self.store.memtable)?;
         self.store.earliest_ms.store(0, SeqCst);
         self.mark_clean();
         Ok(())

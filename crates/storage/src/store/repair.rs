@@ -71,7 +71,7 @@ pub struct Repairs {
     pub wants_checkpoint: bool,
     /// The holes that are still without a patch.
     pub missing_ranges: u64,
-    /// For some hole every peer, if there is any, has said that it is unable to help.
+    /// There are peers, and for some hole every one has said that it is unable to help.
     pub is_hopeless: bool,
     /// The peers that have said so of some hole that is still without a patch. Their snapshots would do instead.
     pub unable_peers: BTreeSet<usize>,
@@ -107,8 +107,9 @@ impl Reader {
         let (manifest, mut repairs) = (self.store.versions.manifest(), Repairs::default());
         let mut patched = Vec::new();
         for damaged_table in manifest.damaged() {
-            let diagnosis = damaged_table.table.diagnose(damaged_table.space);
-            for hole in diagnosis.holes.iter().filter(|hole| damaged_table.patch(hole).is_none()) {
+            let unpatched = |hole: &Hole| damaged_table.patch(hole).is_none();
+            let diagnosis = damaged_table.table.diagnose(damaged_table.space, unpatched);
+            for hole in diagnosis.holes.iter().filter(|hole| unpatched(hole)) {
                 damaged_table.fetch(&self.store, hole, peers, &mut ask, &mut repairs);
             }
             let patches: Option<Vec<_>> =
@@ -285,7 +286,7 @@ impl DamagedTable<'_> {
             }
         }
         repairs.missing_ranges += 1;
-        repairs.is_hopeless |= unable.len() == peers;
+        repairs.is_hopeless |= peers > 0 && unable.len() == peers;
         repairs.unable_peers.extend(unable);
     }
 

@@ -45,6 +45,11 @@ impl LocalTables {
     pub fn checksums(&self) -> HashSet<u128> {
         self.0.keys().copied().collect()
     }
+
+    /// Adds the tables of a snapshot that came too late to be used.
+    pub fn extend(&mut self, staged: &StagedSnapshot) {
+        self.0.extend(staged.manifest.tables().map(|table| (table.metadata.checksum, table.clone())));
+    }
 }
 
 /// A snapshot that has arrived whole. Dropping it removes its files.
@@ -59,17 +64,20 @@ impl StagedSnapshot {
         &self.manifest.checkpoint
     }
 
-    /// Reads its tables back from the disk.
-    pub fn verify(&self) -> Result<(), Error> {
-        self.manifest.tables().try_for_each(|table| table.verify(|_| ()))
+    /// Reads its tables back from the disk, but for those that it shares with a snapshot that has been `verified`.
+    pub fn verify(&self, verified: Option<&Self>) -> Result<(), Error> {
+        let tables = verified.iter().flat_map(|verified| verified.manifest.tables());
+        let numbers: HashSet<_> = tables.map(|table| table.file.number).collect();
+        let mut others = self.manifest.tables().filter(|table| !numbers.contains(&table.file.number));
+        others.try_for_each(|table| table.verify(|_| ()))
     }
 
-    pub(super) fn into_manifest(self, file_manager: &Arc<FileManager>) -> Manifest {
+    pub(super) fn manifest(&self, file_manager: &Arc<FileManager>) -> &Manifest {
         assert!(
             Arc::ptr_eq(&self.file_manager, file_manager),
             "a snapshot is installed in the store that staged it"
         );
-        *self.manifest
+        &self.manifest
     }
 }
 
@@ -126,8 +134,8 @@ impl Reader {
 
     /// Makes a snapshot the store that the next start opens. Until then readers see the old store, and nothing more can be
     /// saved. False, with nothing changed, if the snapshot is older than the last checkpoint.
-    pub fn replace_at_next_start(&self, staged: StagedSnapshot) -> Result<bool, Error> {
-        self.store.versions.replace_at_next_start(&staged.into_manifest(&self.store.file_manager))
+    pub fn replace_at_next_start(&self, staged: &StagedSnapshot) -> Result<bool, Error> {
+        self.store.versions.replace_at_next_start(staged.manifest(&self.store.file_manager))
     }
 
     /// Receives a snapshot beside the live store, for [`Writer::install`](super::Writer::install). Reads

@@ -126,3 +126,32 @@ fn once_that_log_is_dropped_the_shard_waits_for_the_dead_replica_and_loses_nothi
     }
     Ok(())
 }
+
+/// The tables of all replicas fail for a minute, while a client asks for the counter.
+fn outlast_passing_damage(names: &[&str]) -> TestResult {
+    for seed in SCHEDULES {
+        let settings = Settings { replicas: names.len() as u8, ..settings(1) };
+        let mut cluster = TestCluster::with_storage(settings, seed)?;
+        let nodes: Vec<_> = names.iter().map(|name| node(name)).collect::<TestResult<_>>()?;
+        count(&mut cluster)?;
+        checkpoint(&mut cluster, names)?;
+        nodes.iter().for_each(|&node| cluster.world.damage_tables(node));
+        let found = read(&mut cluster, "s0a", 60)?;
+        ensure(found.is_none(), found)?;
+        nodes.iter().for_each(|&node| cluster.world.damage_tables(node));
+        expect_count(&mut cluster, "s0a", 5, "1")?;
+        cluster.run(3_000 * MS)?;
+        ensure(nodes.iter().all(|&node| cluster.world.has_sound_tables(node)), seed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sole_replica_outlasts_damage_that_passes() -> TestResult {
+    outlast_passing_damage(&["s0a"])
+}
+
+#[test]
+fn three_replicas_outlast_damage_that_passes() -> TestResult {
+    outlast_passing_damage(&["s0a", "s0b", "s0c"])
+}

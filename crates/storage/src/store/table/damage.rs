@@ -1,10 +1,13 @@
 //! Tracking and diagnosing corruption in a table.
 //!
 //! Any read that fails marks the table as damaged, for good: it will be replaced. A **diagnosis** then reads every block,
-//! and finds the **holes**, which are the ranges of keys that the unreadable blocks may have held.
+//! and finds the **holes**, which are the ranges of keys that the unreadable blocks may have held. A read error may
+//! pass, so a hole that has no patch is read again.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +41,9 @@ pub(in crate::store) struct Hole {
     pub bounds: Bounds,
     /// What a peer has sent for it.
     pub patch: Mutex<Option<Arc<Patch>>>,
+    blocks: Range<usize>,
+    /// How often one of them has been read again.
+    retries: AtomicUsize,
 }
 
 /// A range of keys as of one sequence number.
@@ -78,27 +84,41 @@ impl Table {
         self.health.diagnosis.lock().clone()
     }
 
-    /// Finds the holes, unless that has been done.
-    pub fn diagnose(&self, space: Space) -> Arc<Diagnosis> {
-        if let Some(diagnosis) = self.diagnosis() {
+    /// Finds the holes, unless that has been done and they are still there. Only those that are `unpatched` are checked.
+    pub fn diagnose(&self, space: Space, unpatched: impl Fn(&Hole) -> bool) -> Arc<Diagnosis> {
+        let earlier = self.diagnosis();
+        let has_healed = |hole: &Hole| unpatched(hole) && self.retry(space, hole);
+        if let Some(diagnosis) = earlier.clone().filter(|earlier| !earlier.holes.iter().any(has_healed)) {
             return diagnosis;
         }
         self.handle.read_ahead(self.metadata.bytes as usize, 0);
         let (mut intact, mut holes) = (Vec::new(), Vec::new());
-        let (mut start, mut is_in_hole) = (Included(self.metadata.first.clone()), false);
-        let hole = |bounds| Hole { bounds, patch: Mutex::default() };
+        let (mut start, mut failed_from) = (Included(self.metadata.first.clone()), None);
+        let hole = |bounds, blocks| {
+            // By now the peers may be unable to send that patch again.
+            let same = earlier.iter().flat_map(|earlier| &earlier.holes).find(|hole| hole.blocks == blocks);
+            let patch = same.and_then(|hole| hole.patch.lock().clone()).into();
+            Hole { bounds, patch, blocks, retries: 0.into() }
+        };
         for block in 0..self.ends.len() {
             let Ok(rows) = self.rows(space, block) else {
-                is_in_hole = true;
+                failed_from.get_or_insert(block);
                 continue;
             };
             let before = std::mem::replace(&mut start, Excluded(rows[rows.len() - 1].0.clone()));
-            holes
-                .extend(std::mem::take(&mut is_in_hole).then(|| hole((before, Excluded(rows[0].0.clone())))));
+            let bounds = (before, Excluded(rows[0].0.clone()));
+            holes.extend(failed_from.take().map(|from| hole(bounds, from..block)));
             intact.push(block);
         }
-        holes.extend(is_in_hole.then(|| hole((start, Included(self.metadata.last.clone())))));
+        let bounds = (start, Included(self.metadata.last.clone()));
+        holes.extend(failed_from.map(|from| hole(bounds, from..self.ends.len())));
         self.health.diagnosis.lock().insert(Arc::new(Diagnosis { intact, holes })).clone()
+    }
+
+    /// Whether the next of the hole's blocks is sound after all. A disk may take seconds to fail a read, so they take turns.
+    fn retry(&self, space: Space, hole: &Hole) -> bool {
+        let block = hole.blocks.start + hole.retries.fetch_add(1, Relaxed) % hole.blocks.len();
+        self.rows(space, block).is_ok()
     }
 
     /// Discards the diagnosis, because a block that it found intact has failed since.

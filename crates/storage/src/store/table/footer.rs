@@ -55,8 +55,14 @@ pub(super) fn read_ends(
 ) -> Result<Box<[u32]>, Error> {
     let Location { offsets, bytes, checksum } = metadata.footer;
     let (file_bytes, mut footer) = (handle.metadata().at(&file.path)?.len(), vec![0; bytes]);
-    let is_intact =
-        |offset| handle.read_exact_at(&mut footer, offset).is_ok() && xxh3_64(&footer) == checksum;
+    let mut read = Ok(());
+    let is_intact = |offset| match handle.read_exact_at(&mut footer, offset) {
+        Ok(()) => xxh3_64(&footer) == checksum,
+        error => {
+            read = error;
+            false
+        }
+    };
     let defect = if file_bytes != metadata.bytes {
         "its size is wrong"
     } else if offsets.into_iter().any(is_intact) {
@@ -66,7 +72,9 @@ pub(super) fn read_ends(
             .map(u32::from_le_bytes)
             .collect());
     } else {
-        "its list of blocks cannot be read, or fails its checksum"
+        // The error may pass, and damage here would have the whole store quarantined.
+        read.at(&file.path)?;
+        "its list of blocks fails its checksum"
     };
     let own = file.file_manager.label.get();
     Err(match read_label(handle, file_bytes) {

@@ -112,7 +112,7 @@ fn a_store_that_is_replaced_shows_the_old_data_until_it_is_opened_again() {
     let (mut rig, mut peer) = (replica(), Rig::new(0));
     let replace = |rig: &Rig, peer: &Rig| {
         let staged = rig.reader.stage(&peer.export()[..], Default::default()).unwrap();
-        rig.reader.replace_at_next_start(staged).unwrap()
+        rig.reader.replace_at_next_start(&staged).unwrap()
     };
     peer.fill(3);
     assert!(!replace(&rig, &peer), "the log may no longer reach back to an older checkpoint");
@@ -241,4 +241,82 @@ fn a_delete_that_peers_have_no_trace_of_does_not_come_undone() {
         assert_eq!(rig.repair_from(peer).finished.len(), 1);
         assert_eq!(rig.reader.get(&brief).unwrap(), None);
     }
+}
+
+/// Flips a bit in the first or the last block of the large run. A second call undoes that.
+fn flip(rig: &Rig, is_last: bool) {
+    let table = rig.reader.store.versions.manifest().runs(Space::Data)[1].tables[0].clone();
+    let mut bytes = fs::read(&table.file.path).unwrap();
+    // The footer begins with the ends of the blocks.
+    let end = &bytes[table.bytes() as usize + 4 * table.block_at(if is_last { 1.0 } else { 0.0 })..][..4];
+    let at = u32::from_le_bytes(end.try_into().unwrap()) as usize - 1;
+    bytes[at] ^= 1;
+    fs::write(&table.file.path, bytes).unwrap();
+    drop(table.verify(|_| ()));
+}
+
+#[test]
+fn a_block_that_can_be_read_again_needs_no_peer() {
+    let rig = replica();
+    let alone = || rig.reader.repair(0, |_, _| None).unwrap();
+    flip(&rig, false);
+    let repairs = alone();
+    assert_eq!((repairs.missing_ranges, repairs.is_hopeless), (1, false));
+    flip(&rig, false);
+    assert_eq!(alone().finished.len(), 1);
+    assert!(rig.reader.damage().is_empty());
+    rig.check();
+}
+
+#[test]
+fn a_hole_keeps_its_patch_when_another_heals() {
+    let (rig, peer) = (replica(), replica());
+    [false, true].into_iter().for_each(|is_last| flip(&rig, is_last));
+    let mut once = Some(&peer);
+    let repairs = rig.reader.repair(1, |_, request| Some(once.take()?.reader.answer_repair(request)));
+    assert_eq!(repairs.unwrap().missing_ranges, 1);
+    flip(&rig, true);
+    assert_eq!(rig.reader.repair(1, |_, _| None).unwrap().finished.len(), 1);
+    rig.check();
+}
+
+#[test]
+fn the_tables_of_a_snapshot_that_came_too_late_are_not_copied_again() {
+    let (rig, mut peer) = (replica(), Rig::new(0));
+    peer.fill(3);
+    let overtaken = rig.reader.stage(&peer.export()[..], Default::default()).unwrap();
+    assert!(!rig.reader.replace_at_next_start(&overtaken).unwrap());
+    peer.checkpoint(0);
+    peer.settle();
+
+    let (mut local_tables, mut bytes) = (rig.reader.local_tables(), Vec::new());
+    local_tables.extend(&overtaken);
+    peer.reader.export(&mut bytes, local_tables.checksums(), u64::MAX).unwrap();
+    assert!((bytes.len() as u64) < peer.reader.disk_bytes() / 2);
+    let staged = rig.reader.stage(&bytes[..], local_tables).unwrap();
+    staged.verify(Some(&overtaken)).unwrap();
+    assert!(rig.reader.replace_at_next_start(&staged).unwrap());
+    drop((overtaken, staged));
+    Rig { history: peer.history, ..rig }.reopen(|_| ()).unwrap().check();
+}
+
+#[test]
+fn a_table_that_cannot_be_read_when_it_is_opened_is_not_taken_for_corrupt() {
+    let disk = skein_env::sim::Disk::new("/unreadable", 0);
+    disk.mount();
+    let folder = Path::new("/unreadable/store");
+    skein_env::fs::create_dir_all(folder).unwrap();
+    create(folder, Label::default()).unwrap();
+    let file_manager =
+        FileManager::new(manifest::open_folder(folder).unwrap(), OwnLabel::default(), 0, 0).unwrap();
+    let mut writer = run::RunWriter::new(&file_manager, 0, 1);
+    writer.add(Default::default(), b"seat", b"ada").unwrap();
+    writer.finish_table().unwrap();
+    let table = &writer.run.tables[0];
+    let open = || table::Table::open(file_manager.listed_file(table.file.number), table.metadata.clone());
+
+    disk.set_fault_rates(skein_env::sim::FaultRates { read_error: 1.0, ..Default::default() });
+    assert!(matches!(open(), Err(Error::Io { .. })));
+    disk.set_fault_rates(Default::default());
+    assert!(open().is_ok());
 }

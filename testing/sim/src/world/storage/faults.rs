@@ -45,13 +45,18 @@ impl World {
         volumes.for_each(|volume| volume.review(self.now_us));
     }
 
-    /// Damages the first block of each of the node's tables.
+    /// Damages the first block of each of the node's tables. A second call undoes that, like the end of a read error.
     pub fn damage_tables(&mut self, node: NodeId) {
         self.trace(node, Topic::Fault, || "its tables are damaged".into());
         let volume = self.volume(node);
         for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
             volume.is_damaged |= volume.files.flip_bit(path, 0).is_some();
         }
+    }
+
+    /// Whether the node runs, and knows of no damaged table.
+    pub fn has_sound_tables(&self, node: NodeId) -> bool {
+        self.inspect_storage(node, |reader, _| reader.damage().is_empty()) == Some(true)
     }
 
     /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table.
