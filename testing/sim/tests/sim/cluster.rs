@@ -87,9 +87,13 @@ impl TestCluster {
 
     /// The same under a token, and perhaps without steps.
     pub fn ask_under(&mut self, token: Option<Token>, delegate: &str, text: &str) -> TestResult<Ticket> {
-        let steps = text.split_terminator(", ").zip(0..).map(|(step, position)| self.step(step, position));
-        let transaction = Transaction { steps: steps.collect::<TestResult<_>>()?, token };
+        let transaction = self.transaction(token, text)?;
         Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
+    }
+
+    pub fn transaction(&self, token: Option<Token>, text: &str) -> TestResult<Transaction> {
+        let steps = text.split_terminator(", ").zip(0..).map(|(step, position)| self.step(step, position));
+        Ok(Transaction { steps: steps.collect::<TestResult<_>>()?, token })
     }
 
     fn step(&self, text: &str, position: u32) -> TestResult<Step> {

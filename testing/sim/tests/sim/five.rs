@@ -58,6 +58,9 @@ fn a_promise_is_forgotten_on_its_way() -> TestResult {
     // With c's promise, e has three.
     five.connect(&["ce"])?;
     five.run(50)?;
+    let e = node("s0e")?;
+    let is_elected = five.0.lines.iter().any(|line| line.node == e && line.text.starts_with("is elected"));
+    ensure(!is_elected, "a leader that lacks the write")?;
     five.connect(&["cde"])?;
     five.run(50)?;
     five.find_the_write()

@@ -3,6 +3,7 @@
 
 mod absences;
 mod backlogs;
+mod batches;
 mod clock_skew;
 mod cluster;
 mod complaints;
