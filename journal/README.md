@@ -2,6 +2,7 @@
 
 One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. An
 entry describes things as they stood when it was written. [The design](../docs/design.md) describes them as they are, and [a table](#old-and-new-names) translates the older entries' words.
+[The bugs](bugs/README.md) have a file each, and an index by harm.
 
 A few words come up everywhere:
 
@@ -37,9 +38,12 @@ A few words come up everywhere:
 - [Replacing a server that is alive](learners.md)
 - [A node that runs twice](epochs.md)
 - [Restarting one of five while another is down](five-replicas.md)
-- [Restarting while a peer is dead](exclusion.md)
+- [Restarting while a peer is dead](exclusion.md), a design that was removed
 - [Serving with a majority](rollback-tolerance.md)
+- [Counting every replica](counting-every-replica.md)
+- [A machine that is reverted with its memory](reverted-machines.md)
 - [Starting a shard once](origins.md)
+- [Two histories of one shard](two-histories.md)
 - [A leader that only other shards cannot reach](complaints.md)
 - [Timers from measurement](timers.md)
 
@@ -113,6 +117,8 @@ A few words come up everywhere:
 - [Racing commands at the limits](races.md)
 - [Checking real processes under faults](fault-check.md)
 - [An independent check](independent-check.md)
+- [The list of promises](promise-list.md)
+- [The check of the promises](promise-check.md)
 - [A hostile client](client-check.md)
 - [A review from the operator's chair](operator-check.md)
 - [Auditing millions of bookings](booking-audit.md)
@@ -136,6 +142,9 @@ Older entries use words that the code and the documents [no longer do](plain-nam
 
 | In the journal | Now |
 | --- | --- |
+| `TRYAGAIN` | `REFUSED` |
+| exclusion, electorate, answers from memory | [removed](counting-every-replica.md) |
+| passive leader | [removed](bugs/acknowledged-write-stays-locked-on-a-healthy-shard.md) |
 | door | frontend |
 | lobby | pre-auth queue; in a replica, the leader queue |
 | parcel | frame |

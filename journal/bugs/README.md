@@ -1,0 +1,175 @@
+# The bugs
+
+One file for each bug: how it showed, its cause, the fix, its test, what the fix cost, and the attempts that failed. They are listed by harm, worst first.
+Each file's status line says whether the bug is fixed, and [the README](../../README.md) lists those that are open.
+
+## Acknowledged writes were lost or undone
+
+- [A script whose first call is too expensive is acknowledged, and writes nothing](costly-first-call-is-acknowledged-unapplied.md)
+- [A chosen value collides in the hash that certifies a script's read, and an acknowledged write is lost](script-digest-collision-loses-write.md)
+- [A node that comes back commits a write that its client has abandoned, over later ones](abandoned-write-overwrites-later-ones.md)
+- [A write without a token that is delayed on its way to the leader overwrites later ones](delayed-write-overwrites-later-ones.md)
+- [A token took another block for a resend](token-takes-another-block-for-a-resend.md)
+- [A token takes a script for another with the same SHA-1](token-takes-a-script-for-its-sha1-twin.md)
+- [Zeros at the end of the log were taken for a torn write](zeroed-log-tail-loses-commit.md)
+- [A log segment that had grown could lose its end unnoticed](grown-log-segment-cut-short.md)
+- [A clone that started beside an excluded replica was forgotten with one old disk](clone-beside-excluded-then-old-disk.md)
+- [A successor that started beside an excluded replica was forgotten with one lost disk](replace-beside-excluded-then-lost-disk.md)
+- [A replaced server vouched for an exclusion that had ended](replace-beside-excluded-then-old-disk.md)
+- [A true confirmation let a replaced server and an excluded replica serve without a write](confirm-loses-write-after-replace-beside-excluded.md)
+- [After a confirmation had readmitted a replica, one lost disk lost a write](confirm-then-one-lost-disk.md)
+- [A peer whose disk hung forgot a successor that it had answered](confirm-loses-write-after-hung-disk.md)
+- [A volume that was mounted late passed for a sound disk after a true confirmation](late-mounted-volume-loses-write.md)
+- [At tolerance 0, a volume that was mounted late lost a write unasked](late-mounted-volume-at-tolerance-0.md)
+- [A disk that was known to be old counted towards a majority beside an empty one](known-old-disk-beside-empty-disk.md)
+- [An old disk beside an empty one lost a write](old-disk-beside-empty-disk.md)
+- [`skein replace` shut out the last copy of a write beside an old disk that nobody had noticed](replace-beside-unnoticed-old-disk.md)
+- [`skein replace` shut out the last copy of a write if its server ran without its volume](replace-shuts-out-unmounted-volume.md)
+- [A replica on an old disk reported that it had recovered before it had saved what it copied](recovered-before-it-is-saved.md)
+- [A successor forgot that a peer had been started twice](handover-forgets-peers-twin.md)
+- [With the default settings, five replicas lost a commit to two old disks](five-replicas-lose-a-commit-to-two-old-disks.md)
+- [After `bootstrap --lost-shard`, a write could be acknowledged although only the leader had saved it](lost-shard-reused-ballot-acks-unsaved-write.md)
+- [One folder from before a restore undid every write since](abandoned-folder-undoes-writes-after-restore.md)
+- [A replica that had just copied its log let a folder from before a restore undo it](copied-log-forgets-its-commits.md)
+- [A folder from before a restore supplied the patch for a damaged table](abandoned-folder-repairs-tables.md)
+- [A replica that lagged behind a restore installed the snapshot of an abandoned folder](lagging-replica-installs-abandoned-snapshot.md)
+- [A copy of the operator's folder started a cluster a second time](old-marker-bootstraps-empty-disks-again.md)
+
+## Files were destroyed
+
+- [The replica with the last copy of a commit panicked, and then overwrote it](old-disks-panic-and-erase-last-copy.md)
+- [A rebuild deleted the last copy of commits that the shard had lost](rebuild-deletes-last-copy-of-a-commit.md)
+- [A rebuild deleted the only copy of a shard's earlier data](rebuild-deletes-copy-of-other-origin.md)
+- [A running node overwrote a log and a store that were moved into its folder](real-files-moved-under-running-node-are-overwritten.md)
+- [A node deleted other people's files in a folder that it took for an empty one](wrong-data-folder-loses-its-draft.md)
+
+## A write ran twice, out of order or without its guard
+
+- [A library ran a pipeline four times because one of its commands was refused](refused-pipeline-runs-four-times.md)
+- [A library resent refused writes after later ones](refused-writes-are-resent-out-of-order.md)
+- [A node hangs up on a write without a token, so the library sends it again](hang-up-makes-clients-charge-twice.md)
+- [A node that stops resets its connections, which destroys replies to writes that it has applied](stopping-node-resets-its-last-replies.md)
+- [A resend ran again once its token had been forgotten](resend-runs-twice-after-an-outage.md)
+- [One replica with a stale keep_tokens made its shard forget tokens early](one-stale-config-drops-tokens.md)
+- [A library resent a refused block without its WATCH](library-resends-exec-without-its-watch.md)
+- [The resend of a refused block ran without its WATCH](tryagain-drops-watch.md)
+- [The resend of a block after NOSCRIPT ran without its WATCH](noscript-drops-watch.md)
+- [The rest of a replayed block ran without its ONCE and REQUIRE](rest-of-a-block-runs-without-its-guards.md)
+- [`WATCH` missed a key that was created and deleted again](watch-misses-a-key-that-came-and-went.md)
+- [A script runs in place of another with the same SHA-1](script-runs-in-place-of-another.md)
+
+## Wrong answers
+
+- [A replaced leader answered a stale read with the help of an excluded replica](replaced-leader-gives-stale-read.md)
+- [OUTCOME said ABORTED of a commit whose token had been forgotten](outcome-says-aborted-for-a-commit.md)
+- [A block committed after OUTCOME had said ABORTED](absent-node-commits-after-outcome-said-aborted.md)
+- [The Rust client said Refused of a transaction that committed](client-says-refused-for-a-commit.md)
+- [TIME in a block with ONCE gave each resend another reply](resend-gets-another-time.md)
+- [`KEYS`, `DBSIZE` and `RANDOMKEY` showed half of a transaction](keys-and-dbsize-show-half-a-transaction.md)
+- [`KEYS` and `DBSIZE` missed a key that a transaction moved at its deadline](keys-misses-a-key-that-moves-at-its-deadline.md)
+- [A clock that NTP was slewing ended lifetimes early](slewed-clock-ends-holds-early.md)
+- [A folder from before a restore moved the shard's time, so keys expired early](abandoned-folder-sets-the-time.md)
+- [A script that read a key's `PEXPIRETIME` could end its lifetime early](script-that-reads-a-deadline-ends-it-early.md)
+- [A key outlived its deadline if all replicas were down when that passed](key-outlives-its-deadline-after-a-restart.md)
+- [A script that only reads sees a key past its deadline](read-only-script-sees-an-expired-key.md)
+- [A script sees a time to live that its block did not give](script-sees-ttl-that-never-was.md)
+- [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
+- [A script gets "reads too much" for a path that only a guess led it to](script-error-rests-on-a-guess.md)
+- [A set that a scan had drained refused ordinary members](drained-set-refuses-ordinary-members.md)
+- [Concurrent scripts draw the same random numbers](script-random-numbers-repeat.md)
+- [The chances of a script's random draws depend on the node that it is sent to](script-draws-depend-on-the-node.md)
+- [Scripts that commit one after another see the same `TIME`](script-time-repeats.md)
+- [Random members were biased after a scan had drained a set](random-members-are-biased-after-a-drain.md)
+
+## Security holes
+
+- [A web page could administer an unlocked cluster on its visitor's machine](web-page-administers-local-cluster.md)
+- [A locked cluster started unlocked if its keys were missing](locked-cluster-resumes-unlocked.md)
+- [A user who had been removed could still log in](removed-user-still-logs-in.md)
+- [Every account on the machine could read a locked node's data](locked-data-readable-by-all.md)
+- [All nodes of a host ran as one user](nodes-of-a-host-share-one-user.md)
+- [Idle connections that never log in use up a node's open files, and it exits](strangers-use-up-open-files.md)
+
+## Clients could stop a node or a shard
+
+- [One block with far too many reads keeps a shard without a leader](oversized-block-stalls-every-leader.md)
+- [One block that changes a large page many times deposed its leader](changes-to-a-full-page-depose-the-leader.md)
+- [A shard with many huge open transactions elected leader after leader](inherited-transactions-depose-every-leader.md)
+- [On a slow link, one large write deposed one leader after another](large-write-on-slow-link-deposes-every-leader.md)
+- [A burst of large writes left a backlog that never ended](burst-of-large-writes-never-ends.md)
+- [After a burst of large reads, every read was refused for as long as the load lasted](burst-of-large-reads-never-ends.md)
+- [Replies that were queued for other nodes could outgrow a node's memory](queued-replies-outgrow-memory.md)
+- [Clients' buffers take up to 16 times what the memory budget counts](half-sent-commands-outgrow-memory.md)
+- [A few large writes could use up the reserve](large-writes-use-up-the-reserve.md)
+- [Stale entries of the expiry index could fill the disks](stale-deadlines-fill-disk.md)
+- [Clients that time out and reconnect keep an overloaded cluster from answering anybody](reconnecting-clients-never-get-an-answer.md)
+- [With total order, goodput collapses under overload, and clients that retry keep it there](total-order-goodput-collapses.md)
+- [Runaway scripts get other clients' short scripts and set commands refused](runaway-scripts-refuse-everybodys-set-commands.md)
+- [A `KEYS` that stopped early got other clients' `KEYS` and `DBSIZE` refused](stopped-keys-gets-others-dbsize-refused.md)
+
+## A shard stopped, or a replica never healed
+
+- [Promotions from different folders could retire a whole shard](successors-retire-whole-shard.md)
+- [A folder from before a restore shuts out the servers that its history had replaced](abandoned-folder-spreads-its-replacements.md)
+- [A replica that lags behind a restore believes an abandoned folder that its disk is out of date](abandoned-folder-outdates-a-lagging-disk.md)
+- [A node on a folder from before a restore said "copying the log" for ever](abandoned-folder-never-catches-up.md)
+- [An excluded replica could not come back beside a hung disk, even with a confirmation](excluded-replica-waits-for-hung-disk.md)
+- [A sound majority with an excluded replica stayed down beside a node that was only cut off](confirm-cannot-readmit-beside-cut-off-node.md)
+- [A node restarted itself for a new store beside a peer that could not answer its recovery](node-restarts-itself-beside-a-hung-peer.md)
+- [After `bootstrap --lost-shard`, the shard's nodes could not write to healthy shards](lost-shard-nodes-cannot-write-to-healthy-shards.md)
+- [A replica that was far behind in applying won an election and stalled its shard](slow-applier-wins-election-and-stalls-shard.md)
+- [No link could be opened while name lookups were slow](slow-name-lookups-keep-shard-down.md)
+- [Lookups of a dead host's name kept a sound leader from reading its disk](dead-hosts-name-starves-disk-reads.md)
+- [A blocked standard error stopped a shard at its next election](blocked-log-output-stops-shard.md)
+- [A wrong wall clock kept a locked node from its peers](clock-at-1970-locks-nodes-out.md)
+- [A node that could not open connections stayed mute, and called itself ready](node-that-cannot-dial-stays-mute-and-ready.md)
+- [After two healed faults, a leader that other shards could not reach did not give way](complaint-cooldown-leaves-shard-unreachable.md)
+- [Two leaders of three that other shards could not reach never gave way](two-unreachable-leaders-never-give-way.md)
+- [A cancelled learner could stop every later replacement of its node](cancelled-learner-starves-the-next.md)
+- [A replica stayed stuck on a disk full of deleted data](full-replica-never-heals.md)
+- [A snapshot never got through a disk that pauses](slow-sync-restarts-snapshot-for-ever.md)
+- [A node whose file system hung accepted no connection](hung-file-system-blocks-peer.md)
+- [One block that hung in reads held up all large requests of a shard](hung-sector-holds-all-large-requests.md)
+- [One block that hung in a walk stopped `SCAN`, `KEYS` and `DBSIZE` on its shard](hung-sector-holds-all-walks.md)
+- [Read errors that passed left tables damaged for good, and made a sole replica quarantine its data](passing-read-error-never-heals.md)
+- [A damaged range of over 64 MiB was never mended unless somebody read it](large-damage-is-never-mended.md)
+- [One flipped bit on each replica after a power cut stops the shard for good](one-bit-on-each-replica-after-crash.md)
+- [One flipped bit on the last live copy stops the whole shard](last-live-copy-damaged.md)
+
+## A failed shard held up healthy ones
+
+- [A `FLUSHALL` that met a failing shard stopped every shard](flushall-in-doubt-stops-every-shard.md)
+- [An acknowledged write stayed locked on a healthy shard](acknowledged-write-stays-locked-on-a-healthy-shard.md)
+- [A read of expired keys locked them while another shard was down](read-of-expired-keys-blocks-writers.md)
+- [A refused read of a counter stopped the bookings that only add to it](refused-read-stops-other-bookings.md)
+- [A scan of a healthy shard waited for a failed one](scan-of-a-healthy-shard-waits-for-a-failed-one.md)
+- [A script waits for a failed shard that only a guess led it to](script-guess-needs-dead-shard.md)
+- [A pipelined write to a failed shard locks its neighbour's key on a healthy one](pipelined-neighbour-locks-a-healthy-key.md)
+
+## Requests never ended, or took too long
+
+- [A script that moves a batch of jobs to keys on many shards never commits](batch-script-never-commits-on-many-shards.md)
+- [A script that reads a key picked at random is always refused by the nodes of that key's shard](script-with-a-random-pick-is-always-refused.md)
+- [On a slow link, a large request of two shards was refused however often it was sent](large-cross-shard-request-refused-for-ever.md)
+- [A request whose transfer took longer than its deadline was always refused](long-transfer-is-always-refused.md)
+- [One request stopped all others of the Rust client for ever](client-resends-one-request-for-ever.md)
+- [The Rust client restarts a large request for ever on a link slower than 100 kB/s](client-restarts-a-slow-upload-for-ever.md)
+- [Cluster-mode clients stay with a leader that is cut off](cluster-clients-stay-with-cut-off-node.md)
+- [A read of a set that keeps changing takes 25 s, and is then refused](read-of-a-busy-set-passes-its-deadline.md)
+- [A pipeline was refused at one command in 0.7 s](pipeline-gets-a-deadline-for-each-command.md)
+- [On a slow link, one large write delays its shard's other requests by more than 250 ms](large-write-on-slow-link-delays-others.md)
+- [About one load seed in twenty misses a bound on recovery, goodput or bystanders](load-seeds-miss-their-bounds.md)
+- [A restart beside a peer whose saves take just over a second took eight of its saves](restart-beside-slow-peer-wastes-a-round.md)
+- [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)
+
+## Misleading reports, and small ones
+
+- [Lost commits went unreported once the shard had gone on and changed its leader](lost-commits-go-unreported.md)
+- [After `skein up` on a deployment's folder, `skein down` said that its nodes had stopped](up-on-deployment-makes-down-lie.md)
+- [A node accepted a config in which other shards had changed places](reordered-config-is-accepted.md)
+- [A well-formed but huge command resets the connection](huge-command-resets-the-connection.md)
+- [After a WATCH over the cost limit, EXEC said to send it again](watch-over-the-cost-limit-is-called-refused.md)
+- ["Shard N is unreachable" was also said of shards that served](sound-shard-is-called-unreachable.md)
+- [A repeated `skein replace` said that there is no such node](repeated-replace-finds-no-such-node.md)
+- [A shard remembered a transaction of a delegate's former origin for good](former-origins-transaction-is-remembered-for-good.md)
+- [The manual promised cluster-mode clients more than their libraries do](manual-misleads-cluster-mode-clients.md)
