@@ -309,7 +309,8 @@ fn check_identity(text: &str, owner: &Owner) -> Result<(), String> {
     if format != FORMAT.to_string() {
         return Err(format!(
             "it is in format {format}, and this version of Skein reads format {FORMAT}; \
-             run the version that wrote it, or move it aside to rebuild the node from its peers"
+             run the version that wrote it; only if its shard serves with this version, move the folder aside to rebuild the node \
+             from its peers"
         ));
     }
     for (name, ours) in
