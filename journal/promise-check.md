@@ -17,7 +17,7 @@ Fixes landed during the check, so it covers three builds.
 
 The *record* comes from a recorder and checker that share no code with Skein, and are not in this repository. For each group of keys it looks for one order that gives every reply.
 Its rounds had 3 and 5 replicas and tolerances 0 to 2, and 17 were locked. Of the 555,374 requests, 30,619 lost their reply and 142,134 were refused. There were about 4,400 faults and operator's actions:
-kills, pauses, cuts, hung, damaged, empty and old disks, wrong clocks, replacements and twins. The *scripts* are those that first showed the [known bugs](bugs).
+kills, pauses, cuts, hung, damaged, empty and old disks, wrong clocks, replacements and twins. The *scripts* are those that first showed the [known bugs](bugs), and are not in this repository either.
 
 Random faults had found none of those bugs, so the recorder was given the requests and faults behind them:
 

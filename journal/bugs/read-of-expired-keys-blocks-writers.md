@@ -18,7 +18,7 @@ The delegate expired the due keys of all shards in one transaction. That is a wr
 
 `each_shard_expires_its_keys_alone_and_the_request_waits_for_all` in `crates/protocol/src/delegate/tests.rs`. The two tests after it cover the quotas and the refusals.
 
-The script that first showed the bug no longer stages it, with or without the fix. A node's first write without a token now asks for the shard's time, so the keys' deadlines came 40 ms after the script expected them.
+The script that first showed the bug, which is not in this repository, no longer stages it, with or without the fix. A node's first write without a token now asks for the shard's time, so the keys' deadlines came 40 ms after the script expected them.
 With one write before those, it fails without the fix and passes with it. Its replacement is `a_read_of_expired_keys_leaves_none_locked_whenever_its_other_shard_dies` in `testing/sim/tests/sim/time.rs`.
 
 ## Cost

@@ -11,7 +11,7 @@ use skein_cluster::{Address, Credentials, LocalCluster, Order, RemoteCluster, Ta
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("cluster").required(true).args(["dir", "connect"])))]
 pub struct TargetArgs {
-    /// The folder of a cluster on this machine
+    /// The folder of a cluster on this machine, or the one that `skein init` wrote
     #[arg(long)]
     pub dir: Option<PathBuf>,
     /// The client address of any node
