@@ -1,8 +1,11 @@
 //! Runs the checks that must catch each mutant.
 //!
 //! A check counts only if it fails with the mutant switched on and passes, in the same build, with it switched off.
+//! It must fail by a checker's or a test's verdict. A panic elsewhere, a crash or a timeout
+//! shows only that the edit breaks something, and not that the bug which it stands for would be noticed.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::process::Command;
 use std::sync::{Mutex, OnceLock};
 
@@ -13,7 +16,10 @@ use crate::copy::Tests;
 use crate::patch::SWITCH;
 
 /// Ten times what the most elusive mutant needs on average, so that a change which only reshuffles the seeds does not lose it.
-const SEEDS: &str = "0..50000";
+const SEEDS: Range<u64> = 0..50_000;
+
+/// Each costs a minute.
+const MOST_UNFINISHED_SEEDS: usize = 5;
 
 struct Hunter<'a> {
     tests: &'a Tests,
@@ -54,16 +60,17 @@ pub fn hunt_all(tests: &Tests, mutants: &[(&String, &Mutant)]) -> Result<()> {
 impl Hunter<'_> {
     /// Says what caught the mutant.
     fn hunt(&self, mutant: &str, check: &Check) -> Result<String> {
-        let failure = self.run(mutant, check, SEEDS)?.with_context(|| format!("survives {check:?}"))?;
+        let failure = || -> Result<String> {
+            self.run(mutant, check, SEEDS)?.with_context(|| format!("survives {check:?}"))
+        };
         let (how, control) = match check {
             Check::Seeds => {
-                let finding = failure.lines().find_map(|line| line.strip_prefix("first failure: seed "));
-                let finding = finding.with_context(|| format!("no seed is named in:\n{failure}"))?;
-                let seed: u64 = finding.split(':').next().unwrap_or_default().parse()?;
-                (format!("seed {finding}"), self.run("", check, &format!("{seed}..{}", seed + 1))?)
+                let (seed, finding) = self.first_failing_seed(mutant)?;
+                (format!("seed {seed}: {finding}"), self.run("", check, seed..seed + 1)?)
             }
             // CI runs the whole search without a mutant in a step of its own, and it is too slow to repeat.
             Check::Exhaustive(property) => {
+                let failure = failure()?;
                 ensure!(
                     failure.contains(&format!("Unexpected \"{property}\"")),
                     "breaks another property:\n{failure}"
@@ -71,6 +78,8 @@ impl Hunter<'_> {
                 (format!("the exhaustive search: {property}"), None)
             }
             Check::Test(name) | Check::Transcript(name) => {
+                let failure = failure()?;
+                ensure!(is_verdict(&failure), "{name} ends without a verdict:\n{failure}");
                 let control = || self.run("", check, SEEDS).map_err(|error| error.to_string());
                 (name.clone(), self.controls[check].get_or_init(control).clone().map_err(anyhow::Error::msg)?)
             }
@@ -81,11 +90,28 @@ impl Hunter<'_> {
         }
     }
 
+    /// A seed that does not finish is passed over, so a busy machine changes only which seed is found.
+    fn first_failing_seed(&self, mutant: &str) -> Result<(u64, String)> {
+        let mut seeds = SEEDS;
+        for _ in 0..MOST_UNFINISHED_SEEDS {
+            let output = self.run(mutant, &Check::Seeds, seeds.clone())?.context("survives the seeds")?;
+            let after = |prefix| output.lines().find_map(|line| line.strip_prefix(prefix));
+            if let Some((seed, finding)) = after("first failure: seed ").and_then(|it| it.split_once(": ")) {
+                return Ok((seed.parse()?, finding.into()));
+            }
+            let unfinished =
+                after("unfinished: seed ").with_context(|| format!("has no verdict:\n{output}"))?;
+            seeds.start = unfinished.parse::<u64>()? + 1;
+        }
+        bail!("keeps seeds from finishing, which is no verdict")
+    }
+
     /// Runs one test with `mutant` switched on. Returns its output if it fails.
-    fn run(&self, mutant: &str, check: &Check, seeds: &str) -> Result<Option<String>> {
+    fn run(&self, mutant: &str, check: &Check, seeds: Range<u64>) -> Result<Option<String>> {
+        let seeds = format!("{seeds:?}");
         let Tests { sim, exhaustive, folder } = self.tests;
         let (program, test, variable) = match check {
-            Check::Seeds => (sim, "mutants::seeds_pass", Some(("SEEDS", seeds))),
+            Check::Seeds => (sim, "mutants::seeds_pass", Some(("SEEDS", &*seeds))),
             Check::Transcript(name) => {
                 (sim, "mutants::transcript_meets_expectations", Some(("TRANSCRIPT", &**name)))
             }
@@ -103,4 +129,21 @@ impl Hunter<'_> {
         ensure!(text.contains("running 1 test"), "there is no test {test}");
         Ok((!output.status.success()).then_some(text))
     }
+}
+
+/// Whether the output of a failed test shows that the test itself or a checker has failed it.
+fn is_verdict(output: &str) -> bool {
+    output.contains("test result: FAILED")
+        && output.split(" panicked at ").skip(1).all(|place| place.starts_with("testing/sim/tests/"))
+        && !output.contains("NoPanic")
+}
+
+#[test]
+fn only_a_verdict_catches_a_mutant() {
+    let failed = |how: &str| is_verdict(&format!("running 1 test\n{how}\ntest result: FAILED. 0 passed"));
+    assert!(failed("Error: Violation { invariant: Agreement }"));
+    assert!(failed("thread 'a' panicked at testing/sim/tests/sim/five.rs:1:1:"));
+    assert!(!failed("thread 'a' panicked at crates/protocol/src/lib.rs:1:1:"));
+    assert!(!failed("Error: Violation { invariant: NoPanic }"));
+    assert!(!is_verdict("running 1 test\n"), "the process was killed");
 }

@@ -3,13 +3,16 @@
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use skein_sim::{Invariant, Violation};
+
 use crate::cluster::TestResult;
 use crate::script::Script;
 
 /// A seed takes milliseconds. The simulator cannot interrupt a replica that loops within one turn, so a timeout must.
 const ENDLESS: Duration = Duration::from_secs(60);
 
-/// Runs the seeds in `SEEDS`, such as `0..100`, in order, and stops at the first that fails.
+/// Runs the seeds in `SEEDS`, such as `0..100`, in order, and stops at the first that fails or does not finish. A seed that
+/// panics is passed over.
 #[test]
 #[ignore = "run by skein-mutants"]
 fn seeds_pass() -> TestResult {
@@ -20,9 +23,12 @@ fn seeds_pass() -> TestResult {
     std::thread::spawn(move || to_run.try_for_each(|seed| sender.send(skein_sim::run(seed).violation).ok()));
     for seed in seeds {
         let failure = match runs.recv_timeout(ENDLESS) {
-            Ok(None) => continue,
+            Ok(None | Some(Violation { invariant: Invariant::NoPanic, .. })) => continue,
             Ok(Some(violation)) => format!("{:?}", violation.invariant),
-            Err(RecvTimeoutError::Timeout) => "an endless loop".into(),
+            Err(RecvTimeoutError::Timeout) => {
+                println!("unfinished: seed {seed}");
+                return Err("no verdict".into());
+            }
             Err(error) => return Err(error.into()),
         };
         println!("first failure: seed {seed}: {failure}");
