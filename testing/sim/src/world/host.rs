@@ -21,8 +21,8 @@ impl World {
         if process.awaits_receipt || std::mem::replace(&mut process.checked_commit, commit) == commit {
             return Ok(());
         }
-        let first = self.number(NodeId { replica: 0, ..node });
-        let shard = &self.machines[first..][..self.settings.replicas.into()];
+        let shard = self.replicas_of(node.shard).map(|replica| self.machine(self.latest_machine(replica)));
+        let shard = Vec::from_iter(shard);
         let committed = self.machine(node).disk.position(commit);
         // With a bad disk among them, there is no election before that replica has recovered.
         if shard.iter().any(|machine| machine.suspect) {

@@ -77,6 +77,15 @@ impl World {
         self.machine(machine).predecessor.map_or(machine, |predecessor| predecessor.replica)
     }
 
+    /// The machine whose disk counts as `replica`'s. Of a node that runs twice, that is the one which recovered last.
+    pub(super) fn latest_machine(&self, replica: NodeId) -> NodeId {
+        let (own, other) = (self.machine(replica), self.machine(spare(replica.shard)));
+        let has_taken_over = self.replica_on(spare(replica.shard)) == replica
+            && other.generation == own.generation
+            && other.last_recovered_us > own.last_recovered_us;
+        if has_taken_over { spare(replica.shard) } else { replica }
+    }
+
     /// The machine that gets something sent to `replica`.
     pub(super) fn recipient(&mut self, replica: NodeId, from_outside: bool) -> NodeId {
         let predecessor = self.machine(spare(replica.shard)).predecessor;
