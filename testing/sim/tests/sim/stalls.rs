@@ -296,3 +296,24 @@ fn refusals_do_not_grow_the_log_of_a_leader_whose_store_is_stuck() -> TestResult
     let (early, late) = (log_bytes_after(100)?, log_bytes_after(200)?);
     ensure(late == early, (early, late))
 }
+
+/// The worst case of the checker's bound on a log: first the store stops, and then, just before the log is full, the disk.
+#[test]
+fn refusals_add_at_most_three_backlogs_to_the_log_that_awaits_a_checkpoint() -> TestResult {
+    const BACKLOG_BYTES: u64 = 1_000;
+    const UNFLUSHED_BYTES: u64 = 4 * 200 + 2 * BACKLOG_BYTES;
+    let mut settings = Settings { replicas: 1, ..settings(2) };
+    (settings.limits.checkpoint_bytes, settings.limits.backlog_bytes) = (200, BACKLOG_BYTES);
+    let mut cluster = TestCluster::new(settings)?;
+    stall(&mut cluster, &["s0a"], Device::Checkpointer)?;
+    let mut log_bytes = 0;
+    for _ in 0..900 {
+        if log_bytes > UNFLUSHED_BYTES + BACKLOG_BYTES - 200 {
+            stall(&mut cluster, &["s0a"], Device::Log)?;
+        }
+        cluster.ask("s1a", "set x0 a")?;
+        cluster.run(DELAY_US)?;
+        log_bytes = cluster.world.status(node("s0a")?).ok_or("it is down")?.log_bytes;
+    }
+    ensure(log_bytes.abs_diff(UNFLUSHED_BYTES + 3 * BACKLOG_BYTES) <= 200, log_bytes)
+}

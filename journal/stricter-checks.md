@@ -1,0 +1,44 @@
+# Checks that had been loosened
+
+## What catches a mutant
+
+Any panic, and any seed that took a minute, used to count. Now only a checker's or a test's own verdict does. A seed that panics or does not finish is passed over,
+so a busy machine can change only which seed is found.
+
+Of 186 checks, one had rested on a panic, and none on the timeout. An assertion stopped `ProposeBelowVote` before any checker saw it. That mutant now takes out
+the assertions too, and the checker of order catches it. I first let an entry name the assertion that may catch it, and dropped that when nothing needed it.
+
+## The bound on a log
+
+It was widened twice. Both times the bound was wrong, and not the system.
+
+- **ad0ae9c, from one backlog to three.** Since bb27d30 a leader logs refusals until one backlog more than the usual limit is committed, and two are not. The bound had not followed.
+  `refusals_add_at_most_three_backlogs_to_the_log_that_awaits_a_checkpoint` reaches that sum to within 200 bytes, and fails if the log grows further.
+- **8a53207, for batches and collections.** The limits are asked before an entry is added, so a log passes them by the size of the requests that were admitted. The bound took each for 600 bytes, which those exceed.
+
+The checker now names the rule behind each term. It is not tight, because it adds what is kept for a peer to the rest, of which the larger would do. Over 58,000 seeds passed with only the larger,
+and as many without either widening, so the seeds seldom come near it. The directed test does.
+
+## The checker of durability
+
+That search found seed 58599, in which the checker was wrong. A node ran twice. The first process restarted, took a later epoch and recovered, so its peers ignored the second.
+The checker still counted the second one's disk, and saw an election that could not happen. It now counts the disk of the process that recovered last.
+
+## Promises that were weakened
+
+| Commit | What it took back | Now |
+| --- | --- | --- |
+| 9080408 | A true `confirm-not-restored` loses nothing | Restored, since [that loss](bugs/confirm-loses-write-after-hung-disk.md) is fixed. |
+| 8505532 | An excluded replica is readmitted once it is heard | The wait is gone, with exclusion. |
+| 62619a8, 95cd975 | A peer whose disk hangs or is full does not hold up a restart | Not restored. [No exception is safe](counting-every-replica.md), so every such peer now counts as down. |
+| 65c38a3 | A shard with one dead replica and one damaged store mends itself | Not restored while [that bug](bugs/last-live-copy-damaged.md) is open. |
+| 215b494 | 2 GiB beyond the caches suffice in a flood, and a flood holds up nobody for long | Not restored. Clients' and links' buffers are now bounded, but the budgets together still allow more than 2 GiB. For the waits, see below. |
+
+## The timed fuzzer
+
+At 499dc03 it had failed within four minutes from each of the seeds 41000, 42000 and 43000, and again in round 41005 alone.
+
+On a machine at a load of 100, that round had waits of 300 to 690 ms and up to three elections. By the kernel's statistics the leaders' event loops then ran for 15 to 28% of the time, and waited for a core for the rest.
+The fuzzer's own control does not show such starvation: its sleeping thread woke within 20 ms.
+
+On 32 idle cores the round held in six runs of six, with waits of 92 to 122 ms. So did 499dc03, with 91 to 220 ms. The round keeps about 11 cores busy, most of them with parsing the flood.
