@@ -26,3 +26,8 @@ One thread, and up to 2 MiB. Lines are lost while the output is blocked, and `ki
 ## Attempts that failed
 
 None.
+
+## Review
+
+Whoever reads a running node's log may now miss its last lines, and a kill loses them. All readers in the project were gone through. The cluster tests and `scripts/message-delays`
+now wait for the lines that they need. `skein check` decides by the log whether a killed node had caught up, so it first cuts the node off, and waits until that is logged.

@@ -123,8 +123,8 @@ fn a_damaged_log_is_rebuilt_from_peers() {
     cluster.fault(Fault::Restart, &victim);
     cluster.make_leader(&victim);
     // `skein check` reads the logs for just these words.
-    let log = cluster.log(&victim);
-    assert!(log.contains(" is damaged (") && log.contains(": started "), "{log}");
+    cluster.wait_until_logged(&victim, &[" is damaged ("]);
+    cluster.wait_until_logged(&victim, &[": started "]);
     cluster.audit(load);
 }
 

@@ -49,7 +49,7 @@ fn foreign_files_are_quarantined_and_no_peer_copies_them() {
         cluster.wait_until(ClusterStatus::is_healthy);
         assert_eq!(cluster.ask("s0c", &[format!("GET {key}")]), text("ada"), "with {parts:?} of {whose}");
 
-        assert!(cluster.log("s0c").contains(whose));
+        cluster.wait_until_logged("s0c", &[whose]);
         let copy = own.join(format!("quarantine/{number}.foreign")).display().to_string();
         eventually("a line in the status", || {
             let status = succeeds(&mut skein(cluster.local.dir(), "status"));

@@ -145,7 +145,7 @@ fn a_shard_that_has_filled_its_disks_refuses_new_data_until_keys_are_deleted() {
     }
     assert_eq!(shard.ask_once("s0b", &["UNLINK hash"]), Reply::Integer(1));
     assert_eq!(shard.ask_once("s0c", &["DEL one two three"]), Reply::Integer(3));
-    assert!(cluster.ids().iter().any(|id| cluster.log(id).contains("has a full disk")));
+    eventually("a warning", || cluster.ids().iter().any(|id| cluster.log(id).contains("has a full disk")));
     shard.delete_and_refill(end);
 }
 
@@ -247,7 +247,7 @@ fn a_store_is_not_discarded_while_only_one_peer_has_a_better_one() {
 fn check_the_discarding(shard: &Shard, end: usize) {
     let cluster = &shard.cluster;
     cluster.wait_until(ClusterStatus::is_healthy);
-    assert!(cluster.log("s0c").contains("discarding its obsolete store"));
+    cluster.wait_until_logged("s0c", &["discarding its obsolete store"]);
     assert!(!cluster.local.data_dir("s0c").join("quarantine").exists());
     shard.check([0, end - 1].into_iter());
 }

@@ -243,7 +243,7 @@ impl Cluster {
     #[track_caller]
     pub fn wait_until_stalled(&self, id: &str, words: &str) {
         eventually("the metric", || self.metric(id, "skein_disk_stalled", |_| true) == 1);
-        eventually("a line in the log", || self.log(id).contains(words));
+        self.wait_until_logged(id, &[words]);
         eventually("a line in the status", || {
             succeeds(&mut skein(self.local.dir(), "status")).contains(words)
         });
@@ -265,6 +265,14 @@ impl Cluster {
         (response[9..12].parse().unwrap(), response)
     }
 
+    /// Waits until node `id` has logged a line with all of `words`.
+    #[track_caller]
+    pub fn wait_until_logged(&self, id: &str, words: &[&str]) {
+        let has_them = |line: &str| words.iter().all(|word| line.contains(word));
+        eventually(&format!("{words:?} in the log of {id}"), || self.log(id).lines().any(has_them));
+    }
+
+    /// It may lack the last lines of a node that runs or was killed, since a thread of its own writes them.
     pub fn log(&self, id: &str) -> String {
         fs::read_to_string(self.local.log_path(id)).unwrap()
     }

@@ -40,8 +40,8 @@ fn a_follower_keeps_the_last_copy_of_a_commit_in_quarantine() {
         sold.as_bytes().chunks(16).any(|piece| bytes.windows(16).any(|window| window == piece))
     };
     assert!(disk::files(&kept).unwrap().iter().any(has_it));
-    let log = cluster.log("s0a");
-    assert!(log.contains("knows to be committed") && !log.contains("panicked"), "{log}");
+    cluster.wait_until_logged("s0a", &["knows to be committed"]);
+    assert!(!cluster.log("s0a").contains("panicked"));
 }
 
 #[test]

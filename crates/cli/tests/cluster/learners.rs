@@ -51,7 +51,7 @@ fn a_leader_killed_while_a_learner_copies_costs_only_a_failover() {
     cluster.fill();
     let [leader, old, other] = cluster.replicas(0);
     let learner = cluster.add_learner(&old);
-    assert!(cluster.log(&learner).contains("copied a snapshot"));
+    cluster.wait_until_logged(&learner, &["copied a snapshot"]);
     // With the learner held up, the shard has only the old server to make a majority with.
     cluster.fault(Fault::Pause, &learner);
     cluster.fault(Fault::Kill, &leader);

@@ -205,7 +205,7 @@ fn a_stuck_transaction_and_a_hot_key_can_be_asked_for() {
             && stuck.contains("from s1a")
     });
     eventually("the node to complain", || say("status").contains("! s0b has transactions stuck"));
-    assert!(cluster.log("s0b").contains("warning=\"stuck\""));
+    cluster.wait_until_logged("s0b", &["warning=\"stuck\""]);
     shard.iter().for_each(|id| cluster.fault(Fault::Resume, id));
     eventually("it to be over", || {
         say("stuck").contains("No transaction") && cluster.log("s0b").contains("cleared")

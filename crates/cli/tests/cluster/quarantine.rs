@@ -108,7 +108,7 @@ fn assert_waits(cluster: &Cluster, quarantined: &[&str]) {
             succeeds(&mut skein(cluster.local.dir(), "status")).contains(&copy)
         });
         assert_eq!(cluster.metric(id, "skein_quarantined_copies", |_| true), 1);
-        assert!(cluster.log(id).contains(&copy));
+        cluster.wait_until_logged(id, &[&copy]);
     }
     for id in cluster.ids() {
         let answer = cluster.connect(id).call("GET past:9").unwrap();

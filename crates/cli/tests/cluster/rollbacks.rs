@@ -31,7 +31,7 @@ fn a_node_warns_and_counts_when_its_disk_is_old_or_empty() {
         ("s0b", "started with a disk that was rolled back", "DiskWasRolledBack"),
         ("s0c", "started with an empty disk", "DiskWasEmpty"),
     ] {
-        assert!(cluster.log(id).lines().any(|line| line.contains("WARN") && line.contains(words)), "{id}");
+        cluster.wait_until_logged(id, &["WARN", words]);
         assert!(status_says(&cluster, words));
         let count = || cluster.metric(id, "skein_protocol_events_total", |labels| labels.contains(mark));
         eventually("the count", || count() == 1);
@@ -135,7 +135,7 @@ fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() {
     }
     assert_eq!(cluster.ask("s0a", &write), ok());
     eventually("the warning", || status_says(&cluster, "s0a saw shard 1 lose commits"));
-    assert!(cluster.log("s0a").lines().any(|line| line.contains("ERROR") && line.contains("lose commits")));
+    cluster.wait_until_logged("s0a", &["ERROR", "lose commits"]);
     assert_eq!(
         cluster.metric("s0a", "skein_log_regressed", |labels| labels.contains("regressed_shard=\"1\"")),
         1

@@ -127,6 +127,9 @@ impl Connector {
 
     pub fn inject(&self, partition: Partition) {
         self.partition.store(partition as u8, Relaxed);
+        if self.is_cut() {
+            tracing::info!("cut off by an injected fault");
+        }
     }
 
     pub fn is_cut(&self) -> bool {

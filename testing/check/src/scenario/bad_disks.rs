@@ -6,6 +6,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use skein_cluster::Fault;
 
@@ -13,18 +14,23 @@ use super::runner::Scenarios;
 use crate::error::Halt;
 use crate::{FaultKind, disk};
 
-/// What a node logs, and what it keeps in its folder. The manual names them too.
+/// What a node logs, and what it keeps in its folder. The manual names most of them too.
 const CAUGHT_UP: &str = "caught up with its peers";
+const CUT_OFF: &str = "cut off by an injected fault";
 const QUARANTINED: &str = "to quarantine";
 const QUARANTINE: &str = "quarantine";
 const RESTORE: &str = "restore";
 const SWAP_UNDER_WAY: [&str; 2] = ["rebuild", "incoming"];
+
+const LOG_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct BadDisk {
     id: String,
     cause: Cause,
     /// The length of the node's log file when the disk went bad.
     logged_bytes: usize,
+    /// Its newest quarantined copy at that time.
+    earlier_copy: Option<PathBuf>,
 }
 
 enum Cause {
@@ -106,25 +112,43 @@ impl Scenarios<'_> {
                 Cause::Damaged(flips.collect::<Result<_, _>>()?)
             }
         };
-        Ok(BadDisk { id: id.to_owned(), cause, logged_bytes: fs::read(self.cluster.log_path(id))?.len() })
+        let (logged_bytes, earlier_copy) =
+            (fs::read(self.cluster.log_path(id))?.len(), newest_quarantined(&data));
+        Ok(BadDisk { id: id.to_owned(), cause, logged_bytes, earlier_copy })
+    }
+
+    /// A node writes its log in the background, so a kill loses the last lines. It is therefore cut off first. Once
+    /// that is in the log, so is all that its peers can know of it.
+    fn kill_once_logged(&self, id: &str) -> Result<(), Halt> {
+        let path = self.cluster.log_path(id);
+        let (earlier, began) = (fs::read(&path)?.len(), Instant::now());
+        let is_logged = |log: Vec<u8>| String::from_utf8_lossy(&log[earlier..]).contains(CUT_OFF);
+        // A node that has ended has written its log.
+        if self.cluster.fault(Fault::Cut, id).is_ok() {
+            while !is_logged(fs::read(&path)?) && began.elapsed() < LOG_TIMEOUT {
+                self.tick()?;
+            }
+        }
+        Ok(self.cluster.fault(Fault::Kill, id)?)
     }
 
     /// Puts back what the node had, unless it has caught up without: then that would be an old disk.
-    fn heal(&mut self, BadDisk { id, cause, logged_bytes }: &BadDisk) -> Result<(), Halt> {
+    fn heal(&mut self, BadDisk { id, cause, logged_bytes, earlier_copy }: &BadDisk) -> Result<(), Halt> {
         let data = self.cluster.data_dir(id);
-        self.cluster.fault(Fault::Kill, id)?;
+        self.kill_once_logged(id)?;
         while SWAP_UNDER_WAY.iter().any(|name| data.join(name).exists()) {
             self.cluster.fault(Fault::Restart, id)?;
             self.pause(100..=100)?;
-            self.cluster.fault(Fault::Kill, id)?;
+            self.kill_once_logged(id)?;
         }
         let log = fs::read(self.cluster.log_path(id))?;
         let log = String::from_utf8_lossy(&log[*logged_bytes..]);
         let has_caught_up = log.rsplit(QUARANTINED).next().is_some_and(|since| since.contains(CAUGHT_UP));
+        let is_new = |copy: &PathBuf| log.contains(QUARANTINED) || Some(copy) != earlier_copy.as_ref();
         match cause {
             Cause::MovedTo(aside) if !has_caught_up => disk::move_folder(aside, &data)?,
             Cause::Damaged(flips) => match newest_quarantined(&data) {
-                Some(copy) if log.contains(QUARANTINED) && !has_caught_up => {
+                Some(copy) if is_new(&copy) && !has_caught_up => {
                     flips.iter().try_for_each(|flip| flip.undo(&copy))?;
                     fs::rename(copy, data.join(RESTORE))?;
                 }

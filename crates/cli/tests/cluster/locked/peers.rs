@@ -120,6 +120,6 @@ fn a_node_with_another_clusters_keys_does_not_join_and_one_with_its_own_rebuilds
     drop(impostor);
     cluster.fault(Fault::Restart, "s0c");
     cluster.make_leader("s0c");
-    assert!(cluster.log("s0c").contains("copied a snapshot"));
+    cluster.wait_until_logged("s0c", &["copied a snapshot"]);
     assert_eq!(cluster.ask("s0c", &["GET big0"]), text(value));
 }
