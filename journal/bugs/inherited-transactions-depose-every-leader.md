@@ -32,3 +32,8 @@ Other failovers are as fast as before. On one busy machine, the median of nine f
 ## Attempts that failed
 
 None.
+
+## Review
+
+Leaders that step down in silence were tried on real processes. They raised the wait to 77 s, and were then waited for. [That is fixed](former-leader-passes-for-a-busy-one.md).
+The cases of a leader that is killed, paused, cut off or restarted during a long wait were read, and nothing was found.

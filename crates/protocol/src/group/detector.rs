@@ -13,7 +13,8 @@
 //!
 //! A new leader's first turns can be long for a reason that its successor would have too: it takes over all open transactions.
 //! So a replica that replaces a busy leader asks its followers for four times as long, until it has served for a while. They
-//! keep checking its process meanwhile, and no answer buys more than twice `election_us`.
+//! keep checking its process meanwhile, and no answer buys more than twice `election_us`. A leader that has stepped down
+//! is not busy, though its process answers. Its pre-vote says so, and ends the checks.
 
 use super::{Group, Phase};
 use crate::context::Context;
@@ -61,7 +62,7 @@ pub(super) struct LeaderWatch {
     /// When it checked the leader's process, on the host's monotonic clock.
     checked_us: Option<u64>,
     /// The leader's process has answered since the last heartbeat.
-    is_busy: bool,
+    pub is_busy: bool,
     /// When to check that process again.
     recheck_us: u64,
 }

@@ -68,17 +68,18 @@ impl Group {
         follower.leaderless_since_us.get_or_insert(cx.now_us);
         if stands && is_majority(0, cx) {
             self.campaign(cx);
-        } else if stands {
+        } else if stands || self.hard.promised.owner == Some(cx.me.replica) {
+            // A former leader asks even if it cannot stand, so that its followers do not take it for a busy one.
             cx.peers().for_each(|peer| cx.send(peer, GroupMessage::PreVote { tail: self.log.tail() }));
         }
     }
 
     pub(super) fn on_pre_vote(&mut self, from: NodeId, tail: Position, cx: &mut Context) {
-        let supports = match &self.phase {
+        let supports = match &mut self.phase {
             Phase::Follower(follower) => {
-                let free =
-                    cx.now_us >= follower.sticky_until_us || self.hard.promised.owner == Some(from.replica);
-                free && tail >= self.log.tail()
+                let has_stepped_down = self.hard.promised.owner == Some(from.replica);
+                follower.watch.take_if(|watch| has_stepped_down && watch.is_busy);
+                (has_stepped_down || cx.now_us >= follower.sticky_until_us) && tail >= self.log.tail()
             }
             Phase::Candidate(_) => tail > self.log.tail(),
             Phase::Leader(_) | Phase::Recovering(_) => false,

@@ -70,7 +70,7 @@ pub enum GroupMessage {
     /// The sender is about to ask for a snapshot, which must reach this index.
     NeedCheckpoint(Index),
     /// Asks whether the receiver would vote for the sender. It changes no state, so a replica that was cut off cannot
-    /// depose a leader.
+    /// depose a leader. From the receiver's leader, it also says that this has stepped down.
     PreVote {
         /// The end of the sender's log.
         tail: Position,

@@ -2,7 +2,7 @@
 
 use skein_data::Answer;
 use skein_protocol::{NodeId, Settings};
-use skein_sim::world::World;
+use skein_sim::world::{Device, World};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
@@ -184,4 +184,21 @@ fn a_leader_that_has_settled_gets_the_usual_wait_again() -> TestResult {
     cluster.world.keep_busy(cluster.world.leader(0).ok_or("shard 0 has no leader")?, 700 * MS);
     cluster.run(700 * MS)?;
     ensure(elections(&cluster) > 0, "no election")
+}
+
+/// All logs stall, so that the leader loses its majority, and only its own stays so. Its process goes on answering.
+#[test]
+fn a_leader_that_has_stepped_down_and_cannot_campaign_is_not_waited_for() -> TestResult {
+    let mut cluster = quiet()?;
+    busy_leaders(&mut cluster, 2_000 * MS)?;
+    let leader = cluster.world.leader(0).ok_or("shard 0 has no leader")?;
+    cluster.world.keep_busy(leader, 6_000 * MS);
+    cluster.run(7_000 * MS)?;
+    let leader = cluster.world.leader(0).ok_or("shard 0 has no leader")?;
+    for replica in cluster.world.nodes().filter(|node| node.shard == 0) {
+        cluster.world.stall(replica, Device::Log, if replica == leader { 1_000_000 } else { 1_500 } * MS);
+    }
+    cluster.ask("s1b", "set x0 a")?;
+    cluster.run(2_000 * MS)?;
+    ensure(cluster.world.leader(0).is_some_and(|new| new != leader), cluster.world.leader(0))
 }
