@@ -20,8 +20,12 @@ Each leg of a walk, which is bounded, counts as [a read that a request waits for
 
 ## Cost
 
-A leader hands over if one leg takes 3 s. That thread's reads of the expiry index are still not timed, since their length has no bound.
+A leader hands over if one leg takes 3 s.
 
 ## Attempts that failed
 
 None.
+
+## Review
+
+A read of the expiry index on the same thread was made to hang, and nothing noticed. [That is fixed](hung-expiry-index-stops-expiry.md).

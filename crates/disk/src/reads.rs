@@ -13,13 +13,20 @@ pub(crate) struct Reads {
     young: AtomicUsize,
 }
 
+/// A read that is under way.
+pub(crate) struct Read<'a>(&'a AtomicUsize);
+
+impl Drop for Read<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Reads {
-    pub fn count<T>(&self, read: impl FnOnce() -> T) -> T {
+    pub fn begin(&self) -> Read<'_> {
         let generation = &self.under_way[self.young.load(Relaxed)];
         generation.fetch_add(1, Relaxed);
-        let found = read();
-        generation.fetch_sub(1, Relaxed);
-        found
+        Read(generation)
     }
 
     /// Whether a read is under way that began before this last returned false. Only one thread may ask.
@@ -40,19 +47,22 @@ mod tests {
     #[test]
     fn one_read_that_hangs_is_stuck_however_many_others_end() {
         let reads = Reads::default();
-        reads.count(|| {
-            assert!(!reads.are_stuck());
-            for _ in 0..5 {
-                reads.count(|| ());
-                assert!(reads.are_stuck());
-            }
-        });
+        let hung = reads.begin();
+        assert!(!reads.are_stuck());
+        for _ in 0..5 {
+            drop(reads.begin());
+            assert!(reads.are_stuck());
+        }
+        drop(hung);
         assert!(!reads.are_stuck());
     }
 
     #[test]
     fn a_disk_that_is_never_idle_is_not_stuck() {
         let reads = Reads::default();
-        (0..5).for_each(|_| reads.count(|| assert!(!reads.are_stuck())));
+        for _ in 0..5 {
+            let _read = reads.begin();
+            assert!(!reads.are_stuck());
+        }
     }
 }

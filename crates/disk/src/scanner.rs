@@ -21,7 +21,7 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
     for scan in scans.iter() {
         node.post(match scan {
             Scan::FindDue { now_ms, most } => {
-                let due = retry_on_damage(node, || reader.due(now_ms, most));
+                let due = retry_on_damage(node, || reader.due(now_ms, most, || node.state().begin_read()));
                 // The event loop is about to look them up, and should not wait for the disk.
                 due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }

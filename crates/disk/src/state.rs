@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use skein_env::thread::Thread;
 
 use crate::activity::Activity;
-use crate::reads::Reads;
+use crate::reads::{Read, Reads};
 
 /// What the disk threads share with each other, and show to operators.
 #[derive(Default)]
@@ -27,10 +27,16 @@ pub struct DiskState {
 }
 
 impl DiskState {
-    /// Makes a read that a request waits for, so that the space monitor notices if it hangs.
+    /// Makes a read that requests may wait for, so that the space monitor notices if it hangs.
     pub(crate) fn count_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        let _read = self.begin_read();
+        read()
+    }
+
+    /// The same for a read that lasts until the result is dropped.
+    pub(crate) fn begin_read(&self) -> Read<'_> {
         self.activity.note();
-        self.reads.count(read)
+        self.reads.begin()
     }
 }
 

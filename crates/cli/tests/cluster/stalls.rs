@@ -99,6 +99,22 @@ fn a_leader_whose_walk_over_the_keys_hangs_gives_way() {
     cluster.wait_until(ClusterStatus::is_healthy);
 }
 
+/// No request waits for the search for expired keys, but the same thread reads for walks.
+#[test]
+fn a_leader_whose_read_of_the_expiry_index_hangs_gives_way() {
+    let cluster = start();
+    assert_eq!(cluster.ask("s0a", &["SET hold ada EX 100000"]), ok());
+    let cluster = archive_on(cluster);
+    cluster.make_leader("s0a");
+    let hang = Hang::of_reads(&cluster, "s0a", "scanner");
+    // The search for this key also comes upon the table that has the later deadline.
+    assert_eq!(cluster.ask("s0a", &["SET short bob PX 100"]), ok());
+    cluster.wait_until_stalled("s0a", "its store has stalled");
+    assert!(matches!(cluster.ask("s0b", &["DBSIZE"]), Reply::Integer(_)));
+    drop(hang);
+    cluster.wait_until(ClusterStatus::is_healthy);
+}
+
 /// Those that are served from memory say nothing of the disk.
 #[test]
 fn reads_count_as_hung_although_other_requests_go_on() {
@@ -235,7 +251,9 @@ fn wait_until_replaced(cluster: &Cluster, id: &str) {
 /// Leaves `s0a` running on a store that is beyond repair.
 fn get_stuck(cluster: &Cluster) {
     damage_beyond_repair(cluster, &["s0a"], "s0b");
+    let earlier = cluster.log("s0a").len();
     cluster.fault(Fault::Restart, "s0a");
+    eventually("its start to be logged", || cluster.log("s0a")[earlier..].contains(": started "));
     eventually("it to catch up", || cluster.log("s0a").contains("is damaged"));
     cluster.wait_until(|status| {
         status.shards[0].nodes[0].status.as_ref().is_some_and(|it| it.waiting.is_none())

@@ -120,7 +120,7 @@ impl History {
         }
         walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
         assert_eq!(walked, state.walk(&whole, end, 0));
-        let (found, mut expected) = (reader.due(KEYS, usize::MAX)?, state.due(KEYS));
+        let (found, mut expected) = (reader.due(KEYS, usize::MAX, || ())?, state.due(KEYS));
         expected.retain(|due| found.contains(due) || !is_stale(&due.entry(), state));
         assert_eq!(found, expected);
         let elements = state.iter().filter(|(key, _)| key.space == Space::Element);

@@ -100,21 +100,30 @@ impl Reader {
     /// may ask at a time.
     ///
     /// The store remembers how early the first entry can be. So this costs nothing while none is due, and the
-    /// entries that were struck are passed only once.
-    pub fn due(&self, now_ms: u64, most: usize) -> Result<Vec<Due>, Error> {
+    /// entries that were struck are passed only once. Their number has no bound, so a caller that times reads can
+    /// time each batch: what `begin` returns is dropped at the batch's end.
+    pub fn due<T>(&self, now_ms: u64, most: usize, begin: impl Fn() -> T) -> Result<Vec<Due>, Error> {
         let earliest_ms = &self.store.earliest_ms;
         if earliest_ms.load(SeqCst) > now_ms {
             return Ok(Vec::new());
         }
         // An entry that is written from here on lowers it again, whether this search sees it or not.
         let from_ms = earliest_ms.swap(u64::MAX, SeqCst);
-        self.due_from(from_ms, now_ms, most).inspect_err(|_| _ = earliest_ms.fetch_min(from_ms, SeqCst))
+        self.due_from(from_ms, now_ms, most, begin)
+            .inspect_err(|_| _ = earliest_ms.fetch_min(from_ms, SeqCst))
     }
 
-    fn due_from(&self, from_ms: u64, now_ms: u64, most: usize) -> Result<Vec<Due>, Error> {
+    fn due_from<T>(
+        &self,
+        from_ms: u64,
+        now_ms: u64,
+        most: usize,
+        begin: impl Fn() -> T,
+    ) -> Result<Vec<Due>, Error> {
         let (earliest_ms, mut from) = (&self.store.earliest_ms, SortPrefix::at_time(from_ms));
         let (mut due, mut wants_more) = (Vec::new(), true);
         while wants_more && from < SortPrefix::END {
+            let _batch = begin();
             from = self.view(Space::Deadline).scan_batch([from, SortPrefix::END], MAX_ROWS, |entry, _| {
                 let (deadline_ms, name) = Due::in_entry(entry);
                 earliest_ms.fetch_min(deadline_ms, SeqCst);

@@ -21,7 +21,7 @@ impl Rig {
 
         let (now_ms, most) = (timestamp * 37 % 1_000, timestamp as usize % 9 * 100);
         let due: Vec<_> = self.model.due(now_ms).into_iter().take(most).collect();
-        assert_eq!(self.reader.due(now_ms, most).unwrap(), due);
+        assert_eq!(self.reader.due(now_ms, most, || ()).unwrap(), due);
     }
 
     fn run(&mut self, name: &str, ops: impl Iterator<Item = Op>) {
@@ -75,7 +75,7 @@ fn with_stale_deadlines() -> Rig {
 #[test]
 fn an_idle_store_drops_stale_deadlines_and_no_others() {
     let rig = with_stale_deadlines();
-    eventually("their going", || rig.reader.due(9_000, usize::MAX).unwrap() == rig.model.due(9_000));
+    eventually("their going", || rig.reader.due(9_000, usize::MAX, || ()).unwrap() == rig.model.due(9_000));
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn a_deadline_is_not_judged_by_a_write_that_a_crash_can_undo() {
     drop(manifest);
     let mut rig = rig.reopen(|_| ()).unwrap();
     rig.model.drop_stale_deadlines();
-    assert_eq!(rig.reader.due(9_000, usize::MAX).unwrap(), rig.model.due(9_000));
+    assert_eq!(rig.reader.due(9_000, usize::MAX, || ()).unwrap(), rig.model.due(9_000));
 }
 
 #[test]
