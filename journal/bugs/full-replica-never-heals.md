@@ -37,3 +37,6 @@ The simulator's new exception was too wide, for it held at any crash in a save o
 
 `a_replica_that_has_no_room_to_apply_does_not_keep_the_lead` failed now and then, because the log stalled before the store did. It assumed that the log's segments had room left,
 which depends on where the last write ended. That replica's log now lies on another file system. The test's writes, waits and assertions are the same, and its twin covers a log that stalls.
+
+The failure was then staged by itself, with the log on the full disk: in one of four runs the log ran out of room. Nothing was discarded. A store that cannot save lets no log be trimmed,
+and a replica that restarts beside a stalled log [waits for it or for an operator](../counting-every-replica.md). So the test was wrong, and a second reader found its replacement as strict.

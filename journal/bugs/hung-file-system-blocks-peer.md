@@ -26,3 +26,7 @@ One thread.
 ## Attempts that failed
 
 None.
+
+## Review
+
+A promoted learner still saves one note on its event loop. It was left there, since a learner whose disk hangs cannot recover anyway. This was not staged.

@@ -30,3 +30,7 @@ A node that cannot dial still cannot reach the nodes of other shards that have n
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a fallback on a dead connection, after a peer's restart and in a partition. Nothing was found beyond the cost above. This was not staged.

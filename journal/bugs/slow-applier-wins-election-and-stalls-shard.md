@@ -26,3 +26,7 @@ One more election if the store would have caught up just after that second. A fo
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for endless transfers. Stores go on applying whoever leads, and a transfer adds only one block, so the transfers end. This was not staged.

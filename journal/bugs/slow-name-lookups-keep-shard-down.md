@@ -26,3 +26,7 @@ The first dial after a server has moved to another IP address goes to the old on
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for an address that stays stale, and for lookups that pile up. Nothing was found.

@@ -27,3 +27,7 @@ them until TCP gives up, which is about 15 minutes. A transfer that does fail st
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for senders that a dead or hung receiver holds. There is at most one for each peer, which gives up its tables once its disk is full.
