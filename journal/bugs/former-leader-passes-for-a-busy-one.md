@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 All three logs of a shard hung for 1.5 s, and the leader's for longer, several times in a row. Once both followers' disks were back, the first commit took 0.02 s,
-then 0.8, 4.6, 19 and 77 s. With the fix it took 0.03 s at most in each of six rounds.
+then 0.8, 4.6, 50, 81 and 80 s. With the fix it took 0.03 s at most in each of six rounds.
 
 ## Cause
 
