@@ -9,20 +9,31 @@ With that folder emptied, the shard said that most of its disks were lost. No co
 
 ## Cause
 
-The replica takes what a peer remembers of its disk at once. If that is an acked index, it counts as rolled back until it restarts. If it was filled again in the abandoned history, it saves that its disk is incomplete.
+The replica took what a peer remembered of its disk at once, and for good. If that was an acked index, it counted as rolled back until it restarted. If it was filled again in the abandoned history, it saved that its disk was incomplete.
 
 ## Fix
 
-None yet. A restart of that replica ends the first case. The second needs `skein unsafe-recover`, which goes on from the most recent log.
+In part. The replica still believes the peer at once. But every answer now carries its sender's committed history, and the replica keeps that of each such *witness*.
+If an answer contradicts a witness that had not recovered, the disk is saved as complete again, though this process still counts it as lost. Once another process answers in the witness's place, the finding goes.
+A fence or an unsafe recovery makes a loss final.
+
+Nothing changes unless two committed logs are seen to disagree. And a replica that takes a finding back has done nothing with it but wait and make others wait. It is as it would be had those answers been lost, which the rules must bear anyway.
+
+**What is left:** the replica was filled again in the abandoned history, hears only that folder, and restarts before it hears a sound peer. Or that folder has no commit of its own, and so contradicts nothing.
+Its disk then stays incomplete. If the shard has no other to spare, it needs `skein unsafe-recover`, which goes on from the most recent log.
 
 ## Test
 
-`testing/sim/tests/sim/forks.rs` meets this wait, and excuses no other.
+In `testing/sim/tests/sim/histories.rs`, `it_also_ends_if_the_replica_restarts_before_it_hears_a_sound_peer` is expected to fail.
+`what_an_abandoned_folder_has_said_of_a_disk_ends_with_it` shows the fixed part, and `a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk` guards its limit. Those two catch three mutants.
+`testing/sim/tests/sim/forks.rs` no longer excuses any wait. Of 3,000 schedules one still ended in this one (seed 640).
 
 ## Cost
 
-None.
+An answer to a recovering replica grows by about 15 bytes for each leader that the shard has had.
 
 ## Attempts that failed
 
-None was built. The replica could believe its peers only once enough have answered. But `skein replace` and `skein confirm-not-restored` rely on a waiting replica's status to know of such a disk.
+Saving the loss only with the fence, or on the word of a recovered peer, ended the wait in all 3,000 schedules. But a restart then forgets a true finding too, also where there is no fork, and with it a reason to refuse a false `confirm-not-restored`.
+The simulator's operator, who confirms only beside a disk that is saved as lost, waited for ever in one seed of 90. It was undone.
+Saving the witness's history with the loss would close the first gap, but the hard state has a fixed size. That was not built.

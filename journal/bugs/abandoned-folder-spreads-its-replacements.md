@@ -17,7 +17,7 @@ None yet. What is left to the operator is `skein unsafe-recover`, which loses th
 
 ## Test
 
-None in the project's harness.
+`testing/sim/tests/sim/histories.rs`: `an_abandoned_folder_replaces_no_server` is expected to fail. It shows the epochs, and not the list of servers that nodes exchange.
 
 ## Cost
 
@@ -25,4 +25,7 @@ None.
 
 ## Attempts that failed
 
-None was built. A replacement must hold even at a peer that lags, and such a peer cannot tell an abandoned folder from a recent one. A restore would have to raise every generation, which takes a command.
+A replica was made to take a higher generation only from the successor itself. That passed the test, but failed 20 of 18,314 seeds. In 19 a replica or a request stayed stuck, and in one the checker of durability objected.
+It would not have been enough either: nodes of other shards pass replacements on too, and they have no log of this shard to hold them against.
+
+A replacement must hold even at a peer that lags, and such a peer cannot tell an abandoned folder from a recent one. A restore would have to raise every generation, which takes a command.

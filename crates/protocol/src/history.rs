@@ -33,6 +33,11 @@ impl History {
         position.index <= self.end.index && !self.holds(position)
     }
 
+    /// Whether the two have different blocks in any place.
+    pub(crate) fn has_forked_from(&self, other: &Self) -> bool {
+        self.contradicts(other.end) || other.contradicts(self.end)
+    }
+
     /// Whether the leader of `ballot` wrote any of its blocks.
     pub(crate) fn has_leader(&self, ballot: Ballot) -> bool {
         self.starts.binary_search_by_key(&ballot, |start| start.ballot).is_ok()

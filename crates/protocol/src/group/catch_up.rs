@@ -104,7 +104,7 @@ impl Group {
                 beyond,
                 goal,
                 tail,
-                is_complete: self.hard.complete,
+                is_complete: self.hard.complete || self.witnesses.can_take_back,
             });
         }
     }

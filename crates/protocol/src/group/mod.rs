@@ -52,6 +52,7 @@ use self::lead::Leader;
 pub(crate) use self::log::Log;
 use self::preferred_leader::PreferredLeader;
 use self::recovery::Recovery;
+use self::rollback::Witnesses;
 use self::save_time::SaveTime;
 use self::saving::Saving;
 use crate::context::Context;
@@ -99,6 +100,7 @@ pub(crate) struct Group {
     /// An operator has stated that this process did not start from a copy of its disk, and that no copy of it has run.
     is_confirmed: bool,
     disk_loss: Option<DiskLoss>,
+    witnesses: Witnesses,
     preferred_leader: PreferredLeader,
     complaints: Complaints,
     save_time: SaveTime,
@@ -150,6 +152,7 @@ impl Group {
             unsafe_recovery: None,
             is_confirmed: false,
             disk_loss: None,
+            witnesses: Witnesses::default(),
             preferred_leader: PreferredLeader::default(),
             complaints: Complaints::default(),
             save_time: SaveTime::default(),
@@ -223,7 +226,9 @@ impl Group {
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
         match message {
             GroupMessage::Recover(question) => self.on_recover(from, question, cx),
-            GroupMessage::RecoverReply { nonce, state } => self.on_recover_reply(from, nonce, *state, cx),
+            GroupMessage::RecoverReply { nonce, state, history } => {
+                self.on_recover_reply(from, nonce, *state, history, cx)
+            }
             GroupMessage::Fetch { after, required, nonce } => {
                 self.on_fetch(from, after, &required, nonce, cx)
             }

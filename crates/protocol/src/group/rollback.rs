@@ -8,12 +8,38 @@
 //! anything then, so no operator could know. Peers therefore save in [`HardState::filled`] the fence with which a replica fills an
 //! empty disk, and every earlier disk of that replica counts as lost. Safety does rest on this.
 //!
+//! A peer that has not recovered may be on a folder from [another history](super::divergence), and a replica that lags behind the
+//! fork cannot tell. So it believes such a **witness** at once. But if another answer contradicts the witness's committed log, the
+//! finding lasts only as long as both processes do, unless the replica has raised a fence on it. That leaves the replica as it
+//! would be if the witness's answers had been lost.
+//!
 //! An operator can **confirm** that a disk is no copy, and that no copy of it has run. That is a fact about one start of the
 //! process, so it is kept only in memory.
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{DiskLoss, Event, HardState, Index, Mark, Trust};
+use crate::{
+    BootId, DiskLoss, Event, HardState, History, Index, MAX_REPLICAS, Mark, NodeId, PeerState, Trust,
+};
+
+/// The peers that have said that this replica's disk is out of date.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Witnesses {
+    peers: [Option<Witness>; MAX_REPLICAS],
+    /// On their word it has given up a complete disk, and has not begun to fill that.
+    pub can_take_back: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Witness {
+    boot_id: BootId,
+    has_recovered: bool,
+    committed: History,
+    /// Another process of its replica has answered since.
+    is_gone: bool,
+    /// Another answer has shown a committed log that contradicts `committed`.
+    is_contradicted: bool,
+}
 
 impl Group {
     /// Records that `replica` has saved the committed log up to `index`.
@@ -22,8 +48,8 @@ impl Group {
         *acked = index.max(*acked);
     }
 
-    /// Compares this replica's disk with what a peer of the same origin remembers of it.
-    pub(super) fn check_own_disk(&mut self, peer: &HardState, cx: &mut Context) {
+    /// Compares this replica's disk with what a peer of the same origin remembers of it. Returns whether the peer knows of more.
+    fn check_own_disk(&mut self, peer: &HardState, cx: &mut Context) -> bool {
         let me = usize::from(cx.me.replica);
         let (acked_index, found_index) = (peer.acked[me], self.hard.acked[me].max(self.log.tail().index));
         if acked_index > found_index && self.disk_loss.is_none() {
@@ -32,19 +58,69 @@ impl Group {
             cx.mark(if loss.was_empty { Mark::DiskWasEmpty } else { Mark::DiskWasRolledBack });
             cx.report(Event::DiskLoss(loss));
         }
+        acked_index > found_index
     }
 
-    /// Counts the disk as lost if a peer of the same origin knows of a later one. The log stays, for it is of this history.
-    /// Returns whether it did.
-    pub(super) fn give_up_earlier_disk(&mut self, peer: &HardState, cx: &mut Context) -> bool {
+    /// Takes what a peer of the same origin remembers of this disk, and counts the disk as lost if that knows of a later one.
+    /// The log stays, for it is of this history. Returns whether it has given up the disk.
+    pub(super) fn hear_witness(
+        &mut self,
+        from: NodeId,
+        peer: &PeerState,
+        committed: History,
+        cx: &mut Context,
+    ) -> bool {
         let me = usize::from(cx.me.replica);
-        let is_earlier = self.hard.complete && self.hard.filled[me] < peer.filled[me];
-        if is_earlier {
-            self.hard.complete = false;
+        // A promoted learner's log is always a little behind what its replica has acked.
+        let is_behind = self.handover.predecessor(cx).is_none() && self.check_own_disk(&peer.hard, cx);
+        let is_earlier = self.hard.filled[me] < peer.hard.filled[me];
+        let (gives_up, has_recovered) = (self.hard.complete && is_earlier, peer.trust == Trust::Recovered);
+        if gives_up {
+            (self.hard.complete, self.witnesses.can_take_back) = (false, true);
             cx.mark(Mark::OtherDiskFilled);
             cx.report(Event::OtherDiskFilled);
         }
-        is_earlier
+        let witness = &mut self.witnesses.peers[usize::from(from.replica)];
+        if (is_behind || is_earlier) && witness.as_ref().is_none_or(|former| !former.has_recovered) {
+            let boot_id = peer.boot_id;
+            let is_contradicted =
+                !has_recovered && witness.as_ref().is_some_and(|former| former.is_contradicted);
+            *witness = Some(Witness { boot_id, has_recovered, committed, is_gone: false, is_contradicted });
+        }
+        gives_up
+    }
+
+    /// Holds an answer against the witnesses. The disk counts again once all of them have turned out to be of another history.
+    pub(super) fn review_witnesses(&mut self, from: NodeId, peer: &PeerState, committed: &History) {
+        let is_comparable = peer.hard.origin == self.hard.origin;
+        let mut has_dismissed = false;
+        for (replica, place) in (0..).zip(&mut self.witnesses.peers) {
+            let Some(witness) = place.as_mut().filter(|witness| !witness.has_recovered) else { continue };
+            witness.is_gone |= replica == from.replica && witness.boot_id != peer.boot_id;
+            witness.is_contradicted |= is_comparable && witness.committed.has_forked_from(committed);
+            has_dismissed |= place.take_if(|witness| witness.is_gone && witness.is_contradicted).is_some();
+        }
+        if has_dismissed && self.witnesses.peers.iter().all(Option::is_none) {
+            self.hard.complete |= std::mem::take(&mut self.witnesses.can_take_back);
+            self.disk_loss.take_if(|_| self.hard.complete);
+        }
+    }
+
+    /// If the disk has been given up, that can no longer be taken back.
+    pub(super) fn make_loss_final(&mut self) {
+        self.witnesses.can_take_back = false;
+    }
+
+    /// The hard state that belongs on the disk. A loss is left out while only contradicted witnesses speak of it.
+    pub(super) fn hard_to_save(&self) -> HardState {
+        let Witnesses { peers, can_take_back } = &self.witnesses;
+        let is_disputed = *can_take_back && peers.iter().flatten().all(|witness| witness.is_contradicted);
+        HardState { complete: self.hard.complete || is_disputed, ..self.hard }
+    }
+
+    /// Whether the disk is saved as complete, and has not been given up since.
+    pub fn is_complete(&self) -> bool {
+        self.saved().complete && self.hard.complete
     }
 
     /// What this process has found to be missing from the disk that it started with.

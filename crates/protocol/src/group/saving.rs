@@ -109,8 +109,9 @@ impl Group {
         }
         self.note_acked(cx.me.replica, self.log.tail().index);
         self.hard.commit = self.committed().index;
+        let hard = self.hard_to_save();
         let saving = &mut self.saving;
-        let changed = saving.is_behind(self.hard, &self.log);
+        let changed = saving.is_behind(hard, &self.log);
         if !changed {
             messages.drain(..).for_each(|(to, message)| cx.send(to, message));
         }
@@ -120,14 +121,14 @@ impl Group {
             assert!(self.hard.promised >= saving.hard.promised, "the promised ballot has gone back");
             assert!(self.hard.clock >= saving.hard.clock, "the clock has gone back");
             cx.emit(Effect::Save(Save {
-                hard: self.hard,
+                hard,
                 base: self.log.base(),
                 after: self.log.position(saving.handed),
                 blocks: self.log.blocks_after(saving.handed, u64::MAX),
                 reset: saving.reset,
                 receipt: Receipt(messages),
             }));
-            (saving.hard, saving.handed, saving.reset) = (self.hard, self.log.tail().index, false);
+            (saving.hard, saving.handed, saving.reset) = (hard, self.log.tail().index, false);
             saving.busy_since_us = Some(cx.now_us);
         }
     }

@@ -122,6 +122,8 @@ pub enum GroupMessage {
         nonce: u64,
         /// The sender's state.
         state: Box<PeerState>,
+        /// The sender's log as far as it knows it to be committed.
+        history: History,
     },
 }
 

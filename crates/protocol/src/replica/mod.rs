@@ -401,7 +401,7 @@ impl Replica {
             ballot: self.group.promised(),
             origin: self.group.saved().origin,
             former_origin: self.group.saved().former_origin,
-            complete: self.group.saved().complete,
+            complete: self.group.is_complete(),
             rollback_tolerance: self.cx.settings.rollback_tolerance,
             disk_loss: self.group.disk_loss(),
             regressions: self.learner.logs.recent(&self.cx),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use skein_data::SlotMap;
-use skein_protocol::{Event, History, NodeId, Settings, Waiting};
+use skein_protocol::{Event, History, NodeId, Settings};
 
 use crate::unchecked::{Disk, UncheckedCluster, nodes};
 
@@ -15,7 +15,6 @@ struct Run {
     all: Vec<NodeId>,
     /// The folders from before the restore, once the restored shard has acknowledged a write.
     abandoned: Vec<Disk>,
-    has_abandoned_run: bool,
     /// The nodes that have been given an abandoned folder or an empty one, and have not recovered since.
     on_abandoned: BTreeSet<NodeId>,
     on_empty: BTreeSet<NodeId>,
@@ -97,7 +96,6 @@ impl Run {
                 self.cluster.start_on(node, self.abandoned[usize::from(node.replica)].clone());
                 self.on_empty.remove(&node);
                 self.on_abandoned.insert(node);
-                self.has_abandoned_run = true;
             }
             13 => self.confirm(),
             14 => self.cluster.failing_snapshots = self.rng.u32(1..4),
@@ -134,8 +132,7 @@ impl Run {
         self.serve();
     }
 
-    /// Ends the faults, after which all replicas must take part. But one that lagged behind the fork may have believed an
-    /// abandoned folder that its disk is out of date. The shard then waits for an operator.
+    /// Ends the faults, after which all replicas must take part.
     fn serve(&mut self) {
         self.cluster.isolated.clear();
         for _ in 0..60 {
@@ -146,8 +143,7 @@ impl Run {
             }
         }
         let waits = Vec::from_iter(self.all.iter().map(|&node| self.cluster.status(node).waiting));
-        let needs_operator = waits.iter().all(|wait| matches!(wait, Some(Waiting::Operator(_))));
-        assert!(needs_operator && self.has_abandoned_run, "the shard does not serve: {waits:?}");
+        panic!("the shard does not serve: {waits:?}");
     }
 }
 
@@ -159,8 +155,8 @@ fn abandoned_folders_never_change_the_history() {
         let all = nodes(0, if rng.bool() { "abc" } else { "abcde" });
         let mut settings = Settings::new(SlotMap::even(1), all.len() as u8);
         settings.timing.pace_us = 0;
-        let (abandoned, has_abandoned_run, on_abandoned, on_empty, committed) = Default::default();
+        let (abandoned, on_abandoned, on_empty, committed) = Default::default();
         let cluster = UncheckedCluster::new(settings);
-        Run { cluster, rng, all, abandoned, has_abandoned_run, on_abandoned, on_empty, committed }.play();
+        Run { cluster, rng, all, abandoned, on_abandoned, on_empty, committed }.play();
     }
 }

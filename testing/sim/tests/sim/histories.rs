@@ -236,6 +236,109 @@ fn a_replica_that_copies_a_log_learns_what_is_committed() {
     survives_power_cut_with(cluster, abandoned);
 }
 
+/// `B` lags behind the fork, and hears the abandoned folder while `A` is away. In that history it has acked more, or also filled
+/// another disk.
+fn outdate_b(has_filled: bool) -> UncheckedCluster {
+    let (mut cluster, abandoned) = restore(|cluster| {
+        if has_filled {
+            cluster.run(1_000);
+            cluster.start_on(B, Disk::default());
+        }
+        write(cluster, A, "mistake", 30);
+    });
+    sell_without_b(&mut cluster);
+    let disks = [cluster.disk(A), cluster.disk(B), abandoned];
+    start_all_on(&mut cluster, disks);
+    cluster.isolated.insert(A);
+    cluster.run(2_000);
+    let status = cluster.status(B);
+    assert!(status.disk_loss.is_some() && status.complete != has_filled);
+    cluster
+}
+
+fn serves_with_c_emptied(mut cluster: UncheckedCluster) {
+    cluster.start_on(C, Disk::default());
+    cluster.isolated.clear();
+    cluster.run(3_000);
+    let waiting = cluster.status(B).waiting;
+    assert_eq!(waiting, Some(Waiting::Confirmation(vec![C])), "a sound disk counts as lost or old");
+    [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+    cluster.run(5_000);
+    assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
+}
+
+#[test]
+fn what_an_abandoned_folder_has_said_of_a_disk_ends_with_it() {
+    [false, true].map(outdate_b).into_iter().for_each(serves_with_c_emptied);
+
+    let mut cluster = outdate_b(true);
+    cluster.isolated = [C].into();
+    cluster.run(2_000);
+    cluster.restart(B);
+    serves_with_c_emptied(cluster);
+}
+
+/// This bug is open: `journal/bugs/abandoned-folder-outdates-a-lagging-disk.md`.
+#[test]
+#[should_panic(expected = "a sound disk counts as lost or old")]
+fn it_also_ends_if_the_replica_restarts_before_it_hears_a_sound_peer() {
+    let mut cluster = outdate_b(true);
+    cluster.restart(B);
+    serves_with_c_emptied(cluster);
+}
+
+/// Only `C` knew that `B`'s disk lacks the write, and nothing shows that it was of another history. The statement is false.
+#[test]
+fn a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk() {
+    for has_filled in [false, true] {
+        let mut cluster = UncheckedCluster::new(settings(1));
+        write(&mut cluster, A, "free", 1);
+        let old = [A, B].map(|node| cluster.disk(node));
+        if has_filled {
+            cluster.start_on(B, Disk::default());
+        }
+        write(&mut cluster, A, "sold", 30);
+        let ([a, b], c) = (old, cluster.disk(C));
+        start_all_on(&mut cluster, [Disk::default(), b, c]);
+        cluster.run(2_000);
+        cluster.start_on(C, Disk::default());
+        cluster.start_on(A, a);
+        [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+        cluster.run(5_000);
+        assert_eq!(cluster.status(B).waiting, Some(Waiting::Operator(vec![B, C])));
+    }
+}
+
+/// This bug is open: `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
+#[test]
+#[should_panic(expected = "a server that only the abandoned history has replaced is shut out")]
+fn an_abandoned_folder_replaces_no_server() {
+    let mut epochs = Default::default();
+    let (mut cluster, mut abandoned) = restore(|cluster| {
+        cluster.run(1_000);
+        cluster.replace(A);
+        write(cluster, B, "mistake", 3);
+        epochs = cluster.disk(C).log.hard.epochs;
+    });
+    abandoned.log.hard.epochs = epochs;
+    write(&mut cluster, A, "sold", 1);
+    for disk in [abandoned, Disk::default()] {
+        cluster.start_on(C, disk);
+        // Higher epochs of the same generation cost each process one restart.
+        for node in ALL.repeat(3) {
+            cluster.run(1_000);
+            if cluster.events(node).contains(&Event::Superseded) {
+                cluster.restart(node);
+            }
+        }
+    }
+    [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+    cluster.run(5_000);
+    let reads = ALL.map(|node| cluster.reads(node, "sold"));
+    assert!(!reads.contains(&Some(false)), "the seat is not sold");
+    assert_eq!(reads, [Some(true); 3], "a server that only the abandoned history has replaced is shut out");
+}
+
 /// `A` is cut off, and alone has a commit. `B` has just started on one old disk more than the shard tolerates.
 fn forget_a_commit() -> UncheckedCluster {
     let mut cluster = UncheckedCluster::new(Settings { rollback_tolerance: 0, ..settings(1) });

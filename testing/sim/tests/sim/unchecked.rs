@@ -112,6 +112,13 @@ impl UncheckedCluster {
         self.start_on(node, self.disk(node));
     }
 
+    /// Starts a successor of `node` on an empty disk.
+    pub fn replace(&mut self, node: NodeId) {
+        self.settings.generation = 1;
+        self.start_on(node, Disk::default());
+        self.settings.generation = 0;
+    }
+
     /// Sets a key on each of `shards`, and returns whether that is acknowledged within `milliseconds`.
     pub fn set(&mut self, delegate: NodeId, shards: &[u16], value: &'static str, milliseconds: u64) -> bool {
         matches!(self.ask(delegate, shards, Op::Set(value.into()), milliseconds), Some(Answer::Committed(_)))

@@ -28,8 +28,8 @@ use super::election::SAVES_PER_PROMISE;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{
-    Ballot, BootId, GroupMessage, HardState, Index, MAX_REPLICAS, NodeId, PeerState, Position, Recover,
-    Replicas,
+    Ballot, BootId, GroupMessage, HardState, History, Index, MAX_REPLICAS, NodeId, PeerState, Position,
+    Recover, Replicas,
 };
 
 /// The wall clock raises a fence no higher than this round, which leaves enough for years of elections.
@@ -268,6 +268,7 @@ impl Group {
         let origin = recovery.answers.origin(&own);
         recovery.begin_round(Stage::Fence(fence), cx);
         self.hard.promised = fence;
+        self.make_loss_final();
         self.set_origin(origin.unwrap_or_default(), cx);
     }
 
@@ -293,19 +294,29 @@ impl Group {
             trust,
             displaced_epoch,
         });
-        self.saving.send_after(from, GroupMessage::RecoverReply { nonce, state });
+        let answer = GroupMessage::RecoverReply { nonce, state, history: self.committed_history() };
+        self.saving.send_after(from, answer);
     }
 
-    pub(super) fn on_recover_reply(&mut self, from: NodeId, nonce: u64, state: PeerState, cx: &mut Context) {
+    pub(super) fn on_recover_reply(
+        &mut self,
+        from: NodeId,
+        nonce: u64,
+        state: PeerState,
+        history: History,
+        cx: &mut Context,
+    ) {
         let fork = match () {
             () if state.hard.origin != self.hard.origin => None,
             () if state.contradicts_asker || self.has_committed_otherwise(state.committed) => Some(Fork::Own),
             () => state.is_contradicted.then_some(Fork::Reported),
         };
-        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        let Phase::Recovering(recovery) = &self.phase else { return };
         if recovery.nonce != nonce || matches!(recovery.stage, Stage::Copy(_)) {
             return;
         }
+        self.review_witnesses(from, &state, &history);
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
         let seen = &mut recovery.forks[usize::from(from.replica)];
         let is_news = std::mem::replace(seen, fork.map(|fork| (fork, cx.now_us))).is_none();
         if fork.is_some() {
@@ -322,12 +333,8 @@ impl Group {
         if recovery.answers.origin(&self.hard) != state.hard.origin {
             return;
         }
-        // A promoted learner's log is always a little behind what its replica has acked.
-        if self.handover.predecessor(cx).is_none() {
-            self.check_own_disk(&state.hard, cx);
-        }
         // Its peers must save the fence with which it fills this disk again.
-        if self.give_up_earlier_disk(&state.hard, cx) {
+        if self.hear_witness(from, &state, history, cx) {
             self.recovery().start_over(cx);
         }
     }
