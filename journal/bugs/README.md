@@ -133,6 +133,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [One block that hung in a walk stopped `SCAN`, `KEYS` and `DBSIZE` on its shard](hung-sector-holds-all-walks.md)
 - [Read errors that passed left tables damaged for good, and made a sole replica quarantine its data](passing-read-error-never-heals.md)
 - [A damaged range of over 64 MiB was never mended unless somebody read it](large-damage-is-never-mended.md)
+- [A node that crashed during the first bootstrap could leave its shard with two origins](bootstrap-splits-a-shard-after-a-crash.md)
 - [One flipped bit on each replica after a power cut stops the shard for good](one-bit-on-each-replica-after-crash.md)
 - [One flipped bit on the last live copy stops the whole shard](last-live-copy-damaged.md)
 

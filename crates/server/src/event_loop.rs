@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_disk::{Disk, DiskState, Prefetcher};
-use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Status, Ticket, Waiting};
+use skein_protocol::{Effect, Event, NodeId, Origin, Prepared, Refusal, Replica, Status, Ticket, Waiting};
+use tokio::sync::oneshot;
 
 use crate::clock::{self, thread_cpu_us};
 use crate::error::Error;
@@ -61,6 +62,8 @@ pub(crate) struct EventLoop {
     frontend: Option<Frontend>,
     /// Empty between turns. It is kept to reuse its allocation.
     requests: Vec<(Ticket, Prepared)>,
+    /// The answers to [`Mail::Initialize`] whose origin is not saved yet.
+    initializations: Vec<(Origin, oneshot::Sender<Option<Origin>>)>,
     /// When the replica will know who leads each shard, if clients are waiting for that.
     leaders_found_us: u64,
     publish_us: u64,
@@ -104,6 +107,7 @@ impl EventLoop {
             inboxes,
             frontend,
             requests,
+            initializations: Vec::new(),
             leaders_found_us,
             publish_us,
             not_ready_us: 0,
@@ -130,6 +134,7 @@ impl EventLoop {
         self.report_busy_time();
         let replica_us = self.replica.advance(clock::now(), &self.disk);
         self.carry_out_effects(now_us);
+        self.answer_initializations();
 
         let now_us = clock::monotonic_us();
         let peers_us = self.peers.flush(now_us);
@@ -227,7 +232,10 @@ impl EventLoop {
             }
             Mail::WalkStopped(walk) => self.replica.handle_walk_stopped(&walk),
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
-            Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
+            Mail::Initialize(origin, reply) => match self.replica.initialize(origin) {
+                Some(origin) => self.initializations.push((origin, reply)),
+                None => _ = reply.send(None),
+            },
             Mail::UnsafeRecover(origin, left_out) => self.replica.unsafe_recover(origin, left_out),
             Mail::ConfirmNotRestored => self.replica.confirm_not_restored(),
             Mail::Inspect { patience_us, reply } => {
@@ -235,6 +243,17 @@ impl EventLoop {
             }
             Mail::Promote => self.replica.promote(),
             Mail::Leave => self.replica.leave(),
+        }
+    }
+
+    /// The caller passes the origin on to the other replicas, so a crash must not take it from this one.
+    fn answer_initializations(&mut self) {
+        let is_over = |(origin, reply): &mut (Origin, oneshot::Sender<_>)| {
+            let saved = self.replica.status();
+            reply.is_closed() || (saved.complete && saved.origin == Some(*origin))
+        };
+        for (origin, reply) in self.initializations.extract_if(.., is_over) {
+            _ = reply.send(Some(origin));
         }
     }
 

@@ -148,3 +148,24 @@ fn a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished() {
         }
     }
 }
+
+/// The bootstrap passes the first replica's origin on, and would give that replica another if it came back without.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_does_not_answer_with_an_origin_that_it_has_not_saved() {
+    let cluster = crate::stalls::start();
+    cluster.make_new();
+    cluster.ids().iter().for_each(|id| assert!(cluster.post(id, "/enroll").contains(" 200 ")));
+    let hang = crate::stalls::Hang::new(&cluster, "s0a", "");
+    std::thread::scope(|scope| {
+        let answer = scope.spawn(|| cluster.post("s0a", "/initialize/7"));
+        eventually("the save to stall", || cluster.log("s0a").contains("its log has stalled"));
+        let has_answered = answer.is_finished();
+        drop(hang);
+        assert!(!has_answered);
+        assert!(answer.join().unwrap().ends_with("07"));
+    });
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.wait_until_started();
+    assert!(cluster.post("s0a", "/initialize/8").ends_with("07"));
+}

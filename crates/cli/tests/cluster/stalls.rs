@@ -14,7 +14,7 @@ use crate::harness::{Cluster, eventually, fails_saying, ok, preloading, skein, s
 use crate::quarantine::{Damage, archive, archive_on};
 
 /// One shard whose disks can be made to hang.
-fn start() -> Cluster {
+pub fn start() -> Cluster {
     Cluster::start_after(Spec::default(), 1, |local, scratch| {
         local.with_program(preloading("hung_disk.c", "HUNG_DISKS", scratch, scratch))
     })

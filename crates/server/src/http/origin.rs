@@ -40,7 +40,7 @@ pub(super) async fn initialize(
     reinitialize(node, origin).await
 }
 
-/// Gives an empty disk this origin, whatever it may once have held, and answers with the origin that the disk now has.
+/// Gives an empty disk this origin, whatever it may once have held, and answers with the origin that the disk has then saved.
 pub(super) async fn reinitialize(
     State(node): State<Arc<Observer>>,
     Path(origin): Path<Origin>,

@@ -1,0 +1,30 @@
+# A node that crashed during the first bootstrap could leave its shard with two origins
+
+Status: fixed.
+
+## How it showed
+
+`a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished` failed once, on a busy machine. s0a ended with another origin than s0b and s0c, and the shard waited for an operator. No data was lost.
+
+## Cause
+
+A node answered `/initialize` before it had saved the origin. The bootstrap passed that origin on to s0b, and s0a was killed with its save unfinished.
+The next bootstrap found s0a enrolled and empty, and gave it a new origin. The others kept the first.
+
+## Fix
+
+The event loop holds the answer back until the origin is saved. That covers `bootstrap --lost-shard` too.
+
+`/unsafe-recover` also answers before its save. That is harmless: no replica goes on until every one that is kept has answered under the new origin, and the command can be repeated.
+
+## Test
+
+`a_node_does_not_answer_with_an_origin_that_it_has_not_saved`, in `crates/cli/tests/cluster/bootstrap.rs`. It holds up the node's disk.
+
+## Cost
+
+A bootstrap waits for one more save on each node, one after the other.
+
+## Attempts that failed
+
+None.
