@@ -66,8 +66,9 @@ pub enum Message {
     ExceedsMargin(TxnId),
     /// Asks for a [`Message::Pong`], to measure the round trip. It carries the time by the sender's own clock.
     Ping(u64),
-    /// The answer to `Ping`, which repeats the time and adds the sender's wall time.
-    Pong(u64, u64),
+    /// The answer to `Ping`, which repeats the time and adds the sender's wall time. It also has the sender's setting for
+    /// tokens, because a steady leader gets no [`GroupHeader`] from its followers.
+    Pong { sent_us: u64, wall_us: u64, keep_tokens_ms: u64 },
 }
 
 /// The header of every message between the replicas of one shard.
@@ -145,7 +146,7 @@ impl Message {
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
             Self::DiskFull | Self::SmallMargin(_) | Self::ShardFull | Self::ExceedsMargin(_) => "full",
-            Self::Ping(_) | Self::Pong(..) => "ping",
+            Self::Ping(_) | Self::Pong { .. } => "ping",
         }
     }
 }

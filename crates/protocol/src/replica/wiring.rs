@@ -40,7 +40,7 @@ impl Replica {
             Input::Alive { asked_us } => self.group.on_alive(asked_us, cx),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
             // These are repeated anyway, and losing one says nothing about who leads.
-            Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong(..)) => {}
+            Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong { .. }) => {}
             // The link with a predecessor or a successor says nothing about who leads either.
             Input::Unsent(peer, _) | Input::PeerLost(peer) if peer == cx.me => {}
             Input::Unsent(to, message) => {
@@ -128,8 +128,14 @@ impl Replica {
             Message::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
             Message::HigherBallot(_) => {}
             Message::Gossip(map) => self.gossip.receive(&map, cx),
-            Message::Ping(sent_us) => cx.send(from, Message::Pong(sent_us, cx.wall_us)),
-            Message::Pong(sent_us, wall_us) => {
+            Message::Ping(sent_us) => {
+                let (wall_us, keep_tokens_ms) = (cx.wall_us, cx.settings.keep_tokens_ms);
+                cx.send(from, Message::Pong { sent_us, wall_us, keep_tokens_ms })
+            }
+            Message::Pong { sent_us, wall_us, keep_tokens_ms } => {
+                if is_peer {
+                    cx.peers_keep_tokens_ms[usize::from(from.replica)] = keep_tokens_ms;
+                }
                 cx.on_pong(from, sent_us, wall_us);
                 self.group.on_pong(from, cx);
             }

@@ -98,6 +98,23 @@ fn a_leader_that_dies_in_the_middle_of_a_block_is_replaced() -> TestResult {
     ensure(cluster.world.leader(0).is_some_and(|new| new != leader), cluster.world.leader(0))
 }
 
+#[test]
+fn a_recovering_replica_waits_for_a_block_that_is_long_on_its_way() -> TestResult {
+    let (mut cluster, absent) = (TestCluster::new(settings(1))?, node("s0c")?);
+    cluster.world.crash(absent, 0);
+    cluster.ask("s0a", &format!("set x0 {}", "v".repeat(1_000_000)))?;
+    cluster.run(100 * MS)?;
+    cluster.world.start(absent);
+    for source in ["s0a", "s0b"] {
+        transfer(&mut cluster, source, "s0c", None, TRANSFER_US)?;
+    }
+    cluster.run(1_000 * MS)?;
+    cluster.lines.clear();
+    cluster.run(TRANSFER_US)?;
+    ensure(count(&cluster, "(RecoveryCopied)") > 0, "that nothing was copied")?;
+    ensure(count(&cluster, "from s0c: promise") == 0, "another round, whose block would take as long again")
+}
+
 /// Submits a write at s2b, with a large part for shard 1.
 fn write(cluster: &mut TestCluster) -> TestResult<Ticket> {
     write_under(None, 10_000, cluster)
@@ -131,6 +148,23 @@ fn a_transaction_is_abandoned_once_its_part_stops_arriving() -> TestResult {
     cluster.world.crash(node("s2b")?, 0);
     cluster.run(400 * MS)?;
     ensure(count(&cluster, "(AbandonedUnknown)") == 1, "that it still waits")
+}
+
+#[test]
+fn a_transaction_of_a_former_process_is_abandoned_whatever_its_successor_sends() -> TestResult {
+    let (mut cluster, delegate) = (TestCluster::new(settings(3))?, node("s2b")?);
+    cluster.world.cut(delegate, node("s1a")?, 20 * MS);
+    cluster.ask("s2b", "set x0 a, set x1 a")?;
+    cluster.run(5 * MS)?;
+    cluster.world.crash(delegate, 0);
+    cluster.world.start(delegate);
+    // The next leader inherits the transaction, and so cannot abandon it.
+    cluster.world.crash(node("s0a")?, 0);
+    cluster.world.hint_arriving(delegate, node("s1a")?, None, 10 * TRANSFER_US);
+    cluster.run(TRANSFER_US)?;
+    let other = cluster.ask("s0b", "set x0 b")?;
+    cluster.run(1_000 * MS)?;
+    cluster.committed_after_us(other).map(drop)
 }
 
 #[test]

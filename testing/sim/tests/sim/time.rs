@@ -250,15 +250,42 @@ fn tokens_are_kept_for_the_longest_time_that_any_replica_is_set_to() -> TestResu
     Ok(())
 }
 
+/// A follower sends a steady leader little but acks.
+#[test]
+fn a_leader_learns_the_longer_time_of_a_replica_that_missed_its_election() -> TestResult {
+    let settings = Settings { keep_tokens_ms: KEEP_MS, rollback_tolerance: 0, ..settings(1) };
+    let (mut shard, absent) = (Shard(TestCluster::new(settings)?), node("s0c")?);
+    shard.0.world.set_keep_tokens(100 * KEEP_MS);
+    shard.restart(&["s0c"], 100)?;
+    shard.0.world.set_keep_tokens(KEEP_MS);
+    for other in ["s0a", "s0b"] {
+        shard.0.world.cut(absent, node(other)?, 1_200_000);
+    }
+    shard.restart(&["s0a"], 0)?;
+    shard.run(1_000)?;
+    let sent_ms = shard.now_ms();
+    assert_eq!(shard.once("first", Some(sent_ms))?, Some(1));
+    for number in 0..6 {
+        shard.run(KEEP_MS / 2)?;
+        shard.once(&format!("later{number}"), Some(shard.now_ms()))?;
+    }
+    ensure(shard.leader()? == node("s0a")?, "another leader")?;
+    assert_eq!(shard.once("first", Some(sent_ms))?, Some(1));
+    Ok(())
+}
+
 #[test]
 fn a_read_of_expired_keys_leaves_none_locked_whenever_its_other_shard_dies() -> TestResult {
+    let mut stages = Vec::new();
     for delays in 0..16 {
         let mut cluster = TestCluster::new(settings(2))?;
         let set = cluster.ask("s0b", "set x0 a for 30, set x1 a for 30")?;
         cluster.run_until("s0b", &format!("answers #{set}:"))?;
         cluster.run(29 * DELAY_US)?;
-        cluster.ask("s0b", "get x0, get x1")?;
+        let read = cluster.ask("s0b", "get x0, get x1")?;
         cluster.run(delays * DELAY_US)?;
+        let has_met_them = cluster.lines.iter().any(|line| line.text.starts_with("(PostponedForExpiry)"));
+        stages.push((has_met_them, cluster.world.reply(read).is_some()));
         for name in ["s1a", "s1b", "s1c"] {
             cluster.world.crash(node(name)?, 100);
         }
@@ -266,6 +293,9 @@ fn a_read_of_expired_keys_leaves_none_locked_whenever_its_other_shard_dies() -> 
         let write = cluster.ask("s0a", "set x0 b")?;
         cluster.run(1_000 * DELAY_US)?;
         cluster.committed_after_us(write)?;
+        ensure(cluster.world.leader(0) == Some(node("s0a")?), "an election")?;
     }
-    Ok(())
+    // The shard has died before the read met the expired keys, while it expired them, and after its answer.
+    stages.dedup();
+    ensure(stages == [(false, false), (true, false), (true, true)], stages)
 }

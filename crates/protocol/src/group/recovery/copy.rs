@@ -1,6 +1,6 @@
 //! The last stage of a recovery: copying the most recent log among the answers, and taking part again.
 
-use super::{Recovery, Stage};
+use super::{MOST_DOUBLINGS, Recovery, Stage};
 use crate::context::Context;
 use crate::group::{Follower, Group, Phase};
 use crate::{Ballot, Block, Event, HardState, Index, Mark, NodeId, PeerState, Position};
@@ -24,8 +24,12 @@ impl Group {
             return;
         }
         let Phase::Recovering(recovery) = &mut self.phase else { return };
-        let is_stuck = cx.now_us - recovery.since_us > 2 * cx.timing.quorum_us && !self.awaiting_snapshot;
-        match recovery.answers.source(&self.hard, self.log.tail()) {
+        let source = recovery.answers.source(&self.hard, self.log.tail());
+        // Another round would drop the block that is arriving. But a leader sends others too, so the wait has an end.
+        let is_arriving = source.is_some_and(|replica| cx.is_arriving(NodeId { replica, ..cx.me }));
+        let timeout_us = (2 * cx.timing.quorum_us) << if is_arriving { MOST_DOUBLINGS } else { 0 };
+        let is_stuck = cx.now_us - recovery.since_us > timeout_us && !self.awaiting_snapshot;
+        match source {
             None if !self.awaiting_snapshot => {
                 // It may have had the most recent log itself, so that no source was asked for these.
                 let lacked =
