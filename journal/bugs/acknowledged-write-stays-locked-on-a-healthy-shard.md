@@ -28,3 +28,7 @@ Two busy leaders commit with three packets in place of two, and three with ten i
 ## Attempts that failed
 
 None.
+
+## Review
+
+The code names passive leaders nowhere, and the first case held again. Nothing else was staged.

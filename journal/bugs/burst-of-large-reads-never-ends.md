@@ -25,3 +25,7 @@ A read whose reply would have begun between 0.5 s and its deadline needs a resen
 ## Attempts that failed
 
 None.
+
+## Review
+
+The queues were read for leaked budget and for starvation, and none was found: an empty queue takes a message while anything is free, and a closed link gives its share back. The first case held again.

@@ -28,3 +28,7 @@ One write for each large message, and a wake-up for each 128 KiB that a slow lin
 ## Attempts that failed
 
 None.
+
+## Review
+
+The queues were read for leaked budget and for starvation, and none was found: an empty queue takes a message while anything is free, and a closed link gives its share back. The first case held again.

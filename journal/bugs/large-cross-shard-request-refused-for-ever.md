@@ -27,3 +27,7 @@ A part or a reply that was lost is noticed later while other large messages come
 ## Attempts that failed
 
 None.
+
+## Review
+
+A restarted delegate's other messages [kept its former transaction open](large-messages-keep-an-orphan-in-doubt.md). That is fixed. A delegate that has not restarted resends a lost part.

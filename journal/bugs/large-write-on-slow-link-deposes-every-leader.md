@@ -30,3 +30,7 @@ A leader that is paused is replaced only once its kernel has sent what it holds.
 
 Without the rule for complaints, links of 120 Mbit/s had no election, but slower ones did: probes waited in the link's own buffer. With it, four requests of 7 MiB
 caused none at 40 Mbit/s, and one at 15 Mbit/s on a busy machine, which was not traced.
+
+## Review
+
+By reading: the repeated ack names an old round, so it confirms no new read. A complaint is ignored only while bytes pass between the two nodes, which shows that they are connected. Nothing was staged but the first case, which held.

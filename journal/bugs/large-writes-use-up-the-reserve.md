@@ -33,3 +33,7 @@ The wire format has two new messages.
 ## Attempts that failed
 
 The margin alone left the bug on disks of 128 MiB. A margin in the header of the group's messages never reached a steady leader, because acks have no header.
+
+## Review
+
+On disks of 128 MiB, large replies still used up the reserve. That is fixed for [the shard's own](large-replies-use-up-the-reserve.md), and open for [those of other shards](other-shards-replies-use-up-the-reserve.md).

@@ -26,3 +26,7 @@ One more setting in `cluster.toml`. `skein down` and `skein status --dir` also n
 ## Attempts that failed
 
 None.
+
+## Review
+
+A further reading of the change found no way around it, and the first case held again.

@@ -27,3 +27,7 @@ A backup must run as the node's account, or as root.
 ## Attempts that failed
 
 None.
+
+## Review
+
+A further reading of the change found no way around it, and the first case held again.

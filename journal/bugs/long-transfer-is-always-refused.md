@@ -28,3 +28,7 @@ One more message, `Request::Arriving`. A read whose *request* takes longer than 
 ## Attempts that failed
 
 None.
+
+## Review
+
+The same mistake was in the recovery, which [never copied a slow block](slow-block-is-never-copied.md). That is fixed.

@@ -27,3 +27,7 @@ Ids of 26 to 64 characters are refused. Those that Skein makes have 15 at most.
 ## Attempts that failed
 
 None.
+
+## Review
+
+A further reading of the change found no way around it, and the first case held again.

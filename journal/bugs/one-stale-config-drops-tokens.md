@@ -29,3 +29,5 @@ None.
 ## Review
 
 By reading: the floor below which tokens are forgotten never falls, so a longer time that is heard of late cannot make a forgotten token look new.
+
+Acks carry no setting, so [a steady leader could miss a follower's](steady-leader-misses-a-longer-keep-tokens.md). That is fixed.

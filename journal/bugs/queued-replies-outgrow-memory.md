@@ -27,3 +27,7 @@ A vote of 8 MiB for more than 32 shards, or more than 32 parts of that size that
 ## Attempts that failed
 
 None. Messages of up to 1 KiB, and appends, still have only each link's own limit; the delegates' windows bound the former.
+
+## Review
+
+The queues were read for leaked budget and for starvation, and none was found: an empty queue takes a message while anything is free, and a closed link gives its share back. The first case held again.

@@ -28,3 +28,8 @@ Such a request counts once more in the delegate's quotas for each shard with due
 ## Attempts that failed
 
 The first version asked all shards at once whatever the quotas. In seeds 4896 and 19278 a delegate then worked on more requests than its limit.
+
+## Review
+
+The replacement fails with one transaction for all shards put back. Unlike the script it did not check its own staging. It now demands that the shard dies before, during and after the expiry, and that the other keeps its leader.
+The 40 ms are one round trip on the script's slow links, once for each node and shard. Saving it would take the shard's time in the replies to reads, so it stays.

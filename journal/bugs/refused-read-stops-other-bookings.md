@@ -27,3 +27,7 @@ A key in doubt gets an occasional probe from each of three kinds of claim. While
 ## Attempts that failed
 
 None.
+
+## Review
+
+The change was read, and the first case held again. Nothing else was staged.

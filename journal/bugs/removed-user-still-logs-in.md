@@ -25,3 +25,7 @@ One more sync for each file that `skein init` and `skein user` write. Not measur
 ## Attempts that failed
 
 None.
+
+## Review
+
+A further reading of the change found no way around it, and the first case held again.

@@ -26,3 +26,7 @@ One more small file in a data folder, `order.note`.
 ## Attempts that failed
 
 None.
+
+## Review
+
+A further reading of the change found no way around it, and the first case held again.

@@ -25,3 +25,7 @@ None. A folder in which the mistake was made earlier stays wrong until its `run/
 ## Attempts that failed
 
 None.
+
+## Review
+
+A further reading of the change found no way around it, and the first case held again.

@@ -27,3 +27,7 @@ An unlocked node can no longer be reached over HTTP by an alias from `/etc/hosts
 ## Attempts that failed
 
 None.
+
+## Review
+
+A further reading of the change found no way around it, and the first case held again.

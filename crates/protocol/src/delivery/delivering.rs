@@ -81,7 +81,7 @@ impl Scheduler {
         env: &mut Env,
     ) {
         self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
-        self.throttle.rest_after_writing(applied.written_bytes(), env);
+        self.throttle.rest_after_writing(applied.written_bytes() + part.reply_bytes(&applied), env);
         let Applied { verdict, writes, cost, .. } = applied;
         let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
         env.cx.trace(|| Event::RanAhead(id, timestamp));

@@ -109,7 +109,7 @@ impl Scheduler {
         if self.abandon_for_room(id, self.open[&id].part.disk_bytes(&run), env) {
             return self.throttle.charge(run.cost.total_bytes(), env.cx);
         }
-        self.throttle.rest_after_writing(run.written_bytes(), env);
+        self.throttle.rest_after_writing(run.written_bytes() + self.open[&id].part.reply_bytes(&run), env);
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
         assert!(!open.is_ending && open.outcome.is_none(), "{id:?} is voted on after its end");
         assert!(timestamp.counter <= self.clock, "{id:?} is voted on above the clock");

@@ -170,3 +170,17 @@ fn large_writes_that_came_together_stop_once_small_disks_are_full() -> TestResul
     let committed = tickets.into_iter().filter(|&ticket| cluster.committed_after_us(ticket).is_ok()).count();
     ensure(committed == 1, committed)
 }
+
+#[test]
+fn the_replies_of_writes_count_against_a_small_margin() -> TestResult {
+    let mut cluster = small_disk()?;
+    let ticket = cluster.ask("s1a", "set n0 a, get x0, get y0")?;
+    cluster.run(300 * DELAY_US)?;
+    ensure(cluster.world.reply(ticket) == Some(&Err(Refusal::DiskTooSmall(0))), "that it is not refused")?;
+
+    let steps = (0..20).map(|n| format!("set k{n}n0 a, get x0"));
+    let tickets: Vec<_> = steps.map(|steps| cluster.ask("s1a", &steps)).collect::<TestResult<_>>()?;
+    cluster.run(100 * DELAY_US)?;
+    let committed = tickets.into_iter().filter(|&ticket| cluster.committed_after_us(ticket).is_ok()).count();
+    ensure(committed == 1, committed)
+}

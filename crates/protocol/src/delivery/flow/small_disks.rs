@@ -28,8 +28,12 @@ impl PreparedPart {
 
     /// What the part and this run of it take in the log and in the store.
     pub(in crate::delivery) fn disk_bytes(&self, run: &Applied) -> u64 {
-        let verdict_bytes = if self.is_cross_shard_read { 0 } else { run.verdict.size_bytes() };
-        (self.packed().len() + verdict_bytes) as u64 + run.written_bytes()
+        self.packed().len() as u64 + self.reply_bytes(run) + run.written_bytes()
+    }
+
+    /// What the verdict of this run takes. It is logged, and is in each checkpoint until its delegate releases it.
+    pub(in crate::delivery) fn reply_bytes(&self, run: &Applied) -> u64 {
+        if self.is_cross_shard_read { 0 } else { 2 * run.verdict.size_bytes() as u64 }
     }
 }
 
