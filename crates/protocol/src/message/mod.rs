@@ -66,9 +66,15 @@ pub enum Message {
     ExceedsMargin(TxnId),
     /// Asks for a [`Message::Pong`], to measure the round trip. It carries the time by the sender's own clock.
     Ping(u64),
-    /// The answer to `Ping`, which repeats the time and adds the sender's wall time. It also has the sender's setting for
-    /// tokens, because a steady leader gets no [`GroupHeader`] from its followers.
-    Pong { sent_us: u64, wall_us: u64, keep_tokens_ms: u64 },
+    /// The answer to `Ping`.
+    Pong {
+        /// The time in the ping.
+        sent_us: u64,
+        /// The sender's wall time.
+        wall_us: u64,
+        /// The sender's setting, because a steady leader gets no [`GroupHeader`] from its followers.
+        keep_tokens_ms: u64,
+    },
 }
 
 /// The header of every message between the replicas of one shard.
