@@ -128,15 +128,9 @@ impl Replica {
             Message::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
             Message::HigherBallot(_) => {}
             Message::Gossip(map) => self.gossip.receive(&map, cx),
-            Message::Ping(sent_us) => {
-                let (wall_us, keep_tokens_ms) = (cx.wall_us, cx.settings.keep_tokens_ms);
-                cx.send(from, Message::Pong { sent_us, wall_us, keep_tokens_ms })
-            }
+            Message::Ping(sent_us) => cx.on_ping(from, sent_us),
             Message::Pong { sent_us, wall_us, keep_tokens_ms } => {
-                if is_peer {
-                    cx.peers_keep_tokens_ms[usize::from(from.replica)] = keep_tokens_ms;
-                }
-                cx.on_pong(from, sent_us, wall_us);
+                cx.on_pong(from, sent_us, wall_us, keep_tokens_ms);
                 self.group.on_pong(from, cx);
             }
             Message::NotLeader(followed) => {
