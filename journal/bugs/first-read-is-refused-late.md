@@ -1,6 +1,6 @@
 # A node's first read of a shard without a majority is refused after 0.74 s, not within half a second
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -9,21 +9,21 @@ and alike at 499dc03. A first write took 369 to 545 ms, and later requests under
 
 ## Cause
 
-By reading: a read is sent without verifying the leader (`Job::may_be_sent`), and `Delegate::sweep` gives up its attempt only after `refuse_us`. The earlier refusal for a shard that has been suspected for
-`failover_us` applies only to requests that are not in flight.
+A read is sent without verifying the leader, and `Delegate::sweep` gave up its attempt only after `refuse_us`. The earlier refusal for a shard that has been suspected for
+`failover_us` applied only to requests that were not in flight.
 
 ## Fix
 
-None. `sweep` could also give up a harmless attempt once one of its shards has been suspected for that long.
+`sweep` also gives up a harmless attempt once one of its shards has been suspected for that long (`Directory::has_failed`).
 
 ## Test
 
-None in the project's harness.
+`testing/sim/tests/sim/refusing.rs`: `the_first_read_of_a_shard_without_a_majority_is_refused_within_half_a_second`.
 
 ## Cost
 
-None.
+A read that is in flight when its shard falls silent for 0.4 to 0.7 s is now refused, as a new one would be. It used to be answered late.
 
 ## Attempts that failed
 
-None was made.
+None.

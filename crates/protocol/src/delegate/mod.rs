@@ -347,9 +347,12 @@ impl Delegate {
                 attempt.job.shards().for_each(|shard| directory.need(shard, cx));
             }
             let leaders = || attempt.job.shards().map(|shard| directory.leader(shard));
+            let has_failed = |shard| directory.has_failed(shard, cx);
+            let is_hopeless = cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us
+                || attempt.stranded && attempt.job.shards().any(has_failed);
             if !attempt.job.writes && leaders().any(|leader| cx.is_reply_arriving(leader, id)) {
                 // However long that takes, another attempt would take as long.
-            } else if attempt.job.is_harmless() && cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us {
+            } else if attempt.job.is_harmless() && is_hopeless {
                 given_up.push(id);
             } else if let Some(urgency) = attempt.resend.urgency(cx.now_us)
                 // A reply that is queued behind a large message is not lost.

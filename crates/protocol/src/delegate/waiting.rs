@@ -149,7 +149,7 @@ impl Delegate {
         let most = cx.settings.limits.held;
         match wait {
             Wait::Recovery => cx.now_us > cx.timing.refuse_us,
-            Wait::Failover(shard) => directory.suspected_us(*shard, cx) > Some(cx.timing.failover_us()),
+            Wait::Failover(shard) => directory.has_failed(*shard, cx),
             Wait::Backoff | Wait::Refusal => false,
             Wait::Disk(_) => true,
             Wait::Bytes => self.held.len() >= most,

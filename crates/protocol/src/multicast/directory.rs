@@ -176,6 +176,11 @@ impl Directory {
         self.shards[usize::from(shard)].suspected_since_us().map(|since_us| cx.now_us - since_us)
     }
 
+    /// Whether that has lasted for longer than a failover takes.
+    pub fn has_failed(&self, shard: ShardId, cx: &Context) -> bool {
+        self.suspected_us(shard, cx) > Some(cx.timing.failover_us())
+    }
+
     /// For how long an expected reply from the shard's leader is outstanding, or `u64::MAX` if that leader is known
     /// to be gone.
     pub fn silent_us(&self, shard: ShardId, cx: &Context) -> u64 {

@@ -24,6 +24,27 @@ fn a_shard_has_long_had_no_majority() -> TestResult {
 }
 
 #[test]
+fn the_first_read_of_a_shard_without_a_majority_is_refused_within_half_a_second() -> TestResult {
+    for (dead, is_paused) in [(["s0b", "s0c"], false), (["s0a", "s0b"], false), (["s0a", "s0b"], true)] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        for name in dead {
+            match is_paused {
+                true => cluster.world.pause(node(name)?, 10_000 * DELAY_US),
+                false => cluster.world.crash(node(name)?, 0),
+            }
+        }
+        cluster.run(5_000 * DELAY_US)?;
+        for (delegate, steps) in [("s1a", "get x0"), ("s1b", "get x0, get x1")] {
+            let ticket = cluster.ask(delegate, steps)?;
+            cluster.run(500 * DELAY_US)?;
+            let reply = cluster.world.reply(ticket);
+            ensure(reply == Some(&Err(Refusal::Unreachable(0))), (dead, delegate, reply))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn only_the_first_write_after_a_silence_pays_a_round_trip() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     cluster.run(5_000 * DELAY_US)?;
