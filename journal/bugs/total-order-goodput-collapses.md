@@ -1,6 +1,6 @@
 # With total order, goodput collapses under overload, and clients that retry keep it there
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -12,20 +12,25 @@ and again after a restart of all nodes. That ended when the clients stopped. Not
 
 ## Cause
 
-The load is more than total order can carry. Why goodput then falls was not traced. Each leader had about 60 to 240 transactions open.
+Under total order, transactions of several shards take turns whatever their keys, so no key's window holds them back. Only the shards' windows do, and those never fell below 32.
+Six delegates so kept about a hundred transactions open, which at a message delay each is a longer queue than the 0.35 s after which a leader abandons one as stalled.
 
 ## Fix
 
-None.
+Under total order a shard's window can narrow to 4.
 
 ## Test
 
-None in the project's harness.
+`testing/sim/tests/sim/backlogs.rs`: `an_overload_under_total_order_keeps_its_goodput`. With links of 5 ms, 6 clients commit 600 in 3 s. So do 400 clients now; before, they committed 163.
+
+On real processes, 400 clients now commit about 250 a second and wait for about a second at most, in 15 runs.
 
 ## Cost
 
-None.
+Under total order a burst starts from a smaller window. The default delivery is unchanged.
+
+The queue still grows with the number of nodes that send to one shard, by two transactions for each. So some dozens of nodes that all overload the same shards over slow links can still bring this about. That was not tested.
 
 ## Attempts that failed
 
-None was made.
+None.

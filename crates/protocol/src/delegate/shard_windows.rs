@@ -18,9 +18,9 @@ use skein_data::ShardId;
 
 use super::Job;
 use super::quotas::Footprint;
-use crate::Mark;
 use crate::context::Context;
 use crate::multicast::Directory;
+use crate::{Mark, Order};
 
 /// No bulky request is sent to a shard while this much of them is in flight there.
 const BULK_BYTES: usize = 2 << 20;
@@ -31,6 +31,17 @@ const SATURATED_BYTES: usize = 3 << 20;
 
 /// A window may be this many times what has lately been used, or what the least window allows.
 const HEADROOM: usize = 4;
+
+/// The least window under total order. Transactions of several shards then take turns, a message delay each, so the usual
+/// one from every delegate would be a queue that outlasts their deadline.
+const LEAST_IN_TOTAL_ORDER: usize = 4;
+
+fn least_size(cx: &Context) -> usize {
+    match cx.settings.order {
+        Order::ConflictAware => cx.settings.limits.least_window,
+        Order::Total => cx.settings.limits.least_window.min(LEAST_IN_TOTAL_ORDER),
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ShardWindows {
@@ -90,7 +101,7 @@ impl ShardWindow {
     }
 
     fn resize(&mut self, has_queue: bool, cx: &mut Context) {
-        let least = cx.settings.limits.least_window;
+        let least = least_size(cx);
         let stands_still = self.prompt + self.late == 0
             && !self.was_empty
             && cx.now_us - self.sized_us > 2 * cx.timing.retry_us;
@@ -126,12 +137,12 @@ impl ShardWindows {
     }
 
     pub fn is_narrowest(&self, shard: ShardId, cx: &Context) -> bool {
-        self.shards.get(&shard).is_some_and(|window| window.size <= cx.settings.limits.least_window)
+        self.shards.get(&shard).is_some_and(|window| window.size <= least_size(cx))
     }
 
     pub fn on_sent(&mut self, job @ Job { footprint, .. }: &Job, cx: &Context) {
         for shard in job.shards() {
-            let size = HEADROOM * cx.settings.limits.least_window;
+            let size = HEADROOM * least_size(cx);
             let window = self.shards.entry(shard).or_insert(ShardWindow { size, ..Default::default() });
             window.was_empty |= window.in_flight == 0;
             window.in_flight += footprint.width;

@@ -1,5 +1,6 @@
 //! Requests wait at their delegates, where they hold nothing, and queues at leaders stay short.
 
+use skein_protocol::{Order, Settings};
 use skein_sim::world::{Conditions, Device};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -33,6 +34,35 @@ fn a_burst_on_one_key_leaves_a_short_queue_at_its_leader() -> TestResult {
     cluster.run(10 * DELAY_US)?;
     let open = cluster.world.status(node("s0a")?).ok_or("it is down")?.open_transactions;
     ensure((1..100).contains(&open), open)
+}
+
+/// How many requests of `clients`, who each write new keys of two shards, are committed in the last 3 s of 6.
+fn commits_under_total_order(clients: usize) -> TestResult<usize> {
+    let settings = Settings { order: Order::Total, ..settings(2) };
+    let mut cluster = TestCluster::with_delay(settings, 5 * DELAY_US)?;
+    let (mut tickets, mut commits) = (vec![None; clients], 0);
+    for round in 0..1_200 {
+        for (client, ticket) in tickets.iter_mut().enumerate() {
+            match ticket.map(|ticket| cluster.world.reply(ticket)) {
+                Some(None) => continue,
+                Some(Some(reply)) => commits += usize::from(reply.is_ok() && round >= 600),
+                None => {}
+            }
+            let delegate = ["s0a", "s0b", "s0c", "s1a", "s1b", "s1c"][client % 6];
+            let steps = format!("set k{client}r{round}x0 a, set k{client}r{round}x1 a");
+            *ticket = Some(cluster.ask(delegate, &steps)?);
+        }
+        cluster.run(5 * DELAY_US)?;
+        cluster.lines.clear();
+    }
+    Ok(commits)
+}
+
+/// Transactions take turns whatever their keys, so no key's window holds them back.
+#[test]
+fn an_overload_under_total_order_keeps_its_goodput() -> TestResult {
+    let (usual, overloaded) = (commits_under_total_order(6)?, commits_under_total_order(400)?);
+    ensure(10 * overloaded >= 8 * usual, (usual, overloaded))
 }
 
 #[test]

@@ -46,7 +46,11 @@ pub fn node(name: &str) -> TestResult<NodeId> {
 
 impl TestCluster {
     pub fn new(settings: Settings) -> TestResult<Self> {
-        Self::start(settings.slots, World::new(settings, Conditions::exact(DELAY_US), 0, 0))
+        Self::with_delay(settings, DELAY_US)
+    }
+
+    pub fn with_delay(settings: Settings, delay_us: u64) -> TestResult<Self> {
+        Self::start(settings.slots, World::new(settings, Conditions::exact(delay_us), 0, 0))
     }
 
     /// A cluster whose nodes have the real log and store. `seed` decides the order in which their threads run.
