@@ -18,7 +18,7 @@ saved before it acks, and what an election and a recovery must copy.
 
 ## Test
 
-None in the project's harness, whose links have no speed. It needs `tc` in a network namespace.
+`the_largest_write_on_a_slow_link_delays_small_writes_little` and `the_largest_write_on_a_slow_link_delays_reads_little` in `testing/sim/tests/sim/slow_links.rs`, which are expected to fail.
 
 ## Cost
 

@@ -17,7 +17,7 @@ None. A part would have to name the other parts' output quotas, so that its lead
 
 ## Test
 
-None in the project's harness. It needs small file systems, and so root.
+`the_replies_of_other_shards_count_against_a_small_margin` in `testing/sim/tests/sim/full_disks.rs`, which is expected to fail.
 
 ## Cost
 

@@ -21,6 +21,10 @@ pub(super) struct Link {
     held_until_us: u64,
     /// The same for large requests and answers only, which have a connection of their own.
     bulk_held_until_us: u64,
+    /// Its speed, if that is limited.
+    bytes_per_us: Option<u64>,
+    /// When the main and the bulk connection will have sent all that they were given.
+    busy_until_us: [u64; 2],
     /// Something has been sent over it, so there is a connection to break.
     used: bool,
 }
@@ -51,6 +55,29 @@ impl World {
     pub fn hold_bulk(&mut self, from: NodeId, to: NodeId, for_us: u64) {
         let link = self.link_number(from, to);
         self.links[link].bulk_held_until_us = self.now_us + for_us;
+    }
+
+    /// Gives the link a speed. Each of its two connections sends in order, and does not slow the other.
+    pub fn limit_speed(&mut self, from: NodeId, to: NodeId, bytes_per_us: u64) {
+        let link = self.link_number(from, to);
+        self.links[link].bytes_per_us = Some(bytes_per_us);
+    }
+
+    /// Queues a message on its connection, and returns how long it takes until all of it has left.
+    fn transmit(&mut self, from: NodeId, to: NodeId, message: &Message) -> u64 {
+        let link = self.link_number(from, to);
+        let Some(bytes_per_us) = self.links[link].bytes_per_us else { return 0 };
+        let bytes = postcard::to_stdvec(message).expect("a message can be encoded").len() as u64;
+        let is_bulk = message.payload_bytes() > BULK_BYTES;
+        let busy_until_us = &mut self.links[link].busy_until_us[usize::from(is_bulk)];
+        let begins_us = busy_until_us.saturating_sub(self.now_us);
+        let ends_us = begins_us + bytes / bytes_per_us;
+        *busy_until_us = self.now_us + ends_us;
+        let read = if let Message::ReadReply(id, _) = message { Some(*id) } else { None };
+        for after_us in (begins_us..ends_us).step_by(ARRIVING_EVERY_US).skip(1) {
+            self.input(after_us, to, Input::Arriving(from, read));
+        }
+        ends_us
     }
 
     /// For a while, keeps telling `to` that part of a large message has come from `from`, whether or not it has. `read` is the
@@ -111,7 +138,8 @@ impl World {
             self.dispatch(late_us, from, to, message.clone());
         }
         let transit_us = self.conditions.transit_us(link, message.kind(), &mut self.rng);
-        self.dispatch(transit_us, from, to, message);
+        let sending_us = self.transmit(from, to, &message);
+        self.dispatch(sending_us + transit_us, from, to, message);
     }
 
     fn dispatch(&mut self, after_us: u64, from: NodeId, to: NodeId, message: Message) {

@@ -117,11 +117,13 @@ fn a_full_shard_keeps_no_long_log_for_a_replica_that_is_away() -> TestResult {
     Ok(())
 }
 
-/// Shard 0 has three keys of 25 kB, and a follower whose margin holds the writing of two.
+const MARGIN_BYTES: u64 = 64_000;
+
+/// Each shard has three keys of 25 kB. Shard 0 has a follower whose margin holds the writing of two.
 fn small_disk() -> TestResult<TestCluster> {
     let mut cluster = TestCluster::new(settings(2))?;
-    cluster.world.shrink_disk(node("s0b")?, 64_000);
-    for name in ["x0", "y0", "z0"] {
+    cluster.world.shrink_disk(node("s0b")?, MARGIN_BYTES);
+    for name in ["x0", "y0", "z0", "x1", "y1", "z1"] {
         let ticket = cluster.ask("s0a", &format!("set {name} {}", "v".repeat(25_000)))?;
         cluster.run(300 * DELAY_US)?;
         cluster.committed_after_us(ticket)?;
@@ -183,4 +185,28 @@ fn the_replies_of_writes_count_against_a_small_margin() -> TestResult {
     cluster.run(100 * DELAY_US)?;
     let committed = tickets.into_iter().filter(|&ticket| cluster.committed_after_us(ticket).is_ok()).count();
     ensure(committed == 1, committed)
+}
+
+/// What shard 0 logs of four writes that come together, before its nodes have looked at their disks.
+fn logged_at_once_bytes(reads: &str) -> TestResult<u64> {
+    let mut cluster = small_disk()?;
+    let log_bytes = |cluster: &TestCluster| {
+        TestResult::Ok(cluster.world.status(node("s0b")?).ok_or("it is down")?.log_bytes)
+    };
+    let before_bytes = log_bytes(&cluster)?;
+    for n in 0..4 {
+        cluster.ask("s1a", &format!("set k{n}n0 a, {reads}"))?;
+    }
+    cluster.run(100 * DELAY_US)?;
+    Ok(log_bytes(&cluster)? - before_bytes)
+}
+
+/// An open bug: `journal/bugs/other-shards-replies-use-up-the-reserve.md`.
+#[test]
+#[should_panic(expected = "more than the margin was logged")]
+fn the_replies_of_other_shards_count_against_a_small_margin() {
+    for reads in ["get x1", "get x1, get y1, get z1"] {
+        let bytes = logged_at_once_bytes(reads).unwrap();
+        assert!(bytes <= MARGIN_BYTES, "more than the margin was logged: {bytes} bytes for `{reads}`");
+    }
 }

@@ -1,6 +1,6 @@
 //! A large message on a slow link is not taken for a lost one, nor its sender for dead.
 //!
-//! The simulator's links have no speed. So a test holds back what would be queued, and says that something is arriving.
+//! Most of these tests give the links no speed. They hold back what would be queued, and say that something is arriving.
 
 use skein_data::{Key, Token, TokenUse};
 use skein_protocol::{Settings, Ticket, TxnId};
@@ -224,4 +224,45 @@ fn a_read_is_refused_in_time_while_other_replies_arrive() -> TestResult {
         ensure(matches!(cluster.world.reply(ticket), Some(Err(_))), cluster.world.reply(ticket))?;
     }
     Ok(())
+}
+
+/// Submits `steps` while a write of `bytes` to other keys is replicated at 120 Mbit/s, and returns how long they take.
+fn delay_beside_write_us(bytes: usize, steps: &str) -> TestResult<u64> {
+    let mut cluster = TestCluster::new(Settings::new(settings(1).slots, 3))?;
+    for follower in ["s0b", "s0c"] {
+        cluster.world.limit_speed(node("s0a")?, node(follower)?, 15);
+    }
+    let large = Vec::from_iter((0..7).map(|n| format!("set k{n}x0 {}", "v".repeat(bytes / 7))));
+    let large = cluster.ask("s0a", &large.join(", "))?;
+    cluster.run(20 * MS)?;
+    let small = cluster.ask("s0a", steps)?;
+    cluster.run(TRANSFER_US)?;
+    ensure(count(&cluster, "(Campaigned)") == 0, "an election")?;
+    cluster.committed_after_us(large)?;
+    cluster.committed_after_us(small)
+}
+
+#[test]
+fn a_write_of_a_megabyte_on_a_slow_link_delays_others_little() -> TestResult {
+    for steps in ["set y0 a", "get y0"] {
+        let delay_us = delay_beside_write_us(1 << 20, steps)?;
+        ensure(delay_us < 250 * MS, (steps, delay_us))?;
+    }
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/large-write-on-slow-link-delays-others.md`.
+#[test]
+#[should_panic(expected = "a small write was delayed")]
+fn the_largest_write_on_a_slow_link_delays_small_writes_little() {
+    let delay_us = delay_beside_write_us(7 << 20, "set y0 a").unwrap();
+    assert!(delay_us < 250 * MS, "a small write was delayed by {delay_us} µs");
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "a read was delayed")]
+fn the_largest_write_on_a_slow_link_delays_reads_little() {
+    let delay_us = delay_beside_write_us(7 << 20, "get y0").unwrap();
+    assert!(delay_us < 250 * MS, "a read was delayed by {delay_us} µs");
 }
