@@ -119,6 +119,7 @@ A few words come up everywhere:
 - [An independent check](independent-check.md)
 - [The list of promises](promise-list.md)
 - [The check of the promises](promise-check.md)
+- [Checks that had been loosened](stricter-checks.md)
 - [A hostile client](client-check.md)
 - [A review from the operator's chair](operator-check.md)
 - [Auditing millions of bookings](booking-audit.md)

@@ -57,6 +57,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [The rest of a replayed block ran without its ONCE and REQUIRE](rest-of-a-block-runs-without-its-guards.md)
 - [`WATCH` missed a key that was created and deleted again](watch-misses-a-key-that-came-and-went.md)
 - [A script runs in place of another with the same SHA-1](script-runs-in-place-of-another.md)
+- [A steady leader could miss a follower's longer keep_tokens](steady-leader-misses-a-longer-keep-tokens.md)
 
 ## Wrong answers
 
@@ -106,6 +107,8 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [With total order, goodput collapses under overload, and clients that retry keep it there](total-order-goodput-collapses.md)
 - [Runaway scripts get other clients' short scripts and set commands refused](runaway-scripts-refuse-everybodys-set-commands.md)
 - [A `KEYS` that stopped early got other clients' `KEYS` and `DBSIZE` refused](stopped-keys-gets-others-dbsize-refused.md)
+- [Writes with large replies used up a small disk's reserve](large-replies-use-up-the-reserve.md)
+- [Large replies from other shards can use up a small disk's reserve](other-shards-replies-use-up-the-reserve.md)
 
 ## A shard stopped, or a replica never healed
 
@@ -136,6 +139,8 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A node that crashed during the first bootstrap could leave its shard with two origins](bootstrap-splits-a-shard-after-a-crash.md)
 - [One flipped bit on each replica after a power cut stops the shard for good](one-bit-on-each-replica-after-crash.md)
 - [One flipped bit on the last live copy stops the whole shard](last-live-copy-damaged.md)
+- [One block of the expiry index that hung stopped active expiry and all walks, with no report](hung-expiry-index-stops-expiry.md)
+- [A recovering replica never copied a large block over a slow link](slow-block-is-never-copied.md)
 
 ## A failed shard held up healthy ones
 
@@ -146,6 +151,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A scan of a healthy shard waited for a failed one](scan-of-a-healthy-shard-waits-for-a-failed-one.md)
 - [A script waits for a failed shard that only a guess led it to](script-guess-needs-dead-shard.md)
 - [A pipelined write to a failed shard locks its neighbour's key on a healthy one](pipelined-neighbour-locks-a-healthy-key.md)
+- [A restarted node's large messages kept its former transaction's keys locked](large-messages-keep-an-orphan-in-doubt.md)
 
 ## Requests never ended, or took too long
 
@@ -162,6 +168,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [About one load seed in twenty misses a bound on recovery, goodput or bystanders](load-seeds-miss-their-bounds.md)
 - [A restart beside a peer whose saves take just over a second took eight of its saves](restart-beside-slow-peer-wastes-a-round.md)
 - [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)
+- [Followers waited up to 77 s for a leader that had stepped down with a hung log](former-leader-passes-for-a-busy-one.md)
 
 ## Misleading reports, and small ones
 

@@ -17,6 +17,7 @@ None yet. A wrong one would turn this wait into a loss.
 ## Test
 
 `testing/sim/tests/sim/damage.rs`: `once_that_log_is_dropped_the_shard_waits_for_the_dead_replica_and_loses_nothing` shows that the wait is safe.
+`testing/known-bugs/last-live-copy-damaged.py` is expected to fail.
 
 ## Cost
 

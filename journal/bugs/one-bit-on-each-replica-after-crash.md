@@ -16,7 +16,7 @@ None yet. A wrong one would turn this wait into a loss.
 
 ## Test
 
-None on the wait itself.
+`testing/known-bugs/one-bit-on-each-replica-after-crash.py` is expected to fail.
 
 ## Cost
 

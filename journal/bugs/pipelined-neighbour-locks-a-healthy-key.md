@@ -16,7 +16,7 @@ None. Requests under `ASYNC`, or on connections of their own, are not merged. No
 
 ## Test
 
-None that passes. The known issue's test shows the bug.
+`testing/known-bugs/pipelined-neighbour-locks-a-healthy-key.py` is expected to fail.
 
 ## Cost
 
