@@ -41,6 +41,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A rebuild deleted the last copy of commits that the shard had lost](rebuild-deletes-last-copy-of-a-commit.md)
 - [A rebuild deleted the only copy of a shard's earlier data](rebuild-deletes-copy-of-other-origin.md)
 - [A running node overwrote a log and a store that were moved into its folder](real-files-moved-under-running-node-are-overwritten.md)
+- [A stopped node deleted a log and a store that were moved into its folder](old-marker-discards-moved-in-files.md)
 - [A node deleted other people's files in a folder that it took for an empty one](wrong-data-folder-loses-its-draft.md)
 
 ## A write ran twice, out of order or without its guard
@@ -56,6 +57,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [The resend of a block after NOSCRIPT ran without its WATCH](noscript-drops-watch.md)
 - [The rest of a replayed block ran without its ONCE and REQUIRE](rest-of-a-block-runs-without-its-guards.md)
 - [`WATCH` missed a key that was created and deleted again](watch-misses-a-key-that-came-and-went.md)
+- [A `WATCH` on a lost write could pass for another write after an unsafe recovery](watch-passes-after-an-unsafe-recovery.md)
 - [A script runs in place of another with the same SHA-1](script-runs-in-place-of-another.md)
 - [A steady leader could miss a follower's longer keep_tokens](steady-leader-misses-a-longer-keep-tokens.md)
 
@@ -71,6 +73,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A clock that NTP was slewing ended lifetimes early](slewed-clock-ends-holds-early.md)
 - [A folder from before a restore moved the shard's time, so keys expired early](abandoned-folder-sets-the-time.md)
 - [A script that read a key's `PEXPIRETIME` could end its lifetime early](script-that-reads-a-deadline-ends-it-early.md)
+- [A script that read a key's `PEXPIRETIME` could lengthen its lifetime by `LT`](script-that-reads-a-deadline-extends-it-by-lt.md)
 - [A key outlived its deadline if all replicas were down when that passed](key-outlives-its-deadline-after-a-restart.md)
 - [A script that only reads sees a key past its deadline](read-only-script-sees-an-expired-key.md)
 - [A script sees a time to live that its block did not give](script-sees-ttl-that-never-was.md)

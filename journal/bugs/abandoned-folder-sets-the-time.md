@@ -26,3 +26,7 @@ A replica that lags counts on from an earlier leader's reading until it has the 
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a reading under a ballot that both histories share, and for an empty disk that no longer learns the time. The first is true elapsed time, and the second learns it with that leader's first block.

@@ -28,3 +28,7 @@ A transaction can change only about a thousand fields at the front of a full pag
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a refusal that comes after the page has changed, and for a removal that is refused as a collision. Neither was found.

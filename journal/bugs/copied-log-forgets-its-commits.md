@@ -26,3 +26,7 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a commit index that is raised over a block which is not committed. None was found: only a position that the log holds counts. 3,000 random schedules with abandoned folders changed no history.

@@ -28,3 +28,8 @@ A refusal in that race. A snapshot keeps the names of those transactions' keys.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for transactions that find a due key alive and are not noted: inherited ones, postponed ones, and those under a new leader. None was found.
+The change to the simulator's `hidden.rs` only adds checks. No seed checks that a snapshot shows a key with a lifetime, so only the directed test guards this fix.

@@ -26,3 +26,7 @@ The wire format changes. That message grows by about 15 bytes for every leader t
 ## Attempts that failed
 
 None. Demanding that the snapshot reach the start of the leader's log was rejected: the fork may come after that.
+
+## Review
+
+Read for a goal that ends before the fork. A leader's cannot once a client has been answered. 3,000 random schedules with abandoned folders and failing snapshots changed no history.

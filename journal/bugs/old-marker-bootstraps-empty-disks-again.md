@@ -32,3 +32,7 @@ A first bootstrap from a copy of the folder, or after a move to another file sys
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for copies that keep an inode, and for an interruption between enrolling and marking. A copy by hard links has another folder, and no shard is initialized before the mark.

@@ -29,3 +29,7 @@ A node whose index or whole folder is deleted while it runs now stops at its nex
 ## Attempts that failed
 
 None. A check and the step after it are not atomic, and a copy is noticed only once it has come to the index. So the manual still says to stop the node first.
+
+## Review
+
+Files that are moved in after the node has stopped [were deleted by a marker that it had left](old-marker-discards-moved-in-files.md). That is fixed. By the code, a `rebuild` that is left only quarantines them.

@@ -28,3 +28,7 @@ A quarantined log is read once more before it is deleted.
 ## Attempts that failed
 
 None. A copy whose damage hides its last commits cannot be told from one without them.
+
+## Review
+
+Read for a copy that is released against too short or too long a history. None was found. A copy whose last block was acknowledged, but not yet saved as committed, is still deleted if it has no other block that the shard lacks.

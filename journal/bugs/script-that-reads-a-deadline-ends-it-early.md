@@ -29,3 +29,7 @@ One more run in the first race. In the second case the key may end late by the t
 ## Attempts that failed
 
 None.
+
+## Review
+
+The added time [let `LT` lengthen a lifetime](script-that-reads-a-deadline-extends-it-by-lt.md), which is fixed. By the code, a `PTTL` after such a `PEXPIRETIME` can exceed the lifetime that was given by that time. The key does live so long.

@@ -29,3 +29,7 @@ None. Eight commands that are really running still take all the room.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a walk whose snapshots are given up while its session still wants a page. None was found: the next page is asked for whatever the budget is, and a queued answer keeps its walk.

@@ -38,3 +38,5 @@ None.
 
 Read for ways in which replicas could differ, and none found: a forgotten record costs the same as none, a compaction leaves a tombstone over older records, and a
 counter's version does not depend on the order of its adds. Watches across an unsafe recovery were not tried. The data tests fail if only the deletion records are left out.
+
+A later test of watches across an unsafe recovery [found a version that repeats](watch-passes-after-an-unsafe-recovery.md), which is fixed.

@@ -25,3 +25,7 @@ On a volume whose root has other names, such as `.snapshot`, the node needs a su
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for names that pass the check, and for a crash at each step of a claim. Only somebody else's `identity.new` would be overwritten.

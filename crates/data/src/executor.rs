@@ -19,6 +19,8 @@ pub(crate) struct GivenDeadline {
     pub deadline: Deadline,
     /// The deadline that it has replaced only because it is later (`GT`). So [pinning](crate::ExpiryOp::PinnedUnixTime) must not go back to that.
     pub outlasted_ms: Option<u64>,
+    /// The same for one that it has replaced only because it is earlier (`LT`).
+    pub undercut_ms: Option<u64>,
 }
 
 pub(crate) struct Executor<'a, V> {

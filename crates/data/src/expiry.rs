@@ -101,7 +101,7 @@ impl<V: View> Executor<'_, V> {
                     let old_ms = old.and_then(|old| old.deadline_ms);
                     let new_ms = deadline.map(|deadline| self.time_of(deadline)).or(old_ms);
                     self.limit(key, Value::String(value.clone()), old_ms, new_ms);
-                    deadline.into_iter().for_each(|deadline| self.give(key, deadline, None));
+                    deadline.into_iter().for_each(|deadline| self.give(key, deadline, None, None));
                 }
                 holds
             }
@@ -109,7 +109,8 @@ impl<V: View> Executor<'_, V> {
                 let new_ms = self.time_of(deadline);
                 let old = self.get(key)?.filter(|old| only.allows(old.deadline_ms, new_ms));
                 if let Some(old) = &old {
-                    self.give(key, deadline, old.deadline_ms.filter(|_| only.later == Some(true)));
+                    let replaced_ms = |later| old.deadline_ms.filter(|_| only.later == Some(later));
+                    self.give(key, deadline, replaced_ms(true), replaced_ms(false));
                 }
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, Some(new_ms))).is_some()
             }
@@ -132,13 +133,13 @@ impl<V: View> Executor<'_, V> {
         time_ms.min(i64::MAX as u64)
     }
 
-    fn give(&mut self, key: &Key, deadline: Deadline, outlasted_ms: Option<u64>) {
+    fn give(&mut self, key: &Key, deadline: Deadline, outlasted_ms: Option<u64>, undercut_ms: Option<u64>) {
         let outlasted_ms = outlasted_ms.and_then(|old_ms| match self.given_deadlines.get(key) {
             // The two lifetimes count from the same time, whichever that is.
-            Some(&GivenDeadline { deadline: Deadline::In(_), outlasted_ms }) => outlasted_ms,
+            Some(&GivenDeadline { deadline: Deadline::In(_), outlasted_ms, .. }) => outlasted_ms,
             _ => Some(old_ms),
         });
-        self.given_deadlines.insert(key.clone(), GivenDeadline { deadline, outlasted_ms });
+        self.given_deadlines.insert(key.clone(), GivenDeadline { deadline, outlasted_ms, undercut_ms });
     }
 
     /// Writes the key with a new deadline, or deletes it if that has passed.

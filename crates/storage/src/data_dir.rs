@@ -9,7 +9,7 @@
 //! quarantine/ earlier logs and stores
 //! rebuild     if present, the next start swaps the log and the store for empty ones
 //! foreign     the same, and the old ones are kept for the operator, because some of their files are another node's or history's
-//! obsolete    if present, the next start deletes the store and the log's blocks, and keeps the hard state
+//! obsolete    if present here and in `log/`, the next start deletes the store and the log's blocks, and keeps the hard state
 //! force-apply transactions to apply in spite of a verdict mismatch; an operator's doing
 //! restore/    if present, the next start swaps them for the ones in here; an operator's doing
 //! ```
@@ -129,29 +129,31 @@ impl DataDir {
     /// Has the next [`load`](Self::load) quarantine the log and the store, and start with empty ones. May be called
     /// while they are open.
     pub fn mark_damaged(&self) -> Result<(), Error> {
-        self.mark(REBUILD)
+        self.mark(&self.path, REBUILD)
     }
 
     /// As [`mark_damaged`](Self::mark_damaged), after [`Error::Foreign`] or if the shard serves another history. That copy
     /// is never deleted, for there may be no other.
     pub fn mark_foreign(&self) -> Result<(), Error> {
-        self.mark(FOREIGN)
+        self.mark(&self.path, FOREIGN)
     }
 
     /// Has the next [`load`](Self::load) delete the store and the log's blocks, and keep only the hard state. The caller
     /// has made sure that the shard needs neither, and must add no block from now on.
     pub fn mark_obsolete(&self) -> Result<(), Error> {
-        self.mark(OBSOLETE)
+        // The one in the log's folder goes with that, should another log be moved in before the next start.
+        self.mark(&self.path.join(LOG), OBSOLETE)?;
+        self.mark(&self.path, OBSOLETE)
     }
 
-    fn mark(&self, name: &str) -> Result<(), Error> {
+    fn mark(&self, folder: &Path, name: &str) -> Result<(), Error> {
         // The marker would apply to any other files that have been moved in.
         let open_parts = self.open_parts.lock().clone();
         open_parts.iter().filter_map(Weak::upgrade).try_for_each(|part| part.check())?;
         // An empty file, so that there is room for it on a full disk.
-        let marker = self.path.join(name);
+        let marker = folder.join(name);
         File::create(&marker).and_then(|file| file.sync_all()).at(&marker)?;
-        files::sync_folder(&self.path)
+        files::sync_folder(folder)
     }
 
     /// Its earlier logs and stores.
@@ -234,12 +236,24 @@ impl DataDir {
         self.finish_swap()
     }
 
-    /// The marker goes last, so after a crash or a failure it is all done again.
+    /// The markers go last, so after a crash or a failure it is all done again.
     fn discard_if_asked(&self) -> Result<(), Error> {
-        let (marker, folder) = (self.path.join(OBSOLETE), self.path.join(STORE));
-        if !files::exists(&marker)? {
-            return Ok(());
+        let folders = [self.path.clone(), self.path.join(LOG)];
+        let is_marked = |folder: &Path| files::exists(&folder.join(OBSOLETE));
+        if is_marked(&folders[0])? && is_marked(&folders[1])? {
+            self.discard()?;
         }
+        for folder in folders {
+            if is_marked(&folder)? {
+                fs::remove_file(folder.join(OBSOLETE)).at(&folder)?;
+                files::sync_folder(&folder)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn discard(&self) -> Result<(), Error> {
+        let folder = self.path.join(STORE);
         tracing::warn!("discarding its obsolete store, to make room for a snapshot");
         // First, for the rest takes room.
         if files::exists(&folder)? {
@@ -249,8 +263,6 @@ impl DataDir {
         log.save(&Save::new(stored.hard, Position::default(), Position::default(), Vec::new(), true))?;
         fs::create_dir_all(&folder).at(&folder)?;
         store::create(&folder, log.label().get())?;
-        files::sync_folder(&self.path)?;
-        fs::remove_file(&marker).at(&marker)?;
         files::sync_folder(&self.path)
     }
 

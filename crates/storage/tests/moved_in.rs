@@ -111,3 +111,18 @@ fn neither_is_marked_for_quarantine_or_deletion() {
     check("log", move_folder, |node| node.dir.mark_damaged());
     check("store", move_folder, |node| node.dir.mark_obsolete());
 }
+
+/// The node has stopped in order to discard its own, and the real ones are put in before it starts again.
+#[test]
+fn neither_is_discarded_by_a_marker_that_was_meant_for_another() {
+    let (real, stand_in) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut node = Node::start(real.path());
+    node.fill_log().and_then(|()| node.save_table(1)).unwrap();
+    drop(node);
+    Node::start(stand_in.path()).dir.mark_obsolete().unwrap();
+    for part in ["log", "store"] {
+        move_folder(&real.path().join(part), &stand_in.path().join(part));
+    }
+    let Loaded { stored, checkpoint, .. } = Node::start(stand_in.path()).loaded;
+    assert_eq!((stored.blocks.len(), checkpoint.position), (10, position(1)));
+}

@@ -74,6 +74,30 @@ fn a_script_that_reads_its_deadline_does_not_shorten_a_lifetime_by_gt() {
     assert_eq!([seen, ask(&mut memory, &["PEXPIRETIME", "lease"])], [":1080", ":1080"]);
 }
 
+/// Its fetch is slow, and its commit is not. Before that, another client may shorten the lease itself.
+#[test]
+fn a_script_that_reads_its_deadline_does_not_lengthen_a_lifetime_by_lt() {
+    let script = "redis.call('PTTL', 'lease')
+        return redis.call('PEXPIRE', 'lease', 850, 'LT') * redis.call('PEXPIRETIME', 'lease')";
+    for limit_ms in [1_000, 970] {
+        let (mut memory, mut requests) = (Memory::default(), 0);
+        ask(&mut memory, &["SET", "lease", "1", "PX", "1000"]);
+        let seen = ask_while(&mut memory, &["EVAL", script, "0"], |memory| {
+            requests += 1;
+            match requests {
+                1 => memory.window.now_ms += 100,
+                2 => _ = ask(memory, &["PEXPIREAT", "lease", &limit_ms.to_string()]),
+                _ => {}
+            }
+        });
+        assert_eq!(seen, ask(&mut memory, &["PEXPIRETIME", "lease"]));
+        assert!(
+            seen[1..].parse().is_ok_and(|deadline_ms: u64| (850..limit_ms).contains(&deadline_ms)),
+            "{seen}"
+        );
+    }
+}
+
 /// The destination is fetched before the source, and so has the earlier time.
 #[test]
 fn a_script_that_reads_the_deadline_of_a_renamed_key_does_not_bring_that_forward() {

@@ -193,12 +193,15 @@ impl<'a> Recorder<'a> {
 
     /// The operation to run in place of `op`, if that reads a deadline which depends on the transaction's time.
     fn pinned(&mut self, key: &Key, op: &Op) -> Option<Op> {
-        let Deadline::In(lifetime_ms) = self.executor.given_deadlines.get(key)?.deadline else { return None };
+        let given = *self.executor.given_deadlines.get(key)?;
+        let Deadline::In(lifetime_ms) = given.deadline else { return None };
         matches!(op, Op::Expiry(op) if **op == ExpiryOp::UnixTime).then(|| {
             // The lifetime may be what was left of another key's, as in a `RENAME`, and at a later instant than this key's time.
             let spread_ms = if self.has_read_lifetime { self.source.time_spread_ms() } else { 0 };
             let pin_ms = self.executor.time_of(Deadline::In(lifetime_ms.saturating_add(spread_ms)));
-            ExpiryOp::PinnedUnixTime(*self.pins.entry((key.clone(), lifetime_ms)).or_insert(pin_ms)).into()
+            let pin_ms = *self.pins.entry((key.clone(), lifetime_ms)).or_insert(pin_ms);
+            let latest_ms = given.undercut_ms.map_or(u64::MAX, |undercut_ms| undercut_ms.saturating_sub(1));
+            ExpiryOp::PinnedUnixTime(pin_ms.min(latest_ms)).into()
         })
     }
 

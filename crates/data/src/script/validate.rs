@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::recorder::Recorder;
-use crate::executor::{Executor, GivenDeadline};
+use crate::executor::Executor;
 use crate::expected::Expected;
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::record::Snapshot;
@@ -147,13 +147,18 @@ impl<V: View> Executor<'_, V> {
     pub(super) fn expectation(&mut self, key: &Key, op: &Op, result: &Result<Output, StepError>) -> Expected {
         match (op, result) {
             (Op::Expiry(op), Ok(Output::Integer(0..))) if op.outputs_deadline() => {
-                if let Some(&GivenDeadline { deadline, outlasted_ms }) = self.given_deadlines.get(key) {
-                    // The key has been renewed since the run, to beyond the deadline that the script saw.
-                    let shortens = matches!(**op, ExpiryOp::PinnedUnixTime(pinned_ms) if Some(pinned_ms) <= outlasted_ms);
-                    return if shortens {
-                        Expected::StoredDeadline(outlasted_ms)
-                    } else {
-                        Expected::GivenDeadline(deadline)
+                if let Some(given) = self.given_deadlines.get(key) {
+                    // Since the run, the key's deadline has been moved past the one that the script saw.
+                    let passed_ms = match **op {
+                        ExpiryOp::PinnedUnixTime(pinned_ms) => {
+                            (given.outlasted_ms.filter(|&ms| pinned_ms <= ms))
+                                .or(given.undercut_ms.filter(|&ms| pinned_ms >= ms))
+                        }
+                        _ => None,
+                    };
+                    return match passed_ms {
+                        Some(_) => Expected::StoredDeadline(passed_ms),
+                        None => Expected::GivenDeadline(given.deadline),
                     };
                 }
                 let before = self.get_before(key).ok().flatten();

@@ -36,6 +36,9 @@ impl Group {
     /// Joins a new history that goes on from the best log of all replicas but those `left_out`.
     pub fn unsafe_recover(&mut self, origin: Origin, left_out: Replicas, cx: &mut Context) {
         self.unsafe_recovery = Some(left_out);
+        // Timestamps are the versions that `WATCH` compares. While they are ahead of the wall clock they only count up, and would
+        // repeat those of the lost commits. So the clock skips up to a second, by as much as the random origin says.
+        self.hard.clock += origin.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 44;
         self.hard.former_origin = self.hard.former_origin.or(self.hard.origin);
         self.join(origin, cx);
     }

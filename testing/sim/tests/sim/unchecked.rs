@@ -130,7 +130,7 @@ impl UncheckedCluster {
         Some(answer == Answer::Committed(vec![(0, Output::String(value.into()))]))
     }
 
-    fn ask(&mut self, delegate: NodeId, shards: &[u16], op: Op, milliseconds: u64) -> Option<Answer> {
+    pub fn ask(&mut self, delegate: NodeId, shards: &[u16], op: Op, milliseconds: u64) -> Option<Answer> {
         let (slots, ticket) = (self.settings.slots, self.now_us);
         let step = |(&shard, position)| Step { position, key: key(slots, shard), op: op.clone() };
         let transaction = Transaction { steps: shards.iter().zip(0..).map(step).collect(), token: None };

@@ -3,6 +3,7 @@
 use skein_data::{Answer, Condition, Op, Output, Rejection, Step, StepError, Transaction};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+use crate::unchecked::{UncheckedCluster, nodes};
 
 const SECOND_US: u64 = 1_000_000;
 const CONFLICT: Answer = Answer::Rejected(Rejection::Conflict);
@@ -81,4 +82,32 @@ fn a_deletion_that_was_long_in_doubt_is_remembered() -> TestResult {
         cluster.world.reply(ticket),
     )?;
     cluster.expect_guard(&guard, CONFLICT)
+}
+
+/// The wall clock stands still, as it seems to once a fast one has pushed the timestamps ahead. Both histories then count on from
+/// the same clock.
+#[test]
+fn a_write_after_an_unsafe_recovery_does_not_pass_for_a_watched_one_that_was_lost() -> TestResult {
+    let (mut cluster, shard, client) = (UncheckedCluster::new(settings(2)), nodes(0, "abc"), node("s1a")?);
+    let write =
+        |cluster: &mut UncheckedCluster, value| (0..5).any(|_| cluster.set(client, &[0], value, 3_000));
+    ensure(write(&mut cluster, "1 seat"), "no first write")?;
+    cluster.run(100);
+    let old = Vec::from_iter(shard.iter().map(|&node| (node, cluster.disk(node))));
+    shard.iter().for_each(|&node| cluster.restart(node));
+    cluster.run(3_000);
+    ensure(write(&mut cluster, "9 seats"), "no second write")?;
+    let Some(Answer::Committed(outputs)) = cluster.ask(client, &[0], Op::Version, 3_000) else {
+        Err("no answer")?
+    };
+    let [(_, Output::Version(watched))] = outputs[..] else { Err("no version")? };
+
+    for (node, disk) in old {
+        cluster.start_on(node, disk);
+        cluster.replica(node).unsafe_recover(2, Default::default());
+    }
+    cluster.run(3_000);
+    ensure(write(&mut cluster, "no seats"), "no third write")?;
+    let answer = cluster.ask(client, &[0], Op::Guard(Condition::Unchanged(watched)), 3_000);
+    ensure(answer == Some(CONFLICT), answer)
 }
