@@ -119,6 +119,7 @@ A few words come up everywhere:
 - [An independent check](independent-check.md)
 - [The list of promises](promise-list.md)
 - [The check of the promises](promise-check.md)
+- [What the fixes cost the main job](cost-of-the-fixes.md)
 - [Checks that had been loosened](stricter-checks.md)
 - [A hostile client](client-check.md)
 - [A review from the operator's chair](operator-check.md)

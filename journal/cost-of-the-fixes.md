@@ -1,0 +1,32 @@
+# What the fixes cost the main job
+
+499dc03, before [the fixes](bugs), and 8c9a881, after nearly all of them, ran in turn on one machine of 32 cores (AMD EPYC) that ran nothing else, three times each. Nothing was tuned.
+
+```sh
+skein up --dir D --shards 8 --delay 1ms --detach      # a new cluster for each run
+skein bench --dir D --rate 60000 --duration 40s
+skein bench --dir D --rate 60000 --duration 30s --fault pause
+skein bench --dir D --rate 100000 --duration 30s
+```
+
+These are all the runs, in their order. Waits are in milliseconds. Every audit was clean.
+
+| | Build | Median | p99 | Cross-shard p99 | CPU for a booking, µs | Held |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60,000 a second | 499dc03 | 20.6, 19.8, 20.1 | 37, 29, 46 | 45, 30, 51 | 216, 205, 206 | 2 of 3 |
+| | 8c9a881 | 20.6, 20.9, 21.0 | 32, 31, 32 | 34, 32, 35 | 211, 210, 212 | 3 of 3 |
+| The same, with a paused leader | 499dc03 | 20.1, 19.3, 20.4 | 46, 28, 34 | 50, 30, 38 | 207, 203, 206 | 3 of 3 |
+| | 8c9a881 | 20.4, 20.8, 26.6 | 32, 33, 706 | 34, 35, 712 | 208, 206, 229 | 2 of 3 |
+| 100,000 a second | 499dc03 | 25.9, 24.3, 26.8 | 454, 738, 172 | 458, 744, 176 | 169, 162, 169 | none |
+| | 8c9a881 | 24.1, 26.9, 36.1 | 110, 936, no answer | 113, 940, no answer | 160, 171, 194 | none |
+
+| Around the pause | Commits again after | p99 of bystanders | p99 of the affected |
+| --- | --- | --- | --- |
+| 499dc03 | 85, 77, 86 | 27, 26, 28 | 97, 88, 100 |
+| 8c9a881 | 85, 89, 115 | 28, 26, 82 | 112, 109, 1,360 |
+
+During the third set of runs of 8c9a881 the host withheld 35 s of processor time, against 1 to 2 s in each of the other five. Its run at 100,000 committed 89,000 a second and left 180,490 bookings unanswered.
+The host is the likely cause, but the old build never met the same conditions, so that is not shown.
+
+In the other two sets, the fixes cost about 2% of CPU and 0.5 to 1 ms of median wait at 60,000 a second, which is within the old build's own range for CPU. Bookings that need a paused leader's shard wait about 15 ms longer.
+Neither build holds 100,000 a second on this machine. Costs in availability and in formats are in each bug's file, and in [the changelog](../CHANGELOG.md#upgrading).
