@@ -111,7 +111,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [Runaway scripts get other clients' short scripts and set commands refused](runaway-scripts-refuse-everybodys-set-commands.md)
 - [A `KEYS` that stopped early got other clients' `KEYS` and `DBSIZE` refused](stopped-keys-gets-others-dbsize-refused.md)
 - [Writes with large replies used up a small disk's reserve](large-replies-use-up-the-reserve.md)
-- [Large replies from other shards can use up a small disk's reserve](other-shards-replies-use-up-the-reserve.md)
+- [Large replies from other shards could use up a small disk's reserve](other-shards-replies-use-up-the-reserve.md)
 
 ## A shard stopped, or a replica never healed
 

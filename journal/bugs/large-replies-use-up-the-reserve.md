@@ -12,7 +12,7 @@ A write's reply is logged, and is also in each checkpoint until its delegate rel
 
 ## Fix
 
-A reply counts twice, for the limit and for the rests. Such blocks are now refused, and of those with 3 or 4 MB one commits before the shard counts as full. The replies of a transaction's other shards are [still not counted](other-shards-replies-use-up-the-reserve.md).
+A reply counts twice, for the limit and for the rests. Such blocks are now refused, and of those with 3 or 4 MB one commits before the shard counts as full. The replies of a transaction's other shards were [a bug of their own](other-shards-replies-use-up-the-reserve.md).
 
 ## Test
 

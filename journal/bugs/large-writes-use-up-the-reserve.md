@@ -16,7 +16,7 @@ The margin is 64 MiB. On a disk of less than 1 GiB it is a sixteenth of the disk
 and rests after other large writes, so that the nodes can look at their disks (`delivery/flow/small_disks.rs`). It knows what a part writes only at its vote. A verdict may not depend on a disk, so it abandons the
 transaction in place of its first vote. It does the same, on disks of any size, to a large write that was admitted before the shard became full.
 
-Not counted: the replies of a transaction's other shards, which go into this shard's log too (8 MiB at most), and a transaction that a new leader has inherited, which cannot be abandoned.
+Not counted: a transaction that a new leader has inherited, which cannot be abandoned.
 
 ## Test
 
@@ -36,4 +36,4 @@ The margin alone left the bug on disks of 128 MiB. A margin in the header of the
 
 ## Review
 
-On disks of 128 MiB, large replies still used up the reserve. That is fixed for [the shard's own](large-replies-use-up-the-reserve.md), and open for [those of other shards](other-shards-replies-use-up-the-reserve.md).
+On disks of 128 MiB, large replies still used up the reserve. That is fixed for [the shard's own](large-replies-use-up-the-reserve.md), and for [those of other shards](other-shards-replies-use-up-the-reserve.md).

@@ -1,28 +1,45 @@
-# Large replies from other shards can use up a small disk's reserve
+# Large replies from other shards could use up a small disk's reserve
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
 Shard 0 had disks of 128 MiB with 14 MiB free. Four blocks came at once, each with a small `SET` on shard 0 and an `MGET` of 7 MB on shard 1. All committed, no byte was left free, and shard 0 still refused `DEL` 30 s later.
-With the whole margin of 64 MiB, 24 such blocks did no harm.
+Read-only scripts that fetched 3 MB from shard 1 did the same.
 
 ## Cause
 
 Every shard of a write logs the replies of all, and keeps them in its checkpoints until the delegate releases them. A leader learns their size only after its own vote, when it can no longer refuse.
+What a read-only script fetches from several shards is logged too, and was not counted even for the shard's own keys.
+
+The shard cannot heal. It forgets a reply through an entry in its log, and trims the log after a checkpoint, and there is room for neither.
 
 ## Fix
 
-None. A part would have to name the other parts' output quotas, so that its leader can count them before it votes. The usual quotas add up to 8 MiB, so a delegate would have to begin with small ones wherever a shard has small disks.
+A proposal says whether its shard has a small disk. If one does, the other leaders cast no vote above their share of 16 KiB unless the attempt has announced it. They abandon the attempt
+instead, and tell the delegate the size. The next attempt announces that size and an eighth more in every part. The leader with the small disk counts it twice, or three times if it saves the token, before it proposes and before it votes.
+It refuses what exceeds the margin, has votes out for at most one margin of announced replies, and rests after each delivery (`delivery/flow/small_disks.rs`).
+
+The check is on the verdict that was found, so it covers every kind, and no verdict depends on a disk. Its only action is to abandon before the first vote, which a leader may always do.
+
+Not counted: a transaction that a new leader has inherited, and a second vote for another timestamp, since neither can be abandoned.
+Nothing is announced to shards with the whole margin of 64 MiB. With 66 MiB free, such a shard took replies of 2 to 7 MB from 8 to 24 shards at once, and never had less than 20 MiB left.
 
 ## Test
 
-`the_replies_of_other_shards_count_against_a_small_margin` in `testing/sim/tests/sim/full_disks.rs`, which is expected to fail.
+`the_replies_of_other_shards_count_against_a_small_margin`, `a_small_disk_awaits_no_more_replies_than_its_margin_holds` and `what_a_script_fetches_counts_against_a_small_margin` in `testing/sim/tests/sim/full_disks.rs`.
+
+On real processes the first case is now refused. In 20 runs with 9 to 20 MiB free and up to 48 blocks or scripts with replies of 1 to 3 MB, the shard always went on deleting.
 
 ## Cost
 
-None.
+Only where a shard has a disk of less than 1 GiB. A transaction takes a second attempt if its other shards reply with more than 16 KiB, and is refused above four ninths of the margin: 3.5 MiB on 128 MiB.
+That includes read-only scripts of several shards, and the resend of a commit whose saved reply comes on top; `OUTCOME` still answers that. While such a transaction is in doubt, others like it may be refused.
+
+A part on the wire has two more bytes and a proposal one, and there is one more kind of message.
 
 ## Attempts that failed
 
 A rest after each large delivery changed nothing, because all four transactions had their votes by then.
+
+Counting the other parts' output quotas was considered. They add up to 8 MiB, smaller ones would change what batches and scripts do, and they do not bound saved answers or lists of expired keys.

@@ -111,7 +111,7 @@ marks! {
     AbandonedLate,
     /// A leader abandoned a transaction on arrival, because it had too much to do.
     AbandonedOverloaded,
-    /// A leader abandoned a transaction on arrival, because it could add data and the shard's disks were full.
+    /// A leader abandoned a transaction, because the disks of one of its shards were full or too small for it.
     AbandonedDiskFull,
     /// A leader dropped a transaction, because its log had no room even for a refusal.
     LogFull,

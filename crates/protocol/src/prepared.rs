@@ -146,13 +146,24 @@ pub struct PreparedPart {
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
-    /// This field and the next two are sent to the leader, but not logged.
+    /// This field and the next three are sent to the leader, but not logged.
     is_sparse: bool,
     /// Its request has waited for a hot key for so long that it has bypassed the key's window.
     pub(crate) is_urgent: bool,
     program: Option<Arc<Transaction>>,
+    pub(crate) announced: AnnouncedReplies,
     /// The records that this node has prefetched. They are not sent.
     fetched: OnceLock<Prefetched>,
+}
+
+/// How large the verdicts on a transaction may be. All is 0 unless an earlier attempt had verdicts too large to go
+/// unannounced to a shard with small disks; see `delivery/flow/small_disks.rs`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AnnouncedReplies {
+    /// The verdict on this part.
+    pub own_bytes: u32,
+    /// Those on all other parts together.
+    pub others_bytes: u32,
 }
 
 /// An encoded part, as the log stores it. A follower decodes it only to apply it, which is off the thread that acks.
@@ -194,6 +205,7 @@ impl PreparedPart {
             is_sparse: false,
             is_urgent: false,
             program: None,
+            announced: AnnouncedReplies::default(),
             fetched: OnceLock::new(),
         }
     }
@@ -264,15 +276,16 @@ impl Deref for PreparedPart {
 
 impl Serialize for PreparedPart {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.is_sparse, self.is_urgent, &self.program, self.packed()).serialize(serializer)
+        (self.is_sparse, self.is_urgent, &self.program, self.announced, self.packed()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for PreparedPart {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (is_sparse, is_urgent, program, packed) = <(bool, bool, _, Packed)>::deserialize(deserializer)?;
+        let (is_sparse, is_urgent, program, announced, packed) =
+            <(bool, bool, _, _, Packed)>::deserialize(deserializer)?;
         let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
-        Ok(Self { is_sparse, is_urgent, program, ..Self::new(part, packed.into()) })
+        Ok(Self { is_sparse, is_urgent, program, announced, ..Self::new(part, packed.into()) })
     }
 }
 

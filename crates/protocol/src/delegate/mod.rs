@@ -117,6 +117,8 @@ struct Attempt {
     contended: bool,
     /// This shard has said that its disks are too small for it, so another attempt would be refused too.
     too_large_for: Option<ShardId>,
+    /// The sizes of verdicts that another attempt must announce, by shard.
+    large_replies: Vec<(ShardId, u32)>,
     /// For a read of several shards, the verdict of each part whose shard has replied. Empty until any has.
     replies: Vec<Option<Verdict>>,
     /// The read is known to be decided, so a reply that is long overdue was lost.
@@ -193,6 +195,18 @@ impl Job {
             directory.verify(shard, cx) && (self.taken_up_us.is_none() || directory.verify_time(shard, cx))
         };
         self.is_harmless() || self.shards().filter(|&shard| !is_ready(shard)).count() == 0
+    }
+
+    /// Lets the next attempt have a verdict of `bytes` from `shard`, and a little more, since its data may grow meanwhile.
+    fn announce_reply(&mut self, shard: ShardId, bytes: u32) {
+        let Some((_, part)) = self.parts.iter().find(|(other, _)| *other == shard) else { return };
+        let more_bytes = (bytes + bytes / 8).saturating_sub(part.announced.own_bytes);
+        for (other, part) in &mut self.parts {
+            let announced = &mut Arc::make_mut(part).announced;
+            let total_bytes =
+                if *other == shard { &mut announced.own_bytes } else { &mut announced.others_bytes };
+            *total_bytes = total_bytes.saturating_add(more_bytes);
+        }
     }
 
     /// Fails with a full shard that would reject the request. If its token is on such a shard, it may have been
@@ -306,6 +320,7 @@ impl Delegate {
             hot_keys,
             contended: false,
             too_large_for: None,
+            large_replies: Vec::new(),
             replies: Vec::new(),
             is_decided: false,
         };

@@ -85,11 +85,13 @@ impl Delegate {
             }
             Outcome::Refused => {
                 let is_paced_by_key = attempt.contended && !attempt.job.is_urgent();
-                let too_large_for = attempt.too_large_for;
+                let (too_large_for, large_replies) =
+                    (attempt.too_large_for, std::mem::take(&mut attempt.large_replies));
                 let Some(mut job) = self.finish(id, None, cx) else { return };
                 if let Some(shard) = too_large_for {
                     return self.reply(job, Err(Refusal::DiskTooSmall(shard)), cx);
                 }
+                large_replies.into_iter().for_each(|(shard, bytes)| job.announce_reply(shard, bytes));
                 if !is_paced_by_key {
                     // The cause is likely to persist, so retries back off exponentially.
                     let pause_us = cx.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
@@ -120,6 +122,13 @@ impl Delegate {
     pub fn on_margin_exceeded(&mut self, id: TxnId, shard: ShardId, cx: &Context) {
         if let Some(attempt) = self.attempt_mut(id, cx) {
             attempt.too_large_for = Some(shard);
+        }
+    }
+
+    /// Only the next attempt announces the size, because all copies of this one's parts must agree.
+    pub fn on_large_reply(&mut self, id: TxnId, shard: ShardId, bytes: u32, cx: &Context) {
+        if let Some(attempt) = self.attempt_mut(id, cx) {
+            attempt.large_replies.push((shard, bytes));
         }
     }
 

@@ -133,6 +133,8 @@ struct Open {
     /// The largest proposal, once all are in.
     timestamp: Option<Timestamp>,
     is_final: bool,
+    /// Another destination has a small disk.
+    meets_small_disk: bool,
     vote: Option<Vote>,
     /// The verdict with its outputs, if the vote has only their sizes.
     withheld: Option<Verdict>,

@@ -30,6 +30,7 @@ impl Open {
             inherited: false,
             timestamp: None,
             is_final: false,
+            meets_small_disk: false,
             vote: None,
             withheld: None,
             outcome: None,
@@ -41,7 +42,7 @@ impl Open {
         }
     }
 
-    pub(super) fn proposal(&self, id: TxnId, ballot: Ballot) -> Evidence {
+    pub(super) fn proposal(&self, id: TxnId, ballot: Ballot, env: &Env) -> Evidence {
         let Proposed { timestamp, destinations, .. } = &self.proposed;
         Evidence::Proposal(Proposal {
             id,
@@ -49,6 +50,7 @@ impl Open {
             ballot,
             index: self.index,
             timestamp: *timestamp,
+            has_small_disk: env.group.small_margin_bytes(env.cx).is_some(),
         })
     }
 }
@@ -236,7 +238,7 @@ impl Scheduler {
         open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
         open.reserved = env.reserve(proposed.timestamp, if open.withholds_summary { &[] } else { &audience });
         open.others().for_each(|shard| env.directory.expect(shard, env.cx));
-        env.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| {
+        env.publish_with_summary(&audience, open.proposal(id, self.ballot, env), open.index, |to| {
             to == id.delegate
         });
         if open.part.takes_snapshot().is_some() {

@@ -118,7 +118,7 @@ impl Scheduler {
                 env.cx.send(to, Evidence::Outcome(id, ended.outcome()));
             }
         } else if let Some(open) = open {
-            env.cx.send(to, open.proposal(id, self.ballot));
+            env.cx.send(to, open.proposal(id, self.ballot, env));
             env.cx.send(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)));
             if let Some(vote) =
                 open.vote.as_ref().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))

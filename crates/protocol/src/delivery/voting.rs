@@ -33,8 +33,11 @@ impl Scheduler {
         };
         self.conflicts.wake(open.lock);
         match learned {
-            Learned::Tentative(_) if open.is_final => {}
-            Learned::Tentative(timestamp) => self.on_timestamp(id, *timestamp, false, env),
+            Learned::Tentative { .. } if open.is_final => {}
+            &Learned::Tentative { timestamp, meets_small_disk } => {
+                open.meets_small_disk |= meets_small_disk;
+                self.on_timestamp(id, timestamp, false, env);
+            }
             Learned::Final(timestamp) => self.on_timestamp(id, *timestamp, true, env),
             Learned::Outcome(outcome) => {
                 open.outcome = Some(outcome.clone());
@@ -106,7 +109,9 @@ impl Scheduler {
     /// Certifies the part at `timestamp`, and publishes the verdict. The transaction keeps its lock (rule 3).
     pub(super) fn vote(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
         let Some(run) = self.run_or_defer(id, timestamp, None, store, env) else { return };
-        if self.abandon_for_room(id, self.open[&id].part.disk_bytes(&run), env) {
+        if self.abandon_for_room(id, self.open[&id].part.disk_bytes(&run), env)
+            || self.abandon_for_replies(id, &run.verdict, env)
+        {
             return self.throttle.charge(run.cost.total_bytes(), env.cx);
         }
         self.throttle.rest_after_writing(run.written_bytes() + self.open[&id].part.reply_bytes(&run), env);

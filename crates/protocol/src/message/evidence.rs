@@ -49,6 +49,8 @@ pub struct Proposal {
     pub index: Index,
     /// The proposed timestamp, which includes the shard's number.
     pub timestamp: Timestamp,
+    /// The shard has a small disk, so the other destinations must not cast large votes unannounced.
+    pub has_small_disk: bool,
 }
 
 /// One shard's verdict on a transaction, supposing that `timestamp` turns out final.

@@ -64,6 +64,8 @@ pub enum Message {
     ShardFull,
     /// From a leader to a delegate: it abandons this transaction, which writes too much for the shard's small disks.
     ExceedsMargin(TxnId),
+    /// From a leader to a delegate: it abandons this transaction, whose next attempt must announce a verdict of this size.
+    LargeReply(TxnId, u32),
     /// Asks for a [`Message::Pong`], to measure the round trip. It carries the time by the sender's own clock.
     Ping(u64),
     /// The answer to `Ping`.
@@ -151,7 +153,11 @@ impl Message {
             | Self::HigherBallot(_) => "directory",
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
-            Self::DiskFull | Self::SmallMargin(_) | Self::ShardFull | Self::ExceedsMargin(_) => "full",
+            Self::DiskFull
+            | Self::SmallMargin(_)
+            | Self::ShardFull
+            | Self::ExceedsMargin(_)
+            | Self::LargeReply(..) => "full",
             Self::Ping(_) | Self::Pong { .. } => "ping",
         }
     }

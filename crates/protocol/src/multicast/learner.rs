@@ -20,7 +20,11 @@ const KEEP_EVIDENCE_US: u64 = 4_000_000;
 #[derive(Clone, Debug)]
 pub(crate) enum Learned {
     /// Every destination has proposed, and this is the largest timestamp. A new leader may yet change it.
-    Tentative(Timestamp),
+    Tentative {
+        timestamp: Timestamp,
+        /// A destination other than this node's shard has a small disk.
+        meets_small_disk: bool,
+    },
     /// The timestamp can no longer change.
     Final(Timestamp),
     Outcome(Outcome),
@@ -49,6 +53,7 @@ struct TxnEvidence {
     sides: SmallVec<[ShardEvidence; 2]>,
     /// The number of destinations, once any proposal has said it.
     destinations: usize,
+    meets_small_disk: bool,
     is_final: bool,
     is_waiting: bool,
     touched_us: u64,
@@ -130,6 +135,7 @@ impl Learner {
         let &Proposal { id, ballot, index, timestamp, .. } = proposal;
         let txn = self.transactions.entry(id).or_default();
         (txn.destinations, txn.touched_us) = (proposal.destinations.len(), cx.now_us);
+        txn.meets_small_disk |= proposal.has_small_disk && timestamp.shard != cx.me.shard;
         let side = txn.side(timestamp.shard);
         if side.proposal.is_some_and(|(_, needed)| needed.ballot >= ballot) {
             return;
@@ -137,7 +143,8 @@ impl Learner {
         side.proposal = Some((timestamp, QuorumAck { ballot, index, clock: 0 }));
         (txn.is_final, txn.is_waiting) = (false, false);
         if let Some(timestamp) = txn.timestamp() {
-            self.learned.push_back((id, Learned::Tentative(timestamp)));
+            self.learned
+                .push_back((id, Learned::Tentative { timestamp, meets_small_disk: txn.meets_small_disk }));
             self.conclude(id, cx);
         }
     }

@@ -6,7 +6,7 @@ use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
 use crate::multicast::Learned;
-use crate::{Ballot, GroupHeader, GroupMessage, Message, NodeId, OriginTag, Position, Request};
+use crate::{Ballot, Evidence, GroupHeader, GroupMessage, Message, NodeId, OriginTag, Position, Request};
 
 impl Replica {
     pub(super) fn take_in(&mut self, input: Input, store: &impl View) {
@@ -84,18 +84,7 @@ impl Replica {
                 }
                 self.learner.hear_ack(from, ack, cx);
             }
-            Message::Evidence(evidence) => {
-                if let Some(ballot) = evidence.ballot() {
-                    self.directory.check_ballot(from, ballot, self.learner.held(from.shard).ballot, cx);
-                    self.directory.hear_from(from.shard, ballot);
-                    self.directory.saw_leading(from, cx);
-                    if is_peer {
-                        self.group.observe(ballot, cx);
-                    }
-                }
-                self.directory.hear(from);
-                self.learner.hear(from.shard, evidence, cx);
-            }
+            Message::Evidence(evidence) => self.on_evidence(from, evidence),
             Message::Request(request) => self.on_request(from, request),
             Message::ReadReply(id, verdict) => {
                 self.directory.hear(from);
@@ -104,6 +93,7 @@ impl Replica {
             }
             Message::ShardFull => self.directory.hear_full(from.shard, cx),
             Message::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
+            Message::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
             Message::Contended(id, contention) => {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);
@@ -138,6 +128,20 @@ impl Replica {
                 self.directory.lose(from, cx);
             }
         }
+    }
+
+    fn on_evidence(&mut self, from: NodeId, evidence: Evidence) {
+        let cx = &mut self.cx;
+        if let Some(ballot) = evidence.ballot() {
+            self.directory.check_ballot(from, ballot, self.learner.held(from.shard).ballot, cx);
+            self.directory.hear_from(from.shard, ballot);
+            self.directory.saw_leading(from, cx);
+            if from.shard == cx.me.shard {
+                self.group.observe(ballot, cx);
+            }
+        }
+        self.directory.hear(from);
+        self.learner.hear(from.shard, evidence, cx);
     }
 
     fn on_request(&mut self, from: NodeId, request: Request) {

@@ -107,6 +107,7 @@ fn named_in(message: &Message) -> &[TxnId] {
         | Message::ReadReply(id, _)
         | Message::AskRelease(id)
         | Message::ExceedsMargin(id)
+        | Message::LargeReply(id, _)
         | Message::Contended(id, _) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::QueryStatus(id) | Request::TooOld(id) | Request::Arriving(id)) => id,

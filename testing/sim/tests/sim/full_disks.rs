@@ -119,11 +119,11 @@ fn a_full_shard_keeps_no_long_log_for_a_replica_that_is_away() -> TestResult {
 
 const MARGIN_BYTES: u64 = 64_000;
 
-/// Each shard has three keys of 25 kB. Shard 0 has a follower whose margin holds the writing of two.
+/// The shards have keys of 25 kB. Shard 0 has a follower whose margin holds the writing of two.
 fn small_disk() -> TestResult<TestCluster> {
-    let mut cluster = TestCluster::new(settings(2))?;
+    let mut cluster = TestCluster::new(settings(3))?;
     cluster.world.shrink_disk(node("s0b")?, MARGIN_BYTES);
-    for name in ["x0", "y0", "z0", "x1", "y1", "z1"] {
+    for name in ["x0", "y0", "z0", "x1", "y1", "z1", "x2"] {
         let ticket = cluster.ask("s0a", &format!("set {name} {}", "v".repeat(25_000)))?;
         cluster.run(300 * DELAY_US)?;
         cluster.committed_after_us(ticket)?;
@@ -187,26 +187,86 @@ fn the_replies_of_writes_count_against_a_small_margin() -> TestResult {
     ensure(committed == 1, committed)
 }
 
-/// What shard 0 logs of four writes that come together, before its nodes have looked at their disks.
-fn logged_at_once_bytes(reads: &str) -> TestResult<u64> {
-    let mut cluster = small_disk()?;
-    let log_bytes = |cluster: &TestCluster| {
-        TestResult::Ok(cluster.world.status(node("s0b")?).ok_or("it is down")?.log_bytes)
-    };
-    let before_bytes = log_bytes(&cluster)?;
-    for n in 0..4 {
-        cluster.ask("s1a", &format!("set k{n}n0 a, {reads}"))?;
-    }
-    cluster.run(100 * DELAY_US)?;
-    Ok(log_bytes(&cluster)? - before_bytes)
+fn log_bytes(cluster: &TestCluster) -> TestResult<u64> {
+    Ok(cluster.world.status(node("s0b")?).ok_or("it is down")?.log_bytes)
 }
 
-/// An open bug: `journal/bugs/other-shards-replies-use-up-the-reserve.md`.
 #[test]
-#[should_panic(expected = "more than the margin was logged")]
-fn the_replies_of_other_shards_count_against_a_small_margin() {
-    for reads in ["get x1", "get x1, get y1, get z1"] {
-        let bytes = logged_at_once_bytes(reads).unwrap();
-        assert!(bytes <= MARGIN_BYTES, "more than the margin was logged: {bytes} bytes for `{reads}`");
+fn the_replies_of_other_shards_count_against_a_small_margin() -> TestResult {
+    for (reads, fits) in [("get x1", true), ("get x1, get y1, get z1", false), ("get x1, get x2", false)] {
+        let mut cluster = small_disk()?;
+        let before_bytes = log_bytes(&cluster)?;
+        let steps = (0..3).map(|n| format!("set k{n}n0 a, {reads}"));
+        let tickets: Vec<_> = steps.map(|steps| cluster.ask("s1a", &steps)).collect::<TestResult<_>>()?;
+        // The nodes take this long to look at their disks.
+        cluster.run(100 * DELAY_US)?;
+        let logged_bytes = log_bytes(&cluster)? - before_bytes;
+        ensure(2 * logged_bytes <= MARGIN_BYTES, (reads, logged_bytes))?;
+        cluster.run(1_000 * DELAY_US)?;
+        for ticket in tickets {
+            match fits {
+                true => cluster.committed_after_us(ticket).map(drop)?,
+                false => ensure(cluster.world.reply(ticket) == Some(&Err(Refusal::DiskTooSmall(0))), reads)?,
+            }
+        }
     }
+    Ok(())
+}
+
+#[test]
+fn a_small_disk_awaits_no_more_replies_than_its_margin_holds() -> TestResult {
+    let mut cluster = small_disk()?;
+    let before_bytes = log_bytes(&cluster)?;
+    // Shard 1's large votes, and only those, reach shard 0 late and together.
+    cluster.world.hold_bulk(node("s1a")?, node("s0a")?, 600 * DELAY_US);
+    for n in 0..4 {
+        cluster.ask("s2a", &format!("set k{n}n0 a, get x1"))?;
+    }
+    cluster.run(599 * DELAY_US)?;
+    fill_all(&mut cluster)?;
+    let logged_bytes = log_bytes(&cluster)? - before_bytes;
+    ensure((25_000..=MARGIN_BYTES / 2).contains(&logged_bytes), logged_bytes)
+}
+
+#[test]
+fn two_shards_with_small_disks_exchange_large_replies() -> TestResult {
+    let mut cluster = small_disk()?;
+    for name in ["s0b", "s1b"] {
+        cluster.world.shrink_disk(node(name)?, 2 * MARGIN_BYTES);
+    }
+    cluster.run(1_000 * DELAY_US)?;
+    let ticket = cluster.ask("s2a", "set n0 a, get x0, get x1")?;
+    cluster.run(500 * DELAY_US)?;
+    cluster.committed_after_us(ticket).map(drop)
+}
+
+#[test]
+fn small_replies_and_large_disks_need_no_second_attempt() -> TestResult {
+    for steps in
+        ["set n0 a, get n1", "set n1 a, get x0", "set n2 a, get x1, get y1", "get n0, get x1, get y1"]
+    {
+        let mut cluster = small_disk()?;
+        let ticket = cluster.ask("s1a", steps)?;
+        cluster.run(100 * DELAY_US)?;
+        cluster.committed_after_us(ticket)?;
+        ensure(!cluster.lines.iter().any(|line| line.text.starts_with("(Abandoned")), steps)?;
+    }
+    Ok(())
+}
+
+/// A script that only reads fetches its values in verdicts, which are logged too.
+#[test]
+fn what_a_script_fetches_counts_against_a_small_margin() -> TestResult {
+    let script =
+        "local n = 0 for _, key in ipairs(KEYS) do n = n + #(redis.call('GET', key) or '') end return n";
+    for names in [["n0", "x1", "y1", "z1"], ["n1", "x0", "y0", "z0"]] {
+        let mut cluster = small_disk()?;
+        let before_bytes = log_bytes(&cluster)?;
+        let ticket = cluster.eval("s2a", script, &names.map(String::from))?;
+        cluster.run(1_000 * DELAY_US)?;
+        let logged_bytes = log_bytes(&cluster)? - before_bytes;
+        ensure(2 * logged_bytes <= MARGIN_BYTES, (names, logged_bytes))?;
+        ensure(cluster.world.reply(ticket).is_some(), "no reply")?;
+    }
+    Ok(())
 }

@@ -33,7 +33,7 @@ impl Scheduler {
         }
         // Most large parts are values, which go into the log and into the store.
         let logged_bytes = part.packed().len() as u64;
-        if let Some(why) = part.lacks_room(id, 2 * logged_bytes, env) {
+        if let Some(why) = part.lacks_room(id, 2 * logged_bytes + part.others_replies_bytes(), env) {
             env.cx.send(id.delegate, why);
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
         }

@@ -4,11 +4,15 @@
 //! disk that is less than one transaction may write, so the leader refuses those that do not fit, and spaces the other large
 //! ones. Only a run shows what a part writes. A verdict must not depend on a disk, so the leader abandons the transaction in
 //! place of its first vote.
+//!
+//! A shard also logs the verdicts of a transaction's other shards, and sees them only when it can no longer refuse. So its proposal
+//! says that it has a small disk. The other leaders then cast a large vote only if the attempt has **announced** it. Otherwise
+//! they abandon the attempt and tell the delegate the size, which the next attempt announces to all destinations.
 
-use skein_data::Applied;
+use skein_data::{Applied, Verdict};
 
 use super::Throttle;
-use crate::delivery::{Env, Scheduler};
+use crate::delivery::{Env, Open, Scheduler};
 use crate::{Mark, Message, PreparedPart, TxnId};
 
 /// The pause after a whole margin has been used. A node looks at its disk more often than that.
@@ -17,23 +21,34 @@ const MARGIN_REST_US: u64 = 150_000;
 impl PreparedPart {
     /// Whether the part may not take `bytes` on each of the shard's disks, and if so what to tell its delegate.
     pub(in crate::delivery) fn lacks_room(&self, id: TxnId, bytes: u64, env: &Env) -> Option<Message> {
-        if bytes <= env.cx.settings.limits.cheap_bytes || self.is_allowed_when_full() {
-            None
-        } else if env.group.small_margin_bytes(env.cx).is_some_and(|margin_bytes| bytes > margin_bytes) {
+        if bytes <= env.cx.settings.limits.cheap_bytes {
+            return None;
+        }
+        let is_allowed = self.is_allowed_when_full();
+        let bytes = if is_allowed { self.others_replies_bytes() } else { bytes };
+        if env.group.small_margin_bytes(env.cx).is_some_and(|margin_bytes| bytes > margin_bytes) {
             Some(Message::ExceedsMargin(id))
         } else {
-            env.group.must_stop_growth(env.cx).then_some(Message::ShardFull)
+            (!is_allowed && env.group.must_stop_growth(env.cx)).then_some(Message::ShardFull)
         }
     }
 
     /// What the part and this run of it take in the log and in the store.
     pub(in crate::delivery) fn disk_bytes(&self, run: &Applied) -> u64 {
-        self.packed().len() as u64 + self.reply_bytes(run) + run.written_bytes()
+        self.packed().len() as u64 + self.reply_bytes(run) + self.others_replies_bytes() + run.written_bytes()
     }
 
     /// What the verdict of this run takes. It is logged, and is in each checkpoint until its delegate releases it.
     pub(in crate::delivery) fn reply_bytes(&self, run: &Applied) -> u64 {
-        if self.is_cross_shard_read { 0 } else { 2 * run.verdict.size_bytes() as u64 }
+        2 * self.logged_bytes(&run.verdict)
+    }
+
+    /// The same for the announced verdicts of the other shards. A token saves them once more.
+    pub(in crate::delivery) fn others_replies_bytes(&self) -> u64 {
+        match u64::from(self.announced.others_bytes) {
+            0 => 0,
+            bytes => (2 + u64::from(self.has_token())) * bytes,
+        }
     }
 }
 
@@ -47,6 +62,47 @@ impl Scheduler {
         env.cx.send(id.delegate, why);
         self.abandon(id, Mark::AbandonedDiskFull, env);
         true
+    }
+
+    /// Abandons an open transaction if a small disk, here or on another shard, is not ready for the verdicts. Returns whether it did.
+    pub(in crate::delivery) fn abandon_for_replies(
+        &mut self,
+        id: TxnId,
+        verdict: &Verdict,
+        env: &mut Env,
+    ) -> bool {
+        let open = &self.open[&id];
+        if !open.may_be_abandoned() {
+            return false;
+        }
+        if let Some(bytes) = open.unannounced_bytes(verdict, env) {
+            env.cx.send(id.delegate, Message::LargeReply(id, bytes));
+        } else if !self.awaits_too_many_replies(id, env) {
+            return false;
+        }
+        self.abandon(id, Mark::AbandonedDiskFull, env);
+        true
+    }
+
+    /// Whether the margin cannot hold the other shards' verdicts on this transaction, and on those with a vote out. A rest would
+    /// not do, because all of them may come at once, however late.
+    fn awaits_too_many_replies(&self, id: TxnId, env: &Env) -> bool {
+        let awaited = self.open.iter().filter(|&(&other, open)| other == id || open.vote.is_some());
+        let awaited = awaited.map(|(_, open)| open.part.others_replies_bytes());
+        self.open[&id].part.others_replies_bytes() > 0
+            && env
+                .group
+                .small_margin_bytes(env.cx)
+                .is_some_and(|margin_bytes| awaited.sum::<u64>() > margin_bytes)
+    }
+}
+
+impl Open {
+    /// The size of this verdict, if it is more than another shard's small disks expect. Unannounced verdicts are cheap in sum.
+    fn unannounced_bytes(&self, verdict: &Verdict, env: &Env) -> Option<u32> {
+        let bytes = self.meets_small_disk.then(|| self.part.logged_bytes(verdict))?;
+        let share_bytes = env.cx.settings.limits.cheap_bytes / self.others().count() as u64;
+        (bytes > share_bytes.max(self.part.announced.own_bytes.into())).then_some(bytes as u32)
     }
 }
 

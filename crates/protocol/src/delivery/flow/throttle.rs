@@ -58,7 +58,8 @@ impl PreparedPart {
     #[inline]
     pub(crate) fn handling_bytes(&self) -> u64 {
         let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
-        LOGGING_FACTOR * self.packed().len() as u64 + self.memory_bytes() + flush_bytes
+        let logged_bytes = self.packed().len() as u64 + u64::from(self.announced.others_bytes);
+        LOGGING_FACTOR * logged_bytes + self.memory_bytes() + flush_bytes
     }
 
     /// The cost of a finished run. Its [`Cost`] counts a record only once, however many steps use or output it.
@@ -67,11 +68,17 @@ impl PreparedPart {
         run.cost.total_bytes().max(run.output_bytes).max(self.steps.len() as u64 * RECORD_COST_BYTES)
     }
 
-    /// The cost of logging the part's verdict. A read of several shards logs none of its values.
+    /// The cost of logging the part's verdict.
     #[inline]
     pub(in crate::delivery) fn logging_bytes(&self, verdict: &Verdict) -> u64 {
+        LOGGING_FACTOR * self.logged_bytes(verdict)
+    }
+
+    /// The size of the part's verdict in the log. A read of several shards logs none of its outputs.
+    #[inline]
+    pub(super) fn logged_bytes(&self, verdict: &Verdict) -> u64 {
         let is_withheld = self.is_cross_shard_read && matches!(verdict, Verdict::Yes(_));
-        if is_withheld { 0 } else { LOGGING_FACTOR * verdict.size_bytes() as u64 }
+        if is_withheld { 0 } else { verdict.size_bytes() as u64 }
     }
 
     fn memory_bytes(&self) -> u64 {
