@@ -20,13 +20,15 @@ A fence or an unsafe recovery makes a loss final.
 Nothing changes unless two committed logs are seen to disagree. And a replica that takes a finding back has done nothing with it but wait and make others wait. It is as it would be had those answers been lost, which the rules must bear anyway.
 
 **What is left:** the replica was filled again in the abandoned history, hears only that folder, and restarts before it hears a sound peer. Or that folder has no commit of its own, and so contradicts nothing.
-Its disk then stays incomplete. If the shard has no other to spare, it needs `skein unsafe-recover`, which goes on from the most recent log.
+Its disk then stays incomplete. If the shard has no other to spare, it needs `skein unsafe-recover`. With every replica up that loses no commit, for the replica has kept its log, and
+the most recent one wins. [The manual](../../docs/operations.md#a-folder-from-before-a-restore) says so.
 
 ## Test
 
 In `testing/sim/tests/sim/histories.rs`, `it_also_ends_if_the_replica_restarts_before_it_hears_a_sound_peer` is expected to fail.
 `what_an_abandoned_folder_has_said_of_a_disk_ends_with_it` shows the fixed part, and `a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk` guards its limit. Those two catch three mutants.
 `testing/sim/tests/sim/forks.rs` no longer excuses any wait. Of 3,000 schedules one still ended in this one (seed 640).
+`an_unsafe_recovery_loses_nothing_if_only_an_abandoned_folder_has_outdated_a_disk`, in `crates/cli/tests/cluster/histories.rs`, takes the way out on real processes.
 
 ## Cost
 
@@ -36,4 +38,11 @@ An answer to a recovering replica grows by about 15 bytes for each leader that t
 
 Saving the loss only with the fence, or on the word of a recovered peer, ended the wait in all 3,000 schedules. But a restart then forgets a true finding too, also where there is no fork, and with it a reason to refuse a false `confirm-not-restored`.
 The simulator's operator, who confirms only beside a disk that is saved as lost, waited for ever in one seed of 90. It was undone.
-Saving the witness's history with the loss would close the first gap, but the hard state has a fixed size. That was not built.
+Saving the witness's history with the loss would close the first gap, but the hard state has a fixed size. One position would fit, but decides nothing against a shorter log with lower ballots.
+Neither helps with a folder that contradicts nothing, for that looks exactly like a true witness. They were not built.
+
+## Review
+
+No way was found in which taking a finding back loses a commit. Safety rests on what the peers have saved in `filled`, which is never taken back. A disk that counts as lost makes every census and every check of a command
+stricter, and the one thing that it permits, discarding the store on one peer's word, waits for the fence. A true witness can be dismissed, but only once its process is gone, and its disk says the same again.
+20,000 random schedules with empty disks, earlier disks that come back, abandoned folders and confirmations changed no history. About 500 findings were taken back in them.

@@ -13,11 +13,13 @@ Replacements spread whenever two nodes connect, and with the epochs in every mes
 
 ## Fix
 
-None yet. What is left to the operator is `skein unsafe-recover`, which loses the commits that only the replaced server has.
+None. But [the manual](../../docs/operations.md#a-folder-from-before-a-restore) has a way out that loses nothing: the operator gives the server a higher generation in `cluster.toml`, and it rejoins with its own folder.
+`skein unsafe-recover` would lose the commits that only that server has.
 
 ## Test
 
 `testing/sim/tests/sim/histories.rs`: `an_abandoned_folder_replaces_no_server` is expected to fail. It shows the epochs, and not the list of servers that nodes exchange.
+`a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_out`, in `crates/cli/tests/cluster/histories.rs`, takes the way out on real processes, with a commit that only that server has.
 
 ## Cost
 

@@ -28,3 +28,12 @@ A bootstrap waits for one more save on each node, one after the other.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix. `stalls.rs` only makes a function public, so no test is weaker.
+
+One more way to two origins was found on real processes, and fixed. If an interrupted bootstrap had passed over the first replica, as when its volume was not mounted, the next gave that a new origin.
+A bootstrap now begins with any origin that an enrolled replica has. The test is `a_bootstrap_goes_on_with_an_origin_that_only_a_later_replica_has`. It costs nothing.
+
+After `/unsafe-recover`, replicas can also go on without one that was kept, but only if the ordinary census holds. They would have done so without the command.

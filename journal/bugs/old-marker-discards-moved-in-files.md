@@ -25,3 +25,7 @@ One more empty file and two syncs for each discarding.
 ## Attempts that failed
 
 None. Files that are copied into the marked log's folder, or a store that is moved in without its log, are still deleted. Putting them in `restore/` is safe.
+
+## Review
+
+The test fails without the fix. Read for a crash between the two markers and between their removals, and for a marked log that comes back from quarantine. One marker alone deletes nothing.

@@ -25,3 +25,7 @@ One more run in that race.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix. Read for `LT` twice, after `GT`, after an absolute deadline and after a pinned one. None ends later than the deadline that it replaced.

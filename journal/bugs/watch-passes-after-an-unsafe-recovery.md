@@ -26,3 +26,7 @@ The shard's timestamps may be a second ahead of the wall clock just after an uns
 
 None. Certainty would take the origin in every watch. But a replica repeats each verdict when it applies the log, also under a later origin, and must get the same.
 A shard that is initialized again skips nothing. It starts from the wall clock, and can repeat a version if other shards' timestamps then bring it to just that one.
+
+## Review
+
+The test fails without the fix. Read for a skip that is lost: it is saved with the new origin, and every kept replica skips, so the largest clock does too.

@@ -182,9 +182,10 @@ impl RemoteCluster {
     }
 
     /// Initializes enrolled replicas of one shard, some of which may have been initialized before.
-    fn initialize<'a>(&self, nodes: impl Iterator<Item = &'a NodeReport>) -> Result<(), Error> {
-        // The first replica's answer decides, so that two concurrent bootstraps agree.
-        let mut origin = Origin::random().to_string();
+    fn initialize<'a>(&self, nodes: impl Iterator<Item = &'a NodeReport> + Clone) -> Result<(), Error> {
+        // An earlier bootstrap may have passed over the first replica. Still its answer decides, so that two concurrent ones agree.
+        let given = nodes.clone().find_map(|node| node.status.as_ref()?.origin);
+        let mut origin = given.unwrap_or_else(Origin::random).to_string();
         for node in nodes {
             origin = self.post(node, &format!("/initialize/{origin}"))?;
         }

@@ -149,6 +149,19 @@ fn a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished() {
     }
 }
 
+/// The interrupted one passed over `s0a`, whose volume was not mounted then.
+#[test]
+fn a_bootstrap_goes_on_with_an_origin_that_only_a_later_replica_has() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    cluster.make_new();
+    cluster.ids().iter().for_each(|id| assert!(cluster.post(id, "/enroll").contains(" 200 ")));
+    assert!(cluster.post("s0b", "/initialize/7").ends_with("07"));
+    // A node publishes its status a moment after it has answered.
+    cluster.wait_until(|status| status.nodes().flat_map(|node| &node.status).any(|it| it.was_initialized));
+    succeeds(&mut skein(&early, "bootstrap --wait 120s"));
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+}
+
 /// The bootstrap passes the first replica's origin on, and would give that replica another if it came back without.
 #[test]
 #[cfg(target_os = "linux")]

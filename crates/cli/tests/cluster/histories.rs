@@ -1,12 +1,13 @@
 //! A shard has two histories of one origin, and neither destroys or infects the other.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
-use skein_check::disk;
-use skein_cluster::{ClusterStatus, Fault, Spec};
+use skein_check::{disk, unix_ms};
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, Spec};
 
 use crate::disks::{ARCHIVE_KEYS, archive_value};
-use crate::harness::{Cluster, eventually, ok, skein, succeeds, text};
+use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, ok, skein, succeeds, text};
 use crate::quarantine::{Damage, archive_on};
 
 const IDS: [&str; 3] = ["s0a", "s0b", "s0c"];
@@ -71,15 +72,8 @@ fn a_rebuild_keeps_the_last_copy_of_a_commit() {
 #[test]
 fn an_abandoned_folder_waits_and_repairs_no_table() {
     let cluster = Cluster::start(1);
-    let copy_all = |name: &str| {
-        IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
-        IDS.map(|id| {
-            let copy = cluster.scratch.path().join(format!("{id}.{name}"));
-            disk::copy(&cluster.local.data_dir(id), &copy).map(|()| copy).unwrap()
-        })
-    };
     let restart_all = || IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
-    let backup = copy_all("backup");
+    let backup = cold_copies(&cluster, "backup");
     restart_all();
     let write = |cluster: &Cluster, value: &str, times: u64| {
         (0..times).for_each(|number| {
@@ -88,7 +82,7 @@ fn an_abandoned_folder_waits_and_repairs_no_table() {
     };
     // Its store ends after the archive's writes and before the restored shard's last one, as that of a peer that can help does.
     write(&cluster, &archive_value(0), 2 * ARCHIVE_KEYS);
-    let [.., abandoned] = copy_all("abandoned");
+    let [.., abandoned] = cold_copies(&cluster, "abandoned");
     IDS.iter().zip(backup).for_each(|(id, copy)| disk::copy(&copy, &cluster.local.data_dir(id)).unwrap());
     restart_all();
     let cluster = archive_on(cluster);
@@ -107,4 +101,100 @@ fn an_abandoned_folder_waits_and_repairs_no_table() {
     let repaired = || cluster.metric("s0a", "skein_tables_repaired_total", |_| true);
     eventually("a repair or a stall", || repaired() > 0 || status_says(&cluster, "s0a cannot repair"));
     assert_eq!(repaired(), 0);
+}
+
+/// Stops every node, and returns copies of their folders.
+fn cold_copies(cluster: &Cluster, name: &str) -> [PathBuf; 3] {
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    IDS.map(|id| {
+        let copy = cluster.scratch.path().join(format!("{id}.{name}"));
+        disk::copy(&cluster.local.data_dir(id), &copy).map(|()| copy).unwrap()
+    })
+}
+
+fn start_on(cluster: &Cluster, id: &str, copy: &Path) {
+    cluster.fault(Fault::Kill, id);
+    disk::copy(copy, &cluster.local.data_dir(id)).unwrap();
+    cluster.fault(Fault::Restart, id);
+}
+
+/// The manual's way out of `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
+#[test]
+fn a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_out() {
+    let mut cluster = Cluster::start_like(Spec { locked: true, ..Spec::default() }, 2);
+    let (dir, seat) = (cluster.local.dir().to_owned(), cluster.key(0, "seat"));
+    let others = ["s1a", "s1b", "s1c"];
+    let config = fs::read_to_string(cluster.local.config_path()).unwrap();
+    let backup = cold_copies(&cluster, "backup");
+    others.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(|status| status.shards[0].nodes.iter().all(|node| node.is_active()));
+    let replaced = cluster.local.replace("s0a", None).unwrap();
+    replaced
+        .wait_until(TIMEOUT, |status| status.shards[0].nodes.iter().all(|node| node.is_active()))
+        .unwrap();
+    eventually("the note", || cluster.local.data_dir("s0c").join("successors.note").exists());
+    replaced.fault(Fault::Kill, &replaced.config().shards[0].nodes[0].id).unwrap();
+    let [.., abandoned] = cold_copies(&cluster, "abandoned");
+
+    fs::write(cluster.local.config_path(), &config).unwrap();
+    IDS.iter().zip(backup).for_each(|(id, copy)| start_on(&cluster, id, &copy));
+    others.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    cluster.fault(Fault::Kill, "s0b");
+    assert_eq!(cluster.ask("s0a", &[format!("SET {seat} sold")]), ok());
+    // Now only `s0a` has that.
+    start_on(&cluster, "s0c", &abandoned);
+    eventually("its end", || cluster.local.pid("s0a").is_none());
+    cluster.fault(Fault::Restart, "s0b");
+    IDS[..2].iter().for_each(|id| cluster.wait_until_logged(id, &["has been replaced"]));
+
+    [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0c"));
+    let raised = format!("id = \"s0a\"\ngeneration = \"{}\"", (unix_ms() / 1_000 + 1) << 28);
+    fs::write(cluster.local.config_path(), config.replace("id = \"s0a\"", &raised)).unwrap();
+    succeeds(&mut skein(&dir, "issue-cert s0a"));
+    cluster.local = LocalCluster::open(&dir).unwrap().with_program(SKEIN);
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.confirm_without("s0c");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask("s1a", &[format!("GET {seat}")]), text("sold"));
+}
+
+/// The manual's way out of `journal/bugs/abandoned-folder-outdates-a-lagging-disk.md`.
+#[test]
+fn an_unsafe_recovery_loses_nothing_if_only_an_abandoned_folder_has_outdated_a_disk() {
+    let cluster = Cluster::start(1);
+    let backup = cold_copies(&cluster, "backup");
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0b"));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    let [.., abandoned] = cold_copies(&cluster, "abandoned");
+
+    IDS.iter().zip(backup).for_each(|(id, copy)| disk::copy(&copy, &cluster.local.data_dir(id)).unwrap());
+    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.confirm_without("s0b");
+    assert_eq!(cluster.ask("s0a", &["SET seat sold"]), ok());
+    cluster.fault(Fault::Kill, "s0a");
+    let is_complete = |status: &ClusterStatus| {
+        status.shards[0].nodes[1].status.as_ref().filter(|it| it.has_started()).map(|it| it.complete)
+    };
+    cluster.fault(Fault::Restart, "s0b");
+    eventually("`s0b` to save that its disk is lost", || {
+        start_on(&cluster, "s0c", &abandoned);
+        cluster.wait_until(|status| is_complete(status) == Some(false));
+        [("s0c", Fault::Kill), ("s0b", Fault::Kill), ("s0b", Fault::Restart)]
+            .into_iter()
+            .for_each(|(id, fault)| cluster.fault(fault, id));
+        is_complete(&cluster.wait_until(|status| is_complete(status).is_some())) == Some(false)
+    });
+    cluster.fault(Fault::Wipe, "s0c");
+    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(|status| {
+        status.nodes().all(|node| node.problem.as_ref().is_some_and(|it| it.contains("disks were lost")))
+    });
+
+    succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0a --accept-data-loss"));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("sold"));
 }
