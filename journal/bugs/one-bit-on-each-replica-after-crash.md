@@ -1,6 +1,6 @@
 # One flipped bit on each replica after a power cut stops the shard for good
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -12,19 +12,24 @@ Replicas checkpoint at different places, and each stops its replay at its own da
 
 ## Fix
 
-None yet. A wrong one would turn this wait into a loss.
+A replica whose applier waits for a repair shows its backlog to the threads that answer peers (`crates/disk/src/look_ahead.rs`). Asked for a patch from further on, such a thread replays that many deliveries in memory, while the store stands still.
+If the backlog is too short, it asks the replica for more of the committed log. The store itself never skips a write.
+
+A decided transaction's writes to a key depend only on that key. So a transaction that meets damage is run again key by key, and each run must give the logged outputs. A key for which that fails is unknown from then on, and a range that may hold
+one of its records is refused (`crates/data/src/execute/scratch.rs`). Once the newest replica has its patch, it rewrites its table, and the others take its snapshot.
 
 ## Test
 
-`testing/known-bugs/one-bit-on-each-replica-after-crash.py` is expected to fail.
+- `testing/sim/tests/sim/damage.rs`: `replicas_that_each_meet_other_damage_in_their_replay_repair_each_other`, `no_patch_is_worked_out_for_a_key_that_the_replay_cannot_read`.
+- `crates/storage/src/store/tests/repair.rs`: `a_patch_from_a_replay_in_memory_leaves_out_no_key`.
+- Every storage run replays each delivery in memory with one key unreadable, and compares the writes with the real ones (`testing/sim/src/check/scratch.rs`). Those runs damage only a minority of a shard's disks.
 
 ## Cost
 
-None.
+Only for a replica that is stuck: memory for the backlog and its writes, and a replay for each request.
+
+The shard still waits if the backlog has a `FLUSHALL`, if the hole is in the expiry index, or if on each peer a key that cannot be read lies within the hole's range.
 
 ## Attempts that failed
 
 Letting the applier skip what it cannot read ends the wait, but loses acknowledged writes.
-
-Another attempt has been made, and is held back until it has been reviewed. A replica that is stuck replays its backlog in memory, only to answer a peer's request for a patch. A key that it cannot read is unknown from then on, and it refuses
-a range that may hold a record of such a key. Its own store never skips a write.

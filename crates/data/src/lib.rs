@@ -60,7 +60,7 @@ pub use condition::Condition;
 pub use cost::{Budget, Cost};
 pub use deletion::{KEPT_PERIODS, deletion_floor};
 pub use error::{Rejection, StepError};
-pub use execute::{Applied, apply, apply_alone, certify, replay, run_within};
+pub use execute::{Applied, Scratch, apply, apply_alone, certify, replay, run_within};
 pub use expiry::{ExpireIf, ExpiryOp};
 pub use guess::Guess;
 pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};

@@ -38,6 +38,12 @@ pub(super) enum Job {
     Install(StagedSnapshot),
 }
 
+impl Job {
+    fn deliveries(&self) -> &[Delivery] {
+        if let Self::Apply(_, deliveries) = self { deliveries } else { &[] }
+    }
+}
+
 /// The store as a batch of deliveries sees it. Nobody has fetched a follower's keys, and one read after another is
 /// slower than its leader's pool. So the first read that must wait has the disk start on the keys of the whole batch.
 struct Batch<'a> {
@@ -115,13 +121,15 @@ impl Applier<'_> {
     fn apply(&mut self, deliveries: &[Delivery]) -> Option<bool> {
         let (store, mut flushed) = (self.store, false);
         let batch = Batch { store, unread: Cell::new(deliveries), gave_up: Cell::new(false) };
+        let mut left = deliveries;
         for some in deliveries.chunks(PREFETCHED_PARTS) {
             let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
             let read = parts.iter().flat_map(Part::lookups).map(|(_, key)| key);
             let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));
             store.reader.prefetch(read, set.map(|step| &step.key));
             for (delivery, part) in some.iter().zip(&parts) {
-                let writes = self.replay(delivery, part, &batch)?;
+                let writes = self.replay(left, part, &batch)?;
+                left = &left[1..];
                 flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
                 self.writer.write(writes);
                 if part.takes_snapshot().is_some() {
@@ -132,15 +140,24 @@ impl Applier<'_> {
         Some(flushed)
     }
 
-    /// Returns a delivery's writes, however long a repair takes, or `None` if a snapshot has replaced the store meanwhile.
-    fn replay(&mut self, delivery: &Delivery, part: &Part, batch: &Batch) -> Option<Vec<Write>> {
+    /// Returns the writes of the first delivery that is `left`, however long a repair takes, or `None` if a snapshot has replaced
+    /// the store meanwhile.
+    fn replay(&mut self, left: &[Delivery], part: &Part, batch: &Batch) -> Option<Vec<Write>> {
+        let (delivery, backlog, mut shown_jobs) = (&left[0], &self.store.node.state().repair.backlog, None);
         let replayed = loop {
             match (delivery.try_apply(part, batch), batch.gave_up.take()) {
                 (Some(replayed), false) => break replayed,
                 _ if self.install_out_of_turn() => return None,
-                _ => {}
+                _ if shown_jobs.replace(self.deferred.len()) == Some(self.deferred.len()) => {}
+                _ => {
+                    let later = self.deferred.iter().flat_map(Job::deliveries);
+                    *backlog.lock() = Some(left.iter().chain(later).cloned().collect());
+                }
             }
         };
+        if shown_jobs.is_some() {
+            *backlog.lock() = None;
+        }
         let resolved = replayed.or_else(|mismatch| self.force_apply.resolve(delivery, part, mismatch));
         Some(resolved.unwrap_or_else(|description| {
             self.store.node.end_at_mismatch(description);
@@ -156,9 +173,13 @@ impl Applier<'_> {
         else {
             return false;
         };
+        let backlog = &self.store.node.state().repair.backlog;
+        let shown = backlog.lock().take();
         let is_installed = self.install(staged);
         if is_installed {
             self.deferred.clear();
+        } else {
+            *backlog.lock() = shown;
         }
         is_installed
     }

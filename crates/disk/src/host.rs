@@ -103,6 +103,8 @@ pub enum Event {
     Checkpointed(Index),
     /// The store wants a checkpoint sooner than the log calls for one.
     CheckpointWanted,
+    /// The store waits for a repair, and wants to look further ahead in the log.
+    DeliveriesWanted,
     /// The disk has become full, or has room again.
     DiskFull(bool),
     /// The disk is small, and so the margin of its reserve has only this many bytes.
@@ -131,6 +133,7 @@ impl Event {
             Self::Saved(receipt) => replica.handle_saved(receipt),
             Self::Checkpointed(index) => replica.handle_checkpointed(index),
             Self::CheckpointWanted => replica.request_checkpoint(),
+            Self::DeliveriesWanted => replica.request_deliveries(),
             Self::DiskFull(is_full) => replica.set_disk_full(is_full),
             Self::SmallMargin(bytes) => replica.set_small_margin(bytes),
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),

@@ -15,6 +15,7 @@ mod host;
 mod key_snapshots;
 mod load;
 mod log_writer;
+mod look_ahead;
 mod mismatch;
 mod prefetcher;
 mod quarantine;

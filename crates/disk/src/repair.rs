@@ -12,10 +12,10 @@ use skein_env::time::{Duration, Instant};
 use skein_protocol::{NodeId, Origin};
 use skein_storage::{Error, MAX_PATCH_BYTES, Reader, StagedSnapshot};
 
-use crate::history;
 use crate::host::{Event, Host, Stream, Transfer};
 use crate::replace::{Failure, can_restart, replace_store};
 use crate::state::RepairState;
+use crate::{history, look_ahead};
 
 /// The most that a scrub reads, as it does after a start. Later it reads far less on average.
 const SCRUB_BYTES_PER_S: u64 = 16 << 20;
@@ -216,7 +216,7 @@ pub(crate) fn answer(
         let request = read_frame(&mut stream, MAX_REQUEST_BYTES)?;
         // An operator may give a running node a new origin.
         match has_same_origin(&node)
-            .then(|| reader.answer_repair(&request))
+            .then(|| look_ahead::answer(&node, &reader, &request))
             .filter(|_| has_same_origin(&node))
         {
             Some(reply) => write_frame(&mut stream, &reply),

@@ -3,7 +3,9 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use skein_env::sync::Mutex;
 use skein_env::thread::Thread;
+use skein_protocol::Delivery;
 
 use crate::activity::Activity;
 use crate::reads::{Read, Reads};
@@ -69,6 +71,8 @@ pub struct RepairState {
     pub stalled_ranges: AtomicU64,
     /// A read has waited for a repair since the last round.
     pub(crate) is_awaited: AtomicBool,
+    /// The deliveries that are left, while the applier waits for a repair. It changes nothing until it has taken them back.
+    pub(crate) backlog: Mutex<Option<Vec<Delivery>>>,
     pub(crate) thread: OnceLock<Thread>,
 }
 

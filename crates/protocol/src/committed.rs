@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Part, Timestamp, TokenWindow, Verdict, View, Write, replay};
+use skein_data::{Part, Scratch, Timestamp, TokenWindow, Verdict, View, Write, replay};
 
 use crate::{Decision, Destinations, OriginTag, Packed, TxnId};
 
@@ -56,6 +56,13 @@ impl Delivery {
     /// [Replays](replay) the part against a store that has all earlier deliveries, and returns its writes.
     pub fn apply(&self, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
         self.try_apply(&self.proposed.part.unpack(), store).expect("this store gives up no read")
+    }
+
+    /// Replays the part [in memory](Scratch::replay), on top of a store that may give up.
+    pub fn apply_to_scratch(&self, scratch: &mut Scratch, store: &impl View) -> Option<()> {
+        let Self { proposed, decision, .. } = self;
+        let (voted, part) = (proposed.own_verdict(decision), proposed.part.unpack());
+        scratch.replay(voted, &decision.verdicts, &part, proposed.window, decision.timestamp, store)
     }
 
     /// As [`apply`](Self::apply), for a host that has unpacked the part already, and whose store may

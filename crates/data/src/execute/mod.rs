@@ -1,7 +1,9 @@
 //! Certifying and applying a part. Both run the same steps, so they cannot disagree about their meaning.
 
 mod batch;
+mod scratch;
 
+pub use self::scratch::Scratch;
 use crate::deletion;
 use crate::executor::{Executor, look};
 use crate::script::{Cause, ScriptFailure, Snapshot};

@@ -164,7 +164,7 @@ impl Disk {
     /// The paths of the files in `folder`, in order.
     pub fn files_in(&self, folder: &Path) -> Vec<PathBuf> {
         let image = &self.state().image;
-        let entries = folder.strip_prefix(&self.root).ok().and_then(|inner| image.find(inner));
+        let entries = folder.strip_prefix(self.root()).ok().and_then(|inner| image.find(inner));
         let entries = entries.into_iter().flat_map(|folder| image.entries(folder));
         entries
             .filter(|&(_, inode)| !image.inodes[inode].is_folder)
@@ -190,6 +190,13 @@ impl Disk {
         contents.current[at] ^= bit;
         state.count("flipped bit", 1);
         Some(())
+    }
+
+    /// Where a file first has these bytes.
+    pub fn find_bytes(&self, path: &Path, bytes: &[u8]) -> Option<usize> {
+        let state = self.state();
+        let inode = state.image.find(path.strip_prefix(self.root()).ok()?)?;
+        state.image.inodes[inode].current.windows(bytes.len()).position(|window| window == bytes)
     }
 
     /// Flips the lowest bit of the byte at `offset`, for a test that needs damage in a known place.

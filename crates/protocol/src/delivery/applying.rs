@@ -36,6 +36,8 @@ pub(crate) struct ApplyQueue {
     checkpoint: Index,
     unsaved_bytes: u64,
     checkpoint_wanted: bool,
+    /// The store is to be given more, although it has not finished what it has.
+    more_wanted: bool,
     /// The last logged time that the shard's clock has been given.
     time: Option<TimeReading>,
 }
@@ -52,6 +54,7 @@ impl ApplyQueue {
             checkpoint: index,
             unsaved_bytes: 0,
             checkpoint_wanted: false,
+            more_wanted: false,
             time: None,
         }
     }
@@ -85,16 +88,24 @@ impl ApplyQueue {
         self.checkpoint_wanted = true;
     }
 
+    pub fn want_more(&mut self) {
+        self.more_wanted = true;
+    }
+
     /// `logged` is what this replica has logged as leader, which need not be decoded again.
     pub fn advance(&mut self, group: &Group, logged: &mut LoggedEntries, cx: &mut Context) {
         let (log, limits) = (group.log(), &cx.settings.limits);
         let applied = self.applied();
         let (mut deliveries, mut skipped, mut cost_bytes) = (Vec::new(), Vec::new(), 0);
+        let (queued_from, queued_bytes) = match std::mem::take(&mut self.more_wanted) {
+            true => (self.txn_table.position.index, 0),
+            false => (applied, self.unapplied_bytes()),
+        };
         while self.txn_table.position.index < group.commit()
             && !group.awaits_snapshot()
             && (deliveries.is_empty() && self.applied >= self.handed
-                || log.bytes_between(applied, self.txn_table.position.index) < 4 * limits.block_bytes
-                    && self.unapplied_bytes() + cost_bytes < limits.backlog_bytes / 2)
+                || log.bytes_between(queued_from, self.txn_table.position.index) < 4 * limits.block_bytes
+                    && queued_bytes + cost_bytes < limits.backlog_bytes / 2)
         {
             let first = deliveries.len();
             let position = log.position(self.txn_table.position.index + 1);

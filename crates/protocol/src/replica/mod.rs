@@ -211,6 +211,11 @@ impl Replica {
         self.cx.send(id.delegate, Message::ReadReply(id, verdict));
     }
 
+    /// Asks for more of the committed log, although the store is stuck. It can work out a peer's patch from that.
+    pub fn request_deliveries(&mut self) {
+        self.apply_queue.want_more();
+    }
+
     /// Asks for a checkpoint ahead of time, say because the store holds too much in memory.
     pub fn request_checkpoint(&mut self) {
         self.apply_queue.want_checkpoint();

@@ -21,15 +21,15 @@
 //! and swapped for the damaged one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::Included;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::{ControlFlow, RangeBounds};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Key, Space};
+use skein_data::{Key, Scratch, Space};
 
-use super::encoding::{self, Bounds, SPACES, SortKey, TOMBSTONE};
+use super::encoding::{self, Bounds, SPACES, SortKey, SortPrefix, TOMBSTONE};
 use super::manifest::Manifest;
 use super::reader::Reader;
 use super::run::{Run, RunWriter};
@@ -133,8 +133,57 @@ impl Reader {
 
     /// Answers a request from a peer's [`repair`](Self::repair).
     pub fn answer_repair(&self, request: &[u8]) -> Vec<u8> {
+        self.answer_repair_ahead(request, |_| None)
+    }
+
+    /// The same for a store that stands still meanwhile. If the peer is ahead, `replay` may work out that many more writes.
+    pub fn answer_repair_ahead(
+        &self,
+        request: &[u8],
+        replay: impl FnOnce(u64) -> Option<Scratch>,
+    ) -> Vec<u8> {
         let request = files::unseal(request).filter(|request: &Request| SPACES.contains(&request.space));
-        files::seal(&request.map_or(Reply::Later, |request| self.store.read_range(&request)))
+        let reply = request.and_then(|request| {
+            let (now, least) = (self.store.memtable.sequence(), request.window[0]);
+            if least <= now {
+                return Some(self.store.read_range(&request));
+            }
+            let scratch = replay(least - now)
+                .filter(|scratch| !scratch.unknown.iter().any(|key| request.may_cover(key)))?;
+            let request = Request { window: [now; 2], ..request };
+            let Reply::Patch(mut patch) = self.store.read_range(&request) else { return None };
+            for (key, record) in scratch.written.iter().filter(|(key, _)| key.space == request.space) {
+                let (key, mut value) = (SortKey::of(key.space, &key.name), Vec::new());
+                if request.bounds.contains(&key) {
+                    record.iter().for_each(|record| encoding::encode_record(record, &mut value));
+                    patch.rows.insert(key, value);
+                }
+            }
+            Some(Reply::Patch(Patch { sequence: least, ..patch }))
+        });
+        files::seal(&reply.unwrap_or(Reply::Later))
+    }
+}
+
+impl Request {
+    /// Whether the range may have a record that belongs to this key.
+    fn may_cover(&self, owner: &Key) -> bool {
+        let contains = |key: &Key| self.bounds.contains(&SortKey::of(key.space, &key.name));
+        match self.space {
+            Space::Data => contains(owner),
+            Space::Deletion => contains(&owner.deletion()),
+            Space::Token => false,
+            Space::Page | Space::Element => {
+                let slot = |key: &SortKey| key.prefix.0 >> SortPrefix::BITS_IN_SLOT;
+                let widened = |bound: &Bound<SortKey>| match bound {
+                    Included(key) | Excluded(key) => Included(slot(key)),
+                    Unbounded => Unbounded,
+                };
+                (widened(&self.bounds.0), widened(&self.bounds.1))
+                    .contains(&slot(&SortKey::of(Space::Data, &owner.name)))
+            }
+            Space::Deadline | Space::All => true,
+        }
     }
 }
 

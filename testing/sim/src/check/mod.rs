@@ -11,6 +11,7 @@ pub(crate) mod memory;
 pub(crate) mod order;
 mod procedures;
 pub(crate) mod replication;
+pub(crate) mod scratch;
 mod scripts;
 pub(crate) mod serializability;
 pub(crate) mod tokens;

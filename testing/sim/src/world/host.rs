@@ -172,6 +172,9 @@ impl World {
                 self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
             let writes = self.checkers.verdicts.apply(node, delivery, &process.store.data)?;
             self.checkers.lifetimes.on_stored(&writes);
+            if is_first && self.storage.is_some() {
+                crate::check::scratch::check(delivery, &process.store.data, &writes, index as usize)?;
+            }
             if is_first {
                 let mortal = writes
                     .iter()

@@ -155,3 +155,78 @@ fn a_sole_replica_outlasts_damage_that_passes() -> TestResult {
 fn three_replicas_outlast_damage_that_passes() -> TestResult {
     outlast_passing_damage(&["s0a", "s0b", "s0c"])
 }
+
+const NAMES: [&str; 3] = ["s0a", "s0b", "s0c"];
+const WALLETS: [&str; 3] = ["p0", "q0", "r0"];
+
+/// It fills a block, and does not compress.
+fn wallet(number: usize) -> String {
+    let mut state = number as u64 + 1;
+    let letter = |_| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        char::from(b'A' + (state >> 33) as u8 % 26)
+    };
+    (0..1_200).map(letter).collect()
+}
+
+/// Every transaction appends to all three wallets. Each replica checkpoints after another one, and after a power cut has a
+/// flipped bit in the wallet that `damaged` names. Returns how often they were appended to.
+fn cut_power_and_damage(cluster: &mut TestCluster, damaged: [usize; 3]) -> TestResult<usize> {
+    let commit = |cluster: &mut TestCluster, step: &dyn Fn(usize) -> String| {
+        let ticket = cluster.ask("s0a", &[0, 1, 2].map(step).join(", "))?;
+        cluster.run(100 * MS)?;
+        cluster.committed_after_us(ticket)
+    };
+    commit(cluster, &|at| format!("set {} {}", WALLETS[at], wallet(at)))?;
+    for name in NAMES.into_iter().map(Some).chain([None]) {
+        for _ in 0..3 {
+            commit(cluster, &|at| format!("append {} +", WALLETS[at]))?;
+        }
+        checkpoint(cluster, name.as_slice())?;
+    }
+    for (name, at) in NAMES.into_iter().zip(damaged) {
+        cluster.world.crash(node(name)?, 0);
+        ensure(cluster.world.damage_value(node(name)?, &wallet(at).as_bytes()[..8]), name)?;
+    }
+    NAMES.into_iter().try_for_each(|name| node(name).map(|node| cluster.world.start(node)))?;
+    cluster.run(1_000 * MS).map(|()| 12)
+}
+
+/// The three wallets, if the shard answers within `for_s`.
+fn read_wallets(cluster: &mut TestCluster, for_s: u64) -> TestResult<Option<Vec<Output>>> {
+    for _ in 0..for_s {
+        // It may be restarting with a new store.
+        let ticket = cluster.ask("s0a", "get p0, get q0, get r0").ok();
+        cluster.run(1_000 * MS)?;
+        if let Some(Ok(Answer::Committed(outputs))) = ticket.and_then(|ticket| cluster.world.reply(ticket)) {
+            return Ok(Some(outputs.iter().map(|(_, output)| output.clone()).collect()));
+        }
+    }
+    Ok(None)
+}
+
+#[test]
+fn replicas_that_each_meet_other_damage_in_their_replay_repair_each_other() -> TestResult {
+    for seed in SCHEDULES {
+        // With small blocks, a store that is stuck has been given too little of the log.
+        let mut settings = settings(1);
+        settings.limits.block_bytes = [settings.limits.block_bytes, 16][seed as usize % 2];
+        let mut cluster = TestCluster::with_storage(settings, seed)?;
+        let tail = "+".repeat(cut_power_and_damage(&mut cluster, [0, 1, 2])?);
+        let expected = [0, 1, 2].map(|at| Output::String((wallet(at) + &tail).into()));
+        let found = read_wallets(&mut cluster, 60)?;
+        ensure(found.as_deref() == Some(&expected[..]), (seed, found))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_patch_is_worked_out_for_a_key_that_the_replay_cannot_read() -> TestResult {
+    for seed in SCHEDULES {
+        let mut cluster = TestCluster::with_storage(settings(1), seed)?;
+        cut_power_and_damage(&mut cluster, [1; 3])?;
+        let found = read_wallets(&mut cluster, 30)?;
+        ensure(found.is_none(), (seed, found))?;
+    }
+    Ok(())
+}

@@ -320,3 +320,27 @@ fn a_table_that_cannot_be_read_when_it_is_opened_is_not_taken_for_corrupt() {
     disk.set_fault_rates(Default::default());
     assert!(open().is_ok());
 }
+
+#[test]
+fn a_patch_from_a_replay_in_memory_leaves_out_no_key() {
+    let [mut rig, peer] = [(); 2].map(|()| Rig::new(0)).map(|mut rig| {
+        rig.fill(1);
+        rig
+    });
+    let writes = [(key(1), Some(record(2, 40))), (key(3), None)];
+    rig.write_all(writes.to_vec());
+    rig.checkpoint(0);
+    rig.settle();
+    rig.damage_newest();
+    let repair = |known: usize| {
+        let replay = |count| {
+            let unknown = writes[known..].iter().map(|(key, _)| key.clone()).collect();
+            (count == 1)
+                .then(|| skein_data::Scratch { written: writes[..known].iter().cloned().collect(), unknown })
+        };
+        rig.reader.repair(1, |_, request| Some(peer.reader.answer_repair_ahead(request, replay))).unwrap()
+    };
+    assert_eq!(repair(1).missing_ranges, 1);
+    assert_eq!(repair(2).finished.len(), 1);
+    rig.check();
+}

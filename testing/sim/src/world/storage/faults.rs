@@ -54,6 +54,17 @@ impl World {
         }
     }
 
+    /// Flips a bit wherever one of the node's tables has these bytes. Returns whether any has.
+    pub fn damage_value(&mut self, node: NodeId, value: &[u8]) -> bool {
+        let (volume, mut is_found) = (self.volume(node), false);
+        for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
+            let offset = volume.files.find_bytes(path, value);
+            is_found |= offset.and_then(|offset| volume.files.flip_bit(path, offset)).is_some();
+        }
+        volume.is_damaged |= is_found;
+        is_found
+    }
+
     /// Whether the node runs, and knows of no damaged table.
     pub fn has_sound_tables(&self, node: NodeId) -> bool {
         self.inspect_storage(node, |reader, _| reader.damage().is_empty()) == Some(true)

@@ -1,0 +1,129 @@
+//! Replaying parts in memory, on top of a store that has unreadable records.
+//!
+//! Once a transaction is decided, what it writes to a key depends only on that key, for any other might live on another shard. So
+//! a key that cannot be read is **unknown** from then on, with all that it owns, and the others get exactly the writes of a real replay.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::replay_one;
+use crate::{Answer, Key, Op, Part, Record, Space, Timestamp, TokenWindow, Verdict, View, Write};
+
+/// What a replay has written, and what it could not work out.
+#[derive(Debug, Default)]
+pub struct Scratch {
+    /// The last write of each record. Those that belong to an unknown key may be out of date.
+    pub written: BTreeMap<Key, Option<Record>>,
+    /// The keys whose writes are not all known.
+    pub unknown: BTreeSet<Key>,
+}
+
+struct Overlay<'a, V> {
+    scratch: &'a Scratch,
+    base: &'a V,
+    gave_up: Cell<bool>,
+}
+
+impl<V: View> View for Overlay<'_, V> {
+    fn get(&self, key: &Key) -> Option<Record> {
+        self.scratch.written.get(key).cloned().unwrap_or_else(|| self.base.get(key))
+    }
+
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        let found = self.scratch.written.get(key).cloned().or_else(|| self.base.try_get(key));
+        self.gave_up.update(|gave_up| gave_up || found.is_none());
+        found
+    }
+}
+
+impl Scratch {
+    /// Replays a part on which its shard has `voted`. Returns `None` if nothing is known any more, as after a flush.
+    pub fn replay(
+        &mut self,
+        voted: &Verdict,
+        verdicts: &[Verdict],
+        part: &Part,
+        window: TokenWindow,
+        timestamp: Timestamp,
+        base: &impl View,
+    ) -> Option<()> {
+        let Verdict::Batch(voted) = voted else {
+            // A batch whose keys are due has no effect.
+            return match part.is_batch() {
+                true => matches!(voted, Verdict::Due(_)).then_some(()),
+                false => self.replay_member(voted, verdicts, part, window, timestamp, base),
+            };
+        };
+        // A batch ends before a member that has read the writes of one that is not applied.
+        let (by_member, window) =
+            (Verdict::by_member(verdicts), TokenWindow { is_sent_in_future: false, ..window });
+        for ((index, member), voted) in part.members().zip(&voted.members) {
+            let Some(verdicts) = by_member.get(index as usize) else { break };
+            self.replay_member(&voted.verdict, verdicts, &member, window, timestamp, base)?;
+        }
+        Some(())
+    }
+
+    fn replay_member(
+        &mut self,
+        voted: &Verdict,
+        verdicts: &[Verdict],
+        part: &Part,
+        window: TokenWindow,
+        timestamp: Timestamp,
+        base: &impl View,
+    ) -> Option<()> {
+        // The token's record follows from the verdicts alone.
+        let mut token = Vec::new();
+        super::settle_one(&mut token, part, window, verdicts);
+        self.written.extend(token);
+        let is_decided_by_token =
+            verdicts.iter().any(|verdict| matches!(verdict, Verdict::DecidedByToken(_)));
+        if is_decided_by_token || !matches!(Answer::of(verdicts), Answer::Committed(_)) {
+            return Some(());
+        }
+        let Verdict::Yes(outputs) = voted else {
+            return part.steps.iter().all(|step| !step.op.writes()).then_some(());
+        };
+        if part.flushes() {
+            return None;
+        }
+        let whole = Part { token: None, ..part.clone() };
+        if let Some(writes) = self.run(voted, &whole, window, timestamp, base) {
+            self.written.extend(writes);
+            return Some(());
+        }
+        let written = part.steps.iter().filter(|step| step.op.writes()).map(|step| &step.key);
+        for key in BTreeSet::from_iter(written) {
+            let steps = Vec::from_iter(part.steps.iter().filter(|step| step.key == *key).cloned());
+            // If steps on several keys share a position, the verdict will differ, and the key is unknown.
+            let positions = BTreeSet::from_iter(steps.iter().map(|step| step.position));
+            let voted =
+                Verdict::Yes(outputs.iter().filter(|(at, _)| positions.contains(at)).cloned().collect());
+            let is_separable = !steps.iter().any(|step| matches!(step.op, Op::Msetnx(_)));
+            let alone = Part { steps, output_quota_bytes: Some(u32::MAX), ..Part::default() };
+            match is_separable.then(|| self.run(&voted, &alone, window, timestamp, base)).flatten() {
+                Some(writes) => self.written.extend(writes),
+                None => _ = self.unknown.insert(key.clone()),
+            }
+        }
+        self.unknown.iter().all(|key| key.space == Space::Data).then_some(())
+    }
+
+    /// The writes of a part, unless it needs something unknown or gets another verdict.
+    fn run(
+        &self,
+        voted: &Verdict,
+        part: &Part,
+        window: TokenWindow,
+        timestamp: Timestamp,
+        base: &impl View,
+    ) -> Option<Vec<Write>> {
+        if part.steps.iter().any(|step| self.unknown.contains(&step.key)) {
+            return None;
+        }
+        let view = Overlay { scratch: self, base, gave_up: Cell::new(false) };
+        let applied = replay_one(u64::MAX, voted, part, window, timestamp, &view)?;
+        (!view.gave_up.get() && applied.verdict == *voted).then_some(applied.writes)
+    }
+}
