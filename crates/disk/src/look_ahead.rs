@@ -5,6 +5,7 @@
 //! without the keys that it cannot read. Its own store never skips a write.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use skein_data::{Key, Record, Scratch, View};
 use skein_storage::Reader;
@@ -26,9 +27,9 @@ impl View for Readable<'_> {
 
 /// Answers a peer's request for a patch.
 pub(super) fn answer(node: &Arc<dyn Host>, reader: &Reader, request: &[u8]) -> Vec<u8> {
-    // The store stands still for as long as this is held.
-    let backlog = node.state().repair.backlog.lock();
-    let Some(deliveries) = &*backlog else {
+    // The store stands still for as long as this is held. A replay may take long, so other requests do without one meanwhile.
+    let backlog = node.state().repair.backlog.try_lock();
+    let Some(Some(deliveries)) = backlog.as_deref() else {
         drop(backlog);
         return reader.answer_repair(request);
     };
@@ -39,6 +40,7 @@ pub(super) fn answer(node: &Arc<dyn Host>, reader: &Reader, request: &[u8]) -> V
         };
         let (mut scratch, store) = (Scratch::default(), Readable(reader));
         deliveries.iter().try_for_each(|delivery| delivery.apply_to_scratch(&mut scratch, &store))?;
+        node.state().repair.replays.fetch_add(1, Relaxed);
         Some(scratch)
     })
 }

@@ -69,6 +69,8 @@ pub struct RepairState {
     pub fetched_bytes: AtomicU64,
     /// The damaged ranges that no peer supplies, once the repair has stalled.
     pub stalled_ranges: AtomicU64,
+    /// How often the backlog has been replayed in memory for a peer.
+    pub replays: AtomicU64,
     /// A read has waited for a repair since the last round.
     pub(crate) is_awaited: AtomicBool,
     /// The deliveries that are left, while the applier waits for a repair. It changes nothing until it has taken them back.

@@ -30,6 +30,11 @@ impl<T> Mutex<T> {
         if sim::is_active() { self.poll() } else { self.0.lock() }
     }
 
+    /// Takes the lock, unless it is held.
+    pub fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
+        self.0.try_lock()
+    }
+
     #[cold]
     fn poll(&self) -> MutexGuard<'_, T> {
         let [mut pause, longest] = LOCK_POLL;

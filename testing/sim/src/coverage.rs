@@ -50,6 +50,8 @@ enum_with_all! {
         ReserveReleased,
         SnapshotInstalled,
         TableRepaired,
+        /// A replica that is stuck has replayed its backlog in memory, for a peer's patch.
+        BacklogReplayed,
         StoreReplaced,
         StoreDiscarded,
         Quarantined,

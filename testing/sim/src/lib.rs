@@ -9,6 +9,7 @@
 //! - `liveness` ends a run: the faults stop, and everything must finish.
 //! - `persistent` follows that in a storage run, where nodes have the real log and store. A shard must serve while a
 //!   minority of its disks stay bad.
+//! - `power_cut` ends some of those runs, with damage on all of a shard's disks.
 //! - `load` replaces the nemesis in a load run: steady traffic, one fault, and bounds on the recovery.
 //! - `run` and `sweep` run one seed and many, and `expected` lists the load seeds that are known to fail.
 
@@ -23,6 +24,7 @@ mod liveness;
 mod load;
 mod nemesis;
 mod persistent;
+mod power_cut;
 mod rng;
 mod run;
 mod sweep;

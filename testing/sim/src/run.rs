@@ -82,6 +82,9 @@ fn run_phases(mut nemesis: Nemesis, world: &mut World) -> CheckResult {
     if world.has_real_storage() {
         crate::persistent::play(world, &nemesis)?;
         crate::liveness::settle(world, &nemesis)?;
+        if crate::power_cut::play(world, &nemesis)? {
+            crate::liveness::settle(world, &nemesis)?;
+        }
         world.nodes().for_each(|node| world.count_storage(node));
     }
     Ok(())

@@ -6,8 +6,8 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::replay_one;
-use crate::{Answer, Key, Op, Part, Record, Space, Timestamp, TokenWindow, Verdict, View, Write};
+use super::{Applied, replay_one};
+use crate::{Answer, Key, Op, Part, Record, Space, Timestamp, TokenWindow, Verdict, View};
 
 /// What a replay has written, and what it could not work out.
 #[derive(Debug, Default)]
@@ -89,9 +89,9 @@ impl Scratch {
             return None;
         }
         let whole = Part { token: None, ..part.clone() };
-        if let Some(writes) = self.run(voted, &whole, window, timestamp, base) {
-            self.written.extend(writes);
-            return Some(());
+        if let Some(applied) = self.run(voted, &whole, window, timestamp, base) {
+            // Another verdict shows that the store is wrong, and a real replay would stop here.
+            return (applied.verdict == *voted).then(|| self.written.extend(applied.writes));
         }
         let written = part.steps.iter().filter(|step| step.op.writes()).map(|step| &step.key);
         for key in BTreeSet::from_iter(written) {
@@ -103,14 +103,14 @@ impl Scratch {
             let is_separable = !steps.iter().any(|step| matches!(step.op, Op::Msetnx(_)));
             let alone = Part { steps, output_quota_bytes: Some(u32::MAX), ..Part::default() };
             match is_separable.then(|| self.run(&voted, &alone, window, timestamp, base)).flatten() {
-                Some(writes) => self.written.extend(writes),
-                None => _ = self.unknown.insert(key.clone()),
+                Some(applied) if applied.verdict == voted => self.written.extend(applied.writes),
+                _ => _ = self.unknown.insert(key.clone()),
             }
         }
         self.unknown.iter().all(|key| key.space == Space::Data).then_some(())
     }
 
-    /// The writes of a part, unless it needs something unknown or gets another verdict.
+    /// Replays a part, unless it needs something unknown.
     fn run(
         &self,
         voted: &Verdict,
@@ -118,12 +118,12 @@ impl Scratch {
         window: TokenWindow,
         timestamp: Timestamp,
         base: &impl View,
-    ) -> Option<Vec<Write>> {
+    ) -> Option<Applied> {
         if part.steps.iter().any(|step| self.unknown.contains(&step.key)) {
             return None;
         }
         let view = Overlay { scratch: self, base, gave_up: Cell::new(false) };
         let applied = replay_one(u64::MAX, voted, part, window, timestamp, &view)?;
-        (!view.gave_up.get() && applied.verdict == *voted).then_some(applied.writes)
+        (!view.gave_up.get()).then_some(applied)
     }
 }

@@ -192,11 +192,11 @@ impl Disk {
         Some(())
     }
 
-    /// Where a file first has these bytes.
-    pub fn find_bytes(&self, path: &Path, bytes: &[u8]) -> Option<usize> {
+    /// What a file holds.
+    pub fn contents(&self, path: &Path) -> Option<Vec<u8>> {
         let state = self.state();
         let inode = state.image.find(path.strip_prefix(self.root()).ok()?)?;
-        state.image.inodes[inode].current.windows(bytes.len()).position(|window| window == bytes)
+        Some(state.image.inodes[inode].current.clone())
     }
 
     /// Flips the lowest bit of the byte at `offset`, for a test that needs damage in a known place.

@@ -153,6 +153,16 @@ impl Workload {
         transaction((0..rng.pick(&[1, 3, 6])).map(|_| (key(rng), if writes { Op::Add(1) } else { Op::Get })))
     }
 
+    /// A request of any of the run's kinds.
+    pub fn any_request(&self, home: ShardId, world: &World, rng: &mut Rng) -> Transaction {
+        self.request(rng.pick(&self.mix), home, world, rng)
+    }
+
+    /// The shard's key of this name.
+    pub fn key_named(&self, shard: ShardId, name: &str) -> Key {
+        Key::data(format!("{name}{}", self.shards[usize::from(shard)].tag))
+    }
+
     /// A request of this kind that touches `home`, if the workload does.
     pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, rng: &mut Rng) -> Transaction {
         let calls = &world.checkers.history.calls;

@@ -1,6 +1,6 @@
 //! Injects faults into nodes' volumes.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use skein_protocol::NodeId;
 
@@ -9,6 +9,14 @@ use crate::world::{Event, Topic, World};
 
 fn is_table(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "table")
+}
+
+/// A bit that has been flipped in a table, and what the table then held.
+pub(crate) struct Flip {
+    node: NodeId,
+    path: PathBuf,
+    offset: usize,
+    contents: Option<Vec<u8>>,
 }
 
 impl World {
@@ -58,11 +66,37 @@ impl World {
     pub fn damage_value(&mut self, node: NodeId, value: &[u8]) -> bool {
         let (volume, mut is_found) = (self.volume(node), false);
         for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
-            let offset = volume.files.find_bytes(path, value);
+            let contents = volume.files.contents(path).unwrap_or_default();
+            let offset = contents.windows(value.len()).position(|window| window == value);
             is_found |= offset.and_then(|offset| volume.files.flip_bit(path, offset)).is_some();
         }
         volume.is_damaged |= is_found;
         is_found
+    }
+
+    /// Flips one bit in about this share of the node's tables.
+    pub(crate) fn flip_bits(&mut self, node: NodeId, percent: u64) -> Vec<Flip> {
+        let (files, mut flips) = (self.volume(node).files.clone(), Vec::new());
+        for path in files.files_in(&data_folder().join("store")).into_iter().filter(|path| is_table(path)) {
+            let contents = files.contents(&path).unwrap_or_default();
+            // A table is padded with zeros.
+            let offsets = Vec::from_iter((0..contents.len()).filter(|&at| contents[at] != 0));
+            if !offsets.is_empty() && self.rng.percent(percent) {
+                let offset = self.rng.pick(&offsets);
+                self.trace(node, Topic::Fault, || format!("{} is damaged at {offset}", path.display()));
+                self.volume(node).is_damaged |= files.flip_bit(&path, offset).is_some();
+                flips.push(Flip { node, contents: files.contents(&path), path, offset });
+            }
+        }
+        flips
+    }
+
+    /// Flips the bit back if its table is still there, like the end of a read error.
+    pub(crate) fn undo_flip(&mut self, Flip { node, path, offset, contents }: Flip) {
+        let files = &self.volume(node).files;
+        if files.contents(&path) == contents {
+            files.flip_bit(&path, offset);
+        }
     }
 
     /// Whether the node runs, and knows of no damaged table.

@@ -196,10 +196,9 @@ impl World {
             coverage.add_tally(volume.files.take_tally());
         }
         if let Some(runtime) = &machines[number].runtime {
-            coverage.count(
-                StorageOutcome::TableRepaired,
-                runtime.host.state.repair.repaired_tables.swap(0, Relaxed),
-            );
+            let repair = &runtime.host.state.repair;
+            coverage.count(StorageOutcome::TableRepaired, repair.repaired_tables.swap(0, Relaxed));
+            coverage.count(StorageOutcome::BacklogReplayed, repair.replays.swap(0, Relaxed));
         }
     }
 
