@@ -6,6 +6,7 @@ mod costs;
 mod expectations;
 mod hashes;
 mod msetnx;
+mod scratch;
 mod steps;
 mod tokens;
 mod uneven_pages;

@@ -8,7 +8,7 @@ use crate::{Database, any_database, any_op, transaction};
 
 const MAX_COMMANDS: usize = 6;
 
-fn any_block() -> impl Strategy<Value = Transaction> {
+pub fn any_block() -> impl Strategy<Value = Transaction> {
     let key = || select(&["a", "b", "c", "d"]);
     let command = prop_oneof![
         (key(), prop_oneof![any_op(), Just(Op::Delete)]).prop_map(Err),
