@@ -29,7 +29,7 @@ that holds their writes is then damaged, and s0c dies. **Those writes are on no 
 | --- | --- |
 | Repair the range from the follower | It has the range as of block 11. That would serve old values as current. |
 | Never drop log that a live peer lacks | The log is in memory, so the shard would have to slow down to its slowest replica. And a replica that is being rebuilt from an empty disk has the same gap, whatever is kept. |
-| Send a snapshot with the hole in it | The follower could then ack, and the shard could serve other keys, unless the replay needs the hole. But damage would spread to a healthy replica. |
+| Send a snapshot with the hole in it | The follower could then ack, and the shard could serve other keys, unless the replay needs the hole. But damage would spread to a healthy replica. It was [tried later](bugs/last-live-copy-damaged.md#attempts-that-failed), and can lose the key for good. |
 
 A real node keeps up to 256 MiB or 8 checkpoints of log for a peer, and four times that once the peer has asked for a snapshot. Two tests pin the boundary. Within it, the follower catches up from the
 damaged leader's log and then repairs the leader. Beyond it, the shard answers nothing for 30 s, and has every write once the dead replica is back. The promises now say so.

@@ -141,6 +141,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A damaged range of over 64 MiB was never mended unless somebody read it](large-damage-is-never-mended.md)
 - [A node that crashed during the first bootstrap could leave its shard with two origins](bootstrap-splits-a-shard-after-a-crash.md)
 - [One flipped bit on each replica after a power cut stops the shard for good](one-bit-on-each-replica-after-crash.md)
+- [After a power cut, damage on every replica can still stop a shard](overlapping-holes-after-crash.md)
 - [One flipped bit on the last live copy stops the whole shard](last-live-copy-damaged.md)
 - [One block of the expiry index that hung stopped active expiry and all walks, with no report](hung-expiry-index-stops-expiry.md)
 - [A recovering replica never copied a large block over a slow link](slow-block-is-never-copied.md)

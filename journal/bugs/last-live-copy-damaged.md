@@ -17,6 +17,7 @@ None yet. A wrong one would turn this wait into a loss.
 ## Test
 
 `testing/sim/tests/sim/damage.rs`: `once_that_log_is_dropped_the_shard_waits_for_the_dead_replica_and_loses_nothing` shows that the wait is safe.
+`damage_that_comes_while_the_last_sound_copy_is_away_does_not_make_that_useless` guards against the attempt below.
 `testing/known-bugs/last-live-copy-damaged.py` is expected to fail.
 
 ## Cost
@@ -25,7 +26,17 @@ None.
 
 ## Attempts that failed
 
-An attempt has been made, and is held back until it has been reviewed. The sender sends its damaged tables, marked as such, and the block checksums give the receiver the same holes. The receiver takes them only if the shard has no majority
-without it, and if it cannot supply a patch even after applying all of its log. It first leaves a copy of its log and store in quarantine.
+**A snapshot with holes.** The sender sent its damaged tables, marked as such, and the block checksums gave the receiver the same holes. The receiver took them only if the shard had no majority
+without it, and if it could not supply a patch even after applying all of its log. It first left a copy of its log and store in quarantine. The shard then served its other keys after about 5 s, and the dead replica's return healed the rest.
 
-The danger is that the shard then moves on. The dead replica, which has the last sound copy, comes back far behind, and its patch must still be good.
+A second reader broke it, in the storage simulation. The shard moves on while the last sound copy is away, and a patch is good only from the [horizon](../repair.md) on. Either of these raises both live replicas' horizons past the dead one:
+
+- Their disks are full for 5 s, so that they purge a table. That is likely in the end, since a space with a damaged table collects no garbage.
+- Each has one more flipped bit in a newer table, and repairs it from the other.
+
+The dead replica then comes back with a sound copy that nobody can use, and can get no sound snapshot itself. In each case and in all eight schedules, an acknowledged key was still refused five minutes later, and nothing would have changed that.
+An operator could only have given up the key, or every write since. Without the attempt the shard waits, and then has everything.
+
+A cure would have to hold the horizon for as long as a hole has no patch, also across restarts, which forget what is damaged. That stops purges and all other repairs, and so trades this wait for others. It was not built.
+
+**Keeping more log** only moves the limit.

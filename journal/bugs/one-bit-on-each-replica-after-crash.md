@@ -20,16 +20,29 @@ one of its records is refused (`crates/data/src/execute/scratch.rs`). Once the n
 
 ## Test
 
-- `testing/sim/tests/sim/damage.rs`: `replicas_that_each_meet_other_damage_in_their_replay_repair_each_other`, `no_patch_is_worked_out_for_a_key_that_the_replay_cannot_read`.
+- `testing/sim/tests/sim/damage.rs`: `replicas_that_each_meet_other_damage_in_their_replay_repair_each_other`, `no_patch_is_worked_out_for_a_key_that_the_replay_cannot_read`,
+  `a_key_that_the_replay_cannot_read_is_not_sent_as_it_was_before`. They catch four mutants.
+- `crates/data/tests/parts/scratch.rs` compares the replay in memory with a real one, over random backlogs.
 - `crates/storage/src/store/tests/repair.rs`: `a_patch_from_a_replay_in_memory_leaves_out_no_key`.
-- Every storage run replays each delivery in memory with one key unreadable, and compares the writes with the real ones (`testing/sim/src/check/scratch.rs`). Those runs damage only a minority of a shard's disks.
+- Every storage run replays each delivery in memory with one key unreadable, and compares the writes with the real ones (`testing/sim/src/check/scratch.rs`).
+  One in four ends with a power cut and damage on every replica (`testing/sim/src/power_cut.rs`).
 
 ## Cost
 
 Only for a replica that is stuck: memory for the backlog and its writes, and a replay for each request.
 
-The shard still waits if the backlog has a `FLUSHALL`, if the hole is in the expiry index, or if on each peer a key that cannot be read lies within the hole's range.
+The shard [still waits](overlapping-holes-after-crash.md) if no peer can work out the range.
 
 ## Attempts that failed
 
 Letting the applier skip what it cannot read ends the wait, but loses acknowledged writes.
+
+## Review
+
+A second reader found no wrong patch, and no lost write. The fix stands without [snapshots with holes](last-live-copy-damaged.md).
+
+- **Read:** the store stands still while its backlog is shown, also when an install fails. Each delivery is one sequence number. Only `MSETNX`, a flush and the point at which an expiry batch stops depend on other keys, and each is refused or taken from the vote.
+- **Changed:** a store that contradicted a logged verdict was replayed key by key, as if it were damaged. It now gives no patch (`a_store_that_contradicts_a_verdict_tells_nothing`). And a long replay no longer holds up other requests for patches.
+- **Simulated:** the storage runs damaged only a minority of disks, so the power cut above was added. 17,000 seeds made 65,000 replays in memory. One failed, before that phase, in a wait of the recovery rules that has nothing to do with repair.
+  With the replayed writes left out of the patch, 2 seeds of 100 fail, so such patches are really used.
+- **On real processes:** the first case held 13 times of 13. So did a damaged list, a damaged page of a hash, and a read error that passed during the replay, once each.

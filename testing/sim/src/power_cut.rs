@@ -23,7 +23,7 @@ pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult<bool> {
     let mut rng = Rng::new(world.rng.any());
     let shard = rng.index(world.settings.slots.shards().into()) as ShardId;
     let mut replicas = Vec::from_iter(world.replicas_of(shard));
-    if replicas.len() == 1 || !rng.percent(PERCENT) {
+    if !rng.percent(PERCENT) {
         return Ok(false);
     }
     world.trace(replicas[0], Topic::Fault, || "POWER CUT PHASE".into());

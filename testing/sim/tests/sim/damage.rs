@@ -1,6 +1,6 @@
 //! One replica's store is damaged and a second replica is dead. These tests run the real log and store.
 
-use skein_data::{Answer, Output};
+use skein_data::{Answer, Key, Op, Output, Step, Transaction};
 use skein_protocol::Settings;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
@@ -184,12 +184,28 @@ fn cut_power_and_damage(cluster: &mut TestCluster, damaged: [usize; 3]) -> TestR
         }
         checkpoint(cluster, name.as_slice())?;
     }
-    for (name, at) in NAMES.into_iter().zip(damaged) {
+    restart_with_damage(cluster, damaged.map(wallet)).map(|()| 12)
+}
+
+/// After each request, the replicas that are named with it checkpoint.
+fn write_and_checkpoint(cluster: &mut TestCluster, steps: &[(&str, &[&str])]) -> TestResult {
+    for (request, names) in steps {
+        let ticket = cluster.ask("s0a", request)?;
+        cluster.run(100 * MS)?;
+        cluster.committed_after_us(ticket)?;
+        checkpoint(cluster, names)?;
+    }
+    Ok(())
+}
+
+/// Restarts all replicas, each with a flipped bit where its value begins.
+fn restart_with_damage(cluster: &mut TestCluster, values: [impl AsRef<[u8]>; 3]) -> TestResult {
+    for (name, value) in NAMES.into_iter().zip(values) {
         cluster.world.crash(node(name)?, 0);
-        ensure(cluster.world.damage_value(node(name)?, &wallet(at).as_bytes()[..8]), name)?;
+        ensure(cluster.world.damage_value(node(name)?, &value.as_ref()[..7]), name)?;
     }
     NAMES.into_iter().try_for_each(|name| node(name).map(|node| cluster.world.start(node)))?;
-    cluster.run(1_000 * MS).map(|()| 12)
+    cluster.run(1_000 * MS)
 }
 
 /// The three wallets, if the shard answers within `for_s`.
@@ -226,6 +242,113 @@ fn no_patch_is_worked_out_for_a_key_that_the_replay_cannot_read() -> TestResult 
         let mut cluster = TestCluster::with_storage(settings(1), seed)?;
         cut_power_and_damage(&mut cluster, [1; 3])?;
         let found = read_wallets(&mut cluster, 30)?;
+        ensure(found.is_none(), (seed, found))?;
+    }
+    Ok(())
+}
+
+/// `s0c` has a sound `p0`, and every log has the small keys. But their block spans `p0`, so no peer can work out its patch.
+#[test]
+#[should_panic(expected = "the shard does not serve")]
+fn replicas_repair_each_other_although_their_holes_overlap() {
+    let play = || {
+        let mut cluster = TestCluster::with_storage(settings(1), 0)?;
+        let (set, append) = (format!("set p0 {}", wallet(0)), "append p0 +");
+        let small = Vec::from_iter(('b'..='j').map(|name| format!(", set {name}0 x"))).concat();
+        let small = format!("set a0 7654321{small}");
+        let steps: [(_, &[_]); 4] =
+            [(&set[..], &NAMES[..2]), (append, &["s0c"]), (&small, &["s0c"]), ("append a0 +", &[])];
+        write_and_checkpoint(&mut cluster, &steps)?;
+        restart_with_damage(&mut cluster, [&wallet(0), &wallet(0), "7654321"])?;
+        read_wallets(&mut cluster, 60)
+    };
+    assert!(play().unwrap().is_some(), "the shard does not serve");
+}
+
+/// If the shard went on without the damaged key, these repairs would raise both horizons past the dead replica, whose sound
+/// copy could then never be used.
+#[test]
+fn damage_that_comes_while_the_last_sound_copy_is_away_does_not_make_that_useless() -> TestResult {
+    for seed in SCHEDULES {
+        let mut cluster = damage_the_only_live_replica_that_is_up_to_date(keeping_no_log(), seed)?;
+        cluster.run(30_000 * MS)?;
+        for (at, name) in ["s0b", "s0c"].into_iter().enumerate() {
+            cluster.ask("s0b", &format!("set {} {}", WALLETS[at], wallet(at)))?;
+            cluster.run(100 * MS)?;
+            checkpoint(&mut cluster, &["s0b", "s0c"])?;
+            cluster.world.damage_value(node(name)?, &wallet(at).as_bytes()[..8]);
+            cluster.run(30_000 * MS)?;
+        }
+        cluster.world.start(node("s0a")?);
+        expect_count(&mut cluster, "s0c", 10, "2")?;
+    }
+    Ok(())
+}
+
+/// The range is too large for a patch, and the peers have no checkpoint as late as the leader's.
+#[test]
+fn a_running_replica_that_no_snapshot_fits_is_rebuilt_only_once_a_read_waits() -> TestResult {
+    let mut settings = settings(1);
+    settings.limits.checkpoint_bytes = 1 << 30;
+    let mut cluster = TestCluster::with_storage(settings, 0)?;
+    let large = Op::Set(vec![0; 1 << 20].into());
+    for number in 0..100 {
+        let step = Step { position: 0, key: Key::data(format!("large{number}")), op: large.clone() };
+        cluster.world.submit(node("s0a")?, Transaction { steps: vec![step], token: None });
+        cluster.run(20 * MS)?;
+    }
+    checkpoint(&mut cluster, &["s0a"])?;
+    cluster.run(2_000 * MS)?;
+    // The block with the first of these spans most of the large keys.
+    let steps = (0..12).map(|position| Step {
+        position,
+        key: Key::data(format!("small{position}")),
+        op: Op::Set(if position == 0 { "marked-value" } else { "" }.into()),
+    });
+    cluster.world.submit(node("s0a")?, Transaction { steps: steps.collect(), token: None });
+    cluster.run(100 * MS)?;
+    checkpoint(&mut cluster, &["s0a"])?;
+    ensure(cluster.world.damage_value(node("s0a")?, b"marked-value"), "no table")?;
+
+    let read =
+        Transaction { steps: vec![Step { position: 0, key: Key::data("small0"), op: Op::Get }], token: None };
+    let is_rebuilt = |cluster: &TestCluster| {
+        cluster.lines.iter().any(|line| line.text.contains("no peer can repair that"))
+    };
+    // The writes keep the peers from the checkpoints of an idle store.
+    for _ in 0..80 {
+        cluster.ask("s0b", "set y0 a")?;
+        cluster.run(500 * MS)?;
+    }
+    ensure(
+        cluster.lines.iter().any(|line| line.text.contains("copying a snapshot to replace it")),
+        "no copy",
+    )?;
+    ensure(!is_rebuilt(&cluster), "a rebuild")?;
+    for _ in 0..60 {
+        cluster.ask("s0b", "set y0 a")?;
+        let ticket = cluster.world.submit(node("s0b")?, read.clone());
+        cluster.run(500 * MS)?;
+        if let Some(Ok(Answer::Committed(outputs))) = ticket.and_then(|ticket| cluster.world.reply(ticket)) {
+            ensure(outputs[0].1 == Output::String("marked-value".into()), outputs)?;
+            return ensure(is_rebuilt(&cluster), "no rebuild");
+        }
+    }
+    Err("the key is never served".into())
+}
+
+/// `s0c` asks only for what was written since its last checkpoint but one. So its peers need not read their damaged tables to
+/// answer, and only the replay shows that they do not know the key.
+#[test]
+fn a_key_that_the_replay_cannot_read_is_not_sent_as_it_was_before() -> TestResult {
+    for seed in SCHEDULES {
+        let mut cluster = TestCluster::with_storage(settings(1), seed)?;
+        let (set, append) = (format!("set p0 {}", wallet(0)), "append p0 +");
+        let steps: [(_, &[_]); 4] =
+            [(&set[..], &NAMES[..2]), (append, &["s0c"]), ("append p0 latest", &["s0c"]), (append, &[])];
+        write_and_checkpoint(&mut cluster, &steps)?;
+        restart_with_damage(&mut cluster, [&wallet(0), &wallet(0), "+latest"])?;
+        let found = read_wallets(&mut cluster, 20)?;
         ensure(found.is_none(), (seed, found))?;
     }
     Ok(())
