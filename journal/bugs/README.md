@@ -108,6 +108,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [Stale entries of the expiry index could fill the disks](stale-deadlines-fill-disk.md)
 - [Clients that time out and reconnect keep an overloaded cluster from answering anybody](reconnecting-clients-never-get-an-answer.md)
 - [With total order, goodput collapses under overload, and clients that retry keep it there](total-order-goodput-collapses.md)
+- [With total order, goodput still falls when many nodes overload a shard over slow links](total-order-goodput-falls-with-many-nodes.md)
 - [Runaway scripts get other clients' short scripts and set commands refused](runaway-scripts-refuse-everybodys-set-commands.md)
 - [A `KEYS` that stopped early got other clients' `KEYS` and `DBSIZE` refused](stopped-keys-gets-others-dbsize-refused.md)
 - [Writes with large replies used up a small disk's reserve](large-replies-use-up-the-reserve.md)
@@ -137,6 +138,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A node whose file system hung accepted no connection](hung-file-system-blocks-peer.md)
 - [One block that hung in reads held up all large requests of a shard](hung-sector-holds-all-large-requests.md)
 - [One block that hung in a walk stopped `SCAN`, `KEYS` and `DBSIZE` on its shard](hung-sector-holds-all-walks.md)
+- [One block that hung under a due key stopped active expiry and all walks, with no report](hung-due-key-stops-expiry.md)
 - [Read errors that passed left tables damaged for good, and made a sole replica quarantine its data](passing-read-error-never-heals.md)
 - [A damaged range of over 64 MiB was never mended unless somebody read it](large-damage-is-never-mended.md)
 - [A node that crashed during the first bootstrap could leave its shard with two origins](bootstrap-splits-a-shard-after-a-crash.md)
@@ -164,6 +166,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [On a slow link, a large request of two shards was refused however often it was sent](large-cross-shard-request-refused-for-ever.md)
 - [A request whose transfer took longer than its deadline was always refused](long-transfer-is-always-refused.md)
 - [One request stopped all others of the Rust client for ever](client-resends-one-request-for-ever.md)
+- [A shard with a small disk never gave the saved answer of a commit](small-disk-refuses-a-saved-answer.md)
 - [The Rust client restarts a large request for ever on a link slower than 100 kB/s](client-restarts-a-slow-upload-for-ever.md)
 - [Cluster-mode clients stay with a leader that is cut off](cluster-clients-stay-with-cut-off-node.md)
 - [A read of a set that keeps changing takes 25 s, and is then refused](read-of-a-busy-set-passes-its-deadline.md)
@@ -172,6 +175,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [About one load seed in twenty misses a bound on recovery, goodput or bystanders](load-seeds-miss-their-bounds.md)
 - [A restart beside a peer whose saves take just over a second took eight of its saves](restart-beside-slow-peer-wastes-a-round.md)
 - [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)
+- [In the second after a leader has lost its followers, a read is refused after 0.7 s, not within half a second](read-is-refused-late-by-a-leader-without-followers.md)
 - [Followers waited up to 77 s for a leader that had stepped down with a hung log](former-leader-passes-for-a-busy-one.md)
 
 ## Misleading reports, and small ones

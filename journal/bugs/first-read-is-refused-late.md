@@ -27,3 +27,8 @@ A read that is in flight when its shard falls silent for 0.4 to 0.7 s is now ref
 ## Attempts that failed
 
 None.
+
+## Review
+
+Reads of one and of two shards were timed at three kinds of node, from 0 to 20 s after two replicas had died or been paused. None kept a key of the healthy shard locked. All were refused within 0.43 s,
+except [in the first second of a leader that has lost its followers](read-is-refused-late-by-a-leader-without-followers.md), which is open. The test fails without the fix.

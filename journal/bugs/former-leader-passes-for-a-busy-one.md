@@ -27,3 +27,8 @@ A few small messages while the shard has no leader.
 ## Attempts that failed
 
 None.
+
+## Review
+
+1,800 rounds were simulated, with three and five replicas: the leader's log hung for 8 s, the followers' logs or stores for up to 2.8 s, and links to and from the leader were cut.
+The first commit came within 0.3 s of the followers' return in each. A late pre-vote can only shorten a wait. The test fails if a former leader does not ask.

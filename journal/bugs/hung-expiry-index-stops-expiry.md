@@ -25,3 +25,7 @@ A leader hands over if one batch takes 3 s.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix, and so does that of walks. The reads of the keys that the search has found [were still not timed](hung-due-key-stops-expiry.md), which is fixed.

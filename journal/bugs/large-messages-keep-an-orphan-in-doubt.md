@@ -27,3 +27,7 @@ One small message for each status query that meets an arriving part.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a horizon that covers a transaction which may still commit, for a delegate of another origin, and for one that is recovering. Nothing was found: the abandonment is logged as before, and only comes sooner. The test fails without the question.

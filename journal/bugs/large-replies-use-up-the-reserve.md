@@ -25,3 +25,7 @@ With a disk of less than 1 GiB, a write's reply may have half a margin: 4 MiB on
 ## Attempts that failed
 
 A rest for the reply's single size still let two commit.
+
+## Review
+
+The test fails if the reply counts once, and if the vote is followed by no rest for it. The saved answer of a token counted too, so [a commit's outcome could be refused for good](small-disk-refuses-a-saved-answer.md). That is fixed.

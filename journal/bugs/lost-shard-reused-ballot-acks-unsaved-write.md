@@ -28,3 +28,7 @@ Four bytes in each ballot, on the wire and in the log. Two histories that reach 
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails with a constant last field. The boot id comes from the system's random source. Read for a process that campaigns twice in one round, and for two candidates with equal ballots. Neither was found.

@@ -30,3 +30,5 @@ None. A peer whose log has hung for less than 3 s, or whose event loop is blocke
 ## Review
 
 Only read. A peer of another origin also counts, so a node with a store beyond repair may restart beside it, and then needs a confirmation. Two of three disks are bad then, and nothing is lost.
+
+The first test fails if a peer that cannot save counts. By the code, two nodes of five beside a dead peer can both decide to restart at once, and then need a confirmation. Nothing is lost by that.

@@ -27,3 +27,8 @@ Replacing a server whose disk really is gone takes `--force` while too few of it
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails with the exception put back. Every way to a successor in the old server's place was read: with `--now`, after the old server has died during the copy, and for a sole replica, which is refused.
+Each applies the census or needs `--force`. In a real deployment the check is made when the folder is edited, and not again when the successor starts.

@@ -27,3 +27,7 @@ If a peer that is needed fails in the midst of a round, the recovery starts over
 
 The longer round alone. Beside a disk that had only just hung, the status named `confirm-not-restored`, and then for the rest of that round only "waiting for s0b to answer",
 which failed a cluster test. Every round now reports the same reasons as the first (`it_says_so_in_whichever_round_the_peer_falls_silent`).
+
+## Review
+
+The test fails with the former time. Its limit is the original one again, and the slower saves have a test of their own. One doubling fewer had also halved [the wait for a slow block](slow-block-is-never-copied.md), which is corrected there.

@@ -26,3 +26,8 @@ About 4 bytes in each such answer; the wire format changes.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix, also after the answer to a ping was moved into `Context`. Pings were counted for a minute. An idle leader pings every follower, and so does a busy one among three replicas.
+Among five, a strictly periodic load kept all pings from the last follower, since only the first five messages after a pause can carry one. The leader then learns that follower's setting only when the load varies.

@@ -31,3 +31,8 @@ A node that has just answered such a write takes up to half a second longer to s
 ## Attempts that failed
 
 None.
+
+## Review
+
+A node got SIGTERM under 48 clients that sent 1 to 200 `INCR`s at a time, and read their replies up to 0.35 s late. In three runs every connection ended in order, and each had seen every increment that was applied.
+The test fails without the lingering.

@@ -28,3 +28,7 @@ in their predecessors' places take no turn.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Only read, for two commands that both hold a majority, and for a lease that lapses between the checks and the promotion. The last confirmation covers both. A command that is paused for 15 s just after that is not covered.

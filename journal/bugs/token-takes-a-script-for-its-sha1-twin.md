@@ -27,3 +27,7 @@ A script that is not in the cache is hashed twice. One new dependency, which bri
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the detection. It was not attacked further, which would take a new collision.

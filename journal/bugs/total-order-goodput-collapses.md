@@ -17,7 +17,7 @@ Six delegates so kept about a hundred transactions open, which at a message dela
 
 ## Fix
 
-Under total order a shard's window can narrow to 4.
+Under total order a shard's window can narrow to one request.
 
 ## Test
 
@@ -29,8 +29,14 @@ On real processes, 400 clients now commit about 250 a second and wait for about 
 
 Under total order a burst starts from a smaller window. The default delivery is unchanged.
 
-The queue still grows with the number of nodes that send to one shard, by two transactions for each. So some dozens of nodes that all overload the same shards over slow links can still bring this about. That was not tested.
+The queue still grows with the number of nodes that send to one shard, by one transaction for each, and [that can still cost goodput](total-order-goodput-falls-with-many-nodes.md).
 
 ## Attempts that failed
 
 None.
+
+## Review
+
+The least window was 4 at first. With 30 nodes and links of 10 ms, 400 clients then committed 41 where 6 committed 300. With one request they commit 256 (`and_so_does_one_from_thirty_nodes`).
+On real processes that case went from 5 to 78 a second. Without any delay, on a busy machine, 400 clients at six nodes committed 5 to 55% fewer in five runs, and more were refused.
+The tests' cluster gained `with_delay`. Its `new` passes the former delay, so no other test has changed.

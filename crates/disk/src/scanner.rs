@@ -1,6 +1,6 @@
 //! The thread that reads the store in order: legs of walks, and the expiry index.
 
-use skein_data::{Key, View};
+use skein_data::Key;
 use skein_env::mpsc;
 use skein_protocol::ScanChunk;
 
@@ -23,7 +23,7 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
             Scan::FindDue { now_ms, most } => {
                 let due = retry_on_damage(node, || reader.due(now_ms, most, || node.state().begin_read()));
                 // The event loop is about to look them up, and should not wait for the disk.
-                due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
+                due.iter().for_each(|due| _ = store.warm(&Key::data(due.name.clone()), u64::MAX));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
             Scan::Walk(ScanChunk { id, walk, end, now_ms, snapshot: None }) => {

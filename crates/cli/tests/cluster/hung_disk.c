@@ -1,7 +1,7 @@
 /* Preloaded into a node: while the folder HUNG_DISKS has a file named after its pid, its writes and syncs wait.
  * If that file is not empty, only those of the thread that it names do.
  * While it has the file PID.unreadable, its reads fail. While it has PID.reads, those of the thread that this names wait.
- * While it has PID.folders, its listings of folders wait. */
+ * PID.large does the same to reads of 64 KiB or more. While it has PID.folders, its listings of folders wait. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -32,6 +32,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
 
 ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
     wait_while(".reads");
+    if (length >= 65536) wait_while(".large");
     char path[4096];
     snprintf(path, sizeof path, "%s/%d.unreadable", getenv("HUNG_DISKS"), getpid());
     if (access(path, F_OK) != 0) return syscall(SYS_pread64, file, bytes, length, offset);

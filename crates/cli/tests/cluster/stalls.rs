@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, Spec};
@@ -109,6 +109,30 @@ fn a_leader_whose_read_of_the_expiry_index_hangs_gives_way() {
     let hang = Hang::of_reads(&cluster, "s0a", "scanner");
     // The search for this key also comes upon the table that has the later deadline.
     assert_eq!(cluster.ask("s0a", &["SET short bob PX 100"]), ok());
+    cluster.wait_until_stalled("s0a", "its store has stalled");
+    assert!(matches!(cluster.ask("s0b", &["DBSIZE"]), Reply::Integer(_)));
+    drop(hang);
+    cluster.wait_until(ClusterStatus::is_healthy);
+}
+
+/// That thread also reads the keys that it has found. Here the index is sound, and only the key's own block hangs.
+#[test]
+fn a_leader_whose_read_of_a_due_key_hangs_gives_way() {
+    // The key must be in a table before it is due, however long that takes on this machine.
+    let (mut cluster, mut lifetime) = (start(), Duration::from_secs(15));
+    let (hang, left) = loop {
+        let (set, began) =
+            (format!("SET hold {} EX {}", archive_value(0), lifetime.as_secs()), Instant::now());
+        assert_eq!(cluster.ask("s0a", &[set]), ok());
+        cluster = archive_on(cluster);
+        cluster.make_leader("s0a");
+        let hang = Hang::named(&cluster, "s0a", ".large", "scanner");
+        match lifetime.checked_sub(began.elapsed()) {
+            Some(left) => break (hang, left),
+            None => lifetime = 2 * began.elapsed(),
+        }
+    };
+    sleep(left);
     cluster.wait_until_stalled("s0a", "its store has stalled");
     assert!(matches!(cluster.ask("s0b", &["DBSIZE"]), Reply::Integer(_)));
     drop(hang);

@@ -98,6 +98,8 @@ struct Job {
     was_held: bool,
     /// Only set for a script of several shards.
     script_run: Option<ScriptRun>,
+    /// This shard's disks are too small for it, so it has become a read of its token.
+    too_large_for: Option<ShardId>,
 }
 
 #[derive(Clone, Debug)]
@@ -150,6 +152,7 @@ impl Job {
             refusals: 0,
             was_held: false,
             script_run,
+            too_large_for: None,
         }
     }
 
@@ -215,10 +218,21 @@ impl Job {
         let full = || self.parts.iter().filter(|(shard, _)| directory.is_full(*shard, cx));
         let refusing = full().find(|(_, part)| !self.is_read() && !part.is_allowed_when_full());
         let Some(&(refusing, _)) = refusing else { return Ok(()) };
-        let (shard, part) = full().find(|(_, part)| part.token.is_some()).ok_or(refusing)?;
+        if !full().any(|(_, part)| part.token.is_some()) {
+            return Err(refusing);
+        }
+        self.become_read_of_token();
+        Ok(())
+    }
+
+    /// Returns false, and changes nothing, if it has no token.
+    fn become_read_of_token(&mut self) -> bool {
+        let Some((shard, part)) = self.parts.iter().find(|(_, part)| part.token.is_some()) else {
+            return false;
+        };
         let lookup = (*shard, Arc::new(Part { token: part.token.clone(), ..Part::default() }.into()));
         (self.parts, self.writes) = (smallvec![lookup], false);
-        Ok(())
+        true
     }
 }
 

@@ -66,7 +66,8 @@ impl Delegate {
         if let Some(mut job) = self.finish(id, Some(&answer), cx) {
             job.note_snapshot(id);
             if is_unknown_token {
-                return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
+                let refusal = job.too_large_for.map_or(Refusal::DiskFull(shard), Refusal::DiskTooSmall);
+                return self.reply(job, Err(refusal), cx);
             }
             self.unreleased += weight - 1;
             self.conclude(job, answer, cx);
@@ -89,7 +90,7 @@ impl Delegate {
                     (attempt.too_large_for, std::mem::take(&mut attempt.large_replies));
                 let Some(mut job) = self.finish(id, None, cx) else { return };
                 if let Some(shard) = too_large_for {
-                    return self.reply(job, Err(Refusal::DiskTooSmall(shard)), cx);
+                    return self.refuse_unless_answered(job, shard, cx);
                 }
                 large_replies.into_iter().for_each(|(shard, bytes)| job.announce_reply(shard, bytes));
                 if !is_paced_by_key {
@@ -101,6 +102,16 @@ impl Delegate {
                 self.held.push(job);
             }
         }
+    }
+
+    /// The disks of `shard` are too small for the request. If it has a token, an earlier one may have committed all the same.
+    fn refuse_unless_answered(&mut self, mut job: Job, shard: ShardId, cx: &mut Context) {
+        if !job.become_read_of_token() {
+            return self.reply(job, Err(Refusal::DiskTooSmall(shard)), cx);
+        }
+        // The read has its own deadline, for the attempt may have been long.
+        let (arrived_us, deadline_us) = (cx.now_us, cx.now_us + cx.timing.refuse_us);
+        self.held.push(Job { too_large_for: Some(shard), arrived_us, deadline_us, ..job });
     }
 
     pub fn on_contended(&mut self, id: TxnId, shard: ShardId, contention: Contention, cx: &mut Context) {

@@ -44,6 +44,22 @@ fn the_first_read_of_a_shard_without_a_majority_is_refused_within_half_a_second(
     Ok(())
 }
 
+/// An open bug: `journal/bugs/read-is-refused-late-by-a-leader-without-followers.md`.
+#[test]
+#[should_panic(expected = "not refused within half a second")]
+fn a_read_is_refused_within_half_a_second_of_the_death_of_both_followers() {
+    let reply = || -> TestResult<_> {
+        let mut cluster = TestCluster::new(settings(2))?;
+        for name in ["s0b", "s0c"] {
+            cluster.world.crash(node(name)?, 0);
+        }
+        let ticket = cluster.ask("s1a", "get x0")?;
+        cluster.run(500 * DELAY_US)?;
+        Ok(cluster.world.reply(ticket).cloned())
+    };
+    assert!(matches!(reply().unwrap(), Some(Err(_))), "the read is not refused within half a second");
+}
+
 #[test]
 fn only_the_first_write_after_a_silence_pays_a_round_trip() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;

@@ -115,6 +115,32 @@ fn a_recovering_replica_waits_for_a_block_that_is_long_on_its_way() -> TestResul
     ensure(count(&cluster, "from s0c: promise") == 0, "another round, whose block would take as long again")
 }
 
+/// Each attempt to copy the block takes 50 s, which is longer than the first waits for it.
+#[test]
+fn a_recovering_replica_copies_a_block_however_slow_its_link_is() -> TestResult {
+    let (mut cluster, absent) = (TestCluster::new(settings(1))?, node("s0c")?);
+    cluster.world.crash(absent, 0);
+    cluster.ask("s0a", &format!("set x0 {}", "v".repeat(1_000_000)))?;
+    cluster.run(100 * MS)?;
+    cluster.world.start(absent);
+    let mut arrives_us = 0;
+    for _ in 0..2_000 {
+        // Another round asks for the block anew.
+        if arrives_us == 0 || count(&cluster, "from s0c: promise") > 0 {
+            arrives_us = cluster.world.now_us() + 50_000 * MS;
+            for source in ["s0a", "s0b"] {
+                transfer(&mut cluster, source, "s0c", None, 50_000 * MS)?;
+            }
+        }
+        cluster.lines.clear();
+        cluster.run(100 * MS)?;
+        if count(&cluster, "(RecoveryCopied)") > 0 {
+            return ensure(cluster.world.now_us() >= arrives_us, "that the block was not held back");
+        }
+    }
+    Err("the block is never copied".into())
+}
+
 /// Submits a write at s2b, with a large part for shard 1.
 fn write(cluster: &mut TestCluster) -> TestResult<Ticket> {
     write_under(None, 10_000, cluster)

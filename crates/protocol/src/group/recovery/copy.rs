@@ -5,6 +5,9 @@ use crate::context::Context;
 use crate::group::{Follower, Group, Phase};
 use crate::{Ballot, Block, Event, HardState, Index, Mark, NodeId, PeerState, Position};
 
+/// The wait for a block that is arriving grows so often, from half a minute to over two hours.
+const MOST_SLOW_COPIES: u32 = 8;
+
 impl Recovery {
     pub(super) fn begin_copy(&mut self, fence: Ballot, cx: &Context) {
         (self.stage, self.since_us, self.ask_us) = (Stage::Copy(fence), cx.now_us, 0);
@@ -25,9 +28,12 @@ impl Group {
         }
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let source = recovery.answers.source(&self.hard, self.log.tail());
-        // Another round would drop the block that is arriving. But a leader sends others too, so the wait has an end.
+        // Another round would drop the block that is arriving. But a leader sends others too, so the wait has an end,
+        // which comes twice as late each time.
         let is_arriving = source.is_some_and(|replica| cx.is_arriving(NodeId { replica, ..cx.me }));
-        let timeout_us = (2 * cx.timing.quorum_us) << if is_arriving { MOST_DOUBLINGS } else { 0 };
+        let doublings =
+            if is_arriving { MOST_DOUBLINGS + recovery.slow_copies.min(MOST_SLOW_COPIES) } else { 0 };
+        let timeout_us = (2 * cx.timing.quorum_us) << doublings;
         let is_stuck = cx.now_us - recovery.since_us > timeout_us && !self.awaiting_snapshot;
         match source {
             None if !self.awaiting_snapshot => {
@@ -47,7 +53,10 @@ impl Group {
                     self.finish_recovery(fence.round, cx);
                 }
             }
-            Some(_) if is_stuck => recovery.begin_round(Stage::Confirm(fence), cx),
+            Some(_) if is_stuck => {
+                recovery.slow_copies += u32::from(is_arriving);
+                recovery.begin_round(Stage::Confirm(fence), cx);
+            }
             Some(replica) if recovery.is_due(2 * cx.timing.retry_us, cx) => {
                 let shared = self.log.position(recovery.matched.max(self.commit).min(self.log.tail().index));
                 self.fetch(NodeId { replica, ..cx.me }, shared, cx);

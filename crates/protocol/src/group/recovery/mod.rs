@@ -73,6 +73,8 @@ pub(super) struct Recovery {
     since_us: u64,
     /// How many rounds have timed out.
     timeouts: u32,
+    /// How many copies were given up although a large message was arriving from their source.
+    slow_copies: u32,
     /// When the next question or fetch is due.
     ask_us: u64,
     /// The log matches that of the peer being copied up to here.
@@ -103,6 +105,7 @@ impl Recovery {
             respondents,
             since_us: cx.now_us,
             timeouts: self.timeouts,
+            slow_copies: self.slow_copies,
             forks: self.forks,
             ..next
         };
