@@ -34,12 +34,12 @@ const HEADROOM: usize = 4;
 
 /// The least window under total order. Transactions of several shards then take turns, a message delay each, so the usual
 /// one from every delegate would be a queue that outlasts their deadline.
-const LEAST_IN_TOTAL_ORDER: usize = 4;
+const LEAST_IN_TOTAL_ORDER: usize = 1;
 
 fn least_size(cx: &Context) -> usize {
     match cx.settings.order {
         Order::ConflictAware => cx.settings.limits.least_window,
-        Order::Total => cx.settings.limits.least_window.min(LEAST_IN_TOTAL_ORDER),
+        Order::Total => LEAST_IN_TOTAL_ORDER,
     }
 }
 

@@ -36,10 +36,12 @@ fn a_burst_on_one_key_leaves_a_short_queue_at_its_leader() -> TestResult {
     ensure((1..100).contains(&open), open)
 }
 
-/// How many requests of `clients`, who each write new keys of two shards, are committed in the last 3 s of 6.
-fn commits_under_total_order(clients: usize) -> TestResult<usize> {
-    let settings = Settings { order: Order::Total, ..settings(2) };
-    let mut cluster = TestCluster::with_delay(settings, 5 * DELAY_US)?;
+/// How many requests of `clients`, who each write new keys of two shards, are committed in the last 3 s of 6. They are spread
+/// over all nodes.
+fn commits_under_total_order(shards: u16, delay_us: u64, clients: usize) -> TestResult<usize> {
+    let settings = Settings { order: Order::Total, ..settings(shards) };
+    let mut cluster = TestCluster::with_delay(settings, delay_us)?;
+    let delegates = Vec::from_iter(cluster.world.nodes().map(|node| format!("{node:?}")));
     let (mut tickets, mut commits) = (vec![None; clients], 0);
     for round in 0..1_200 {
         for (client, ticket) in tickets.iter_mut().enumerate() {
@@ -48,7 +50,7 @@ fn commits_under_total_order(clients: usize) -> TestResult<usize> {
                 Some(Some(reply)) => commits += usize::from(reply.is_ok() && round >= 600),
                 None => {}
             }
-            let delegate = ["s0a", "s0b", "s0c", "s1a", "s1b", "s1c"][client % 6];
+            let delegate = &delegates[client % delegates.len()];
             let steps = format!("set k{client}r{round}x0 a, set k{client}r{round}x1 a");
             *ticket = Some(cluster.ask(delegate, &steps)?);
         }
@@ -61,8 +63,26 @@ fn commits_under_total_order(clients: usize) -> TestResult<usize> {
 /// Transactions take turns whatever their keys, so no key's window holds them back.
 #[test]
 fn an_overload_under_total_order_keeps_its_goodput() -> TestResult {
-    let (usual, overloaded) = (commits_under_total_order(6)?, commits_under_total_order(400)?);
-    ensure(10 * overloaded >= 8 * usual, (usual, overloaded))
+    keeps_goodput_under_total_order(2, 5 * DELAY_US)
+}
+
+fn keeps_goodput_under_total_order(shards: u16, delay_us: u64) -> TestResult {
+    let commits = |clients| commits_under_total_order(shards, delay_us, clients);
+    let (usual, overloaded) = (commits(6)?, commits(400)?);
+    ensure(10 * overloaded >= 8 * usual, ("less goodput", usual, overloaded))
+}
+
+/// Each node adds its least window to the queue.
+#[test]
+fn and_so_does_one_from_thirty_nodes() -> TestResult {
+    keeps_goodput_under_total_order(10, 10 * DELAY_US)
+}
+
+/// An open bug: `journal/bugs/total-order-goodput-falls-with-many-nodes.md`.
+#[test]
+#[should_panic(expected = "less goodput")]
+fn and_so_does_one_from_thirty_nodes_over_slow_links() {
+    keeps_goodput_under_total_order(10, 40 * DELAY_US).unwrap();
 }
 
 #[test]
