@@ -171,6 +171,14 @@ impl Directory {
         cx.now_us < self.shards[usize::from(shard)].full_until_us
     }
 
+    /// The shards that have no leader that answers.
+    pub fn suspected(&self) -> impl Iterator<Item = ShardId> {
+        self.watched
+            .iter()
+            .copied()
+            .filter(|&shard| self.shards[usize::from(shard)].suspected_since_us().is_some())
+    }
+
     /// For how long the shard has been without a leader that answers, if it is.
     pub fn suspected_us(&self, shard: ShardId, cx: &Context) -> Option<u64> {
         self.shards[usize::from(shard)].suspected_since_us().map(|since_us| cx.now_us - since_us)

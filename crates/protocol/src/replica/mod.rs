@@ -372,6 +372,11 @@ impl Replica {
         }
     }
 
+    /// The shards that it has needed, and in which it finds no leader that answers.
+    pub fn suspected_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.directory.suspected()
+    }
+
     /// How often each rare branch was taken.
     pub fn marks(&self) -> impl Iterator<Item = (Mark, u64)> {
         Mark::ALL.iter().copied().zip(self.cx.marks)

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use skein_commands::SlowScript;
+use skein_data::ShardId;
 use skein_protocol::{Refusal, Ticket};
 use skein_trust::Channel;
 use tokio::sync::watch;
@@ -42,6 +43,8 @@ pub(crate) struct Frontends {
     connection_count: Arc<()>,
     pub(super) newcomers: Newcomers,
     is_cut_off: watch::Sender<bool>,
+    /// What the frontends were last told by [`Self::set_suspected`].
+    suspected: Mutex<Vec<ShardId>>,
     pub(super) memory: Arc<ClientMemory>,
     slow_scripts: SlowScripts,
 }
@@ -57,6 +60,7 @@ impl Frontends {
             connection_count: Arc::default(),
             newcomers: Newcomers::default(),
             is_cut_off: watch::Sender::new(false),
+            suspected: Mutex::default(),
             memory: ClientMemory::new(memory_bytes),
             slow_scripts: SlowScripts::new(memory_bytes),
         }
@@ -129,6 +133,15 @@ impl Frontends {
     /// Has the frontends disconnect the clients that would be better off on another node.
     pub fn on_not_ready(&self, is_draining: bool) {
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::NotReady { is_draining }));
+    }
+
+    /// Says which shards have no leader that answers.
+    pub fn set_suspected(&self, shards: Vec<ShardId>) {
+        let mut told = self.suspected.lock();
+        if *told != shards {
+            self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Suspected(shards.clone())));
+            *told = shards;
+        }
     }
 
     /// Says whether the node is cut off, and so should take no cluster-mode clients.

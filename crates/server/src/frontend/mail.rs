@@ -1,7 +1,7 @@
 //! What a frontend can be told.
 
 use skein_commands::SlowScript;
-use skein_data::Answer;
+use skein_data::{Answer, ShardId};
 use skein_protocol::{Refusal, Ticket};
 
 use super::newcomers::{Newcomer, Permit};
@@ -24,6 +24,8 @@ pub(crate) enum FrontendMail {
     LeadersFound,
     /// Clients are over their memory budget, and another frontend has none of the largest.
     OverBudget,
+    /// These are now the shards that have no leader that answers.
+    Suspected(Vec<ShardId>),
     /// The node is stopping.
     Close(Closing),
     /// The node is not ready for clients. This is repeated for as long as that lasts.

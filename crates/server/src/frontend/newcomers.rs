@@ -4,7 +4,8 @@
 //! So after a refusal for overload, new connections are **parked**, unread, while enough others await their first answer.
 //! The newest go first, because their clients still wait, and those that are closed meanwhile cost nothing.
 //!
-//! Nobody is parked without an overload, or the clients of a failed shard would keep out everybody else's.
+//! The clients of a failed shard must not keep out everybody else's. So nobody is parked without an overload, and requests
+//! that need such a shard do not count.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

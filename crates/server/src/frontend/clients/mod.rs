@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use skein_commands::script::Attempt;
 use skein_commands::{Request, RequestId};
-use skein_data::{Answer, Op, Step};
+use skein_data::{Answer, Op, ShardId, Step};
 use skein_protocol::{Prepared, Refusal, Ticket};
 use slab::Slab;
 
@@ -85,6 +85,8 @@ pub(super) struct Clients {
     ready_maps: usize,
     /// Until then clients are expected to time out.
     impatient_until_us: u64,
+    /// The shards that have no leader that answers.
+    suspected: Vec<ShardId>,
     evictor: Evictor,
     /// A client has grown while the node is over its memory budget for clients.
     is_over_budget: bool,
@@ -103,8 +105,8 @@ struct Pending {
     /// Only a connection's first request holds one.
     permit: Option<Permit>,
     walk: Option<Box<OpenWalk>>,
-    /// Kept so that its memory is freed by the thread that allocated it, and not by the event loop.
-    _transaction: Option<Prepared>,
+    /// Also kept so that its memory is freed by the thread that allocated it, and not by the event loop.
+    transaction: Option<Prepared>,
 }
 
 impl Clients {
@@ -133,6 +135,7 @@ impl Clients {
             map_requests: VecDeque::new(),
             ready_maps: 0,
             impatient_until_us: 0,
+            suspected: Vec::new(),
             closing: None,
             lingering: Vec::new(),
             buffer: vec![0; READ_BYTES].into(),
@@ -329,7 +332,7 @@ impl Clients {
                     is_tokenless_write: false,
                     permit: None,
                     walk,
-                    _transaction: None,
+                    transaction: None,
                 };
                 frontends::ticket(self.frontend, self.tickets.insert(pending))
             };

@@ -1,12 +1,13 @@
 //! What happens to a request between its session and the replica.
 
+use skein_data::ShardId;
 use skein_protocol::{Prepared, Refusal, Ticket};
 
-use super::Clients;
+use super::{Clients, Pending};
 use crate::frontend::connection::QUIET_BYTES;
 use crate::frontend::frontends;
 
-/// A first request that has waited this long is waiting for a failed shard, and no longer keeps new connections out.
+/// A first request that has waited this long is stuck, as behind a locked key, and no longer keeps new connections out.
 const PERMIT_US: u64 = 1_000_000;
 
 impl Clients {
@@ -39,16 +40,31 @@ impl Clients {
             client.tokenless.on_started();
             pending.is_tokenless_write = true;
         }
-        if client.is_some_and(|client| std::mem::take(&mut client.is_new)) {
+        if client.is_some_and(|client| std::mem::take(&mut client.is_new))
+            && !needs_any(request, &self.suspected)
+        {
             pending.permit = Some(self.frontends.newcomers.permit());
         }
         request.set_taken_up(pending.arrived_us);
-        pending._transaction = Some(request.clone());
+        pending.transaction = Some(request.clone());
         true
+    }
+
+    /// Requests for a failed shard keep no new connections out. They can fill their quota, which counts as an overload, and
+    /// would then hold nearly all permits for as long as their clients keep coming back.
+    pub fn on_suspected(&mut self, shards: Vec<ShardId>) {
+        for (_, Pending { permit, transaction, .. }) in &mut self.tickets {
+            permit.take_if(|_| transaction.as_ref().is_some_and(|request| needs_any(request, &shards)));
+        }
+        self.suspected = shards;
     }
 
     pub(super) fn release_stuck_permits(&mut self, now_us: u64) {
         let stuck = self.tickets.iter_mut().filter(|(_, pending)| now_us > pending.arrived_us + PERMIT_US);
         stuck.for_each(|(_, pending)| pending.permit = None);
     }
+}
+
+fn needs_any(request: &Prepared, shards: &[ShardId]) -> bool {
+    request.shards().any(|shard| shards.contains(&shard))
 }

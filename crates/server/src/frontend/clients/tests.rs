@@ -420,3 +420,28 @@ fn requests_that_wait_for_a_failed_shard_do_not_keep_new_connections_out() {
     frontend.flush(2 * SECOND_US);
     assert!(newcomers.admit(2 * SECOND_US).is_some());
 }
+
+#[test]
+fn requests_for_a_suspected_shard_keep_nobody_out_even_for_a_moment() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let (newcomers, (mut frontend, _streams, _)) = (&node.frontends.newcomers, crowded(&node, &poll));
+    newcomers.on_overloaded(1);
+    let is_admitted = |frontend: &Clients| {
+        newcomers.park(dial(frontend, 1).1);
+        newcomers.admit(1).is_some()
+    };
+    let crowd = |frontend: &mut Clients| {
+        let _streams: Vec<_> = (0..64).map(|_| connect(frontend, "GET k\r\n")).collect();
+        assert_eq!((0..64).flat_map(|_| take_up(frontend, 1)).count(), 64);
+    };
+    frontend.on_suspected(vec![1]);
+    assert!(!is_admitted(&frontend), "requests for another shard still count");
+    frontend.on_suspected(vec![0]);
+    assert!(is_admitted(&frontend), "those from before the failure no longer do");
+    crowd(&mut frontend);
+    assert!(is_admitted(&frontend), "nor do those that come during it");
+    frontend.on_suspected(Vec::new());
+    crowd(&mut frontend);
+    assert!(!is_admitted(&frontend), "after it they count again");
+}
