@@ -190,7 +190,7 @@ impl EventLoop {
             }
             self.handles.disk_state.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
             self.replica.time().into_iter().for_each(|time| self.handles.time_note.update(time));
-            self.handles.frontends.set_suspected(self.replica.suspected_shards().collect());
+            self.handles.frontends.set_failed(self.replica.failed_shards().collect());
             let readings = LoopStats::take(
                 &self.replica,
                 self.handles.connector.membership.config.slot_map().shards(),

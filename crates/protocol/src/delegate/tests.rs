@@ -442,3 +442,12 @@ fn a_request_is_refused_once_if_several_shards_fail_to_expire_its_keys() {
     assert!(rig.refusals().into_iter().map(|(refused, _)| refused).eq([ticket]));
     assert_eq!(rig.delegate.requests(), 0);
 }
+
+#[test]
+fn a_suspected_shard_is_listed_as_failed_only_after_the_time_of_a_failover() {
+    let Rig { mut directory, mut cx, .. } = Rig::new();
+    directory.lose(directory.leader(1), &mut cx);
+    assert_eq!(directory.failed(&cx).count(), 0);
+    cx.now_us += cx.timing.failover_us() + 1;
+    assert!(directory.failed(&cx).eq([1]));
+}

@@ -171,14 +171,6 @@ impl Directory {
         cx.now_us < self.shards[usize::from(shard)].full_until_us
     }
 
-    /// The shards that have no leader that answers.
-    pub fn suspected(&self) -> impl Iterator<Item = ShardId> {
-        self.watched
-            .iter()
-            .copied()
-            .filter(|&shard| self.shards[usize::from(shard)].suspected_since_us().is_some())
-    }
-
     /// For how long the shard has been without a leader that answers, if it is.
     pub fn suspected_us(&self, shard: ShardId, cx: &Context) -> Option<u64> {
         self.shards[usize::from(shard)].suspected_since_us().map(|since_us| cx.now_us - since_us)
@@ -187,6 +179,11 @@ impl Directory {
     /// Whether that has lasted for longer than a failover takes.
     pub fn has_failed(&self, shard: ShardId, cx: &Context) -> bool {
         self.suspected_us(shard, cx) > Some(cx.timing.failover_us())
+    }
+
+    /// The shards that [have failed](Self::has_failed). An overloaded shard is often suspected, but only for a moment.
+    pub fn failed(&self, cx: &Context) -> impl Iterator<Item = ShardId> {
+        self.watched.iter().copied().filter(|&shard| self.has_failed(shard, cx))
     }
 
     /// For how long an expected reply from the shard's leader is outstanding, or `u64::MAX` if that leader is known

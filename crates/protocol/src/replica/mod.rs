@@ -372,9 +372,9 @@ impl Replica {
         }
     }
 
-    /// The shards that it has needed, and in which it finds no leader that answers.
-    pub fn suspected_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.directory.suspected()
+    /// The shards that it has needed, and in which it has found no leader that answers for longer than a failover takes.
+    pub fn failed_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.directory.failed(&self.cx)
     }
 
     /// How often each rare branch was taken.

@@ -52,7 +52,7 @@ pub(super) struct Client {
     pub tokenless: TokenlessWrites,
     /// Held until it is first served.
     pub permit: Option<Permit>,
-    /// It has made no request of the replica yet.
+    /// It has made no request of the replica yet, or only such as were refused for overload.
     pub is_new: bool,
     pub _counted: Arc<()>,
 }

@@ -18,6 +18,7 @@ use super::session_host::SessionHost;
 use super::slow_scripts::SlowScripts;
 use crate::clock;
 use crate::net::open_files;
+use crate::net::overload::Overload;
 use crate::stats::ClientTraffic;
 use crate::worker::Mailbox;
 
@@ -43,8 +44,8 @@ pub(crate) struct Frontends {
     connection_count: Arc<()>,
     pub(super) newcomers: Newcomers,
     is_cut_off: watch::Sender<bool>,
-    /// What the frontends were last told by [`Self::set_suspected`].
-    suspected: Mutex<Vec<ShardId>>,
+    /// What the frontends were last told by [`Self::set_failed`].
+    failed: Mutex<Vec<ShardId>>,
     pub(super) memory: Arc<ClientMemory>,
     slow_scripts: SlowScripts,
 }
@@ -60,7 +61,7 @@ impl Frontends {
             connection_count: Arc::default(),
             newcomers: Newcomers::default(),
             is_cut_off: watch::Sender::new(false),
-            suspected: Mutex::default(),
+            failed: Mutex::default(),
             memory: ClientMemory::new(memory_bytes),
             slow_scripts: SlowScripts::new(memory_bytes),
         }
@@ -73,6 +74,10 @@ impl Frontends {
     /// Whether there is no room for another client.
     pub fn is_full(&self) -> bool {
         self.connections() >= open_files::shares().clients
+    }
+
+    pub fn overload(&self) -> &Overload {
+        &self.newcomers.overload
     }
 
     /// Gives a new connection to a frontend, unless it must be [parked](super::newcomers).
@@ -135,11 +140,11 @@ impl Frontends {
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::NotReady { is_draining }));
     }
 
-    /// Says which shards have no leader that answers.
-    pub fn set_suspected(&self, shards: Vec<ShardId>) {
-        let mut told = self.suspected.lock();
+    /// Says which shards have [failed](skein_protocol::Replica::failed_shards).
+    pub fn set_failed(&self, shards: Vec<ShardId>) {
+        let mut told = self.failed.lock();
         if *told != shards {
-            self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Suspected(shards.clone())));
+            self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Failed(shards.clone())));
             *told = shards;
         }
     }

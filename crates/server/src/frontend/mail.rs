@@ -24,8 +24,8 @@ pub(crate) enum FrontendMail {
     LeadersFound,
     /// Clients are over their memory budget, and another frontend has none of the largest.
     OverBudget,
-    /// These are now the shards that have no leader that answers.
-    Suspected(Vec<ShardId>),
+    /// These are now the shards that have failed.
+    Failed(Vec<ShardId>),
     /// The node is stopping.
     Close(Closing),
     /// The node is not ready for clients. This is repeated for as long as that lasts.

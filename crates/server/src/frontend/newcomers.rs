@@ -1,24 +1,22 @@
 //! Admission control for new connections.
 //!
 //! Clients that time out, reconnect and resend can keep an overloaded node working only for connections that have closed.
-//! So after a refusal for overload, new connections are **parked**, unread, while enough others await their first answer.
-//! The newest go first, because their clients still wait, and those that are closed meanwhile cost nothing.
+//! So during an [overload](Overload), new connections are **parked**, unread, while enough others await their first answer.
+//! The newest go first, because their clients still wait. While any is parked, the ports [accept](crate::net::preauth) no more.
 //!
 //! The clients of a failed shard must not keep out everybody else's. So nobody is parked without an overload, and requests
 //! that need such a shard do not count.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use skein_trust::Channel;
 
+use crate::net::overload::Overload;
 use crate::net::tcp_state;
 
 /// During an overload, this many new connections may await their frontend or their first answer.
 const MAX_AWAITED: usize = 64;
-
-const OVERLOAD_MEMORY_US: u64 = 2_000_000;
 
 /// A connection that is closed after it has been parked for this long has timed out, and is dropped unread.
 const STALE_US: u64 = 500_000;
@@ -40,7 +38,7 @@ pub(crate) struct Newcomer {
 pub(super) struct Newcomers {
     parked: Mutex<Parked>,
     permits: Permit,
-    overloaded_until_us: AtomicU64,
+    pub overload: Overload,
 }
 
 #[derive(Default)]
@@ -57,10 +55,6 @@ impl Newcomer {
 }
 
 impl Newcomers {
-    pub fn on_overloaded(&self, now_us: u64) {
-        self.overloaded_until_us.store(now_us + OVERLOAD_MEMORY_US, Relaxed);
-    }
-
     pub fn permit(&self) -> Permit {
         self.permits.clone()
     }
@@ -70,7 +64,9 @@ impl Newcomers {
     }
 
     pub fn clear(&self) {
-        self.parked.lock().waiting.clear();
+        let mut parked = self.parked.lock();
+        parked.waiting.clear();
+        self.overload.set_has_parked(false);
     }
 
     /// The next parked connection, if there is room for it.
@@ -80,10 +76,14 @@ impl Newcomers {
             *sweep_us = now_us + STALE_US;
             waiting.retain(|newcomer| !newcomer.has_timed_out(now_us));
         }
-        if now_us < self.overloaded_until_us.load(Relaxed) && Arc::strong_count(&self.permits) > MAX_AWAITED {
+        if self.overload.lasts(now_us) && Arc::strong_count(&self.permits) > MAX_AWAITED {
+            self.overload.set_has_parked(!waiting.is_empty());
             return None;
         }
-        let newest = std::iter::from_fn(|| waiting.pop()).find(|newcomer| !newcomer.has_timed_out(now_us))?;
-        Some((newest, self.permit()))
+        let newest = std::iter::from_fn(|| waiting.pop()).find(|newcomer| !newcomer.has_timed_out(now_us));
+        if waiting.is_empty() {
+            self.overload.set_has_parked(false);
+        }
+        Some((newest?, self.permit()))
     }
 }

@@ -90,7 +90,7 @@ impl Frontend {
             FrontendMail::SlowScript(ticket, completion) => clients.finish(ticket, completion, now_us),
             FrontendMail::Close(closing) => clients.close(closing),
             FrontendMail::NotReady { is_draining } => clients.on_not_ready(is_draining, now_us),
-            FrontendMail::Suspected(shards) => clients.on_suspected(shards),
+            FrontendMail::Failed(shards) => clients.on_failed(shards),
             FrontendMail::OverBudget => clients.evict_largest(),
             FrontendMail::LeadersFound => clients.on_leaders_found(),
         }

@@ -40,7 +40,7 @@ pub(super) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
             server.serve_connection(TokioIo::new(stream), service).await.ok()
         }
     };
-    preauth::serve(listener, attend).await;
+    preauth::serve(listener, None, attend).await;
 }
 
 async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Next) -> Response {

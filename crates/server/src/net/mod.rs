@@ -9,6 +9,7 @@ pub(crate) mod length_prefix;
 mod link_task;
 mod names;
 pub(crate) mod open_files;
+pub(crate) mod overload;
 mod peers;
 pub(crate) mod preauth;
 pub(crate) mod sending;

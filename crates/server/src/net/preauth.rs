@@ -9,12 +9,22 @@ use std::sync::Once;
 use std::time::Duration;
 
 use skein_trust::{Keys, Port, Stream};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::overload::Overload;
 use super::{open_files, tcp_state};
+use crate::clock;
+
+/// The length of the kernel's accept queue.
+pub(crate) const BACKLOG: u32 = 1024;
+
+/// Its length while connections are held back. It is served oldest first, so it must be crossed well within a client's
+/// timeout. The kernel ignores further attempts to connect, which costs the node nothing, and the clients repeat them.
+const SHORT_BACKLOG: u32 = 32;
 
 /// The time limit for each step of authentication: the TLS handshake, then the password.
 pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,14 +44,24 @@ const IDLE_WAIT: Duration = Duration::from_secs(2);
 const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Runs `attend` for every connection to `listener`.
-pub(crate) async fn serve<F>(listener: TcpListener, attend: impl Fn(TcpStream) -> F)
-where
+///
+/// A port with an `overload` accepts nothing while connections are parked. Merely to accept and close those of a crowd that
+/// keeps timing out can take the whole processor, and more so with TLS.
+pub(crate) async fn serve<F>(
+    listener: TcpListener,
+    overload: Option<&Overload>,
+    attend: impl Fn(TcpStream) -> F,
+) where
     F: Future<Output: Send> + Send + 'static,
 {
     let mut pending = VecDeque::<(Instant, AbortHandle)>::new();
     let (mut empty_at, mut accepted_at) = (Instant::now(), Instant::now());
     let (shares, out_of_files) = (open_files::shares(), Once::new());
+    let mut is_short = false;
     loop {
+        if let Some(overload) = overload {
+            hold_back(&listener, overload, &mut is_short).await;
+        }
         // The timeout tells a paused process from an idle port, so that only a pause or a real backlog counts as stale.
         // It grows while the port is unused. The queue is taken to be empty until shortly before it ends.
         let wait = (accepted_at.elapsed() / 8).clamp(STANDING_QUEUE / 2, IDLE_WAIT);
@@ -55,7 +75,12 @@ where
         if !tcp_state::has_waiting(&listener) {
             empty_at = Instant::now();
         }
-        let Some(tcp) = tcp.ok().filter(|tcp| !(is_stale && tcp_state::is_closed(tcp))) else { continue };
+        let Ok(tcp) = tcp else { continue };
+        if is_stale && tcp_state::is_closed(&tcp) {
+            // The first refusal would come only after the whole crowd behind it had been let in.
+            overload.inspect(|overload| overload.note(clock::monotonic_us()));
+            continue;
+        }
         if shares.is_spare(&tcp) {
             out_of_files
                 .call_once(|| tracing::warn!("turns connections away; raise the limit on open files"));
@@ -74,6 +99,22 @@ where
             }
         }
         pending.push_back((Instant::now(), tokio::spawn(attend(tcp)).abort_handle()));
+    }
+}
+
+/// Waits while connections are parked. From then until the overload is over, the accept queue is short.
+async fn hold_back(listener: &TcpListener, overload: &Overload, is_short: &mut bool) {
+    let mut set_short = |wanted: bool| {
+        if std::mem::replace(is_short, wanted) != wanted {
+            let _ = SockRef::from(listener).listen(if wanted { SHORT_BACKLOG } else { BACKLOG } as i32);
+        }
+    };
+    if overload.has_parked() {
+        set_short(true);
+        overload.wait_until_none_is_parked().await;
+    }
+    if !overload.lasts(clock::monotonic_us()) {
+        set_short(false);
     }
 }
 
@@ -111,4 +152,61 @@ pub(crate) async fn secure(
         Err(io::Error::new(ErrorKind::InvalidData, "it does not speak TLS"))
     };
     timeout(LOGIN_TIMEOUT, handshake).await?
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::{SocketAddr, TcpStream};
+    use std::pin::pin;
+
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    fn listen() -> (TcpListener, SocketAddr) {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
+        (socket.listen(BACKLOG).unwrap(), address)
+    }
+
+    /// Connects until the accept queue is full, or 100 times.
+    fn fill(address: SocketAddr) -> Vec<TcpStream> {
+        (0..100).map_while(|_| TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok()).collect()
+    }
+
+    #[tokio::test]
+    async fn while_connections_are_parked_none_is_accepted_and_few_wait_in_the_kernel() {
+        let ((listener, address), overload) = (listen(), Overload::default());
+        let (sender, mut accepted) = mpsc::unbounded_channel();
+        let mut port = pin!(serve(listener, Some(&overload), |tcp| std::future::ready(sender.send(tcp))));
+        overload.set_has_parked(true);
+        let _ = timeout(Duration::from_millis(10), &mut port).await;
+        let waiting = fill(address);
+        assert!(waiting.len() < 2 * SHORT_BACKLOG as usize, "{} wait", waiting.len());
+        let _ = timeout(Duration::from_millis(10), &mut port).await;
+        assert!(accepted.is_empty());
+
+        overload.set_has_parked(false);
+        for _ in &waiting {
+            tokio::select! { () = &mut port => {}, _ = accepted.recv() => {} }
+        }
+        assert_eq!(fill(address).len(), 100, "after the overload the queue is long again");
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_times_out_in_the_accept_queue_is_a_sign_of_overload() {
+        let ((listener, address), overload) = (listen(), Overload::default());
+        let (sender, mut accepted) = mpsc::unbounded_channel();
+        let mut port = pin!(serve(listener, Some(&overload), |tcp| std::future::ready(sender.send(tcp))));
+        let _ = timeout(Duration::ZERO, &mut port).await;
+        drop(TcpStream::connect(address).unwrap());
+        let _open = TcpStream::connect(address).unwrap();
+        // As if the process were paused.
+        std::thread::sleep(2 * STANDING_QUEUE);
+        let resumed_us = clock::monotonic_us();
+        assert!(!overload.lasts(resumed_us));
+        tokio::select! { () = &mut port => {}, _ = accepted.recv() => {} }
+        assert!(overload.lasts(resumed_us));
+    }
 }

@@ -18,10 +18,9 @@ use crate::disk_host::DiskHost;
 use crate::error::Error;
 use crate::frontend::Frontends;
 use crate::monitoring::{Observer, overview};
+use crate::net::LinkTask;
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
-use crate::net::{LinkTask, preauth};
-
-const BACKLOG: u32 = 1024;
+use crate::net::preauth::{self, BACKLOG};
 
 /// Fails if another process answers as this node at its peer address. It waits for that name to be looked up.
 ///
@@ -68,7 +67,11 @@ pub(super) async fn accept_clients(
     keys: Option<Arc<Keys>>,
     frontends: Arc<Frontends>,
 ) {
-    let serve = |listener| preauth::serve(listener, |tcp| admit_client(tcp, keys.clone(), frontends.clone()));
+    let serve = |listener| {
+        preauth::serve(listener, Some(frontends.overload()), |tcp| {
+            admit_client(tcp, keys.clone(), frontends.clone())
+        })
+    };
     // A cluster-mode client asks again who leads only if it cannot connect, so its port is closed while the node is cut off.
     let serve_cluster_clients = async {
         let Some(mut listener) = cluster_listener else { return };
@@ -116,7 +119,8 @@ pub(super) async fn accept_peers(
     reader: Reader,
     observer: Arc<Observer>,
 ) {
-    preauth::serve(listener, |tcp| admit_peer(tcp, disk.clone(), reader.clone(), observer.clone())).await;
+    preauth::serve(listener, None, |tcp| admit_peer(tcp, disk.clone(), reader.clone(), observer.clone()))
+        .await;
 }
 
 async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observer: Arc<Observer>) {

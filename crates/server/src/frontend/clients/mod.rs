@@ -85,8 +85,7 @@ pub(super) struct Clients {
     ready_maps: usize,
     /// Until then clients are expected to time out.
     impatient_until_us: u64,
-    /// The shards that have no leader that answers.
-    suspected: Vec<ShardId>,
+    failed_shards: Vec<ShardId>,
     evictor: Evictor,
     /// A client has grown while the node is over its memory budget for clients.
     is_over_budget: bool,
@@ -102,7 +101,7 @@ struct Pending {
     request_id: RequestId,
     arrived_us: u64,
     is_tokenless_write: bool,
-    /// Only a connection's first request holds one.
+    /// Only a new connection's request holds one.
     permit: Option<Permit>,
     walk: Option<Box<OpenWalk>>,
     /// Also kept so that its memory is freed by the thread that allocated it, and not by the event loop.
@@ -135,7 +134,7 @@ impl Clients {
             map_requests: VecDeque::new(),
             ready_maps: 0,
             impatient_until_us: 0,
-            suspected: Vec::new(),
+            failed_shards: Vec::new(),
             closing: None,
             lingering: Vec::new(),
             buffer: vec![0; READ_BYTES].into(),
@@ -364,8 +363,11 @@ impl Clients {
     }
 
     pub fn finish(&mut self, ticket: Ticket, completion: Completion, now_us: u64) {
-        let Pending { client, request_id, arrived_us, is_tokenless_write, walk, .. } =
-            self.tickets.remove(frontends::split_ticket(ticket).1);
+        let pending = self.tickets.remove(frontends::split_ticket(ticket).1);
+        if matches!(completion, Completion::Reply(Err(Refusal::Overloaded))) {
+            self.on_overloaded(&pending, now_us);
+        }
+        let Pending { client, request_id, arrived_us, is_tokenless_write, walk, .. } = pending;
         let wait_us = now_us.saturating_sub(arrived_us);
         if let Completion::Reply(reply) = &completion {
             self.count(reply, client, wait_us, now_us);
@@ -387,9 +389,6 @@ impl Clients {
             Ok(Answer::Stale(_)) => self.traffic.stale_scripts += 1,
             Ok(_) => self.traffic.answered += 1,
             Err(_) => self.traffic.refused += 1,
-        }
-        if *reply == Err(Refusal::Overloaded) {
-            self.frontends.newcomers.on_overloaded(now_us);
         }
         if reply.is_err()
             && let Some(client) = self.find(id)

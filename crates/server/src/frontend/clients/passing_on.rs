@@ -41,7 +41,7 @@ impl Clients {
             pending.is_tokenless_write = true;
         }
         if client.is_some_and(|client| std::mem::take(&mut client.is_new))
-            && !needs_any(request, &self.suspected)
+            && !needs_any(request, &self.failed_shards)
         {
             pending.permit = Some(self.frontends.newcomers.permit());
         }
@@ -50,13 +50,24 @@ impl Clients {
         true
     }
 
-    /// Requests for a failed shard keep no new connections out. They can fill their quota, which counts as an overload, and
-    /// would then hold nearly all permits for as long as their clients keep coming back.
-    pub fn on_suspected(&mut self, shards: Vec<ShardId>) {
+    /// A request has been refused for overload. Those for a failed shard can fill their quota on an idle node.
+    pub(super) fn on_overloaded(&mut self, pending: &Pending, now_us: u64) {
+        if !pending.transaction.as_ref().is_some_and(|request| needs_any(request, &self.failed_shards)) {
+            self.frontends.overload().note(now_us);
+        }
+        // Its resend counts too. Otherwise each refusal would let in one more client that is refused again and again.
+        if let Some(client) = self.find(pending.client) {
+            client.is_new |= pending.permit.is_some();
+        }
+    }
+
+    /// Requests for a failed shard keep no new connections out. They would hold nearly all permits for as long as their
+    /// clients keep coming back.
+    pub fn on_failed(&mut self, shards: Vec<ShardId>) {
         for (_, Pending { permit, transaction, .. }) in &mut self.tickets {
             permit.take_if(|_| transaction.as_ref().is_some_and(|request| needs_any(request, &shards)));
         }
-        self.suspected = shards;
+        self.failed_shards = shards;
     }
 
     pub(super) fn release_stuck_permits(&mut self, now_us: u64) {

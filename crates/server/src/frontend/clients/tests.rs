@@ -402,10 +402,10 @@ fn after_an_overload_new_connections_wait_and_the_newest_open_one_goes_first() {
     drop(stream);
     while !tcp_state::is_closed(&closed.stream.tcp) {}
     [old, new, closed].into_iter().for_each(|newcomer| newcomers.park(newcomer));
-    assert!(newcomers.admit(3).is_none());
+    assert!(newcomers.admit(3).is_none() && newcomers.overload.has_parked());
     drop((newcomer, permit));
     let admitted = std::iter::from_fn(|| newcomers.admit(SECOND_US)).map(|(newcomer, _)| newcomer.serial);
-    assert!(admitted.eq(serials));
+    assert!(admitted.eq(serials) && !newcomers.overload.has_parked());
 }
 
 #[test]
@@ -414,7 +414,7 @@ fn requests_that_wait_for_a_failed_shard_do_not_keep_new_connections_out() {
     let node = node(folder.path());
     let (newcomers, (mut frontend, _streams, _)) = (&node.frontends.newcomers, crowded(&node, &poll));
     let (_stream, newcomer) = dial(&frontend, 1);
-    newcomers.on_overloaded(SECOND_US);
+    newcomers.overload.note(SECOND_US);
     newcomers.park(newcomer);
     assert!(newcomers.admit(SECOND_US).is_none());
     frontend.flush(2 * SECOND_US);
@@ -422,11 +422,11 @@ fn requests_that_wait_for_a_failed_shard_do_not_keep_new_connections_out() {
 }
 
 #[test]
-fn requests_for_a_suspected_shard_keep_nobody_out_even_for_a_moment() {
+fn requests_for_a_shard_that_is_known_to_have_failed_keep_nobody_out() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
     let node = node(folder.path());
     let (newcomers, (mut frontend, _streams, _)) = (&node.frontends.newcomers, crowded(&node, &poll));
-    newcomers.on_overloaded(1);
+    newcomers.overload.note(1);
     let is_admitted = |frontend: &Clients| {
         newcomers.park(dial(frontend, 1).1);
         newcomers.admit(1).is_some()
@@ -435,13 +435,44 @@ fn requests_for_a_suspected_shard_keep_nobody_out_even_for_a_moment() {
         let _streams: Vec<_> = (0..64).map(|_| connect(frontend, "GET k\r\n")).collect();
         assert_eq!((0..64).flat_map(|_| take_up(frontend, 1)).count(), 64);
     };
-    frontend.on_suspected(vec![1]);
+    frontend.on_failed(vec![1]);
     assert!(!is_admitted(&frontend), "requests for another shard still count");
-    frontend.on_suspected(vec![0]);
+    frontend.on_failed(vec![0]);
     assert!(is_admitted(&frontend), "those from before the failure no longer do");
     crowd(&mut frontend);
     assert!(is_admitted(&frontend), "nor do those that come during it");
-    frontend.on_suspected(Vec::new());
+    frontend.on_failed(Vec::new());
     crowd(&mut frontend);
     assert!(!is_admitted(&frontend), "after it they count again");
+}
+
+#[test]
+fn a_failed_shards_full_quota_is_no_overload() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let (mut frontend, _streams, tickets) = crowded(&node, &poll);
+    for (failed, ticket) in [0, 1].into_iter().zip(tickets) {
+        frontend.on_failed(vec![failed]);
+        frontend.reply(ticket, Err(Refusal::Overloaded), 2);
+        assert_eq!(node.frontends.overload().lasts(2), failed == 1);
+    }
+}
+
+#[test]
+fn a_connection_is_new_until_it_gets_more_than_a_refusal_for_overload() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let (newcomers, (mut frontend, _streams, tickets)) = (&node.frontends.newcomers, crowded(&node, &poll));
+    let mut ticket = tickets[0];
+    let refused = Err(Refusal::Overloaded);
+    let missing = Ok(Answer::Committed(vec![(0, Output::Nil)]));
+    for (reply, is_new) in
+        [(refused.clone(), true), (refused.clone(), true), (missing, false), (refused, false)]
+    {
+        frontend.reply(ticket, reply, 2);
+        frontend.clients[0].session.receive(b"GET k\r\n");
+        ticket = take_up(&mut frontend, 2)[0];
+        newcomers.park(dial(&frontend, 2).1);
+        assert_eq!(newcomers.admit(2).is_none(), is_new);
+    }
 }
