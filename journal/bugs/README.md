@@ -155,6 +155,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A read of expired keys locked them while another shard was down](read-of-expired-keys-blocks-writers.md)
 - [A refused read of a counter stopped the bookings that only add to it](refused-read-stops-other-bookings.md)
 - [A scan of a healthy shard waited for a failed one](scan-of-a-healthy-shard-waits-for-a-failed-one.md)
+- [A failed shard's clients could keep everybody's new connections waiting](failed-shards-clients-keep-new-connections-out.md)
 - [A script waits for a failed shard that only a guess led it to](script-guess-needs-dead-shard.md)
 - [A pipelined write to a failed shard locks its neighbour's key on a healthy one](pipelined-neighbour-locks-a-healthy-key.md)
 - [A restarted node's large messages kept its former transaction's keys locked](large-messages-keep-an-orphan-in-doubt.md)

@@ -1,34 +1,52 @@
 # Clients that time out and reconnect keep an overloaded cluster from answering anybody
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-Nine nodes shared a core. After a pause, 24,000 clients with a timeout of a second reconnected and resent. Next to none was ever answered.
+Nine nodes shared a core. After a pause, 24,000 clients with a timeout of a second reconnected and resent. Next to none was ever answered: 276 in 43 s.
 
 ## Cause
 
-Connections were adopted without limit, and served oldest first. So the nodes worked only for connections that had closed.
+Connections were adopted without limit, and served oldest first. So the nodes worked only for connections that had closed. And at 10,000 to 20,000 connections a second,
+merely accepting and closing them took most of the core.
 
 ## Fix
 
-For 2 s after a refusal for overload, new connections are parked, unread, while 64 others await adoption or their first answer (`frontend/newcomers.rs`). The newest go first,
-and those that have closed are dropped. A first request that has waited for over a second no longer counts, so that a failed shard's clients keep nobody out.
+A node is overloaded for 2 s after it has refused a request for that reason, or has found a connection that timed out in its accept queue (`net/overload.rs`). During that time:
 
-This helps, but has not been shown to be enough. All runs so far were on a machine with three to four times as many busy threads as cores. In one of seven, every client had booked after 25 s.
-In the others 3,000 to 7,800 had after 43 s, against 276 without the fix. The nodes spent half of their core on accepting and closing connections, and most answers came too late. It has yet to be run on a quiet machine.
+- New connections are parked, unread, while 64 others await adoption or their first answer (`frontend/newcomers.rs`). A refusal for overload is no answer: the resend counts too.
+- While any is parked, the client ports accept no more, and their accept queues shrink from 1,024 to 32 (`net/preauth.rs`). The kernel ignores the other attempts, which costs the
+  node nothing, not even a TLS handshake. The queue is short enough for those in it to be served in time.
+
+Requests for [a failed shard](failed-shards-clients-keep-new-connections-out.md) count for none of this, nor does one that has waited for over a second.
+
+Every client had booked after 10 to 17 s in each of ten runs, at load averages of 28 to 94 on 32 cores. Three of those had no raised priority.
 
 ## Test
 
-`crates/server/src/frontend/clients/tests.rs`: `after_an_overload_new_connections_wait_and_the_newest_open_one_goes_first`, `requests_that_wait_for_a_failed_shard_do_not_keep_new_connections_out`.
+`crates/server/src/net/preauth.rs`: `while_connections_are_parked_none_is_accepted_and_few_wait_in_the_kernel`, `a_connection_that_times_out_in_the_accept_queue_is_a_sign_of_overload`.
+`crates/server/src/frontend/clients/tests.rs`: `after_an_overload_new_connections_wait_and_the_newest_open_one_goes_first`, `a_connection_is_new_until_it_gets_more_than_a_refusal_for_overload`,
+`requests_that_wait_for_a_failed_shard_do_not_keep_new_connections_out`.
 
 ## Cost
 
-During an overload a new connection may wait. Without one, nothing changes.
+During an overload a new connection may wait, or its attempt may be ignored, so that it takes a second or more. That goes for an operator's too, but not for the ports of peers and of HTTP.
+Without an overload nothing changes.
 
 ## Attempts that failed
 
-Neither of these made a difference in one run on that machine: counting a connection as new until it gets an answer other than a refusal, and counting it until it has sent something.
+The first fix only parked connections, and held in one run of seven. The busy machine was not to blame: with their core to themselves, the nodes still answered only 5,239 in 45 s.
+These were single runs, cut off after 20 s:
+
+| Beside parking | Booked |
+| --- | --- |
+| Resends and silent connections count, and failed shards' requests do not; but every connection is accepted | 1,243 |
+| The short queue, but requests for a shard that is only *suspected* do not count | 4,723 |
+| The short queue, and only those for a *failed* shard do not count | all, after 19 to 26 s in three full runs |
+
+Slowing `accept` with a long queue cannot work, since whoever gets to its head has timed out. Raising the 64 gradually after an overload, lowering it to 32, and counting a connection
+while it is silent made no difference that showed above the noise.
 
 ## Review
 
