@@ -154,7 +154,8 @@ pub(crate) async fn secure(
     timeout(LOGIN_TIMEOUT, handshake).await?
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests {
     use std::net::{SocketAddr, TcpStream};
     use std::pin::pin;
