@@ -42,3 +42,8 @@ On a machine at a load of 100, that round had waits of 300 to 690 ms and up to t
 The fuzzer's own control does not show such starvation: its sleeping thread woke within 20 ms.
 
 On 32 idle cores the round held in six runs of six, with waits of 92 to 122 ms. So did 499dc03, with 91 to 220 ms. The round keeps about 11 cores busy, most of them with parsing the flood.
+
+## The test of power cuts
+
+It failed once, on a machine that ran other tests too: a node got an I/O error from a disk that had just been mounted again. The same error comes whenever another program makes a mount namespace while the disk is mounted,
+since that keeps the file system which was shut down alive. That is the likely cause, though the other program was not identified. The test now removes the mount point after each cut, which unmounts it in every namespace. Its cuts, load and checks are the same.

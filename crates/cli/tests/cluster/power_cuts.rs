@@ -60,6 +60,10 @@ impl Disk {
         fs::write(&canary, &song).unwrap();
         output_of(as_root(&self.shut_down).arg(&self.folder))?;
         eventually("the disk to be free", || output_of(as_root("umount").arg(&self.folder)).is_some());
+        // Another program's mount namespace may have copied the mount. That would keep the dead file system alive, and `mount`
+        // would return it. Removing a mount point unmounts it in every namespace.
+        fs::remove_dir(&self.folder).unwrap();
+        fs::create_dir(&self.folder).unwrap();
         self.mount()?;
         Some(fs::read_to_string(canary).ok() != Some(song))
     }
