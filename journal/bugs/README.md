@@ -119,6 +119,8 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [Promotions from different folders could retire a whole shard](successors-retire-whole-shard.md)
 - [A folder from before a restore shuts out the servers that its history had replaced](abandoned-folder-spreads-its-replacements.md)
 - [A replica that lags behind a restore believes an abandoned folder that its disk is out of date](abandoned-folder-outdates-a-lagging-disk.md)
+- [A folder from before a restore made both of its sound peers exit](abandoned-folder-stops-sound-nodes.md)
+- [A replica that lags behind a restore believes the epochs of an abandoned folder](abandoned-folder-stops-a-lagging-node.md)
 - [A node on a folder from before a restore said "copying the log" for ever](abandoned-folder-never-catches-up.md)
 - [An excluded replica could not come back beside a hung disk, even with a confirmation](excluded-replica-waits-for-hung-disk.md)
 - [A sound majority with an excluded replica stayed down beside a node that was only cut off](confirm-cannot-readmit-beside-cut-off-node.md)

@@ -9,7 +9,8 @@ A backup was taken, `s0a` was replaced, and the cluster went back to the backup 
 
 ## Cause
 
-Replacements spread whenever two nodes connect, and with the epochs in every message. Both come before any comparison of histories, and both are saved.
+Replacements spread whenever two nodes connect, before any comparison of histories, and are saved. They also spread with the epochs in every message,
+but [no longer](abandoned-folder-stops-sound-nodes.md) to a replica whose committed log contradicts the folder's.
 
 ## Fix
 
@@ -18,7 +19,7 @@ None. But [the manual](../../docs/operations.md#a-folder-from-before-a-restore) 
 
 ## Test
 
-`testing/sim/tests/sim/histories.rs`: `an_abandoned_folder_replaces_no_server` is expected to fail. It shows the epochs, and not the list of servers that nodes exchange.
+`testing/known-bugs/abandoned-folder-spreads-its-replacements.py` is expected to fail. `an_abandoned_folder_raises_no_generation`, in `testing/sim/tests/sim/histories.rs`, covers the epochs.
 `a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_out`, in `crates/cli/tests/cluster/histories.rs`, takes the way out on real processes, with a commit that only that server has.
 
 ## Cost
@@ -27,7 +28,7 @@ None.
 
 ## Attempts that failed
 
-A replica was made to take a higher generation only from the successor itself. That passed the test, but failed 20 of 18,314 seeds. In 19 a replica or a request stayed stuck, and in one the checker of durability objected.
+A replica was made to take a higher generation only from the successor itself. That passed the test of the epochs, but failed 20 of 18,314 seeds. In 19 a replica or a request stayed stuck, and in one the checker of durability objected.
 It would not have been enough either: nodes of other shards pass replacements on too, and they have no log of this shard to hold them against.
 
 A replacement must hold even at a peer that lags, and such a peer cannot tell an abandoned folder from a recent one. A restore would have to raise every generation, which takes a command.

@@ -34,9 +34,9 @@ impl Group {
         self.log.history().up_to(self.committed().index)
     }
 
-    /// Whether it knows another block to be committed in that place.
-    pub(super) fn has_committed_otherwise(&self, position: Position) -> bool {
-        position.index <= self.committed().index && !self.log.history().holds(position)
+    /// Whether it knows another block to be committed in some place of a peer's committed log.
+    pub(super) fn has_forked_from(&self, committed: &History) -> bool {
+        self.committed_history().has_forked_from(committed)
     }
 
     /// The blocks that a log must have, for this replica to take it.

@@ -18,6 +18,10 @@
 //!
 //! A process that hears of a higher epoch before it has raised its fence takes one above that, since its disk may have been
 //! old. Later it tells its host to stop instead, so two living processes do not depose each other for ever.
+//!
+//! A folder from [another history](super::divergence) knows epochs of processes that never ran in this one. So two replicas whose
+//! committed logs contradict each other take no epochs from each other. They still exchange the questions and answers of a recovery, to
+//! report the two histories. No such answer counts, so to the rules above this is the same as if those messages were lost.
 
 use super::{Group, Phase};
 use crate::context::Context;
@@ -37,7 +41,7 @@ impl Group {
     }
 
     /// Merges the epochs that came with a message, and returns whether to accept the message.
-    pub fn meet(&mut self, from: NodeId, theirs: Epochs, cx: &mut Context) -> bool {
+    pub fn meet(&mut self, from: NodeId, theirs: Epochs, message: &GroupMessage, cx: &mut Context) -> bool {
         if self.is_outside_group(cx) {
             return false;
         }
@@ -45,6 +49,11 @@ impl Group {
             return true;
         }
         let (meant_for, own) = (theirs.of(cx.me), self.hard.epochs.of(cx.me));
+        let history = message.recovery_history();
+        if history.is_some_and(|history| self.has_forked_from(history)) {
+            // A server that has been replaced stays shut out.
+            return theirs.of(from).generation >= self.hard.epochs.of(from).generation;
+        }
         if meant_for.generation > own.generation {
             cx.mark(Mark::WrongGeneration);
             return false;
@@ -62,7 +71,10 @@ impl Group {
             return false;
         }
         if sender < latest {
-            cx.send(from, GroupMessage::Superseded);
+            // Until it has recovered, it may be of another history than the sender. Its own questions let the sender check that.
+            if self.incarnation.is_some() || history.is_some() {
+                cx.send(from, GroupMessage::Superseded);
+            }
             return false;
         }
         true

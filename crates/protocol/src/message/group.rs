@@ -110,7 +110,7 @@ pub enum GroupMessage {
     WakeUp,
     /// The receiver's ballot is out of date: the sender has promised this higher one.
     Stale(Ballot),
-    /// The answer to any message from a process whose epoch is not its replica's highest. The header has that one.
+    /// The answer to a message from a process whose epoch is not its replica's highest. The header has that one.
     Superseded,
     /// The leader of this ballot transfers its leadership: the receiver should campaign at once.
     TimeoutNow(Ballot),
@@ -125,6 +125,18 @@ pub enum GroupMessage {
         /// The sender's log as far as it knows it to be committed.
         history: History,
     },
+}
+
+impl GroupMessage {
+    /// The sender's committed log, if this is a question or an answer of a recovery.
+    pub(crate) fn recovery_history(&self) -> Option<&History> {
+        match self {
+            Self::Recover(Recover { committed: history, .. }) | Self::RecoverReply { history, .. } => {
+                Some(history)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A promise to take part in no lower ballot. This is Paxos's phase 1b, or a vote in Raft.
@@ -143,7 +155,7 @@ pub struct Promise {
 }
 
 /// What a recovering replica asks its peers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Recover {
     /// Ties the answer to this question.
     pub nonce: u64,
@@ -151,8 +163,8 @@ pub struct Recover {
     pub fence: Option<Ballot>,
     /// The sender's disk is not complete, so it is about to [fill](HardState::filled) it.
     pub fills: bool,
-    /// The last block that the sender knows to be committed.
-    pub committed: Position,
+    /// The sender's log as far as it knows it to be committed.
+    pub committed: History,
 }
 
 /// What a replica tells a peer that is recovering, once all of it is on its disk.
@@ -164,8 +176,6 @@ pub struct PeerState {
     pub tail: Position,
     /// The last block that it knows to be committed.
     pub committed: Position,
-    /// It knows another block to be committed in the place of the asker's.
-    pub contradicts_asker: bool,
     /// It is recovering, and has found that a peer's committed log contradicts its own.
     pub is_contradicted: bool,
     /// Its process.

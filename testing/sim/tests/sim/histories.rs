@@ -62,9 +62,7 @@ fn restore(live: impl FnOnce(&mut UncheckedCluster)) -> (UncheckedCluster, Disk)
     cluster.wall_us += HOUR_US;
     ALL.into_iter().for_each(|node| cluster.restart(node));
     live(&mut cluster);
-    let mut abandoned = cluster.disk(C);
-    // Otherwise the processes that run later would stop once, and take higher epochs.
-    abandoned.log.hard.epochs = backup[2].log.hard.epochs;
+    let abandoned = cluster.disk(C);
     cluster.wall_us -= HOUR_US;
     start_all_on(&mut cluster, backup);
     (cluster, abandoned)
@@ -155,6 +153,49 @@ fn an_abandoned_folder_names_its_peers_and_leaves_the_shard_alone() {
     cluster.start_on(C, Disk::default());
     cluster.run(3_000);
     assert_eq!(cluster.reads(C, "sold"), Some(true));
+}
+
+fn stopped(cluster: &UncheckedCluster) -> Vec<NodeId> {
+    ALL.into_iter().filter(|&node| cluster.events(node).contains(&Event::Superseded)).collect()
+}
+
+/// The folder knows of higher epochs for both peers, or for one, which it could then pass on to the other.
+#[test]
+fn an_abandoned_folder_stops_no_process() {
+    for restarted in [&[][..], &[A], &[B]] {
+        let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 3));
+        write(&mut cluster, A, "sold", 1);
+        cluster.wall_us += 2 * HOUR_US;
+        restarted.iter().for_each(|&node| cluster.restart(node));
+        cluster.run(1_000);
+        cluster.start_on(C, abandoned);
+        cluster.run(5_000);
+        assert_eq!(stopped(&cluster), []);
+        assert_eq!(cluster.status(C).waiting, Some(Waiting::Diverged(vec![A, B])));
+
+        // Nor does it when they have no leader.
+        for node in [A, B] {
+            cluster.isolated = [node].into();
+            cluster.run(5_000);
+        }
+        cluster.isolated.clear();
+        write(&mut cluster, B, "resold", 1);
+        cluster.start_on(C, Disk::default());
+        cluster.run(3_000);
+        assert_eq!(cluster.reads(C, "resold"), Some(true));
+        assert_eq!(stopped(&cluster), []);
+    }
+}
+
+/// This bug is open: `journal/bugs/abandoned-folder-stops-a-lagging-node.md`.
+#[test]
+#[should_panic(expected = "a sound process stops")]
+fn nor_does_it_stop_one_that_lags_behind_the_fork() {
+    let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 3));
+    sell_without_b(&mut cluster);
+    cluster.start_on(C, abandoned);
+    cluster.run(5_000);
+    assert_eq!(stopped(&cluster), [], "a sound process stops");
 }
 
 /// The abandoned history has run for a minute longer, and its reading of the shard's time has the higher ballot.
@@ -309,34 +350,21 @@ fn a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk() {
     }
 }
 
-/// This bug is open: `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
+/// This covers the epochs. The list of servers that nodes exchange does spread: `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
 #[test]
-#[should_panic(expected = "a server that only the abandoned history has replaced is shut out")]
-fn an_abandoned_folder_replaces_no_server() {
-    let mut epochs = Default::default();
-    let (mut cluster, mut abandoned) = restore(|cluster| {
+fn an_abandoned_folder_raises_no_generation() {
+    let (mut cluster, abandoned) = restore(|cluster| {
         cluster.run(1_000);
         cluster.replace(A);
         write(cluster, B, "mistake", 3);
-        epochs = cluster.disk(C).log.hard.epochs;
     });
-    abandoned.log.hard.epochs = epochs;
     write(&mut cluster, A, "sold", 1);
     for disk in [abandoned, Disk::default()] {
         cluster.start_on(C, disk);
-        // Higher epochs of the same generation cost each process one restart.
-        for node in ALL.repeat(3) {
-            cluster.run(1_000);
-            if cluster.events(node).contains(&Event::Superseded) {
-                cluster.restart(node);
-            }
-        }
+        cluster.run(3_000);
+        assert_eq!(stopped(&cluster), []);
     }
-    [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
-    cluster.run(5_000);
-    let reads = ALL.map(|node| cluster.reads(node, "sold"));
-    assert!(!reads.contains(&Some(false)), "the seat is not sold");
-    assert_eq!(reads, [Some(true); 3], "a server that only the abandoned history has replaced is shut out");
+    assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
 }
 
 /// `A` is cut off, and alone has a commit. `B` has just started on one old disk more than the shard tolerates.

@@ -244,7 +244,7 @@ impl Group {
     /// Asks all peers again and again, because one that has answered may since have recovered or been confirmed.
     fn ask_peers(&mut self, cx: &mut Context) {
         let (predecessor, fills) = (self.handover.predecessor(cx), !self.hard.complete);
-        let committed = self.committed();
+        let committed = self.committed_history();
         let recovery = self.recovery();
         recovery.check_timeout(cx);
         if recovery.is_due(cx.timing.heartbeat_us, cx) {
@@ -276,7 +276,7 @@ impl Group {
     }
 
     pub(super) fn on_recover(&mut self, from: NodeId, question: Recover, cx: &mut Context) {
-        let Recover { nonce, fence, fills, committed } = question;
+        let Recover { nonce, fence, fills, .. } = question;
         self.observe(fence.unwrap_or_default(), cx);
         if let Some(fence) = fence.filter(|_| fills) {
             let filled = &mut self.hard.filled[usize::from(from.replica)];
@@ -284,19 +284,11 @@ impl Group {
         }
         let (hard, tail, boot_id, trust) = (self.hard, self.log.tail(), self.boot_id, self.trust());
         let displaced_epoch = self.handover.displaced_epochs[usize::from(from.replica)];
-        let (committed, contradicts_asker) = (self.committed(), self.has_committed_otherwise(committed));
+        let committed = self.committed();
         let is_contradicted =
             matches!(&self.phase, Phase::Recovering(recovery) if !recovery.forked(Fork::Own, cx).is_empty());
-        let state = Box::new(PeerState {
-            hard,
-            tail,
-            committed,
-            contradicts_asker,
-            is_contradicted,
-            boot_id,
-            trust,
-            displaced_epoch,
-        });
+        let state =
+            Box::new(PeerState { hard, tail, committed, is_contradicted, boot_id, trust, displaced_epoch });
         let answer = GroupMessage::RecoverReply { nonce, state, history: self.committed_history() };
         self.saving.send_after(from, answer);
     }
@@ -311,7 +303,7 @@ impl Group {
     ) {
         let fork = match () {
             () if state.hard.origin != self.hard.origin => None,
-            () if state.contradicts_asker || self.has_committed_otherwise(state.committed) => Some(Fork::Own),
+            () if self.has_forked_from(&history) => Some(Fork::Own),
             () => state.is_contradicted.then_some(Fork::Reported),
         };
         let Phase::Recovering(recovery) = &self.phase else { return };
