@@ -20,12 +20,13 @@ A node is overloaded for 2 s after it has refused a request for that reason, or 
   node nothing, not even a TLS handshake. The queue is short enough for those in it to be served in time.
 
 Requests for [a failed shard](failed-shards-clients-keep-new-connections-out.md) count for none of this, nor does one that has waited for over a second.
+And a timeout in a queue that the node itself held back is no sign of overload, or slow requests could keep one going on an idle node.
 
 Every client had booked after 10 to 17 s in each of ten runs, at load averages of 28 to 94 on 32 cores. Three of those had no raised priority.
 
 ## Test
 
-`crates/server/src/net/preauth.rs`: `while_connections_are_parked_none_is_accepted_and_few_wait_in_the_kernel`, `a_connection_that_times_out_in_the_accept_queue_is_a_sign_of_overload`.
+`crates/server/src/net/preauth.rs`: `while_connections_are_parked_none_is_accepted_and_few_wait_in_the_kernel`, `a_connection_that_times_out_in_the_accept_queue_is_a_sign_of_overload_unless_it_was_held_back`.
 `crates/server/src/frontend/clients/tests.rs`: `after_an_overload_new_connections_wait_and_the_newest_open_one_goes_first`, `a_connection_is_new_until_it_gets_more_than_a_refusal_for_overload`,
 `requests_that_wait_for_a_failed_shard_do_not_keep_new_connections_out`.
 

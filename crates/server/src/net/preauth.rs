@@ -57,10 +57,10 @@ pub(crate) async fn serve<F>(
     let mut pending = VecDeque::<(Instant, AbortHandle)>::new();
     let (mut empty_at, mut accepted_at) = (Instant::now(), Instant::now());
     let (shares, out_of_files) = (open_files::shares(), Once::new());
-    let mut is_short = false;
+    let (mut is_short, mut has_held_back) = (false, false);
     loop {
         if let Some(overload) = overload {
-            hold_back(&listener, overload, &mut is_short).await;
+            has_held_back |= hold_back(&listener, overload, &mut is_short).await;
         }
         // The timeout tells a paused process from an idle port, so that only a pause or a real backlog counts as stale.
         // It grows while the port is unused. The queue is taken to be empty until shortly before it ends.
@@ -72,13 +72,15 @@ pub(crate) async fn serve<F>(
             accepted_at = Instant::now();
         }
         let is_stale = empty_at.elapsed() > STANDING_QUEUE;
+        // A queue that stands because it was held back shows no overload, or one could keep itself going.
+        let watcher = overload.filter(|_| !has_held_back);
         if !tcp_state::has_waiting(&listener) {
-            empty_at = Instant::now();
+            (empty_at, has_held_back) = (Instant::now(), false);
         }
         let Ok(tcp) = tcp else { continue };
         if is_stale && tcp_state::is_closed(&tcp) {
             // The first refusal would come only after the whole crowd behind it had been let in.
-            overload.inspect(|overload| overload.note(clock::monotonic_us()));
+            watcher.inspect(|overload| overload.note(clock::monotonic_us()));
             continue;
         }
         if shares.is_spare(&tcp) {
@@ -102,20 +104,22 @@ pub(crate) async fn serve<F>(
     }
 }
 
-/// Waits while connections are parked. From then until the overload is over, the accept queue is short.
-async fn hold_back(listener: &TcpListener, overload: &Overload, is_short: &mut bool) {
+/// Waits while connections are parked, and returns whether any were. From then until the overload is over, the accept queue is short.
+async fn hold_back(listener: &TcpListener, overload: &Overload, is_short: &mut bool) -> bool {
     let mut set_short = |wanted: bool| {
         if std::mem::replace(is_short, wanted) != wanted {
             let _ = SockRef::from(listener).listen(if wanted { SHORT_BACKLOG } else { BACKLOG } as i32);
         }
     };
-    if overload.has_parked() {
+    let has_parked = overload.has_parked();
+    if has_parked {
         set_short(true);
         overload.wait_until_none_is_parked().await;
     }
     if !overload.lasts(clock::monotonic_us()) {
         set_short(false);
     }
+    has_parked
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {
@@ -196,18 +200,21 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_connection_that_times_out_in_the_accept_queue_is_a_sign_of_overload() {
+    async fn a_connection_that_times_out_in_the_accept_queue_is_a_sign_of_overload_unless_it_was_held_back() {
         let ((listener, address), overload) = (listen(), Overload::default());
         let (sender, mut accepted) = mpsc::unbounded_channel();
         let mut port = pin!(serve(listener, Some(&overload), |tcp| std::future::ready(sender.send(tcp))));
-        let _ = timeout(Duration::ZERO, &mut port).await;
-        drop(TcpStream::connect(address).unwrap());
-        let _open = TcpStream::connect(address).unwrap();
-        // As if the process were paused.
-        std::thread::sleep(2 * STANDING_QUEUE);
-        let resumed_us = clock::monotonic_us();
-        assert!(!overload.lasts(resumed_us));
-        tokio::select! { () = &mut port => {}, _ = accepted.recv() => {} }
-        assert!(overload.lasts(resumed_us));
+        for is_held_back in [true, false] {
+            overload.set_has_parked(is_held_back);
+            let _ = timeout(Duration::ZERO, &mut port).await;
+            drop(TcpStream::connect(address).unwrap());
+            let _open = TcpStream::connect(address).unwrap();
+            // As if the process were paused.
+            std::thread::sleep(2 * STANDING_QUEUE);
+            overload.set_has_parked(false);
+            let resumed_us = clock::monotonic_us();
+            tokio::select! { () = &mut port => {}, _ = accepted.recv() => {} }
+            assert_eq!(overload.lasts(resumed_us), !is_held_back);
+        }
     }
 }
