@@ -66,3 +66,34 @@ A throwaway build printed each refused booking that had no key on the dead shard
 
 Every audit was clean. In the third run every booking added to the two counters in doubt and went on, while the reads of those counters were refused.
 The machine had other work, at a load of 100 to 240 on 32 cores, so no run kept the bounds on waits. The third also had 91 refusals, most of them for overload, all at least 9 s before the outage or 3 s after it.
+
+### Again, beside 499dc03
+
+A second reader repeated this at 8 × 3 with the build from before the fixes beside it, to see whether any new limit refuses what was served before. The load average was 35 to 210, so the waits say little.
+A **bystander** has no key on the dead shard. First with `skein bench`, whose client retries:
+
+| Run | 499dc03 | Now |
+| --- | --- | --- |
+| No fault, 10,000 a second for 30 s: refusals by nodes | 27 | 0 |
+| No fault, 4,000 a second on plain connections for 20 s: the same | 0 | 0 |
+| Shard down for 30 s, 3,000 a second: bystanders refused | 0 of 58,256 | 0 of 58,199 |
+| The same: bookings refused during the outage, and after the restart | 31,360 and 77 | 31,210 and 61 |
+| The same at 8,000 a second | 83,803 and 210 | 84,051 and 3,230 |
+
+Every audit was clean. In the last run the restarted shard took 1.2 s to commit again, against 0.7 s, at a load of 100.
+
+Then with a throwaway client that never retries. It sent bookings, reads of wallets and changes of fares to the healthy nodes, one in twenty on a new connection. A key counts as **held** if a write that also needed the dead
+shard had it, and stayed unanswered for over 10 s. Each run had 69,000 to 137,000 requests of bystanders.
+
+| Delay, and riders a second | 499dc03: refused for a held key; for another | Now |
+| --- | --- | --- |
+| 1 ms, 2,000 | 0; 0 | 0; 0 |
+| The same, while 3,000 clients of the dead shard keep reconnecting to one node | 0; 0 | 0; 0 |
+| 10 ms, 1,000, two runs | 1; 0 | 23; 0 |
+| 10 ms, 2,000, three runs | | 60; 1 |
+| 10 ms, 2,000, at a load of 180 to 210 | 74; 1 | 6; 8 |
+
+How many are refused for a held key depends on whether a busy fare happens to be in doubt. In the last row the present build's run stalled for up to 21 s and the older one's for 4 s. That did not recur at a lower load, and was not traced.
+
+To explain the single other refusal, twelve more runs tried every healthy wallet and fare during the outage. Eleven found no locked key but those held. One, whose client ran seconds late, found two. One was the wallet of a booking that was
+sent 55 ms before the kill, and acknowledged. That fits the [window that remains](bugs/acknowledged-write-stays-locked-on-a-healthy-shard.md#fix): the delegate had the dead shard's vote, and the healthy leader did not. The other, a fare, was not traced.

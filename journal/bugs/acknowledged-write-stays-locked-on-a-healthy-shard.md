@@ -32,3 +32,5 @@ None.
 ## Review
 
 The code names passive leaders nowhere, and the first case held again. Nothing else was staged.
+
+Later, [one run in twelve](../convoys.md#again-beside-499dc03) with 10 ms of delay left one key of an acknowledged booking locked, which fits the window above.

@@ -22,7 +22,7 @@ A node is overloaded for 2 s after it has refused a request for that reason, or 
 Requests for [a failed shard](failed-shards-clients-keep-new-connections-out.md) count for none of this, nor does one that has waited for over a second.
 And a timeout in a queue that the node itself held back is no sign of overload, or slow requests could keep one going on an idle node.
 
-Every client had booked after 10 to 17 s in each of ten runs, at load averages of 28 to 94 on 32 cores. Three of those had no raised priority.
+Every client had booked after 10 to 18 s in each of 15 runs, at load averages of 28 to 94 on 32 cores. Eight of those had no raised priority.
 
 ## Test
 

@@ -25,3 +25,7 @@ The text of the refusal is longer.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Staged on 2 × 3: a node that was cut off gave the new words, while its peer answered the same read.

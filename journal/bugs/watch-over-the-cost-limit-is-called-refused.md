@@ -25,3 +25,7 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Staged on real nodes with a `WATCH` of 60 values of 900 kB, and of 600 of 60 kB. At 499dc03 `EXEC` answered `TRYAGAIN`. Now it answers `EXECABORT` with the limit, writes nothing, and the next block runs.
