@@ -22,7 +22,7 @@ It refuses what exceeds the margin, has votes out for at most one margin of anno
 
 The check is on the verdict that was found, so it covers every kind, and no verdict depends on a disk. Its only action is to abandon before the first vote, which a leader may always do.
 
-Not counted: a transaction that a new leader has inherited, and a second vote for another timestamp, since neither can be abandoned.
+Not counted: a transaction that a new leader has inherited, and a second vote for another timestamp, since neither can be abandoned. That is [an open bug](inherited-replies-use-up-the-reserve.md).
 Nothing is announced to shards with the whole margin of 64 MiB. With 66 MiB free, such a shard took replies of 2 to 7 MB from 8 to 24 shards at once, and never had less than 20 MiB left.
 
 ## Test
@@ -34,7 +34,7 @@ On real processes the first case is now refused. In 20 runs with 9 to 20 MiB fre
 ## Cost
 
 Only where a shard has a disk of less than 1 GiB. A transaction takes a second attempt if its other shards reply with more than 16 KiB, and is refused above four ninths of the margin: 3.5 MiB on 128 MiB.
-That includes read-only scripts of several shards, and the resend of a commit whose saved reply comes on top; `OUTCOME` still answers that. While such a transaction is in doubt, others like it may be refused.
+That includes read-only scripts of several shards. While such a transaction is in doubt, others like it may be refused.
 
 A part on the wire has two more bytes and a proposal one, and there is one more kind of message.
 
@@ -43,3 +43,16 @@ A part on the wire has two more bytes and a proposal one, and there is one more 
 A rest after each large delivery changed nothing, because all four transactions had their votes by then.
 
 Counting the other parts' output quotas was considered. They add up to 8 MiB, smaller ones would change what batches and scripts do, and they do not bound saved answers or lists of expired keys.
+
+## Review
+
+No way to two outcomes was found: the new abandons have the guard that all others have, and the delegate acts only on the outcome. Without a small disk nothing changes. Two faults were found and fixed:
+
+- The resend of a commit needs more room than its first attempt, so it could be refused for good. That is [a bug of its own](small-disk-refuses-a-saved-answer.md).
+- An attempt may find the size of only one shard's reply, and each was followed by a longer pause. So a request with large replies from many shards could miss its deadline every time. An attempt that has found a size is now repeated at once.
+  Test: `replies_that_are_announced_one_by_one_do_not_use_up_the_deadline`.
+
+No random seed had a small disk. `no_seed_with_small_disks_fails` now runs seeds that do, with about one such abandon each, and these found the second fault. They do not reach the limit on awaited replies.
+When requests compete for that limit on two small shards, they can displace each other. In 72 simulated bursts of six, one to six committed before the deadline.
+
+A change of leader [still uses up the reserve](inherited-replies-use-up-the-reserve.md).

@@ -27,3 +27,7 @@ Such a refusal takes one more read.
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader met the same fault independently and wrote the same fix. Nothing more was found.

@@ -9,7 +9,7 @@ use std::sync::Once;
 use crate::check::{CheckResult, Invariant, Violation};
 use crate::coverage::Coverage;
 use crate::load::{Family, Load, Report};
-use crate::nemesis::{Disks, Nemesis};
+use crate::nemesis::{AMPLE_MARGIN_BYTES, Disks, Nemesis};
 use crate::world::{TraceLine, World};
 
 /// The result of one seed.
@@ -40,12 +40,17 @@ pub fn run_storage(seed: u64) -> Run {
     run_on(Disks::Real, seed)
 }
 
+/// Runs `seed` with small disks, which make leaders abandon transactions in place of their votes.
+pub fn run_small_disks(seed: u64) -> Run {
+    run_on(Disks::Small, seed)
+}
+
 /// Whether this build leaks the memory of every storage run, because it cannot unwind.
 pub const STORAGE_RUNS_LEAK: bool = skein_env::sim::Simulation::LEAKS;
 
 fn run_on(disks: Disks, seed: u64) -> Run {
     let (mut world, nemesis) = Nemesis::draw(seed, disks);
-    play(seed, &mut world, |world| run_phases(nemesis, world))
+    play(seed, &mut world, |world| run_phases(disks, nemesis, world))
 }
 
 /// Runs the load run of `seed` in `family`. There is a report unless it failed before its end.
@@ -64,20 +69,29 @@ pub fn trace_storage(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     trace_on(Disks::Real, seed, out)
 }
 
+/// The same for its run with small disks.
+pub fn trace_small_disks(seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    trace_on(Disks::Small, seed, out)
+}
+
 fn trace_on(disks: Disks, seed: u64, out: &mut impl Write) -> io::Result<Run> {
     let (mut world, nemesis) = Nemesis::draw(seed, disks);
     writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.conditions, nemesis.tick_us)?;
     let tick_us = nemesis.tick_us as f64;
     world.take_trace();
-    let run = play(seed, &mut world, |world| run_phases(nemesis, world));
+    let run = play(seed, &mut world, |world| run_phases(disks, nemesis, world));
     for TraceLine { at_us, node, text, .. } in world.take_trace() {
         writeln!(out, "{:8.2} {node:?} {text}", at_us as f64 / tick_us)?;
     }
     Ok(run)
 }
 
-fn run_phases(mut nemesis: Nemesis, world: &mut World) -> CheckResult {
+fn run_phases(disks: Disks, mut nemesis: Nemesis, world: &mut World) -> CheckResult {
     nemesis.run(world)?;
+    if disks == Disks::Small {
+        // What is too large would be refused for good.
+        world.nodes().for_each(|node| world.shrink_disk(node, AMPLE_MARGIN_BYTES));
+    }
     crate::liveness::settle(world, &nemesis)?;
     if world.has_real_storage() {
         crate::persistent::play(world, &nemesis)?;

@@ -92,7 +92,11 @@ impl Delegate {
                 if let Some(shard) = too_large_for {
                     return self.refuse_unless_answered(job, shard, cx);
                 }
-                large_replies.into_iter().for_each(|(shard, bytes)| job.announce_reply(shard, bytes));
+                if !large_replies.is_empty() {
+                    large_replies.into_iter().for_each(|(shard, bytes)| job.announce_reply(shard, bytes));
+                    // No pause, for the cause is gone, and each of its shards may need an attempt of its own.
+                    return self.resume(job);
+                }
                 if !is_paced_by_key {
                     // The cause is likely to persist, so retries back off exponentially.
                     let pause_us = cx.timing.patience_us * ((1 << job.refusals.min(4)) - 1);

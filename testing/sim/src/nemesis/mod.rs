@@ -40,11 +40,16 @@ const BOOT_TICKS: u64 = 16;
 /// The number of requests in a crowd.
 const CROWD: usize = 24;
 
+/// A small margin that holds every request.
+pub(crate) const AMPLE_MARGIN_BYTES: u64 = 32 << 20;
+
 /// Which storage the nodes use.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Disks {
     /// A map, and a list of blocks.
     Model,
+    /// The same, but some have small margins, and even short replies count as large.
+    Small,
     /// The real log and store, on simulated file systems.
     Real,
 }
@@ -133,7 +138,7 @@ impl Nemesis {
         let mut rng = Rng::new(seed);
         // The protocol has a few fixed durations, which only a long tick reaches. The disk threads have no others.
         let tick_us = rng.pick(match disks {
-            Disks::Model => &[1_000, 1_000, 1_000, 100_000],
+            Disks::Model | Disks::Small => &[1_000, 1_000, 1_000, 100_000],
             Disks::Real => &[config::USUAL_TIMERS_TICK_US, 20_000, 20_000, 50_000, 100_000],
         });
         let (mut settings, mut conditions) =
@@ -144,6 +149,16 @@ impl Nemesis {
         let sequence_shard = rng.index(settings.slots.shards().into()) as ShardId;
         let (mut world, boot_ticks) = match disks {
             Disks::Model => (World::new(settings, conditions, EPOCH_US, rng.any()), BOOT_TICKS),
+            Disks::Small => {
+                settings.limits.cheap_bytes = rng.pick(&[40, 100, 300]);
+                let mut world = World::new(settings, conditions, EPOCH_US, rng.any());
+                for node in world.nodes() {
+                    if rng.percent(40) {
+                        world.shrink_disk(node, rng.pick(&[250, 500, 1_500, AMPLE_MARGIN_BYTES]));
+                    }
+                }
+                (world, BOOT_TICKS)
+            }
             Disks::Real => {
                 config::fit_to_real_disks(&mut settings, tick_us);
                 (World::with_storage(settings, conditions, EPOCH_US, rng.any()), 2 * BOOT_TICKS)

@@ -303,3 +303,46 @@ fn a_shard_with_a_small_disk_answers_for_the_tokens_that_it_knows() -> TestResul
     }
     Ok(())
 }
+
+/// A leader that hears of the refusal before its turn to vote tells no size, so an attempt may find only one.
+#[test]
+fn replies_that_are_announced_one_by_one_do_not_use_up_the_deadline() -> TestResult {
+    let mut cluster = TestCluster::new(settings(8))?;
+    cluster.world.shrink_disk(node("s0b")?, 1 << 20);
+    for shard in 1..8 {
+        cluster.ask("s0b", &format!("set x{shard} {}", "v".repeat(5_000)))?;
+    }
+    cluster.run(1_000 * DELAY_US)?;
+    let reads = Vec::from_iter((1..8).map(|shard| format!("get x{shard}")));
+    let ticket = cluster.ask("s0b", &format!("set n0 a, {}", reads.join(", ")))?;
+    while cluster.world.reply(ticket).is_none() {
+        let found = cluster.lines.iter().filter(|line| line.text.starts_with("(AbandonedDiskFull")).count();
+        for shard in found + 2..8 {
+            cluster.world.hold(node("s0a")?, node(&format!("s{shard}a"))?, 8 * DELAY_US);
+        }
+        cluster.run(DELAY_US)?;
+    }
+    let after_us = cluster.committed_after_us(ticket)?;
+    ensure(after_us < 200 * DELAY_US, after_us)
+}
+
+/// An open bug: `journal/bugs/inherited-replies-use-up-the-reserve.md`.
+#[test]
+#[should_panic(expected = "more than the margin was logged")]
+fn the_replies_of_inherited_transactions_count_against_a_small_margin() {
+    let logged_bytes = || -> TestResult<u64> {
+        let mut cluster = small_disk()?;
+        let before_bytes = log_bytes(&cluster)?;
+        // Shard 1's leader proposes, and dies before it has shard 0's proposals.
+        cluster.world.hold(node("s0a")?, node("s1a")?, 20 * DELAY_US);
+        for n in 0..4 {
+            cluster.ask("s2a", &format!("set k{n}n0 a, get x1, get y1, get z1"))?;
+        }
+        cluster.run(10 * DELAY_US)?;
+        cluster.world.crash(node("s1a")?, 0);
+        cluster.run(1_000 * DELAY_US)?;
+        Ok(log_bytes(&cluster)? - before_bytes)
+    };
+    let bytes = logged_bytes().unwrap();
+    assert!(bytes <= MARGIN_BYTES, "more than the margin was logged: {bytes} bytes");
+}

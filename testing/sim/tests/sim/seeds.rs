@@ -15,6 +15,14 @@ fn no_seed_fails_and_every_rare_branch_is_reached() {
 }
 
 #[test]
+fn no_seed_with_small_disks_fails() {
+    let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary =
+        skein_sim::sweep(0..1_000, NonZeroUsize::new(jobs).unwrap(), skein_sim::run_small_disks, |_| {});
+    assert_eq!(summary.failures, []);
+}
+
+#[test]
 fn no_seed_with_real_storage_fails() {
     let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let summary =
@@ -25,6 +33,7 @@ fn no_seed_with_real_storage_fails() {
 #[test]
 fn a_seed_replays_exactly() {
     assert_replays(0..100, skein_sim::run, skein_sim::trace);
+    assert_replays(0..20, skein_sim::run_small_disks, skein_sim::trace_small_disks);
 }
 
 #[test]
