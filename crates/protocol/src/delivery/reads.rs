@@ -205,7 +205,9 @@ impl Scheduler {
             confirmed.push(read);
         }
         for Evaluated { id, verdict, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
-            *answer_bytes -= verdict.size_bytes() as u64;
+            let bytes = verdict.size_bytes() as u64;
+            *answer_bytes -= bytes;
+            self.throttle.on_answered(bytes, env.cx);
             env.cx.send(id.delegate, Message::ReadReply(id, verdict));
         }
     }

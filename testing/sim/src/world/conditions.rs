@@ -49,6 +49,11 @@ impl Conditions {
         Self { sparse_percent: 100, ..self }
     }
 
+    /// The same, with event loops whose turns take as long as a real server's.
+    pub fn with_real_processors(self) -> Self {
+        Self { cpu: Cpu::scaled_down(1), ..self }
+    }
+
     /// The same, with clients that have been seen to time out.
     pub fn with_impatient_clients(self) -> Self {
         Self { are_clients_impatient: true, ..self }

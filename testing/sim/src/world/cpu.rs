@@ -7,6 +7,7 @@
 use std::fmt;
 
 use skein_data::Map;
+use skein_data::limits::CHEAP_COST_BYTES;
 use skein_protocol::{Append, Block, Effect, GroupMessage, Message, NodeId, Request, TURN_REQUESTS};
 
 const TURN_NS: u64 = 2_000;
@@ -20,6 +21,8 @@ const REQUEST_NS: u64 = 3_000;
 const PART_NS: u64 = 5_000;
 /// Encoding or decoding the log.
 const LOG_BYTE_NS: u64 = 20;
+/// Building and encoding a large answer to a read, if it consists of short elements.
+const ANSWER_BYTE_NS: u64 = 16;
 /// One of the [steps](skein_protocol::Replica::steps) that the protocol counts.
 const STEP_NS: u64 = 40;
 
@@ -63,6 +66,8 @@ pub(crate) struct Work {
     pub(super) items: u64,
     parts: u64,
     log_bytes: u64,
+    /// What its answers to reads have beyond the size that is cheap.
+    answer_bytes: u64,
     /// With the bytes read from each.
     senders: Vec<(NodeId, usize)>,
     receivers: Vec<NodeId>,
@@ -91,6 +96,9 @@ impl Work {
 
     pub(super) fn add_effect(&mut self, effect: &Effect) {
         self.items += 1;
+        if let Effect::Send(_, Message::ReadReply(_, verdict)) = effect {
+            self.answer_bytes += (verdict.size_bytes() as u64).saturating_sub(CHEAP_COST_BYTES);
+        }
         match effect {
             Effect::Send(to, _) if !self.receivers.contains(to) => self.receivers.push(*to),
             Effect::Save(save) => self.log_bytes += payload_bytes(&save.blocks) as u64,
@@ -107,6 +115,7 @@ impl Work {
             + self.requests * REQUEST_NS
             + self.parts * PART_NS
             + self.log_bytes * LOG_BYTE_NS
+            + self.answer_bytes * ANSWER_BYTE_NS
             + self.steps * STEP_NS
     }
 }

@@ -14,6 +14,7 @@ mod duplicate_nodes;
 mod failover;
 mod fairness;
 mod five;
+mod floods;
 mod forks;
 mod full_disks;
 mod handover;

@@ -1,8 +1,8 @@
 //! Rate-limiting expensive requests, so that they do not delay cheap ones or fill memory.
 //!
 //! A request of a few bytes can read or write megabytes, and only running it shows its cost. So the leader runs each
-//! with an **allowance**, which is usually unlimited. After expensive work the leader pauses such work for a
-//! proportional time, and it does none while the log, the store or the replies to reads have a backlog. During a pause
+//! with an **allowance**, which is usually unlimited. After expensive work the leader pauses such work for at
+//! least as long, and it does none while the log, the store or the replies to reads have a backlog. During a pause
 //! the allowance is small. A request that needs more stops early without changing anything, and waits in a queue that
 //! cheap requests bypass. One that waits there too long is refused.
 //!
@@ -26,6 +26,9 @@ const FLUSH_BYTES: u64 = 256 << 10;
 /// What goes into the log is sent and synced by every replica, which costs far more than reading as many bytes.
 pub(in crate::delivery) const LOGGING_FACTOR: u64 = 3;
 
+/// Work may take this many times as long as its bytes suggest. The rest of a longer turn is put down to other things.
+const MAX_UNDERESTIMATE: u64 = 16;
+
 #[derive(Clone, Debug, Default)]
 pub(in crate::delivery) struct Throttle {
     queue: VecDeque<Queued>,
@@ -37,6 +40,10 @@ pub(in crate::delivery) struct Throttle {
     /// The cost of this turn's work so far.
     cheap_bytes: u64,
     expensive_bytes: u64,
+    /// The large answers to reads that this turn has sent.
+    answered_bytes: u64,
+    /// When this turn began, on the host's monotonic clock.
+    turn_began_us: u64,
     rest_until_us: u64,
     /// No large vote or outcome is sent a second time before then.
     resend_us: u64,
@@ -100,6 +107,13 @@ impl Throttle {
     pub fn charge(&mut self, bytes: u64, cx: &Context) {
         let is_cheap = bytes <= cx.settings.limits.cheap_bytes;
         *if is_cheap { &mut self.cheap_bytes } else { &mut self.expensive_bytes } += bytes;
+    }
+
+    /// Notes that the answer to a read was sent. Its bytes were charged for, but encoding it may make this turn long too.
+    pub fn on_answered(&mut self, bytes: u64, cx: &Context) {
+        if bytes > cx.settings.limits.cheap_bytes {
+            self.answered_bytes += bytes;
+        }
     }
 
     /// Puts off the next expensive work by this much more.
@@ -210,10 +224,15 @@ impl Scheduler {
     }
 
     /// Starts a turn of the event loop. The pause after expensive work is counted from here, when that work is over.
+    ///
+    /// It lasts as long as the turn that did the work, which may be far longer than the bytes suggest. A cheap request takes
+    /// several turns, and with a shorter pause each of them would come after a long one.
     pub fn begin_turn(&mut self, cx: &Context) {
         let throttle = &mut self.throttle;
-        let rest_us =
-            std::mem::take(&mut throttle.expensive_bytes) / cx.settings.limits.expensive_bytes_per_us;
+        let took_us = cx.monotonic_us - std::mem::replace(&mut throttle.turn_began_us, cx.monotonic_us);
+        let [work_us, answers_us] = [&mut throttle.expensive_bytes, &mut throttle.answered_bytes]
+            .map(|bytes| std::mem::take(bytes) / cx.settings.limits.expensive_bytes_per_us);
+        let rest_us = took_us.clamp(work_us, MAX_UNDERESTIMATE * (work_us + answers_us));
         // The pause alone must not make the next request miss its deadline.
         let rest_us = rest_us.min(cx.timing.refuse_us / 8);
         (throttle.rest_until_us, throttle.cheap_bytes) = (throttle.rest_until_us.max(cx.now_us + rest_us), 0);
@@ -232,7 +251,7 @@ impl Scheduler {
     /// When the scheduler needs its next turn if no input arrives. Backlogs are checked again at the next sweep.
     pub fn wake_us(&self, cx: &Context) -> u64 {
         let throttle = &self.throttle;
-        if !self.takes_requests(cx) || throttle.expensive_bytes > 0 {
+        if !self.takes_requests(cx) || throttle.expensive_bytes + throttle.answered_bytes > 0 {
             cx.now_us
         } else if !throttle.is_idle() && throttle.rest_until_us > cx.now_us {
             throttle.rest_until_us
