@@ -67,7 +67,8 @@ fn flood(delegates: &[&str], request: &str) -> TestResult {
         cluster.run(5 * DELAY_US)?;
     }
     let elections = cluster.lines.iter().filter(|line| line.text.starts_with("is elected")).count();
-    ensure(longest_us <= LONGEST_WAIT_US && elections == 0 && commits >= 5, (longest_us, elections, commits))
+    assert!(longest_us <= LONGEST_WAIT_US, "a bystander waited {longest_us} µs");
+    ensure(elections == 0 && commits >= 5, (elections, commits))
 }
 
 fn sets(count: usize, shards: usize) -> String {
@@ -98,4 +99,11 @@ fn nor_does_one_of_large_writes() -> TestResult {
 #[test]
 fn nor_does_one_of_small_changes_to_a_large_value() -> TestResult {
     flood(&NODES, "append big0 a")
+}
+
+/// An open bug: `journal/bugs/floods-delay-other-clients.md`.
+#[test]
+#[should_panic(expected = "a bystander waited")]
+fn nor_does_one_of_the_largest_writes() {
+    flood(&NODES, &sets(8, 1)).unwrap()
 }
