@@ -43,6 +43,20 @@ The fuzzer's own control does not show such starvation: its sleeping thread woke
 
 On 32 idle cores the round held in six runs of six, with waits of 92 to 122 ms. So did 499dc03, with 91 to 220 ms. The round keeps about 11 cores busy, most of them with parsing the flood.
 
+A later build failed it there too, with 256 ms, and round 41001 with 480 ms. Tracing found [three causes](bugs/floods-delay-other-clients.md). One is fixed, and all three starting seeds then held for 130 s each. Two are open, so the promise about floods stays as weak as it was.
+
+CI still runs the fuzzer untimed. `floods.rs` in the simulator has the same limits, but only for floods of large reads and writes: none of scripts, of many steps or of connections.
+
+## The timed load balancer
+
+`scripts/load-balancer` held its limit of 2 s in three runs of three, with all nine drills, on a machine at a load of about 50. The longest waits, 1.1 to 1.6 s, came when a node was cut off.
+That margin is too small for CI. The simulator has no HAProxy, so this check is made only [before a release](../CONTRIBUTING.md).
+
+## Waits that the simulator excused
+
+A storage run used to pass a shard that waited for one of three reasons. One went with exclusion. The other two, for a confirmation and for a dead peer, are in the manual, and are no longer the end of the run:
+a simulated operator makes a true statement or starts the peer, and the shard must then serve.
+
 ## The test of power cuts
 
 It failed once, on a machine that ran other tests too: a node got an I/O error from a disk that had just been mounted again. The same error comes whenever another program makes a mount namespace while the disk is mounted,

@@ -176,6 +176,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A read of a set that keeps changing takes 25 s, and is then refused](read-of-a-busy-set-passes-its-deadline.md)
 - [A pipeline was refused at one command in 0.7 s](pipeline-gets-a-deadline-for-each-command.md)
 - [On a slow link, one large write delays its shard's other requests by more than 250 ms](large-write-on-slow-link-delays-others.md)
+- [A flood of large requests can delay other clients by more than 250 ms](floods-delay-other-clients.md)
 - [About one load seed in twenty misses a bound on recovery, goodput or bystanders](load-seeds-miss-their-bounds.md)
 - [A restart beside a peer whose saves take just over a second took eight of its saves](restart-beside-slow-peer-wastes-a-round.md)
 - [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)

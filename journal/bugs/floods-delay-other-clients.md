@@ -1,0 +1,42 @@
+# A flood of large requests can delay other clients by more than 250 ms
+
+Status: open.
+
+## How it showed
+
+The timed `skein fuzz` failed in a few rounds of a hundred: an unrelated client waited 0.3 to 0.7 s. Nothing is lost or wrong.
+
+## Cause
+
+1. **The throttle rested by bytes, and not by time.** An answer of 100,000 short elements counts as about 3 MB, which earned a rest of 6 ms, but it took the leader 30 to 70 ms. In round 42006 a flood on one connection so kept the event loop
+   about 90% busy with long turns. A small request takes several turns, and waited behind a long one each time.
+2. **The event loop copies and decodes messages of megabytes.** Such turns take 50 to 130 ms of processor time on a busy machine, much of it in page faults. A write meets one at its delegate, its leader and a follower.
+3. **The frontends compete with the event loop for cores.** In round 41005 all twelve parse the flood. Where cores are short, the leaders' loops then wait for one more than half of the time, and the leader can change.
+
+## Fix
+
+Only of the first. After a turn with expensive work, or one that has sent a large answer, the leader rests for as long as that turn took. That is at most 16 times what the bytes suggest, and at most 88 ms.
+
+| Rounds 41000–41012, 42000–42012 and 43000–43012, once each, on 32 idle cores | Before | After |
+| --- | --- | --- |
+| Rounds with a wait over 250 ms | 2 (41001, 41005) | 0 |
+| The longest wait | 480 ms | 190 ms |
+| The mean of the rounds' longest waits | 77 ms | 56 ms |
+| Elections | 0 | 0 |
+
+That is too few rounds to show that a long run would pass. On a machine at a load of 30 to 90, rounds 41001 and 41005 still fail.
+
+## Test
+
+`testing/sim/tests/sim/floods.rs` holds floods to the fuzzer's limits in simulated time, with prices for large answers and for the log.
+`a_flood_of_the_largest_reads_delays_nobody_for_long` fails without the fix, as the mutant `RestIgnoresTimeTaken` shows. `nor_does_one_of_the_largest_writes` is expected to fail.
+The simulator has no model of the third cause.
+
+## Cost
+
+A leader spends less of its time on expensive requests: about half at most, unless one takes over 88 ms. With values of 1 MB on four connections, on a busy machine, `GET`s fell from 347 and 316 a second to 294 and 250, and `SET`s from 68 and 53
+to 64 and 52. Requests that cost less than 16 KiB earn no rest.
+
+## Attempts that failed
+
+None was made for the other two. The second needs large messages to be decoded and logged off the event loop. For the third, frontends once had a low priority, which [slowed honest clients](../one-way-to-run.md).
