@@ -152,15 +152,11 @@ impl Context {
     }
 
     pub fn on_ping(&mut self, from: NodeId, sent_us: u64) {
-        let (wall_us, keep_tokens_ms) = (self.wall_us, self.settings.keep_tokens_ms);
-        self.send(from, Message::Pong { sent_us, wall_us, keep_tokens_ms });
+        self.send(from, Message::Pong { sent_us, wall_us: self.wall_us });
     }
 
     /// Records the answer to the ping that was sent at `sent_us`.
-    pub fn on_pong(&mut self, from: NodeId, sent_us: u64, wall_us: u64, keep_tokens_ms: u64) {
-        if from.shard == self.me.shard {
-            self.peers_keep_tokens_ms[usize::from(from.replica)] = keep_tokens_ms;
-        }
+    pub fn on_pong(&mut self, from: NodeId, sent_us: u64, wall_us: u64) {
         let is_awaited = self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);
         self.timing = self.measurements.timing(&self.settings.timing);
         if is_awaited && from.shard == self.me.shard {

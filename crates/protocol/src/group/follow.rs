@@ -126,6 +126,7 @@ impl Follower {
             round: self.round,
             fitness,
             save_us,
+            keep_tokens_ms: cx.settings.keep_tokens_ms,
         };
         out.extend(
             [NodeId { replica, ..cx.me }].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))),

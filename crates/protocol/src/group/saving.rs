@@ -104,7 +104,7 @@ impl Group {
         let health = (self.fitness(cx), self.save_time.save_us(cx));
         match &mut self.phase {
             Phase::Follower(follower) => follower.ack(self.hard, &self.log, health, cx, &mut messages),
-            Phase::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
+            Phase::Leader(leader) => leader.ack(self.hard, cx, &mut messages),
             Phase::Recovering(_) | Phase::Candidate(_) => {}
         }
         self.note_acked(cx.me.replica, self.log.tail().index);

@@ -243,6 +243,8 @@ pub struct Ack {
     pub fitness: Fitness,
     /// How long its saves take, by which its leader judges whether it would lead better.
     pub save_us: u64,
+    /// Its setting, because a steady leader gets no [`GroupHeader`](crate::GroupHeader) from its followers.
+    pub keep_tokens_ms: u64,
 }
 
 /// How good a leader a follower would make. See `group/health.rs`.

@@ -74,8 +74,6 @@ pub enum Message {
         sent_us: u64,
         /// The sender's wall time.
         wall_us: u64,
-        /// The sender's setting, because a steady leader gets no [`GroupHeader`] from its followers.
-        keep_tokens_ms: u64,
     },
 }
 

@@ -79,6 +79,7 @@ impl Replica {
             Message::Group(..) | Message::DiskFull | Message::SmallMargin(_) => {}
             Message::Ack(ack) => {
                 if is_peer {
+                    cx.peers_keep_tokens_ms[usize::from(from.replica)] = ack.keep_tokens_ms;
                     self.group.observe(ack.ballot, cx);
                     self.group.on_ack(from, ack, cx);
                 }
@@ -119,8 +120,8 @@ impl Replica {
             Message::HigherBallot(_) => {}
             Message::Gossip(map) => self.gossip.receive(&map, cx),
             Message::Ping(sent_us) => cx.on_ping(from, sent_us),
-            Message::Pong { sent_us, wall_us, keep_tokens_ms } => {
-                cx.on_pong(from, sent_us, wall_us, keep_tokens_ms);
+            Message::Pong { sent_us, wall_us } => {
+                cx.on_pong(from, sent_us, wall_us);
                 self.group.on_pong(from, cx);
             }
             Message::NotLeader(followed) => {

@@ -274,6 +274,37 @@ fn a_leader_learns_the_longer_time_of_a_replica_that_missed_its_election() -> Te
     Ok(())
 }
 
+/// Pings ride on the first five messages after a pause. Here those go to other shards and to the first followers.
+#[test]
+fn and_so_does_one_whose_periodic_load_keeps_its_pings_from_that_replica() -> TestResult {
+    for (replicas, shards, last) in [(5, 3, "s0e"), (3, 5, "s0c")] {
+        let settings =
+            Settings { replicas, keep_tokens_ms: KEEP_MS, rollback_tolerance: 0, ..settings(shards) };
+        let (mut shard, absent) = (Shard(TestCluster::new(settings)?), node(last)?);
+        shard.0.world.set_keep_tokens(100 * KEEP_MS);
+        shard.restart(&[last], 100)?;
+        shard.0.world.set_keep_tokens(KEEP_MS);
+        for replica in 0..absent.replica {
+            shard.0.world.cut(absent, NodeId { shard: 0, replica }, 1_200_000);
+        }
+        shard.restart(&["s0a"], 0)?;
+        let steps = Vec::from_iter((0..shards).map(|shard| format!("set x{shard} a"))).join(", ");
+        let load = |shard: &mut Shard, for_ms: u64| {
+            (0..for_ms / 10).try_for_each(|_| shard.0.ask("s0a", &steps).and_then(|_| shard.run(10)))
+        };
+        load(&mut shard, 1_000)?;
+        let (key, sent_ms) = (Key::token(shard.0.key("order0")?.name), Some(shard.now_ms()));
+        let token = Token { key, sent_ms, purpose: TokenUse::Once { fingerprint: 1 } };
+        for _ in 0..2 {
+            let ticket = shard.0.ask_under(Some(token.clone()), "s0a", "add n0 1")?;
+            load(&mut shard, 3 * KEEP_MS / 2)?;
+            shard.0.committed_after_us(ticket)?;
+        }
+        ensure(shard.leader()? == node("s0a")?, "another leader")?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_read_of_expired_keys_leaves_none_locked_whenever_its_other_shard_dies() -> TestResult {
     let mut stages = Vec::new();

@@ -103,7 +103,7 @@ impl Leader {
     }
 
     /// The leader's own ack, which like any other waits for the disk.
-    pub fn ack(&mut self, hard: HardState, me: NodeId, out: &mut Vec<(NodeId, Message)>) {
+    pub fn ack(&mut self, hard: HardState, cx: &Context, out: &mut Vec<(NodeId, Message)>) {
         let ack = Ack {
             ballot: hard.promised,
             index: self.sent,
@@ -111,9 +111,10 @@ impl Leader {
             round: self.round,
             fitness: Fitness::Unfit,
             save_us: 0,
+            keep_tokens_ms: cx.settings.keep_tokens_ms,
         };
         if let Some(listeners) = self.ack_due.take() {
-            out.extend([me].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))));
+            out.extend([cx.me].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))));
         }
     }
 }
