@@ -24,7 +24,7 @@ pub use error::Error;
 pub use folder::{CONFIG_FILE, issue_certificate};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Stuck, Turn, resp};
-pub use replacement::{Start, add_successor, cancel_learner, is_in_place_of, promote_learner};
+pub use replacement::{Start, add_successor, cancel_learner, promote_learner, successors_of};
 pub use skein_config::{Address, Config, MAX_ID_BYTES, NodeConfig, ShardConfig};
 pub use skein_monitoring::{NodeStatus, Origin};
 pub use skein_protocol::{LearnerState, NodeId, Order, Role};

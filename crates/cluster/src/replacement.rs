@@ -14,7 +14,7 @@ use std::time::SystemTime;
 
 use hyper::Method;
 use skein_config::{Config, LearnerConfig, MAX_ID_BYTES, NodeConfig};
-use skein_protocol::Generation;
+use skein_protocol::{Generation, NodeId};
 
 use crate::error::Context;
 use crate::{
@@ -138,8 +138,15 @@ fn with_suffix(stem: &str, generation: Generation) -> String {
     String::from_iter(stem.chars().take(MAX_ID_BYTES - suffix.len())) + &suffix
 }
 
+/// The successors that may hold the place of a server called `id`. If the config still has that, it can only be itself. Otherwise there
+/// can be several, because a successor keeps only the beginning of a long id.
+pub fn successors_of<'a>(config: &'a Config, id: &str) -> Vec<(NodeId, &'a NodeConfig)> {
+    let is_gone = config.find(id).is_err();
+    config.nodes().filter(|(_, node)| is_in_place_of(node, id) && (is_gone || node.id == id)).collect()
+}
+
 /// Whether `node` is a successor, and its name shows that it holds the place of a server called `id`, which may be itself.
-pub fn is_in_place_of(node: &NodeConfig, id: &str) -> bool {
+fn is_in_place_of(node: &NodeConfig, id: &str) -> bool {
     let is_suffix = |text: &str| text.len() == 7 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
     let stem = id.rsplit_once('-').filter(|(_, suffix)| is_suffix(suffix)).map(|(stem, _)| stem);
     node.generation > 0 && stem.into_iter().chain([id]).any(|it| with_suffix(it, node.generation) == node.id)
@@ -147,6 +154,8 @@ pub fn is_in_place_of(node: &NodeConfig, id: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use skein_config::{ClusterId, ShardConfig};
+
     use super::*;
 
     #[test]
@@ -171,6 +180,19 @@ mod tests {
                     .iter()
                     .all(|id| !is_in_place_of(&first, id) && !is_in_place_of(&third, id))
             );
+        }
+    }
+
+    #[test]
+    fn a_successor_is_not_taken_for_that_of_another_node_whose_id_begins_alike() {
+        let ids = ["railway-production-0a", "railway-production-0b"];
+        let nodes = ids.map(|id| addresses::node(id.into(), id, 1, 0).unwrap()).into();
+        let mut config = Config::new(ClusterId(1), vec![ShardConfig { nodes }]);
+        for (at, expected) in [[1, 0], [2, 2]].into_iter().enumerate() {
+            let (node, generation) = (&mut config.shards[0].nodes[at], next_generation(0));
+            (node.id, node.generation) = (next_id(node, generation), generation);
+            assert_eq!(ids.map(|id| successors_of(&config, id).len()), expected);
+            assert_eq!(successors_of(&config, &config.shards[0].nodes[at].id).len(), 1);
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use skein_cluster::{Config, Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn};
-use skein_cluster::{add_successor, cancel_learner, is_in_place_of, promote_learner};
+use skein_cluster::{add_successor, cancel_learner, promote_learner, successors_of};
 
 use self::checks::{check_folder, check_not_promoted, check_other_successors, check_peers, learner_state};
 
@@ -57,10 +57,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // An earlier run may have promoted the learner in the folder, whether or not it got as far as telling it.
     let is_gone = config.find(&args.node).is_err();
-    let is_promoted = |place, node: &NodeConfig| {
-        is_in_place_of(node, &args.node) && (is_gone || learner_state(status.node(place)).is_some())
-    };
-    if let Some((place, node)) = config.nodes().find(|&(place, node)| is_promoted(place, node)) {
+    let is_promoted = |place| is_gone || learner_state(status.node(place)).is_some();
+    if let Some((place, node)) = successor_of(config, &args.node)?.filter(|&(place, _)| is_promoted(place)) {
         ensure!(
             !args.cancel,
             "{} has been promoted, which cannot be cancelled; run the command without --cancel",
@@ -99,9 +97,16 @@ fn lock_folder(dir: &Path, place: NodeId) -> anyhow::Result<File> {
     Ok(file)
 }
 
+fn successor_of<'a>(config: &'a Config, id: &str) -> anyhow::Result<Option<(NodeId, &'a NodeConfig)>> {
+    let mut found = successors_of(config, id);
+    let ids = Vec::from_iter(found.iter().map(|(_, node)| &*node.id)).join(" or ");
+    ensure!(found.len() <= 1, "{id} has already been replaced, by {ids}; see `skein status`");
+    Ok(found.pop())
+}
+
 /// Fails if the folder already has a successor in the place of node `id`.
 fn check_not_replaced(config: &Config, id: &str) -> anyhow::Result<()> {
-    match config.nodes().find(|(_, node)| is_in_place_of(node, id)).filter(|_| config.find(id).is_err()) {
+    match successor_of(config, id)?.filter(|_| config.find(id).is_err()) {
         Some((_, NodeConfig { id: successor, client, .. })) => bail!(
             "{id} has already been replaced by {successor} at {client}; install and start that if need be, and run the \
              command without --host and --port to wait for it. To replace it in turn, give its id"
