@@ -25,3 +25,9 @@ The interface changes: `ONCE` and `OUTCOME` without `SENT` get an error.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix, and the first case holds on real processes. By reading: a token is dated no earlier than its `SENT`, and the floor never falls, so whatever is forgotten gets `EXPIRED`.
+That needs the same `SENT` in the block and in `OUTCOME`, as the manual says.
+`OUTCOME` and then the block were sent with ten odd values, from −1 to 2⁶³−1. The block never ran.

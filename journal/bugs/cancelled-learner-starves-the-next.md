@@ -27,3 +27,8 @@ copies only once the cancelled one is stopped, as its log says.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix, and the first case holds on real processes. It was suspected that a connected learner makes no more handshakes, and is displaced after 5 s.
+It is not: `follow_predecessor` calls for as long as it is a learner.

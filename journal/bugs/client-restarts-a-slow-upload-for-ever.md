@@ -25,3 +25,8 @@ If several links in a row die silently during an upload, each is given up later 
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the doubling. By reading: a reply resets the allowance at once, so a second large request behind the first may lose its link and climb again. Each still gets through.
+No real slow link was tried.

@@ -25,3 +25,8 @@ A certificate never expires among nodes. It still does for clients, after 20 yea
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails if the handshakes use the wall clock, and the first case holds on real processes. No other check of a certificate in a node reads the clock.
+The `skein` command still needs a clock that is not past the certificate's end.

@@ -33,3 +33,8 @@ If every replica is out of some live node's reach, one of those nodes still wait
 ## Attempts that failed
 
 Judging the complainant dead by the leader's pings alone. If each replica is the only one that some node reaches, the lead then goes round for ever. So its complaints count as signs of life too.
+
+## Review
+
+The first two tests each fail without their rule, and the first case holds on real processes. In 60 simulated runs, links between six nodes and two replicas of a shard were cut at random, one way or both,
+and drawn anew every 15 s, eight times. Each node read once a second. No such period had more than two seconds with a read that failed, or more than three elections.

@@ -25,3 +25,8 @@ A thread for each name that is being looked up.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails if lookups are not shared, and the first case holds on real processes. A node dials peers in one place only, which uses these lookups.
+A lookup that never returns would keep its name at the old address until a restart.

@@ -25,3 +25,7 @@ A leader hands over if one such read takes 3 s.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix. By reading: each key is timed by itself, and the wait for a repair is not timed, so neither many due keys nor a damaged block pass for a hung read.

@@ -26,3 +26,8 @@ A leader hands over if a single record takes 3 s to read. A replica reports a st
 ## Attempts that failed
 
 None.
+
+## Review
+
+The first case holds on real processes. By reading: a read that joins a generation just as they swap is at worst noticed one look later, and a disk that is busy but answers is never stuck.
+The unit test covers the counters only. That a stuck read moves the lead is shown by the tests in `stalls.rs`.

@@ -25,3 +25,8 @@ The interface changes: applications see every refusal, and must resend.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The first case holds on real processes. By reading: all refusals are written in one place, and no reply of the node's own has a code that the manual lists as resent by libraries.
+The transcripts pin only the word. What a library does with it is checked only with that library.

@@ -30,3 +30,8 @@ Four bytes in each id, on the wire and in the log, and eight in memory. A shard 
 
 At first only the later of two horizons was kept, which leaked in one seed of 7,500: the dead process's last horizon was further on, and still awaited the id. Now their union is kept.
 Raising a running delegate's incarnation was rejected: it would resend open attempts under new ids, which could run twice.
+
+## Review
+
+The test fails if ids name no origin, and the first case holds on real processes. By reading: the union of two horizons releases nothing that a live delegate awaits, since an attempt
+is in every horizon that its shards get while it is open. Only a process of another origin with the same node's id could release it. That was not staged.

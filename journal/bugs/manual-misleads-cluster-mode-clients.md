@@ -30,3 +30,7 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The table was compared with the observations above, and agrees with them. The libraries were not run again.

@@ -25,3 +25,7 @@ The interface changes: `ONCE` and `OUTCOME` without `SENT` get an error.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Reviewed with [the other half of this fix](absent-node-commits-after-outcome-said-aborted.md#review). The first case holds on real processes.

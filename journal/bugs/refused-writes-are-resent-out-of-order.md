@@ -25,3 +25,7 @@ The interface changes: applications see every refusal, and must resend.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Reviewed with [the other half of this fix](library-resends-exec-without-its-watch.md#review). The first case holds on real processes.

@@ -27,3 +27,9 @@ The folder keeps no former ids, so a successor's id with a mistyped suffix passe
 ## Attempts that failed
 
 Succeeding if the host is the successor's. Of several operators who add a server at once, only one may be told that it worked.
+
+## Review
+
+A successor keeps only the first 17 bytes of an id. With longer ids that begin alike, the command could take another node's successor for the one that it was asked about, finish that promotion,
+and advise to disable the old server. Now a node that is still in the config matches only itself, and several matches are an error that names them
+(`a_successor_is_not_taken_for_that_of_another_node_whose_id_begins_alike`, which fails without the first rule). This was found by reading, and not staged on real processes.

@@ -25,3 +25,8 @@ Such blocks are no longer accepted. `TIME` inside a script still is.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix. Every command of the table was tried under `ONCE` with 18 lists of arguments, but for some that delete keys, change their lifetimes or control the connection. So were scripts that use `TIME` and random members.
+The 270 blocks that committed, with about 80 different commands, were resent to another shard's node over a second later. Each got its first reply, and none ran again.

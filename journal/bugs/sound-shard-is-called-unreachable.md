@@ -29,3 +29,5 @@ None.
 ## Review
 
 Staged on 2 × 3: a node that was cut off gave the new words, while its peer answered the same read.
+
+Only the words changed. No code, script or example matches on the old ones.

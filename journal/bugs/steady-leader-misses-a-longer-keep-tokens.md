@@ -13,21 +13,23 @@ The setting was only in the header of a group's messages, and acks have none.
 
 ## Fix
 
-The answer to a ping has it too. A leader pings each follower in turn.
+Acks have it too.
 
 ## Test
 
-`a_leader_learns_the_longer_time_of_a_replica_that_missed_its_election` in `testing/sim/tests/sim/time.rs`.
+`a_leader_learns_the_longer_time_of_a_replica_that_missed_its_election` and `and_so_does_one_whose_periodic_load_keeps_its_pings_from_that_replica` in `testing/sim/tests/sim/time.rs`.
 
 ## Cost
 
-About 4 bytes in each such answer; the wire format changes.
+About 4 bytes in each ack; the wire format changes.
 
 ## Attempts that failed
 
-None.
+Putting it in the answer to a ping. Only the first five messages after a pause can carry a ping, so a strictly periodic load can keep all pings from a follower.
 
 ## Review
 
-The test fails without the fix, also after the answer to a ping was moved into `Context`. Pings were counted for a minute. An idle leader pings every follower, and so does a busy one among three replicas.
-Among five, a strictly periodic load kept all pings from the last follower, since only the first five messages after a pause can carry one. The leader then learns that follower's setting only when the load varies.
+A first review counted the pings, and a second staged the consequence: with five replicas and writes of three shards every 10 ms, or three replicas and five shards, a resend got `EXPIRED` early.
+It did not run again, since `SENT` is required. Hence the present fix, without which both cases fail.
+
+Such a load still keeps the leader from comparing that follower's wall clock with its own.

@@ -26,3 +26,7 @@ Such a fault takes about 3.5 s to mend. One node that has clients, and reaches a
 ## Attempts that failed
 
 None.
+
+## Review
+
+Both tests fail without the fix, and the first case holds on real processes. Nothing else was found by reading. The [random cuts](complaint-cooldown-leaves-shard-unreachable.md#review) were of one shard only.

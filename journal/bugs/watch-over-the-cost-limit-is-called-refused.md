@@ -29,3 +29,6 @@ None.
 ## Review
 
 Staged on real nodes with a `WATCH` of 60 values of 900 kB, and of 600 of 60 kB. At 499dc03 `EXEC` answered `TRYAGAIN`. Now it answers `EXECABORT` with the limit, writes nothing, and the next block runs.
+
+The test fails without the fix. By reading: a `WATCH` that fails in a shared transaction is answered as if alone, and the first error is kept, so no failure lets the next `EXEC` run unguarded.
+`EXECABORT` ends the watches, as in Redis.
