@@ -114,6 +114,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [Writes with large replies used up a small disk's reserve](large-replies-use-up-the-reserve.md)
 - [Large replies from other shards could use up a small disk's reserve](other-shards-replies-use-up-the-reserve.md)
 - [After a change of leader, large replies can use up a small disk's reserve](inherited-replies-use-up-the-reserve.md)
+- [A stream of large replies can use up a small disk's reserve, and the replica may not heal](checkpoints-of-replies-use-up-the-reserve.md)
 
 ## A shard stopped, or a replica never healed
 
@@ -181,6 +182,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A restart beside a peer whose saves take just over a second took eight of its saves](restart-beside-slow-peer-wastes-a-round.md)
 - [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)
 - [In the second after a leader has lost its followers, a read is refused after 0.7 s, not within half a second](read-is-refused-late-by-a-leader-without-followers.md)
+- [`skein status --connect` gives up on an overloaded node](status-gives-up-on-an-overloaded-node.md)
 - [Followers waited up to 77 s for a leader that had stepped down with a hung log](former-leader-passes-for-a-busy-one.md)
 
 ## Misleading reports, and small ones

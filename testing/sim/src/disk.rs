@@ -23,6 +23,11 @@ pub(crate) struct StoreImage {
 }
 
 impl Disk {
+    /// The size of the protocol's own state in the saved checkpoint.
+    pub fn txn_table_bytes(&self) -> u64 {
+        self.store.as_ref().map_or(0, |(checkpoint, _)| checkpoint.txn_table.len() as u64)
+    }
+
     pub(crate) fn tail(&self) -> Position {
         self.position(self.log.base.index + self.log.blocks.len() as u64)
     }

@@ -228,6 +228,26 @@ fn a_small_disk_awaits_no_more_replies_than_its_margin_holds() -> TestResult {
     ensure((25_000..=MARGIN_BYTES / 2).contains(&logged_bytes), logged_bytes)
 }
 
+/// An open bug: `journal/bugs/checkpoints-of-replies-use-up-the-reserve.md`. The reserve has room for a checkpoint only in its margin.
+#[test]
+#[should_panic(expected = "a checkpoint outgrew the margin")]
+fn the_replies_in_a_checkpoint_fit_in_a_small_margin() {
+    let largest_checkpoint_bytes = || -> TestResult<u64> {
+        let (mut cluster, mut largest_bytes) = (small_disk()?, 0);
+        for n in 0..10 {
+            let ticket = cluster.ask("s1a", &format!("set k{n}n0 a, get x1"))?;
+            cluster.run(150 * DELAY_US)?;
+            cluster.committed_after_us(ticket)?;
+            cluster.world.request_checkpoint(node("s0b")?);
+            cluster.run(20 * DELAY_US)?;
+            largest_bytes = largest_bytes.max(cluster.world.disk(node("s0b")?).txn_table_bytes());
+        }
+        Ok(largest_bytes)
+    };
+    let bytes = largest_checkpoint_bytes().unwrap();
+    assert!(bytes <= MARGIN_BYTES, "a checkpoint outgrew the margin, with {bytes} bytes");
+}
+
 #[test]
 fn two_shards_with_small_disks_exchange_large_replies() -> TestResult {
     let mut cluster = small_disk()?;
