@@ -12,7 +12,7 @@ The leader steps down only after a second without a majority. Until then it answ
 
 ## Fix
 
-None. The leader could tell the delegates of waiting reads that it has not heard a majority for as long as a failover takes. That needs a new message, and would also refuse reads that wait behind a large block on a slow link.
+None. The read still meets its deadline of 0.7 s and twelve round trips. Half a second was promised in the same words at 499dc03.
 
 ## Test
 
@@ -24,4 +24,22 @@ None.
 
 ## Attempts that failed
 
-None was made.
+Two were built, in the simulator only. In both, a delegate whose read has waited 175 ms asks the leader every 50 ms whether it still has a majority, and refuses the read if not. That takes two new messages.
+
+1. The leader says no once a majority has owed it an ack for 350 ms.
+2. It also [checks its followers' processes](../../crates/protocol/src/group/detector.rs), and says no only if too few of those answer.
+
+Each row is three reads: of one shard at another node and at the leader, and of two shards. Times are in milliseconds.
+
+| Both followers | Now | First | Second |
+| --- | --- | --- | --- |
+| Are dead or paused | refused at 726 | refused by 425 | refused by 425 |
+| Restart at once, with slow disks | refused at 423 to 726 | the same | the same |
+| Take 0.5 s to receive a large block | served | served | served |
+| Have a turn of 550 ms | served | **refused** | served |
+| Take 550 ms to save | served | **refused**, if of two shards | served |
+| Get no core for 550 ms | served | **refused** | **refused** |
+| Have their packets to the leader delayed by 550 ms | served | **refused**, if of one shard | **refused**, if of one shard |
+
+The second meets the bound in the case that showed the bug, but not beside followers that restart. And it refuses reads that a starved machine or a congested link now only delays.
+No rule can avoid that: after half a second, followers that will answer in another 50 ms look like paused ones. It would trade answers for refusals that come 0.3 s sooner, so it was dropped.
