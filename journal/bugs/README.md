@@ -196,3 +196,4 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A repeated `skein replace` said that there is no such node](repeated-replace-finds-no-such-node.md)
 - [A shard remembered a transaction of a delegate's former origin for good](former-origins-transaction-is-remembered-for-good.md)
 - [The manual promised cluster-mode clients more than their libraries do](manual-misleads-cluster-mode-clients.md)
+- [The README's first command did not run](first-command-finds-no-binary.md)

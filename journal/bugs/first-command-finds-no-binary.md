@@ -1,0 +1,27 @@
+# The README's first command did not run
+
+Status: fixed.
+
+## How it showed
+
+In a fresh clone, `cargo run --release -- demo` said that it "could not determine which binary to run".
+
+## Cause
+
+The workspace's default members have three binaries, as they had at 499dc03.
+
+## Fix
+
+`default-run` in `crates/cli/Cargo.toml`.
+
+## Test
+
+`check_default_binary` in `.ci/run`. The command itself was run by hand.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None.
