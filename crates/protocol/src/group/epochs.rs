@@ -77,7 +77,8 @@ impl Group {
             }
             return false;
         }
-        true
+        // For the same reason it replies only to a fetch that is meant for this process, whose history the sender has seen.
+        self.incarnation.is_some() || meant_for == own || !matches!(message, GroupMessage::Fetch { .. })
     }
 
     pub(super) fn learn_epochs(&mut self, theirs: Epochs, cx: &mut Context) {

@@ -187,6 +187,30 @@ fn an_abandoned_folder_stops_no_process() {
     }
 }
 
+/// `B` is copying the log of `C` when that starts on the folder. A fetch and its reply carry no history.
+#[test]
+fn nor_does_it_stop_one_through_a_peer_that_is_copying() {
+    let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 3));
+    write(&mut cluster, A, "sold", 3);
+    cluster.isolated.insert(B);
+    write(&mut cluster, A, "sold", 3);
+    cluster.isolated.clear();
+    cluster.wall_us += 2 * HOUR_US;
+    cluster.restart(B);
+    assert!((0..1_000).any(|_| {
+        cluster.run(1);
+        cluster.status(B).waiting == Some(Waiting::Log(C))
+    }));
+    cluster.start_on(C, abandoned);
+    cluster.run(10_000);
+    assert_eq!(stopped(&cluster), []);
+
+    cluster.start_on(C, Disk::default());
+    cluster.replica(B).confirm_not_restored();
+    cluster.run(5_000);
+    assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
+}
+
 /// This bug is open: `journal/bugs/abandoned-folder-stops-a-lagging-node.md`.
 #[test]
 #[should_panic(expected = "a sound process stops")]
