@@ -46,3 +46,5 @@ Neither helps with a folder that contradicts nothing, for that looks exactly lik
 No way was found in which taking a finding back loses a commit. Safety rests on what the peers have saved in `filled`, which is never taken back. A disk that counts as lost makes every census and every check of a command
 stricter, and the one thing that it permits, discarding the store on one peer's word, waits for the fence. A true witness can be dismissed, but only once its process is gone, and its disk says the same again.
 20,000 random schedules with empty disks, earlier disks that come back, abandoned folders and confirmations changed no history. About 500 findings were taken back in them.
+
+The manual's way out was read too. An unsafe recovery keeps every folder of the shard's origin, so its condition now also says that no node may be on an abandoned one.

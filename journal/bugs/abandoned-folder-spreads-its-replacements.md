@@ -32,3 +32,8 @@ A replica was made to take a higher generation only from the successor itself. T
 It would not have been enough either: nodes of other shards pass replacements on too, and they have no log of this shard to hold them against.
 
 A replacement must hold even at a peer that lags, and such a peer cannot tell an abandoned folder from a recent one. A restore would have to raise every generation, which takes a command.
+
+## Review
+
+A second reader went through the manual's way out. Its condition, a replacement "after the copies were taken", also fitted one made after the restore, and the higher generation would then shut out the server
+that has the later commits. It also told the operator to start the successor empty, if that was the node with the abandoned folder. Both are corrected.

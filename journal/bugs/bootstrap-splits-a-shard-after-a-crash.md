@@ -37,3 +37,8 @@ One more way to two origins was found on real processes, and fixed. If an interr
 A bootstrap now begins with any origin that an enrolled replica has. The test is `a_bootstrap_goes_on_with_an_origin_that_only_a_later_replica_has`. It costs nothing.
 
 After `/unsafe-recover`, replicas can also go on without one that was kept, but only if the ordinary census holds. They would have done so without the command.
+
+A second reader checked that change. It also took the origin of an enrolled disk that was only about to copy a history, and so could declare empty disks complete under an origin that has commits.
+That takes a majority of enrolled folders without a log after the shard has served, as after `--lost-shard` beside volumes that were not mounted. It was found by reading, and not staged.
+Only a complete disk now passes on its origin (`a_disk_that_was_about_to_copy_passes_on_no_origin`, in `crates/cluster/src/origin.rs`).
+`--lost-shard` itself always draws a new origin. An old marker reaches only enrolled nodes, and a node refuses another cluster's or node's folder.

@@ -129,6 +129,12 @@ fn is_initialized(shard: &ShardStatus) -> bool {
     statuses.clone().any(|status| status.log_index > 0) || statuses.all(|status| status.origin.is_some())
 }
 
+/// The origin with which one of these was initialized. An incomplete disk has that of a history which it was about to copy, and
+/// which may have commits. Empty disks must not be declared complete under that.
+fn given_origin<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> Option<Origin> {
+    statuses.filter(|status| status.complete).find_map(|status| status.origin)
+}
+
 impl RemoteCluster {
     /// Takes the next step in initializing the new cluster of the folder `dir`, and returns whether that is done.
     /// Nothing is changed before every node answers. With `is_known_new`, a permit that is used or copied will do.
@@ -184,7 +190,7 @@ impl RemoteCluster {
     /// Initializes enrolled replicas of one shard, some of which may have been initialized before.
     fn initialize<'a>(&self, nodes: impl Iterator<Item = &'a NodeReport> + Clone) -> Result<(), Error> {
         // An earlier bootstrap may have passed over the first replica. Still its answer decides, so that two concurrent ones agree.
-        let given = nodes.clone().find_map(|node| node.status.as_ref()?.origin);
+        let given = given_origin(nodes.clone().filter_map(|node| node.status.as_ref()));
         let mut origin = given.unwrap_or_else(Origin::random).to_string();
         for node in nodes {
             origin = self.post(node, &format!("/initialize/{origin}"))?;
@@ -208,5 +214,19 @@ impl RemoteCluster {
     pub(crate) fn post(&self, node: &NodeReport, path: &str) -> Result<String, Error> {
         let body = self.call(self.config.find(&node.id)?.1, Method::POST, path, TIMEOUT)?;
         Ok(String::from_utf8_lossy(&body).into_owned())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_was_about_to_copy_passes_on_no_origin() {
+        let disk =
+            |origin, complete| NodeStatus { origin: Some(Origin(origin)), complete, ..Default::default() };
+        let disks = [NodeStatus::default(), disk(1, false), disk(2, true)];
+        assert_eq!(given_origin(disks[..2].iter()), None);
+        assert_eq!(given_origin(disks.iter()), Some(Origin(2)));
     }
 }
