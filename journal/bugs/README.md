@@ -119,6 +119,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 ## A shard stopped, or a replica never healed
 
 - [Promotions from different folders could retire a whole shard](successors-retire-whole-shard.md)
+- [A fill that was cut short outdated a disk that had served since](unfinished-fill-outdates-a-sound-disk.md)
 - [A folder from before a restore shuts out the servers that its history had replaced](abandoned-folder-spreads-its-replacements.md)
 - [A replica that lags behind a restore believes an abandoned folder that its disk is out of date](abandoned-folder-outdates-a-lagging-disk.md)
 - [A folder from before a restore made both of its sound peers exit](abandoned-folder-stops-sound-nodes.md)

@@ -43,6 +43,6 @@ A second reader found no wrong patch, and no lost write. The fix stands without 
 
 - **Read:** the store stands still while its backlog is shown, also when an install fails. Each delivery is one sequence number. Only `MSETNX`, a flush and the point at which an expiry batch stops depend on other keys, and each is refused or taken from the vote.
 - **Changed:** a store that contradicted a logged verdict was replayed key by key, as if it were damaged. It now gives no patch (`a_store_that_contradicts_a_verdict_tells_nothing`). And a long replay no longer holds up other requests for patches.
-- **Simulated:** the storage runs damaged only a minority of disks, so the power cut above was added. 17,000 seeds made 65,000 replays in memory. One failed, before that phase, in a wait of the recovery rules that has nothing to do with repair.
+- **Simulated:** the storage runs damaged only a minority of disks, so the power cut above was added. 17,000 seeds made 65,000 replays in memory. One failed, before that phase, in [a wait of the recovery rules](unfinished-fill-outdates-a-sound-disk.md) that has nothing to do with repair.
   With the replayed writes left out of the patch, 2 seeds of 100 fail, so such patches are really used.
 - **On real processes:** the first case held 13 times of 13. So did a damaged list, a damaged page of a hash, and a read error that passed during the replay, once each.

@@ -15,6 +15,12 @@ impl Shard {
         Ok(volume)
     }
 
+    /// Starts `b` empty, and stops the clock when `c` has answered this many rounds. The third would record the fill.
+    fn begin_to_fill_b(&mut self, rounds: usize) -> TestResult {
+        self.restart("s0b", true)?;
+        (0..rounds).try_for_each(|_| self.0.run_until("s0b", "from s0c: promised"))
+    }
+
     fn mount(&mut self, name: &str, volume: Disk) -> TestResult {
         self.0.world.return_disk(node(name)?, volume);
         self.restart(name, false)
@@ -54,13 +60,12 @@ fn a_rebuilt_replica_inherits_what_its_peers_know_of_that() -> TestResult {
     mount_late(0, true)
 }
 
-/// Only `a` has saved the fence, so the volume may go on with `c`. At its next start `a` has it given up, and it keeps its log.
+/// Only `a` has saved the fill, so the volume may go on with `c`. It lacks nothing then, whatever `a` says at its next start.
 #[test]
 fn a_fill_that_only_one_peer_has_heard_of_loses_nothing() -> TestResult {
     let mut shard = Shard::tolerating(3, 0)?;
     let volume = shard.back_up("s0b")?;
-    shard.restart("s0b", true)?;
-    shard.0.run_until("s0b", "from s0c: promised")?;
+    shard.begin_to_fill_b(2)?;
     shard.kill("s0c")?;
     shard.run(100)?;
     shard.connect(&["bc"])?;
@@ -71,10 +76,70 @@ fn a_fill_that_only_one_peer_has_heard_of_loses_nothing() -> TestResult {
     shard.connect(&["ab"])?;
     shard.restart("s0b", false)?;
     shard.run(2_000)?;
-    ensure(!shard.status("s0b")?.complete, "a volume that still counts")?;
-    shard.read_nothing_stale("s0a")?;
+    shard.read_the_write("s0a")?;
     shard.find_the_write()?;
     shard.read_the_write("s0b")
+}
+
+/// `b` starts empty, and after this many rounds only `a` hears it. Then the volume goes on with `c`.
+///
+/// If `a` has first promised more than `c` knows of, the fence of that fill is above the one with which the volume recovers.
+fn go_on_after_a_fill(rounds: usize, is_fence_high: bool) -> TestResult {
+    let mut shard = Shard::tolerating(3, 0)?;
+    let volume = shard.back_up("s0b")?;
+    for _ in 0..if is_fence_high { 3 } else { 0 } {
+        shard.connect(&["ab"])?;
+        shard.restart("s0a", false)?;
+        shard.0.run_until("s0a", "has recovered")?;
+    }
+    shard.connect(&["ab", "bc"])?;
+    shard.begin_to_fill_b(rounds)?;
+    shard.kill("s0c")?;
+    shard.run(100)?;
+    shard.connect(&["bc"])?;
+    shard.mount("s0b", volume)?;
+    shard.restart("s0c", false)?;
+    shard.run(4_000)?;
+    shard.write("s0b")?;
+    shard.find_the_write()?;
+
+    // One disk is lost, which a shard must bear.
+    shard.restart("s0b", false)?;
+    shard.restart("s0c", true)?;
+    shard.run(4_000)?;
+    ensure(!shard.is_recovering("s0c")?, shard.status("s0c")?.waiting)?;
+    shard.read_the_write("s0c")
+}
+
+#[test]
+fn a_disk_that_has_recovered_since_a_fill_was_cut_short_still_counts() -> TestResult {
+    go_on_after_a_fill(1, false).and_then(|()| go_on_after_a_fill(2, false))
+}
+
+#[test]
+fn it_also_counts_if_that_fill_had_a_high_fence() -> TestResult {
+    go_on_after_a_fill(1, true).and_then(|()| go_on_after_a_fill(2, true))
+}
+
+/// A recovery excuses a disk only from the fills before it, also those that follow at once.
+#[test]
+fn a_disk_that_has_just_recovered_is_outdated_by_the_next_fill() -> TestResult {
+    let mut shard = Shard::tolerating(3, 0)?;
+    for _ in 0..3 {
+        shard.connect(&["ab"])?;
+        shard.restart("s0b", false)?;
+        shard.0.run_until("s0b", "has recovered")?;
+        shard.run(100)?;
+    }
+    shard.connect(&["abc"])?;
+    let volume = shard.unmount("s0b")?;
+    shard.write_among("ab")?;
+    shard.connect(&["bc"])?;
+    shard.mount("s0b", volume)?;
+    shard.confirm()?;
+    ensure(!shard.status("s0b")?.complete, "a volume that still counts")?;
+    shard.read_nothing_stale("s0c")?;
+    shard.find_the_write()
 }
 
 /// The fill is cut short, so only the volume that has been given up has the write.
@@ -84,8 +149,7 @@ fn an_unsafe_recovery_goes_on_from_the_log_of_a_volume_that_was_given_up() -> Te
     shard.write_among("ab")?;
     let volume = shard.back_up("s0b")?;
     shard.connect(&["ab", "bc"])?;
-    shard.restart("s0b", true)?;
-    shard.0.run_until("s0b", "from s0c: promised")?;
+    shard.begin_to_fill_b(2)?;
     shard.run(2)?;
     shard.kill("s0a")?;
     shard.mount("s0b", volume)?;

@@ -10,7 +10,10 @@
 //!    instant, and no later recovery can miss that. So the next fence, and with it the next incarnation, is higher.
 //! 4. **[Copy](copy).** It copies a log at least as recent as theirs, takes their largest ballot and clock, and saves it all.
 //!
-//! Each of the three rounds needs enough answers for every quorum to have a member among them that has forgotten
+//! If its disk is not complete, there is a **fill** round before the third, in which the peers [save that](super::rollback). By
+//! then they hold the fence. So if the fill is cut short and an earlier disk recovers, that gets a higher fence than they have saved.
+//!
+//! Each of the rounds needs enough answers for every quorum to have a member among them that has forgotten
 //! nothing. The [`census`] decides that. That member has every block and clock which the quorum ever acks under an old
 //! ballot, so this replica ends up with them too. A peer answers only with what it has saved, so one whose disk hangs is silent.
 //!
@@ -48,6 +51,7 @@ enum Stage {
     #[default]
     Probe,
     Fence(Ballot),
+    Fill(Ballot),
     Confirm(Ballot),
     Copy(Ballot),
 }
@@ -124,7 +128,9 @@ impl Recovery {
     pub fn fence(&self) -> Option<Ballot> {
         match self.stage {
             Stage::Probe => None,
-            Stage::Fence(fence) | Stage::Confirm(fence) | Stage::Copy(fence) => Some(fence),
+            Stage::Fence(fence) | Stage::Fill(fence) | Stage::Confirm(fence) | Stage::Copy(fence) => {
+                Some(fence)
+            }
         }
     }
 
@@ -133,10 +139,12 @@ impl Recovery {
     pub fn discard_answer_of(&mut self, peer: NodeId, cx: &Context) {
         match self.stage {
             Stage::Probe => *self.answers.of(peer.replica) = None,
-            Stage::Fence(_) | Stage::Confirm(_) if self.answers.of(peer.replica).is_some() => {
+            Stage::Fence(_) | Stage::Fill(_) | Stage::Confirm(_)
+                if self.answers.of(peer.replica).is_some() =>
+            {
                 self.start_over(cx)
             }
-            Stage::Fence(_) | Stage::Confirm(_) | Stage::Copy(_) => {}
+            Stage::Fence(_) | Stage::Fill(_) | Stage::Confirm(_) | Stage::Copy(_) => {}
         }
     }
 
@@ -191,7 +199,10 @@ impl Group {
             Stage::Copy(fence) => return self.copy_log(fence, cx),
             _ if !self.has_heard_enough(recovery, cx) => return self.ask_peers(cx),
             Stage::Probe => self.raise_fence(cx),
-            Stage::Fence(fence) => self.recovery().begin_round(Stage::Confirm(fence), cx),
+            Stage::Fence(fence) if !self.hard.complete => self.recovery().begin_round(Stage::Fill(fence), cx),
+            Stage::Fence(fence) | Stage::Fill(fence) => {
+                self.recovery().begin_round(Stage::Confirm(fence), cx)
+            }
             Stage::Confirm(fence) => self.recovery().begin_copy(fence, cx),
         }
         self.tick_recovery(cx);
@@ -251,7 +262,7 @@ impl Group {
             let question = GroupMessage::Recover(Recover {
                 nonce: recovery.nonce,
                 fence: recovery.fence(),
-                fills,
+                fills: fills && !matches!(recovery.stage, Stage::Fence(_)),
                 committed,
             });
             cx.peers().chain(predecessor).for_each(|peer| cx.send(peer, question.clone()));
