@@ -46,3 +46,6 @@ A second reader found no wrong patch, and no lost write. The fix stands without 
 - **Simulated:** the storage runs damaged only a minority of disks, so the power cut above was added. 17,000 seeds made 65,000 replays in memory. One failed, before that phase, in [a wait of the recovery rules](unfinished-fill-outdates-a-sound-disk.md) that has nothing to do with repair.
   With the replayed writes left out of the patch, 2 seeds of 100 fail, so such patches are really used.
 - **On real processes:** the first case held 13 times of 13. So did a damaged list, a damaged page of a hash, and a read error that passed during the replay, once each.
+
+Another reader checked those two changes and the new phase, and found nothing wrong. A request that finds the backlog locked gets the answer of a replica that is not stuck, which is a true patch or "later".
+A sound store must not contradict a verdict, or patches would be refused for nothing. The simulator's comparison would not notice that, so an assertion was added for one sweep. It held in 2,000 storage seeds, with 7,775 replays for peers.

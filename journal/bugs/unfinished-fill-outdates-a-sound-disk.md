@@ -30,6 +30,8 @@ In `testing/sim/tests/sim/outdated_disks.rs`, `a_disk_that_has_recovered_since_a
 `a_fill_that_only_one_peer_has_heard_of_loses_nothing` asserted that the disk is given up. It now asserts that the shard serves the write. It and
 `an_unsafe_recovery_goes_on_from_the_log_of_a_volume_that_was_given_up` cut the fill one round later, to reach the same state.
 
+100,000 fresh seeds and 2,000 storage seeds passed. So did the cases of lost writes on real processes.
+
 ## Cost
 
 An empty disk or a successor needs one more round trip, with a save at each peer. The hard state has one more number, which needs no save of its own. The disk and wire formats changed.
