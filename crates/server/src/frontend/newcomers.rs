@@ -7,6 +7,7 @@
 //! The clients of a failed shard must not keep out everybody else's. So nobody is parked without an overload, and requests
 //! that need such a shard do not count.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -20,6 +21,10 @@ const MAX_AWAITED: usize = 64;
 
 /// A connection that is closed after it has been parked for this long has timed out, and is dropped unread.
 const STALE_US: u64 = 500_000;
+
+/// One that is still open after this long is let in without room. Connections that were accepted earlier take permits
+/// without limit, so they could otherwise keep the ports closed.
+const MAX_PARKED_US: u64 = 1_000_000;
 
 /// Counts as one of [`MAX_AWAITED`] for as long as it is held.
 pub(crate) type Permit = Arc<()>;
@@ -44,7 +49,7 @@ pub(super) struct Newcomers {
 #[derive(Default)]
 struct Parked {
     /// The newest last.
-    waiting: Vec<Newcomer>,
+    waiting: VecDeque<Newcomer>,
     sweep_us: u64,
 }
 
@@ -60,7 +65,7 @@ impl Newcomers {
     }
 
     pub fn park(&self, newcomer: Newcomer) {
-        self.parked.lock().waiting.push(newcomer);
+        self.parked.lock().waiting.push_back(newcomer);
     }
 
     pub fn clear(&self) {
@@ -69,7 +74,7 @@ impl Newcomers {
         self.overload.set_has_parked(false);
     }
 
-    /// The next parked connection, if there is room for it.
+    /// The next parked connection, if there is room for it or it has waited too long.
     pub fn admit(&self, now_us: u64) -> Option<(Newcomer, Permit)> {
         let Parked { waiting, sweep_us } = &mut *self.parked.lock();
         if now_us >= *sweep_us {
@@ -77,10 +82,14 @@ impl Newcomers {
             waiting.retain(|newcomer| !newcomer.has_timed_out(now_us));
         }
         if self.overload.lasts(now_us) && Arc::strong_count(&self.permits) > MAX_AWAITED {
+            let is_overdue = |newcomer: &mut Newcomer| now_us > newcomer.arrived_us + MAX_PARKED_US;
+            let oldest = std::iter::from_fn(|| waiting.pop_front_if(is_overdue))
+                .find(|newcomer| !newcomer.has_timed_out(now_us));
             self.overload.set_has_parked(!waiting.is_empty());
-            return None;
+            return Some((oldest?, self.permit()));
         }
-        let newest = std::iter::from_fn(|| waiting.pop()).find(|newcomer| !newcomer.has_timed_out(now_us));
+        let newest =
+            std::iter::from_fn(|| waiting.pop_back()).find(|newcomer| !newcomer.has_timed_out(now_us));
         if waiting.is_empty() {
             self.overload.set_has_parked(false);
         }

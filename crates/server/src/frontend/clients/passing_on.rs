@@ -50,9 +50,10 @@ impl Clients {
         true
     }
 
-    /// A request has been refused for overload. Those for a failed shard can fill their quota on an idle node.
+    /// A request has been refused for overload. Those for a failed shard can fill their quota on an idle node, and
+    /// slow scripts, which have no transaction here, their threads.
     pub(super) fn on_overloaded(&mut self, pending: &Pending, now_us: u64) {
-        if !pending.transaction.as_ref().is_some_and(|request| needs_any(request, &self.failed_shards)) {
+        if pending.transaction.as_ref().is_some_and(|request| !needs_any(request, &self.failed_shards)) {
             self.frontends.overload().note(now_us);
         }
         // Its resend counts too. Otherwise each refusal would let in one more client that is refused again and again.

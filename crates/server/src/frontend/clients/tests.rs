@@ -413,12 +413,41 @@ fn requests_that_wait_for_a_failed_shard_do_not_keep_new_connections_out() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
     let node = node(folder.path());
     let (newcomers, (mut frontend, _streams, _)) = (&node.frontends.newcomers, crowded(&node, &poll));
-    let (_stream, newcomer) = dial(&frontend, 1);
+    let (_stream, newcomer) = dial(&frontend, SECOND_US);
     newcomers.overload.note(SECOND_US);
     newcomers.park(newcomer);
     assert!(newcomers.admit(SECOND_US).is_none());
     frontend.flush(2 * SECOND_US);
     assert!(newcomers.admit(2 * SECOND_US).is_some());
+}
+
+#[test]
+fn no_connection_is_parked_for_much_longer_than_a_second() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let (newcomers, (frontend, _streams, _)) = (&node.frontends.newcomers, crowded(&node, &poll));
+    let [(_old, old), (_new, new)] = [1, SECOND_US].map(|now_us| dial(&frontend, now_us));
+    let serials = [old.serial, new.serial];
+    [old, new].into_iter().for_each(|newcomer| newcomers.park(newcomer));
+    for (now_us, serial) in [SECOND_US + 2, 2 * SECOND_US + 1].into_iter().zip(serials) {
+        newcomers.overload.note(now_us);
+        let admitted = std::iter::from_fn(|| newcomers.admit(now_us)).map(|(newcomer, _)| newcomer.serial);
+        assert!(admitted.eq([serial]));
+        assert_eq!(newcomers.overload.has_parked(), serial == serials[0]);
+    }
+}
+
+#[test]
+fn a_slow_script_that_finds_no_thread_is_no_overload() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let mut frontend = node.clients(0, &poll);
+    let _stream = connect(&mut frontend, "EVAL \"for n = 1, 1e8 do end\" 0\r\n");
+    while frontend.tickets.is_empty() {
+        assert!(take_up(&mut frontend, 1).is_empty());
+    }
+    frontend.reply(frontends::ticket(0, 0), Err(Refusal::Overloaded), 2);
+    assert!(!node.frontends.overload().lasts(2));
 }
 
 #[test]
