@@ -53,3 +53,5 @@ One gap was found, and closed by the third rule. `s0b` was copying from `s0c` wh
 
 The changed tests in `histories.rs` are stricter: they no longer edit the folder's epochs, restart stopped processes or confirm disks.
 The expected failure that left that file is now `abandoned-folder-spreads-its-replacements.py`, which showed its bug in ten runs of ten on a busy machine, with a debug build.
+
+A third reader read the rule for fetches. It only drops a message, which the protocol must bear anyway.

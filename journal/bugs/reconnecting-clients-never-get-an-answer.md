@@ -66,3 +66,5 @@ Strangers with 3,000 idle and many closed connections parked nobody, and a burst
 again after every overload. Of 26,000 writes without a token, sent while the accept queue overflowed 49,000 times, all unacknowledged ones and every twentieth other were read back.
 None was lost or applied twice, or landed over 0.1 s after its connection's close. That was on loopback. On a real network a full queue can drop the end of a handshake, and so hold back
 [a write and its close alike](abandoned-write-overwrites-later-ones.md).
+
+A third reader read those two changes, and found no fault.

@@ -33,3 +33,5 @@ A first review counted the pings, and a second staged the consequence: with five
 It did not run again, since `SENT` is required. Hence the present fix, without which both cases fail.
 
 Such a load still keeps the leader from comparing that follower's wall clock with its own.
+
+A third reader read the change to acks, and found no fault.
