@@ -186,7 +186,9 @@ impl Scheduler {
         let budget = env.cx.settings.limits.budget(self.allowance(env));
         let store = self.overlay.shortcut(&part, store);
         let view = self.overlay.over(&store);
-        let Some(run) = run_within(budget, &part, window, Timestamp::default(), &view) else {
+        let run = run_within(budget, &part, window, Timestamp::default(), &view);
+        // A large answer earns a pause. If it could be given during one, a stream of them would never let that end.
+        let Some(run) = run.filter(|run| run.verdict.size_bytes() as u64 <= budget.allowance_bytes) else {
             self.throttle.charge_attempt(env.cx);
             return self.defer_read(id, part, env);
         };

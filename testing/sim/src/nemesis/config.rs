@@ -129,5 +129,10 @@ pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
 /// At the slowest, a turn that answers one message takes a quarter of a tick.
 fn cpu(tick_us: u64, rng: &mut Rng) -> Cpu {
     let (slowdown, turn_bytes) = rng.pick(&[(0, 200), (0, 20_000), (2, 200), (20, 20_000)]);
-    Cpu { slowdown: slowdown * tick_us / 1_000, turn_requests: rng.pick(&[1, 100]), turn_bytes }
+    Cpu {
+        slowdown: slowdown * tick_us / 1_000,
+        turn_requests: rng.pick(&[1, 100]),
+        turn_bytes,
+        ..Cpu::default()
+    }
 }

@@ -51,7 +51,7 @@ impl Conditions {
 
     /// The same, with event loops whose turns take as long as a real server's.
     pub fn with_real_processors(self) -> Self {
-        Self { cpu: Cpu::scaled_down(1), ..self }
+        Self { cpu: Cpu { reports_busy_time: true, ..Cpu::scaled_down(1) }, ..self }
     }
 
     /// The same, with clients that have been seen to time out.

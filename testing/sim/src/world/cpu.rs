@@ -39,18 +39,25 @@ pub(crate) struct Cpu {
     pub turn_requests: usize,
     /// From each peer.
     pub turn_bytes: usize,
+    /// The replica is told how long it has worked, as by a real server. Otherwise long turns count as stalls.
+    pub reports_busy_time: bool,
 }
 
 impl Default for Cpu {
     fn default() -> Self {
-        Self { slowdown: 0, turn_requests: TURN_REQUESTS, turn_bytes: TURN_BYTES }
+        Self { slowdown: 0, turn_requests: TURN_REQUESTS, turn_bytes: TURN_BYTES, reports_busy_time: false }
     }
 }
 
 impl Cpu {
     /// A slower processor, whose full turns take as long as a real server's.
     pub fn scaled_down(by: usize) -> Self {
-        Self { slowdown: by as u64, turn_requests: TURN_REQUESTS / by, turn_bytes: TURN_BYTES / by }
+        Self {
+            slowdown: by as u64,
+            turn_requests: TURN_REQUESTS / by,
+            turn_bytes: TURN_BYTES / by,
+            ..Self::default()
+        }
     }
 
     pub(super) fn duration_us(self, work: &Work) -> u64 {

@@ -188,7 +188,9 @@ impl World {
         self.checkers.tokens.on_effects(&effects, began_us);
 
         let took_us = cpu.duration_us(&work);
-        self.process(node).replica.borrow_mut().handle_busy(took_us);
+        if cpu.reports_busy_time {
+            self.process(node).replica.borrow_mut().handle_busy(took_us);
+        }
         self.meter.add(Turn { node, began_us: self.now_us, took_us, work });
         if took_us == 0 {
             self.process(node).turn = Some(effects);

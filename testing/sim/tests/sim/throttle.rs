@@ -1,5 +1,7 @@
 //! Expensive work waits, and must not make cheap work wait with it.
 
+use skein_sim::world::Conditions;
+
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 /// The appends are cheap to take in, and wait to be run. The flush is expensive, and has to wait too.
@@ -59,4 +61,47 @@ fn a_throttled_read_waits_for_a_write_that_was_acknowledged_before_it() -> TestR
     cluster.run(300 * DELAY_US)?;
     cluster.committed_after_us(read)?;
     Ok(cluster.world.check_history()?)
+}
+
+/// The values of each answer are cheap, and only the bytes that frame them make it large.
+#[test]
+fn a_stream_of_barely_large_answers_does_not_starve_a_large_read() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.ask("s0a", &format!("set x0 {}, set y0 {}", "v".repeat(4_096), "v".repeat(100_000)))?;
+    cluster.run(100 * DELAY_US)?;
+    cluster.world.set_conditions(Conditions::exact(DELAY_US).with_real_processors());
+    let (request, mut large) = (cluster.transaction(None, &["get x0"; 4].join(", "))?, Vec::new());
+    for n in 0..5_000 {
+        cluster.world.submit(node("s0b")?, request.clone());
+        cluster.run(25)?;
+        if n % 1_000 == 500 {
+            large.push(cluster.ask("s0b", "get y0")?);
+        }
+    }
+    cluster.run(100 * DELAY_US)?;
+    let waits_us =
+        large.into_iter().map(|it| cluster.committed_after_us(it)).collect::<TestResult<Vec<_>>>()?;
+    ensure(waits_us.iter().all(|&wait_us| wait_us < 10 * DELAY_US), waits_us)
+}
+
+/// The whole shard stands still, so the turn that has run the first read seems to take five seconds.
+#[test]
+fn a_leader_that_is_paused_during_expensive_work_rests_only_briefly() -> TestResult {
+    for (value_bytes, gets, longest_us) in [(20_000, 1, 5_000), (1_000_000, 8, 100_000)] {
+        let mut cluster = TestCluster::new(settings(1))?;
+        cluster.ask("s0a", &format!("set x0 {}", "v".repeat(value_bytes)))?;
+        cluster.run(100 * DELAY_US)?;
+        cluster.world.set_conditions(Conditions::exact(DELAY_US).with_real_processors());
+        cluster.ask("s0a", &vec!["get x0"; gets].join(", "))?;
+        cluster.run(1)?;
+        for name in ["s0a", "s0b", "s0c"] {
+            cluster.world.pause(node(name)?, 5_000_000);
+        }
+        cluster.run(5_000_000)?;
+        let second = cluster.ask("s0a", "get x0")?;
+        cluster.run(600 * DELAY_US)?;
+        let second_us = cluster.committed_after_us(second)?;
+        ensure(second_us < longest_us, (value_bytes, second_us))?;
+    }
+    Ok(())
 }
