@@ -40,3 +40,22 @@ to 64 and 52. Requests that cost less than 16 KiB earn no rest.
 ## Attempts that failed
 
 None was made for the other two. The second needs large messages to be decoded and logged off the event loop. For the third, frontends once had a low priority, which [slowed honest clients](../one-way-to-run.md).
+
+## Review
+
+A second reader found two faults in the fix, and mended both.
+
+- **A stream of barely large answers could starve large requests.** The allowance counted a read's values, but the rest went by the size of the whole answer. A read just between the two was served during a rest, and prolonged it.
+  In the simulator, 40,000 of them a second held up a read of 100 kB until they ended, and not for 5 ms. Such a read now waits at the throttle too: `a_stream_of_barely_large_answers_does_not_starve_a_large_read`.
+- **The simulator had become milder.** It reported busy time in every run, so a leader's long turns no longer counted as stalls: seeds 0 to 1499 had 508 transfers of leadership, down from 546. Only tests that ask for real processors report it now,
+  and there are 545. The price of large answers only makes turns longer.
+
+What held:
+
+- A pause during a turn adds one rest of at most 88 ms, and under 1 ms after a read of 20 kB: `a_leader_that_is_paused_during_expensive_work_rests_only_briefly`. Rests by time do not add up, and the wall clock plays no part.
+- Only the leader rests, and it sends heartbeats meanwhile. No verdict depends on a rest.
+- At 5,000 bookings a second no request was throttled, except while the data was loaded and audited.
+- In total order, small requests wait behind throttled ones, as they did before. The longest wait in the simulator's floods, apart from that of the largest writes, fell from 630 to 420 ms.
+- On a starved core, a request that takes longer than its deadline is refused, with or without the fix.
+
+Also with or without it, cheap reads of about 1 GB a second hold up large requests for as long as they last, because their unconfirmed answers count as a backlog.
