@@ -1,46 +1,65 @@
-# The check of the promises, at 04944fb
+# The check of the promises, at 9c3ebec
 
-Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. **No lost write, wrong answer or exit was seen.**
-Seven promises were broken, all by delay or refusal, and two were not checked. An eighth, P61, is known to be broken on slow links. The other 63 held, some only in the part that the table names. At 499dc03, 52 were broken. Commits after 04944fb are not covered.
+Two people who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. **No lost write or wrong answer was seen.**
+Eleven promises are broken, by a delay, a refusal or a node's exit, and each cause is among the README's known issues. The 20 ms of P55 could not be measured. The other 61 held, some only in the part that the table names.
+Commits after 9c3ebec are not covered.
 
 ## What was run
 
-Fixes landed during the check, so it covers three builds.
+Fixes landed during the check, so it covers several builds. Other work kept the load average between 45 and 170, on 32 cores.
 
-| | 33478eb | 748397c | 04944fb |
-| --- | --- | --- | --- |
-| Recorded rounds of a minute or more | 28 | 19 | 17 |
-| Recorded requests | 272,890 | 133,126 | 149,358 |
-| Rounds that failed, all explained below | 1 | 2 | 2 |
-| The known bugs' scripts, and three checks | 84 held, 20 broken, 7 not staged | 12 of those 27 again | 102 held, 7 broken, 2 not staged |
-| `skein check` | clean: 454 faults, 37,363 commits | clean, with five replicas: 186 faults, 11,149 commits | clean: 200 faults, 30,095 commits |
+| Build | Rounds of a minute or more | Requests | Faults and operator's actions | Rounds that failed |
+| --- | --- | --- | --- | --- |
+| 70eb6b1 | 16 | 483,927 | 1,365 | 2 |
+| 76a81f6 | 27 | 709,956 | 2,173 | 5 |
+| 75c91ba | 29 | 801,154 | 2,077 | 5 |
+| 62c74ba, all after a restore | 18 | 528,177 | 1,009 | 0 |
+| 39e8e71 | 7 | 197,049 | 547 | 0 |
+| **9c3ebec** | 27 | 718,643 | 1,962 | 0 |
+| All | 124 | 3,438,906 | 9,133 | 12 |
 
-The *record* comes from a recorder and checker that share no code with Skein, and are not in this repository. For each group of keys it looks for one order that gives every reply.
-Its rounds had 3 and 5 replicas and tolerances 0 to 2, and 17 were locked. Of the 555,374 requests, 30,619 lost their reply and 142,134 were refused. There were about 4,400 faults and operator's actions:
-kills, pauses, cuts, hung, damaged, empty and old disks, wrong clocks, replacements and twins. The *scripts* are those that first showed the [known bugs](bugs), and are not in this repository either.
+The *record* comes from a recorder and checker that share no code with Skein, and are not in this repository. For each group of keys it looks for one order that gives every reply. That covers 1,672,255 of the requests,
+of which 76,648 lost their reply and 453,086 were refused. The others repeat the kinds of request behind the [known bugs](bugs), and each kind has a check of its own.
+The rounds had 3 and 5 replicas and tolerances 0 to 2, and 34 were locked. The faults were kills, pauses, cuts, wrong clocks, replacements, twins, folders from before a restore, and hung, full, damaged, empty and old disks.
 
-Random faults had found none of those bugs, so the recorder was given the requests and faults behind them:
+On 499dc03 the same recorder catches lost commits, an abandoned history that returns, missed watches, half-seen moves, abandoned writes that land late, forgotten tokens and repeated random numbers.
+Its full disks and read errors are not shown to be able to fail.
 
-| Added | How many |
-| --- | --- |
-| `WATCH` of a key that came and went; of one left alone; refused itself | 8,522; 1,444; 297 |
-| Watched blocks resent after `REFUSED`; after `NOSCRIPT` | 5,690; 3,301 |
-| Writes without a token that were resent after a refusal | 10,768 |
-| Writes without a token that were abandoned, also at paused and cut-off nodes, and overwritten 3 s later | 33,764 |
-| Scripts over a limit; just under one; with random numbers | 1,072; 354; 18,846 |
-| Answers to `KEYS`, `DBSIZE` and `RANDOMKEY` while one key moved between shards | 11,852, 5,056 and 5,639, beside 18,512 moves |
-| Restarts beside dead peers, with a true statement; clones that served; late volumes | 24; 37; 38 |
+| | Earlier | 9c3ebec |
+| --- | --- | --- |
+| `skein check`, 3 × 3 | 76a81f6: clean, 241 faults, 29,325 commits | clean, 255 faults, 41,141 commits |
+| `skein check`, 2 × 5 | 76a81f6: clean, 197 faults, 59,066 commits | clean, 211 faults, 62,324 commits |
+| The *scripts* that first showed the known bugs, and three checks | 8bcaa85: 104 held, 4 broken, 3 not staged | 108 held, 2 broken, 1 not staged |
 
-On 499dc03, three minutes of this report missed watches, half-seen moves, abandoned writes that land late, and repeated random numbers.
-The limits and the added faults found nothing there in that time, so they are not shown to be able to fail.
+The two that are broken are open: `last-live-copy-damaged` and `pipelined-neighbour-locks-a-healthy-key`. `read-of-expired-keys-blocks-writers` no longer stages its case.
+On the earlier build, the load kept `burst-of-large-writes-never-ends` from being staged, twice. So did, once, an I/O error in the check of power cuts, probably because another mount namespace held the dead disk.
+
+### Attacks on the latest fixes
+
+| Fix | Attack | Result |
+| --- | --- | --- |
+| [Patches from a backlog](bugs/one-bit-on-each-replica-after-crash.md) | 71 crashes of all nodes after mixed writes, 52 with random bits flipped in every replica that had a table. Values, deadlines and tokens were compared, also after two handovers | All served, and were right. `PEXPIRETIME` comes back some milliseconds later after a crash, as P34 allows, so that comparison was widened to 2.1 s and the runs were made again |
+| [`LT` in a script](bugs/script-that-reads-a-deadline-extends-it-by-lt.md) | 5,061 random scripts on links of 25 ms, some beside a client that moved the deadline | held |
+| [`WATCH` across an unsafe recovery](bugs/watch-passes-after-an-unsafe-recovery.md) | 150 watches of lost writes, after a fast clock | None passed, and no lifetime ended early |
+| [The second marker](bugs/old-marker-discards-moved-in-files.md) | Each marker alone, on one node and on all | Nothing was discarded |
+| [Other shards' replies](bugs/other-shards-replies-use-up-the-reserve.md) | 15 runs of large replies on disks of 128 MiB, ten with failovers | Right answers, but a new bug |
+| [Saved answers on a small disk](bugs/small-disk-refuses-a-saved-answer.md) | Resends, `OUTCOME` and other blocks under tokens of both shards | held |
+| [Reconnecting clients](bugs/reconnecting-clients-never-get-an-answer.md) | An operator and ordinary clients at a flooded node | A new bug, which is older than the fix |
 
 ## What failed
 
-- **Two new bugs,** both also in 499dc03: [a first read is refused late](bugs/first-read-is-refused-late.md), and [goodput collapses with total order](bugs/total-order-goodput-collapses.md). The second failed four rounds.
-- **Six known bugs still showed,** and the table names them. `reconnecting-clients-never-get-an-answer` showed in three runs of three, one of them at a raised priority, but never on a quiet machine.
-- **Starvation.** Builds kept the load average between 85 and 360, on 32 cores. `burst-of-large-writes-never-ends` failed or was not staged three times, and `script-error-rests-on-a-guess` three times of four, with refusals and no wrong answer.
-  Both held at a raised priority, and in one comparison under that load 499dc03 refused the second about as often. So they count as held. Four scripts of bugs that were fixed already failed or were not staged on 33478eb, and held on both later builds.
-- **One fault of the check.** A round failed because a shard served without a majority. But the paused node had been continued: the recorder's shell had exited, and the kernel sends SIGHUP and SIGCONT to an orphaned process group. The node logged that SIGHUP.
+- **[A folder from before a restore made sound nodes exit](bugs/abandoned-folder-stops-sound-nodes.md).** That is all 12 failed rounds, with 18 exits among 55 such folders. It was fixed during the check, and 69 more caused none.
+- **[Large replies can fill a small disk](bugs/checkpoints-of-replies-use-up-the-reserve.md),** and the replica may not heal. It is new and open.
+- **[`skein status --connect` gives up on an overloaded node](bugs/status-gives-up-on-an-overloaded-node.md).** It is new and open.
+- **P61 has little room.** The worst transaction found was a `SUNIONSTORE` of 130,000 members, which fails as too expensive. On an idle machine, at 75c91ba, it and three like it delayed other keys by at most 188 ms in 72 tries, with no election.
+  On the busy one it took 190 to 390 ms, and changed the leader a few times. The event loop's own processor time there was up to 342 ms, so a slower or shared core can miss the 250 ms. The promise asks for a free core, so this counts as held.
+
+## What was not checked
+
+- The timed runs and those for P14 to P16 and P55 to P57 were not repeated on the last build. They are of 70eb6b1 and 76a81f6.
+- The table counts every open bug. Those that only the simulator's tests show were not staged on real processes.
+- The fixes of the bootstrap, of unfinished fills, of long ids and of the throttle, and the manual's ways out after a restore, met only the record and the scripts.
+- Several machines, real power cuts, file systems other than ext4 and tmpfs, and monotonic clocks that jump.
 
 ## Each promise
 
@@ -52,19 +71,19 @@ The limits and the added faults found nothing there in that time, so they are no
 | P4 | Record, power cuts | held |
 | P5 | Record, scripts | held |
 | P6 | Record (within the tolerance), scripts | held |
-| P7 | Record (37 clones served), script | held |
+| P7 | Record, script | held |
 | P8 | Record, scripts | held |
 | P9 | Record, scripts | held |
 | P10 | Scripts | held |
 | P11 | Scripts | held |
-| P12 | Record, scripts | No damage was served. Repair is **broken**: `one-bit-on-each-replica-after-crash`, `large-damage-is-never-mended`, `last-live-copy-damaged` |
+| P12 | Record, 52 crashes with damage, scripts | No damage was served. Repair is **broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md) |
 | P13 | Script | held |
-| P14 | | not checked |
-| P15 | The scripts for full disks only; no full disk under the record | held in those |
-| P16 | Script | held. Mixed tolerances were not checked |
+| P14 | Ten kinds of transaction, on a replica with an altered value | held |
+| P15 | Record (full disks), three discards, scripts | held |
+| P16 | Six changed configs, eight mixes of tolerances, record, script | held |
 | P17 | One run, script | held |
-| P18 | One run, script | held |
-| P19 | Record, scripts | held, now also for `KEYS`, `DBSIZE` and `RANDOMKEY` |
+| P18 | Script | held |
+| P19 | Record, scripts | held, also for `KEYS`, `DBSIZE` and `RANDOMKEY` |
 | P20 | Record, scripts | held |
 | P21 | Record, script | held |
 | P22 | Record, script | held |
@@ -78,36 +97,36 @@ The limits and the added faults found nothing there in that time, so they are no
 | P30 | Record (about 60 commands, against its own model), scripts | held |
 | P31 | Record | held |
 | P32 | Record | held |
-| P33 | Record, script | held |
+| P33 | Record, 5,061 scripts with `LT` or `GT`, script | held |
 | P34 | Record (lateness only between faults), scripts | held |
 | P35 | Record, scripts | held |
 | P36 | Record, script | held |
 | P37 | Record, scripts | held |
-| P38 | Record, script | held. `EVAL` in place of `EVALSHA` was not checked |
+| P38 | Record (`EVAL` and `EVALSHA` in place of each other), script | held |
 | P39 | Record, scripts | held |
 | P40 | Record, script | held |
 | P41 | Record | held |
-| P42 | One run, with 3,000 commands | held |
-| P43 | One run of three stops; record | held |
-| P44 | Record, scripts | **Broken**: `last-live-copy-damaged`. Otherwise held, but for the overload of P46 |
+| P42 | One run with 3,000 commands; three in an overload | held. In the overload one connection of 347 was reset, as the exception allows, and its write was not applied |
+| P43 | Record (stops), one run of the ignored signals | held |
+| P44 | Record, scripts | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md) |
 | P45 | Record (restarts beside dead peers, and beside lost disks), scripts | held in those cells. The others were not checked |
-| P46 | Record, scripts | **Broken**: `passing-read-error-never-heals`, `large-damage-is-never-mended`, `one-bit-on-each-replica-after-crash`, `reconnecting-clients-never-get-an-answer`, `total-order-goodput-collapses` |
+| P46 | Record, small disks, scripts | **Broken**: [checkpoints-of-replies-use-up-the-reserve](bugs/checkpoints-of-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and those of P44 |
 | P47 | Record, script | held |
-| P48 | Record (3 s), one run, scripts | **Broken**: `first-read-is-refused-late`. Later refusals took under 100 ms |
-| P49 | Record, scripts | **Broken**: `pipelined-neighbour-locks-a-healthy-key`. The script of `read-of-expired-keys-blocks-writers` no longer stages its case |
+| P48 | Record (3 s), scripts | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md) |
+| P49 | Record, scripts | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md) |
 | P50 | One run: two shards commit while all of a third is dead | held |
-| P51 | Record, scripts | held. The bound of 1 to 3 s was not checked |
+| P51 | Record, ten timed runs, scripts | held. The handover took 1.0 to 2.1 s. For hung reads it took 3.2 s, which is the limit of 3 s and the election |
 | P52 | Record, scripts | held |
-| P53 | Script | **Broken**: `last-live-copy-damaged` |
-| P54 | Scripts | held |
-| P55 | One run of four restarts | No request failed. The longest took 78 ms, against 68 ms without restarts, so 20 ms could not be checked. Nor was a replacement |
-| P56 | One run, script | held. The second before a disconnection was not timed |
-| P57 | | not checked |
-| P58 | Record, scripts | **Broken**: `reconnecting-clients-never-get-an-answer`, `total-order-goodput-collapses` |
-| P59 | Record, scripts | held |
+| P53 | Script | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) |
+| P54 | Record, small disks, scripts | **Broken**: [checkpoints-of-replies-use-up-the-reserve](bugs/checkpoints-of-replies-use-up-the-reserve.md), [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md) |
+| P55 | 16 restarts and 8 replacements | No request failed. The longest took 95 ms, against 93 ms between restarts, so 20 ms could not be checked |
+| P56 | Cuts, a dead shard, a hung disk, a recovery and an overload; script | **Broken**: [status-gives-up-on-an-overloaded-node](bugs/status-gives-up-on-an-overloaded-node.md). The rest held |
+| P57 | 12 steps of 0.6 s to 30 days, either way | held. The handover took at most 1.3 s |
+| P58 | Record, scripts | **Broken**: [total-order-goodput-falls-with-many-nodes](bugs/total-order-goodput-falls-with-many-nodes.md), [load-seeds-miss-their-bounds](bugs/load-seeds-miss-their-bounds.md), [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |
+| P59 | Record, scripts | **Broken**: [abandoned-folder-stops-a-lagging-node](bugs/abandoned-folder-stops-a-lagging-node.md). No node exited in the record once the wider bug was fixed |
 | P60 | Scripts | held |
-| P61 | Script | held in it, but 250 ms was not checked. `large-write-on-slow-link-delays-others` is known to break it, and was not run |
-| P62 | One run of six cases, script | held |
+| P61 | 27 kinds of large transaction, script | **Broken**: [large-write-on-slow-link-delays-others](bugs/large-write-on-slow-link-delays-others.md). It held on fast links and an idle machine |
+| P62 | One run of three cases, script | held |
 | P63 | Script | held |
 | P64 | Record, script | held |
 | P65 | Scripts | held |
@@ -119,3 +138,11 @@ The limits and the added faults found nothing there in that time, so they are no
 | P71 | Script | held |
 | P72 | The script for access | held |
 | P73 | One run of five methods | held |
+
+## The previous check, at 04944fb
+
+It ran 64 rounds with 555,374 requests and about 4,400 faults on three builds, and saw no lost write, wrong answer or exit. Of the scripts, 102 held, 7 were broken and 2 were not staged.
+Seven promises were broken (P12, P44, P46, P48, P49, P53, P58), P61 was known to be, and P14 and P57 were not checked. It found that [a first read was refused late](bugs/first-read-is-refused-late.md),
+and that [goodput collapsed with total order](bugs/total-order-goodput-collapses.md). At 499dc03, 52 promises were broken.
+
+One of its rounds failed by a fault of its own. The kernel sends SIGHUP and SIGCONT to an orphaned process group, which continued a paused node.
