@@ -142,6 +142,47 @@ fn a_disk_that_has_just_recovered_is_outdated_by_the_next_fill() -> TestResult {
     shard.find_the_write()
 }
 
+/// Only `c` and `d` know the fence of the volume's last recovery. Each answers the fill's first round from an old disk, but `c` has
+/// recovered before `d` is rolled back, so only one disk is old at a time.
+#[test]
+fn a_fill_outdates_it_also_if_its_first_answers_came_from_two_old_disks_in_turn() -> TestResult {
+    let mut shard = Shard::tolerating(5, 1)?;
+    // From here on the ballots are ahead of the wall clock, which would otherwise order the fences.
+    shard.0.world.set_clock(node("s0a")?, 3_600_000_000);
+    shard.restart("s0a", false)?;
+    shard.run(2_000)?;
+    let (old_c, old_d) = (shard.back_up("s0c")?, shard.back_up("s0d")?);
+    shard.connect(&["bcd"])?;
+    shard.restart("s0b", false)?;
+    shard.0.world.confirm_not_restored(0);
+    shard.0.run_until("s0b", "has recovered")?;
+    shard.run(100)?;
+    let volume = shard.back_up("s0b")?;
+
+    shard.connect(&["ab", "bc", "be"])?;
+    shard.restart_from("s0c", old_c)?;
+    shard.restart("s0b", true)?;
+    shard.run(200)?;
+    shard.connect(&["acde"])?;
+    shard.0.run_until("s0c", "has recovered")?;
+    shard.connect(&["bd"])?;
+    shard.restart_from("s0d", old_d)?;
+    shard.run(200)?;
+    shard.connect(&["abcde"])?;
+    shard.0.run_until("s0b", "has recovered")?;
+    shard.connect(&["acde"])?;
+    shard.run(200)?;
+
+    shard.connect(&["bcd"])?;
+    shard.run(2_000)?;
+    shard.write("s0b")?;
+    shard.connect(&["abe"])?;
+    shard.mount("s0b", volume)?;
+    shard.confirm()?;
+    shard.read_nothing_stale("s0e")?;
+    shard.find_the_write()
+}
+
 /// The fill is cut short, so only the volume that has been given up has the write.
 #[test]
 fn an_unsafe_recovery_goes_on_from_the_log_of_a_volume_that_was_given_up() -> TestResult {

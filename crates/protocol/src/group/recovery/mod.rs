@@ -10,6 +10,9 @@
 //!    instant, and no later recovery can miss that. So the next fence, and with it the next incarnation, is higher.
 //! 4. **[Copy](copy).** It copies a log at least as recent as theirs, takes their largest ballot and clock, and saves it all.
 //!
+//! The tolerance limits the disks that are old at one time, but the first round's answers may come far apart. So a replica of five that
+//! relies on the tolerance **rechecks** them before it picks the fence. Those that answer again all ran when that round began.
+//!
 //! If its disk is not complete, there is a **fill** round before the third, in which the peers [save that](super::rollback). By
 //! then they hold the fence. So if the fill is cut short and an earlier disk recovers, that gets a higher fence than they have saved.
 //!
@@ -45,11 +48,12 @@ const SLOW_SAVE_QUORUMS: u64 = 2;
 /// The time of a round is doubled at most so often, which with the usual timers makes it about a minute.
 const MOST_DOUBLINGS: u32 = 4;
 
-/// How far a recovery has come. From the second stage on it has a fence.
+/// How far a recovery has come. It has a fence from the stage of that name on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Stage {
     #[default]
     Probe,
+    Recheck,
     Fence(Ballot),
     Fill(Ballot),
     Confirm(Ballot),
@@ -115,7 +119,7 @@ impl Recovery {
         };
     }
 
-    /// Starts over if a round with a fence takes too long. A respondent may have gone, and another peer may be back. Or its
+    /// Starts over if any round but the first takes too long. A respondent may have gone, and another peer may be back. Or its
     /// disk is slow, so the next attempt gets twice the time.
     fn check_timeout(&mut self, cx: &Context) {
         let save_us = (SLOW_SAVE_QUORUMS * cx.timing.quorum_us) << self.timeouts.min(MOST_DOUBLINGS);
@@ -127,7 +131,7 @@ impl Recovery {
 
     pub fn fence(&self) -> Option<Ballot> {
         match self.stage {
-            Stage::Probe => None,
+            Stage::Probe | Stage::Recheck => None,
             Stage::Fence(fence) | Stage::Fill(fence) | Stage::Confirm(fence) | Stage::Copy(fence) => {
                 Some(fence)
             }
@@ -139,12 +143,12 @@ impl Recovery {
     pub fn discard_answer_of(&mut self, peer: NodeId, cx: &Context) {
         match self.stage {
             Stage::Probe => *self.answers.of(peer.replica) = None,
-            Stage::Fence(_) | Stage::Fill(_) | Stage::Confirm(_)
+            Stage::Recheck | Stage::Fence(_) | Stage::Fill(_) | Stage::Confirm(_)
                 if self.answers.of(peer.replica).is_some() =>
             {
                 self.start_over(cx)
             }
-            Stage::Fence(_) | Stage::Fill(_) | Stage::Confirm(_) | Stage::Copy(_) => {}
+            Stage::Recheck | Stage::Fence(_) | Stage::Fill(_) | Stage::Confirm(_) | Stage::Copy(_) => {}
         }
     }
 
@@ -198,7 +202,10 @@ impl Group {
         match stage {
             Stage::Copy(fence) => return self.copy_log(fence, cx),
             _ if !self.has_heard_enough(recovery, cx) => return self.ask_peers(cx),
-            Stage::Probe => self.raise_fence(cx),
+            Stage::Probe if self.needs_recheck(recovery, cx) => {
+                self.recovery().begin_round(Stage::Recheck, cx)
+            }
+            Stage::Probe | Stage::Recheck => self.raise_fence(cx),
             Stage::Fence(fence) if !self.hard.complete => self.recovery().begin_round(Stage::Fill(fence), cx),
             Stage::Fence(fence) | Stage::Fill(fence) => {
                 self.recovery().begin_round(Stage::Confirm(fence), cx)
@@ -241,6 +248,13 @@ impl Group {
         let needs_no_more = has_waited || census.is_sufficient_however_many_are_old();
         (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more)
             || self.unsafe_recovery.is_some_and(|left_out| self.have_all_joined(left_out, recovery, cx))
+    }
+
+    /// Whether peers that were old in turn may all have forgotten this replica's last fence. That matters only if its own disk has too,
+    /// and among three no peer's may then be old.
+    fn needs_recheck(&self, recovery: &Recovery, cx: &Context) -> bool {
+        let replicas = cx.settings.replicas;
+        replicas > 3 && !self.census(recovery, cx).is_sufficient(replicas)
     }
 
     /// An unsafe recovery needs only one complete disk, and every replica that it keeps to have taken the new origin.
