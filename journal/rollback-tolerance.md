@@ -56,6 +56,7 @@ Four things would have been wrong had we only changed the count.
 - **Exclusion must be off at *r* = 0.** An excluded replica cannot stand in for another, so Raft's availability and exclusion cannot both be had. The price is that at *r* = 0 a lost disk beside a dead peer waits for that peer, as in Raft, where at *r* = 1 it recovers from the one that runs.
 - **Answers come at different instants.** All rounds are answered by the same processes, so (W) holds for the second and third: count the bad disks when the second begins. But among five, the *first* round could hear a bad disk V, and later, after V has recovered, another. R's fence could then be too low. It matters only if R's disk is
   bad too. But then V recovered while two disks were bad, so it had every member but R promise *its* fence, which does the work of R's. The old proof had this gap as well.
+  That does not keep incarnations rising, so R now [repeats the first round](bugs/old-disks-in-turn-repeat-a-fence.md).
 
 ## Changing the setting
 

@@ -21,6 +21,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A peer whose disk hung forgot a successor that it had answered](confirm-loses-write-after-hung-disk.md)
 - [A volume that was mounted late passed for a sound disk after a true confirmation](late-mounted-volume-loses-write.md)
 - [At tolerance 0, a volume that was mounted late lost a write unasked](late-mounted-volume-at-tolerance-0.md)
+- [Two disks that were old in turn let a replica of five repeat a fence](old-disks-in-turn-repeat-a-fence.md)
 - [A disk that was known to be old counted towards a majority beside an empty one](known-old-disk-beside-empty-disk.md)
 - [An old disk beside an empty one lost a write](old-disk-beside-empty-disk.md)
 - [`skein replace` shut out the last copy of a write beside an old disk that nobody had noticed](replace-beside-unnoticed-old-disk.md)

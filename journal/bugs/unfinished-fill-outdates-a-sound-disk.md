@@ -41,3 +41,13 @@ A volume that hears of the record before it has recovered still counts as lost, 
 ## Attempts that failed
 
 The first half alone leaves the wait if the fill's fence was high.
+
+## Review
+
+A second reader lost a write with this rule. It takes each fence of a replica to be above the last, and among five [that could fail](old-disks-in-turn-repeat-a-fence.md). That is fixed, and the rule stays.
+
+- **Read:** crashes between the rounds, late messages, two processes of one replica, successors, learners, inherited records and unsafe recoveries. Nothing else was found.
+- **Simulated:** 16,000 random schedules with three and five replicas at every tolerance lost nothing. They had empty folders, earlier disks that return in any order, cuts, restarts within a round, confirmations, successors and
+  learners, but no copies and no unsafe recovery. If a disk is excused from just two more rounds, half of them fail.
+- **The two changed tests** are as strict. The first now demands the write where it allowed a refusal, and it fails under the old comparison, so it does reach a record that one peer holds. The second asserts
+  what it did, and fails if no disk is ever given up.
