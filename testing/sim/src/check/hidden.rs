@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::{Answer, ExpiryOp, Key, KeySource, Op, Output, Space, Step, Transaction, Watched};
+use skein_data::{Answer, ExpiryOp, Key, KeySource, Op, Output, Space, Step, Transaction};
 
 use super::history::Call;
 
@@ -65,16 +65,4 @@ pub(super) fn reads_in_walks(calls: &[Call], mortal: &BTreeSet<Key>) -> Vec<Call
         }
     }
     reads
-}
-
-/// Whether a client's answer is the reference model's. The model has no clock, so its watches are all in the first period.
-pub(super) fn is_same_answer(told: &Answer, modelled: &Answer) -> bool {
-    let Answer::Committed(outputs) = told else { return told == modelled };
-    let mut outputs = outputs.clone();
-    for (_, output) in &mut outputs {
-        if let Output::Version(Watched::Missing { period, .. }) = output {
-            *period = 0;
-        }
-    }
-    Answer::Committed(outputs) == *modelled
 }

@@ -24,6 +24,7 @@ pub(crate) struct History {
     applied: Map<Ticket, (usize, Vec<Step>)>,
     /// A logical clock, which orders records that have the same simulated time.
     instant: u64,
+    now_us: u64,
 }
 
 /// One request.
@@ -34,6 +35,9 @@ pub(crate) struct Call {
     pub asked: u64,
     /// `u64::MAX` while there is no answer.
     pub answered: u64,
+    /// The same two in simulated time.
+    pub asked_us: u64,
+    pub answered_us: u64,
     pub reply: Option<Result<Answer, Refusal>>,
     /// Its node died first, so its client will never know.
     pub hung_up: bool,
@@ -58,6 +62,8 @@ pub(crate) enum CallRole {
 pub(crate) struct Decided {
     /// When a replica first knew the decision, or ran the transaction.
     pub instant: u64,
+    /// When a replica first knew the decision, in simulated time.
+    pub at_us: u64,
     pub timestamp: Timestamp,
     /// Its `SENT` was too early or too late for it to run.
     pub expired: bool,
@@ -79,6 +85,11 @@ impl Call {
         !matches!(self.role, CallRole::Attempt { .. })
     }
 
+    /// It did not run later than this.
+    pub fn ran_by_us(&self) -> u64 {
+        self.decided.map_or(self.answered_us, |decided| decided.at_us.min(self.answered_us))
+    }
+
     pub fn is_awaited(&self) -> bool {
         self.reply.is_none() && !self.hung_up
     }
@@ -97,6 +108,10 @@ impl Call {
 }
 
 impl History {
+    pub fn set_time(&mut self, now_us: u64) {
+        self.now_us = now_us;
+    }
+
     fn tick(&mut self) -> u64 {
         self.instant += 1;
         self.instant
@@ -110,6 +125,8 @@ impl History {
             role: CallRole::Plain,
             asked,
             answered,
+            asked_us: self.now_us,
+            answered_us: u64::MAX,
             reply: None,
             hung_up: false,
             decided: None,
@@ -187,7 +204,7 @@ impl History {
         let (now, answer) = (self.tick(), Answer::of(&decision.verdicts));
         let instant = self.ran_ahead.get(&(id, decision.timestamp)).copied().unwrap_or(now);
         let expired = matches!(answer, Answer::TokenExpired | Answer::SentInFuture);
-        let decided = Decided { instant, timestamp: decision.timestamp, expired };
+        let decided = Decided { instant, at_us: self.now_us, timestamp: decision.timestamp, expired };
         if let (Some(call), Answer::Committed(outputs)) = (self.expiring.remove(&id), &answer) {
             self.expiries.push(Call { answered: now, decided: Some(decided), ..call }.as_deletion(outputs));
             return Ok(());
@@ -245,7 +262,7 @@ impl History {
         let instant = self.tick();
         let call = &mut self.calls[ticket as usize];
         ensure!(call.is_awaited(), Invariant::DefiniteOutcomes, "#{ticket} is answered twice");
-        (call.reply, call.answered) = (Some(reply), instant);
+        (call.reply, call.answered, call.answered_us) = (Some(reply), instant, self.now_us);
         call.check_refusal(ticket)
     }
 

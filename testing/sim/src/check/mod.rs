@@ -2,6 +2,7 @@
 
 pub(crate) mod abandoned;
 pub(crate) mod agreement;
+mod deletions;
 pub(crate) mod durability;
 pub(crate) mod genuineness;
 mod hidden;

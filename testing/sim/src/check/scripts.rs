@@ -12,27 +12,32 @@ use skein_data::{AddIf, End, ListOp, RangeQuery, Score, SortedSetOp, Span};
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
 };
-use skein_data::{
-    Output, Part, Record, Records, Rejection, Step, Timestamp, TokenRecord, TokenUse, TokenWindow,
-};
+use skein_data::{Output, Part, Record, Records, Rejection, Step, Timestamp, TokenRecord, TokenUse};
 use skein_data::{Transaction, Value, Verdict, Version, Write};
 use skein_lua::{Budget, Failure, Host, Invocation, Stop};
 
+use super::deletions::{Deletions, window};
 use super::history::Call;
-use super::{hidden, procedures};
+use super::procedures;
 
 /// What a request writes in `state`, if it gets its client's answer there. If all its shards have applied it, `applied` has
 /// the steps from their logs, and those must leave the same data.
-pub(super) fn writes(call: &Call, applied: Option<&[Step]>, state: &Records) -> Option<Vec<Write>> {
+pub(super) fn writes(
+    call: &Call,
+    applied: Option<&[Step]>,
+    deletions: &Deletions,
+    state: &Records,
+) -> Option<Vec<Write>> {
     let timestamp = call.decided.map(|decided| decided.timestamp).unwrap_or_default();
-    let Transaction { steps, token } = &call.transaction;
+    let told = call.reply.as_ref().and_then(|reply| reply.as_ref().ok());
+    let Transaction { steps, token } = &*deletions.as_modelled(call, &call.transaction, told, state);
     let is_told = |answer: &Answer| {
         call.reply
             .as_ref()
-            .is_none_or(|reply| reply.as_ref().is_ok_and(|told| hidden::is_same_answer(told, answer)))
+            .is_none_or(|reply| reply.as_ref().is_ok_and(|told| deletions.is_same_answer(call, told, answer)))
     };
     let token_alone = Part::from(Transaction { steps: Vec::new(), token: token.clone() });
-    let (answer, after) = match skein_data::certify(&token_alone, TokenWindow::default(), state) {
+    let (answer, after) = match skein_data::certify(&token_alone, window(), state) {
         Verdict::DecidedByToken(answer) => return is_told(&answer).then(Vec::new),
         Verdict::No(rejection) => (Answer::Rejected(rejection), state.clone()),
         _ => match steps.iter().find(|step| matches!(&step.op, Op::Eval(eval) if eval.source.is_none())) {
@@ -149,7 +154,7 @@ impl<'a> Model<'a> {
         let looks_back = matches!(op, Op::Guard(_) | Op::Require(_) | Op::Version);
         let view = if looks_back { self.before } else { &self.state };
         let part = Part::from(Transaction { steps, token: None });
-        let applied = skein_data::apply_alone(&part, TokenWindow::default(), self.timestamp, view);
+        let applied = skein_data::apply_alone(&part, window(), self.timestamp, view);
         self.state.write(applied.writes);
         match applied.verdict {
             Verdict::Yes(mut outputs) => Ok(outputs.pop().map(|(_, output)| output)),

@@ -6,8 +6,11 @@
 //! only supplies the names of versions, and says which request to try next. For a healthy protocol the first guess is
 //! always right, which keeps the search linear; a wrong guess can cost time, but never let an anomaly pass.
 
-use skein_data::{Answer, MapStore, Part, Records, Step, Timestamp, TokenWindow, Transaction, Write};
+use std::borrow::Cow;
 
+use skein_data::{Answer, MapStore, Part, Records, Step, Timestamp, Transaction, Write};
+
+use super::deletions::{Deletions, window};
 use super::history::{Call, CallRole, History};
 use super::verdicts::Verdicts;
 use super::{CheckResult, Invariant, Violation, ensure, hidden, scripts};
@@ -24,6 +27,7 @@ struct Candidate<'a> {
     whole: Part,
     /// The cost limit is for each shard, so it is the one thing for which the machine must know of them.
     shards: Option<&'a Verdicts>,
+    deletions: &'a Deletions<'a>,
     answer: Option<&'a Answer>,
     /// See [`History::applied_steps`].
     applied: Option<&'a [Step]>,
@@ -43,7 +47,9 @@ pub(crate) fn check(history: &History, shards: &Verdicts) -> CheckResult {
     // Expiries and scans get numbers after the last ticket.
     let walked = hidden::reads_in_walks(&history.calls, &history.mortal);
     let calls = history.calls.iter().chain(&history.expiries).chain(&walked);
-    let mut candidates: Vec<_> = calls.enumerate().filter_map(|call| Candidate::of(call, history)).collect();
+    let deletions = Deletions::new(history);
+    let mut candidates: Vec<_> =
+        calls.enumerate().filter_map(|call| Candidate::of(call, history, &deletions)).collect();
     // A scan reads no values, so no cost limit applies to it.
     let first_scan = history.calls.len() + history.expiries.len();
     candidates.iter_mut().for_each(|one| one.shards = (one.ticket < first_scan).then_some(shards));
@@ -61,8 +67,13 @@ pub(crate) fn check(history: &History, shards: &Verdicts) -> CheckResult {
 /// For histories too long to search. It tries one order only: each write where the replicas decided it, and whatever
 /// changed nothing at the first moment after its asking at which it fits. Each must have its place before its answer.
 pub(crate) fn check_without_search(history: &History) -> CheckResult {
-    let candidates: Vec<_> =
-        history.calls.iter().enumerate().filter_map(|call| Candidate::of(call, history)).collect();
+    let deletions = Deletions::new(history);
+    let candidates: Vec<_> = history
+        .calls
+        .iter()
+        .enumerate()
+        .filter_map(|call| Candidate::of(call, history, &deletions))
+        .collect();
     let mut triggers = Vec::new();
     for one in &candidates {
         match one.call.decided {
@@ -92,7 +103,7 @@ pub(crate) fn check_without_search(history: &History) -> CheckResult {
 }
 
 impl<'a> Candidate<'a> {
-    fn of((ticket, call): (usize, &'a Call), history: &'a History) -> Option<Self> {
+    fn of((ticket, call): (usize, &'a Call), history: &'a History, deletions: &'a Deletions) -> Option<Self> {
         let answer = match &call.reply {
             _ if call.is_walk() || !call.is_from_client() => return None,
             // The reference model never forgets a token. That these expired in due time is another checker's matter.
@@ -110,34 +121,40 @@ impl<'a> Candidate<'a> {
             && answer.is_some()
             && (call.decided.is_none() || (whole.token.is_none() && applied.is_some_and(<[_]>::is_empty)));
         let inert = !call.writes() || (rejected && whole.token.is_none()) || recalled || has_only_read;
-        Some(Self { ticket, call, whole, shards: None, answer, applied, inert })
+        Some(Self { ticket, call, whole, shards: None, deletions, answer, applied, inert })
     }
 
-    /// The verdicts in `state`, if they make `answer`.
-    fn verdicts(
+    /// What its transaction or a member of that writes in `state`, if it gets `answer` there.
+    fn plain_writes(
         &self,
         transaction: &Transaction,
         whole: &Part,
         answer: Option<&Answer>,
+        timestamp: Timestamp,
         state: &State,
-    ) -> Option<Vec<skein_data::Verdict>> {
-        let verdict = self.shards.and_then(|shards| shards.if_too_expensive(transaction, state));
-        let verdict =
-            verdict.unwrap_or_else(|| vec![skein_data::certify(whole, TokenWindow::default(), state)]);
-        answer.is_none_or(|answer| hidden::is_same_answer(answer, &Answer::of(&verdict))).then_some(verdict)
+    ) -> Option<Vec<Write>> {
+        let transaction = self.deletions.as_modelled(self.call, transaction, answer, state);
+        let whole = match &transaction {
+            Cow::Borrowed(_) => whole,
+            Cow::Owned(changed) => &Part::from(changed.clone()),
+        };
+        let verdicts = self.shards.and_then(|shards| shards.if_too_expensive(&transaction, state));
+        let verdicts = verdicts.unwrap_or_else(|| vec![skein_data::certify(whole, window(), state)]);
+        answer
+            .is_none_or(|answer| self.deletions.is_same_answer(self.call, answer, &Answer::of(&verdicts)))
+            .then(|| skein_data::apply(whole, window(), timestamp, &verdicts, state).writes)
     }
 
     /// What it writes in `state`, if it fits.
     fn writes(&self, state: &State) -> Option<Vec<Write>> {
         if self.call.role == CallRole::Script {
-            return scripts::writes(self.call, self.applied, state);
+            return scripts::writes(self.call, self.applied, self.deletions, state);
         }
         let timestamp = self.call.decided.map(|decided| decided.timestamp).unwrap_or_default();
         if self.whole.is_batch() {
             return self.batch_writes(timestamp, state);
         }
-        let verdicts = self.verdicts(&self.call.transaction, &self.whole, self.answer, state)?;
-        Some(skein_data::apply(&self.whole, TokenWindow::default(), timestamp, &verdicts, state).writes)
+        self.plain_writes(&self.call.transaction, &self.whole, self.answer, timestamp, state)
     }
 
     /// The model knows nothing of batches. It runs the members that were answered one at a time, with nothing in between.
@@ -153,9 +170,7 @@ impl<'a> Candidate<'a> {
                 continue;
             }
             let whole = Part::from(member.clone());
-            let verdicts = self.verdicts(member, &whole, Some(answer), &state)?;
-            let writes =
-                skein_data::apply(&whole, TokenWindow::default(), timestamp, &verdicts, &state).writes;
+            let writes = self.plain_writes(member, &whole, Some(answer), timestamp, &state)?;
             all_writes.extend_from_slice(&writes);
             state.write(writes);
         }

@@ -9,7 +9,7 @@ use skein_data::{
 };
 use skein_protocol::{Delivery, NodeId, Settings};
 
-use super::{CheckResult, Invariant, Violation, ensure};
+use super::{CheckResult, Invariant, Violation, deletions, ensure};
 
 pub(crate) struct Verdicts {
     slots: SlotMap,
@@ -66,7 +66,7 @@ impl Verdicts {
             (self.budget.limit_bytes < MAX_COST_BYTES).then(|| transaction.clone().split(&self.slots))?;
         let verdicts: Vec<_> = parts
             .iter()
-            .map(|(_, part)| self.certify(part, TokenWindow::default(), Timestamp::default(), data))
+            .map(|(_, part)| self.certify(part, deletions::window(), Timestamp::default(), data))
             .collect();
         let is_too_expensive = |verdict: &_| {
             matches!(

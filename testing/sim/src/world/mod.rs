@@ -353,6 +353,7 @@ impl World {
 
     fn set_time(&mut self, now_us: u64) {
         self.now_us = now_us;
+        self.checkers.history.set_time(now_us);
         self.storage.iter().for_each(|storage| storage.set_time(now_us));
     }
 

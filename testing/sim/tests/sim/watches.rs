@@ -54,7 +54,9 @@ fn a_deletion_is_remembered_through_restarts_for_five_minutes_and_then_the_watch
     cluster.keep_busy(70)?;
     cluster.expect_guard(&visited, TOO_OLD)?;
     let fresh = cluster.watch("x0")?;
-    cluster.expect_guard(&fresh, Answer::Committed(Vec::new()))
+    cluster.expect_guard(&fresh, Answer::Committed(Vec::new()))?;
+    cluster.expect_guard(&untouched, TOO_OLD)?;
+    Ok(cluster.world.check_history()?)
 }
 
 #[test]
@@ -81,7 +83,8 @@ fn a_deletion_that_was_long_in_doubt_is_remembered() -> TestResult {
         matches!(cluster.world.reply(ticket), Some(Ok(Answer::Committed(_)))),
         cluster.world.reply(ticket),
     )?;
-    cluster.expect_guard(&guard, CONFLICT)
+    cluster.expect_guard(&guard, CONFLICT)?;
+    Ok(cluster.world.check_history()?)
 }
 
 /// The wall clock stands still, as it seems to once a fast one has pushed the timestamps ahead. Both histories then count on from
