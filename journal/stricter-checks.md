@@ -24,6 +24,19 @@ and as many without either widening, so the seeds seldom come near it. The direc
 That search found seed 58599, in which the checker was wrong. A node ran twice. The first process restarted, took a later epoch and recovered, so its peers ignored the second.
 The checker still counted the second one's disk, and saw an election that could not happen. It now counts the disk of the process that recovered last.
 
+## The reference model and old watches
+
+Storage seed 3204 at 58af5782 broke strict serializability, and the checker was wrong. A guard with a watch from the start of the run, on a key that was missing, got `WatchTooOld` after 404 s.
+[That is allowed](../docs/commands.md) after five minutes, but the model had no clock and could never give that answer. Nor could it explain a `WATCH` that no longer names an old deletion, or the guard that follows.
+
+[`check/deletions`](../testing/sim/src/check/deletions/mod.rs) now judges both by true time, and not by the shard's periods:
+
+- `WatchTooOld` fits only if the key is missing, and the `WATCH` was asked at least five minutes before the guard was decided.
+- A `WATCH` may leave out a deletion only if that was decided at least five minutes before.
+- A guard still never passes over a write that came after its `WATCH`, however old.
+
+Its tests hold made-up histories on both sides of each limit. The five-minute test in `watches.rs` now checks its history, which the old model rejects. The new mutant `WatchLapsesEarly` gives the answer too soon, and the seeds catch it.
+
 ## Promises that were weakened
 
 | Commit | What it took back | Now |
