@@ -16,7 +16,7 @@ A replica whose applier waits for a repair shows its backlog to the threads that
 If the backlog is too short, it asks the replica for more of the committed log. The store itself never skips a write.
 
 A decided transaction's writes to a key depend only on that key. So a transaction that meets damage is run again key by key, and each run must give the logged outputs. A key for which that fails is unknown from then on, and a range that may hold
-one of its records is refused (`crates/data/src/execute/scratch.rs`). Once the newest replica has its patch, it rewrites its table, and the others take its snapshot.
+one of its records is refused, [unless the key is older than the damaged run](overlapping-holes-after-crash.md) (`crates/data/src/execute/scratch.rs`). Once the newest replica has its patch, it rewrites its table, and the others take its snapshot.
 
 ## Test
 

@@ -33,13 +33,16 @@ pub(super) fn answer(node: &Arc<dyn Host>, reader: &Reader, request: &[u8]) -> V
         drop(backlog);
         return reader.answer_repair(request);
     };
-    reader.answer_repair_ahead(request, |count| {
-        let Some(deliveries) = deliveries.get(..usize::try_from(count).ok()?) else {
+    reader.answer_repair_ahead(request, |wanted| {
+        let Some(deliveries) = deliveries.get(..usize::try_from(wanted.end).ok()?) else {
             node.post(Event::DeliveriesWanted);
             return None;
         };
         let (mut scratch, store) = (Scratch::default(), Readable(reader));
-        deliveries.iter().try_for_each(|delivery| delivery.apply_to_scratch(&mut scratch, &store))?;
+        let (earlier, later) = deliveries.split_at_checked(usize::try_from(wanted.start).ok()?)?;
+        earlier.iter().try_for_each(|delivery| delivery.apply_to_scratch(&mut scratch, &store))?;
+        scratch.mark();
+        later.iter().try_for_each(|delivery| delivery.apply_to_scratch(&mut scratch, &store))?;
         node.state().repair.replays.fetch_add(1, Relaxed);
         Some(scratch)
     })

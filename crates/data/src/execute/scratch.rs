@@ -9,13 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Applied, replay_one};
 use crate::{Answer, Key, Op, Part, Record, Space, Timestamp, TokenWindow, Verdict, View};
 
-/// What a replay has written, and what it could not work out.
+/// What a replay has written since its start or its last [mark](Self::mark), and what it could not work out.
 #[derive(Debug, Default)]
 pub struct Scratch {
     /// The last write of each record. Those that belong to an unknown key may be out of date.
     pub written: BTreeMap<Key, Option<Record>>,
     /// The keys whose writes are not all known.
     pub unknown: BTreeSet<Key>,
+    written_earlier: BTreeMap<Key, Option<Record>>,
+    unknown_earlier: BTreeSet<Key>,
 }
 
 struct Overlay<'a, V> {
@@ -26,17 +28,28 @@ struct Overlay<'a, V> {
 
 impl<V: View> View for Overlay<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
-        self.scratch.written.get(key).cloned().unwrap_or_else(|| self.base.get(key))
+        self.scratch.last_write(key).unwrap_or_else(|| self.base.get(key))
     }
 
     fn try_get(&self, key: &Key) -> Option<Option<Record>> {
-        let found = self.scratch.written.get(key).cloned().or_else(|| self.base.try_get(key));
+        let found = self.scratch.last_write(key).or_else(|| self.base.try_get(key));
         self.gave_up.update(|gave_up| gave_up || found.is_none());
         found
     }
 }
 
 impl Scratch {
+    /// Empties `written` and `unknown`, so that they tell only of later parts. Those still see all that came before: a key that was
+    /// unknown is listed again as soon as one of them may write it.
+    pub fn mark(&mut self) {
+        self.written_earlier.append(&mut self.written);
+        self.unknown_earlier.append(&mut self.unknown);
+    }
+
+    fn last_write(&self, key: &Key) -> Option<Option<Record>> {
+        self.written.get(key).or_else(|| self.written_earlier.get(key)).cloned()
+    }
+
     /// Replays a part on which its shard has `voted`. Returns `None` if nothing is known any more, as after a flush.
     pub fn replay(
         &mut self,
@@ -119,7 +132,8 @@ impl Scratch {
         timestamp: Timestamp,
         base: &impl View,
     ) -> Option<Applied> {
-        if part.steps.iter().any(|step| self.unknown.contains(&step.key)) {
+        let is_unknown = |key| self.unknown.contains(key) || self.unknown_earlier.contains(key);
+        if part.steps.iter().any(|step| is_unknown(&step.key)) {
             return None;
         }
         let view = Overlay { scratch: self, base, gave_up: Cell::new(false) };

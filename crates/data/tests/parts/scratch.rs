@@ -88,6 +88,36 @@ proptest! {
             prop_assert_eq!(found, database.records.get(key), "{:?}", key);
         }
     }
+
+    #[test]
+    fn after_a_mark_every_change_is_told_or_its_key_is_unknown(
+        mut database in any_database(),
+        fields in any_large_fields(),
+        unreadable: Index,
+        mark: Index,
+        shards in select(&[1, 3]),
+        backlog in prop::collection::vec(
+            prop_oneof![any_transaction(), any_block(), any_batch(), any_large_fields()],
+            1..8,
+        ),
+    ) {
+        database.run(fields);
+        let unreadable = database.records.keys().nth(unreadable.index(database.records.len())).cloned();
+        let (store, mut scratch) = (Damaged { records: database.records.clone(), unreadable }, Scratch::default());
+        let (mark, mut at_mark) = (mark.index(backlog.len()), BTreeMap::new());
+        for (at, transaction) in backlog.into_iter().enumerate() {
+            if at == mark {
+                scratch.mark();
+                at_mark = database.records.clone();
+            }
+            prop_assert!(replay(&mut database, shards, transaction, &mut scratch, &store).is_some());
+        }
+        let keys = database.records.keys().chain(at_mark.keys()).chain(scratch.written.keys());
+        for key in keys.filter(|key| !scratch.unknown.contains(&owner(key))) {
+            let found = scratch.written.get(key).map_or(at_mark.get(key), Option::as_ref);
+            prop_assert_eq!(found, database.records.get(key), "{:?}", key);
+        }
+    }
 }
 
 #[test]

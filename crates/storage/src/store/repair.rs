@@ -22,7 +22,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
-use std::ops::{ControlFlow, RangeBounds};
+use std::ops::{ControlFlow, Range, RangeBounds};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -136,11 +136,12 @@ impl Reader {
         self.answer_repair_ahead(request, |_| None)
     }
 
-    /// The same for a store that stands still meanwhile. If the peer is ahead, `replay` may work out that many more writes.
+    /// The same for a store that stands still meanwhile. If the peer is ahead, `replay` may work out the next writes. It counts
+    /// them from 0, and tells only of those in the range that it is given.
     pub fn answer_repair_ahead(
         &self,
         request: &[u8],
-        replay: impl FnOnce(u64) -> Option<Scratch>,
+        replay: impl FnOnce(Range<u64>) -> Option<Scratch>,
     ) -> Vec<u8> {
         let request = files::unseal(request).filter(|request: &Request| SPACES.contains(&request.space));
         let reply = request.and_then(|request| {
@@ -148,10 +149,16 @@ impl Reader {
             if least <= now {
                 return Some(self.store.read_range(&request));
             }
-            let scratch = replay(least - now)
+            // What was written before the damaged run began is not in the hole, so it does not matter if that is unknown.
+            let scratch = replay(request.since.saturating_sub(now)..least - now)
                 .filter(|scratch| !scratch.unknown.iter().any(|key| request.may_cover(key)))?;
             let request = Request { window: [now; 2], ..request };
-            let Reply::Patch(mut patch) = self.store.read_range(&request) else { return None };
+            let mut patch = if request.since >= now {
+                Patch { sequence: now, since: Some(request.since), rows: BTreeMap::new(), run: 0 }
+            } else {
+                let Reply::Patch(patch) = self.store.read_range(&request) else { return None };
+                patch
+            };
             for (key, record) in scratch.written.iter().filter(|(key, _)| key.space == request.space) {
                 let (key, mut value) = (SortKey::of(key.space, &key.name), Vec::new());
                 if request.bounds.contains(&key) {

@@ -247,17 +247,52 @@ fn no_patch_is_worked_out_for_a_key_that_the_replay_cannot_read() -> TestResult 
     Ok(())
 }
 
-/// `s0c` has a sound `p0`, and every log has the small keys. But their block spans `p0`, so no peer can work out its patch.
+/// A request that sets small keys, whose block spans `p0`.
+fn set_small_keys() -> String {
+    let others = Vec::from_iter(('b'..='j').map(|name| format!(", set {name}0 x"))).concat();
+    format!("set a0 7654321{others}")
+}
+
+/// `s0c` has a sound `p0`, and every log has the small keys. Their block spans `p0`, which was not written with them.
+#[test]
+fn replicas_repair_each_other_although_their_holes_overlap() -> TestResult {
+    for seed in SCHEDULES {
+        let mut cluster = TestCluster::with_storage(settings(1), seed)?;
+        let set = format!("set p0 {}", wallet(0));
+        let steps: [(_, &[_]); 5] = [
+            (&set[..], &NAMES[..2]),
+            ("append p0 +, set q0 q", &["s0c"]),
+            (&(set_small_keys() + ", get p0"), &[]),
+            ("append q0 +", &["s0c"]),
+            ("append a0 +, append p0 +", &[]),
+        ];
+        write_and_checkpoint(&mut cluster, &steps)?;
+        restart_with_damage(&mut cluster, [&wallet(0), &wallet(0), "7654321"])?;
+        ensure(read_wallets(&mut cluster, 60)?.is_some(), seed)?;
+        let ticket = cluster.ask("s0a", "get p0, get q0, get a0, get j0")?;
+        cluster.run(1_000 * MS)?;
+        let expected = [wallet(0) + "++", "q+".into(), "7654321+".into(), "x".into()];
+        let expected = (0..).zip(expected.map(|value| Output::String(value.into()))).collect();
+        let found = cluster.world.reply(ticket);
+        ensure(found == Some(&Ok(Answer::Committed(expected))), (seed, found))?;
+    }
+    Ok(())
+}
+
+/// The damaged block of `s0c` has a version of `p0`, which no peer can work out. A later run has a sound one.
 #[test]
 #[should_panic(expected = "the shard does not serve")]
-fn replicas_repair_each_other_although_their_holes_overlap() {
+fn replicas_repair_each_other_although_a_hole_had_a_key_that_no_peer_can_read() {
     let play = || {
         let mut cluster = TestCluster::with_storage(settings(1), 0)?;
-        let (set, append) = (format!("set p0 {}", wallet(0)), "append p0 +");
-        let small = Vec::from_iter(('b'..='j').map(|name| format!(", set {name}0 x"))).concat();
-        let small = format!("set a0 7654321{small}");
-        let steps: [(_, &[_]); 4] =
-            [(&set[..], &NAMES[..2]), (append, &["s0c"]), (&small, &["s0c"]), ("append a0 +", &[])];
+        let set = format!("set p0 {}", wallet(0));
+        let steps: [(_, &[_]); 5] = [
+            (&set[..], &NAMES[..2]),
+            ("append p0 +", &["s0c"]),
+            ("set a0 7654321, set p0 short", &["s0c"]),
+            ("append p0 +", &["s0c"]),
+            ("append a0 +", &[]),
+        ];
         write_and_checkpoint(&mut cluster, &steps)?;
         restart_with_damage(&mut cluster, [&wallet(0), &wallet(0), "7654321"])?;
         read_wallets(&mut cluster, 60)

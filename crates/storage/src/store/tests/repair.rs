@@ -333,10 +333,11 @@ fn a_patch_from_a_replay_in_memory_leaves_out_no_key() {
     rig.settle();
     rig.damage_newest();
     let repair = |known: usize| {
-        let replay = |count| {
-            let unknown = writes[known..].iter().map(|(key, _)| key.clone()).collect();
-            (count == 1)
-                .then(|| skein_data::Scratch { written: writes[..known].iter().cloned().collect(), unknown })
+        let replay = |wanted| {
+            let mut scratch = skein_data::Scratch::default();
+            scratch.written.extend(writes[..known].iter().cloned());
+            scratch.unknown.extend(writes[known..].iter().map(|(key, _)| key.clone()));
+            (wanted == (0..1)).then_some(scratch)
         };
         rig.reader.repair(1, |_, request| Some(peer.reader.answer_repair_ahead(request, replay))).unwrap()
     };

@@ -64,14 +64,21 @@ impl World {
 
     /// Flips a bit wherever one of the node's tables has these bytes. Returns whether any has.
     pub fn damage_value(&mut self, node: NodeId, value: &[u8]) -> bool {
-        let (volume, mut is_found) = (self.volume(node), false);
+        !self.flip_value(node, value).is_empty()
+    }
+
+    /// The same, so that it can be undone.
+    pub(crate) fn flip_value(&mut self, node: NodeId, value: &[u8]) -> Vec<Flip> {
+        let (volume, mut flips) = (self.volume(node), Vec::new());
         for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
             let contents = volume.files.contents(path).unwrap_or_default();
             let offset = contents.windows(value.len()).position(|window| window == value);
-            is_found |= offset.and_then(|offset| volume.files.flip_bit(path, offset)).is_some();
+            if let Some(offset) = offset.filter(|&offset| volume.files.flip_bit(path, offset).is_some()) {
+                flips.push(Flip { node, contents: volume.files.contents(path), path: path.clone(), offset });
+            }
         }
-        volume.is_damaged |= is_found;
-        is_found
+        volume.is_damaged |= !flips.is_empty();
+        flips
     }
 
     /// Flips one bit in about this share of the node's tables.
