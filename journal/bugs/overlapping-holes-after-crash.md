@@ -22,6 +22,7 @@ The shard still waits in these cases:
 
 - The key that no peer can read was also written in the damaged run, even if a later run has a sound version.
 - The peer's own damaged run is about as old as the hole, and overlaps it. Asking several peers for parts of the range would help, and was not built.
+- The damaged run came from a compaction, and so reaches back to a write of that key. In the expiry index any unknown key counts.
 - The peer's backlog has a `FLUSHALL`.
 
 ## Test
@@ -48,3 +49,23 @@ None.
 
 A patch with exceptions was not built. The replica that asks would have to prove that a later run hides each such key, and raise its horizon to that run, which can block its other repairs.
 And an unknown collection stands for pages and elements that nobody can list.
+
+## Review
+
+A second reader tried to make the partial fix lose or change a value, and failed.
+
+- No run holds a row older than its `since`. A flush takes it from the last checkpoint, a compaction takes the least of its inputs, and a repair lowers it to the patch's.
+  A purge only removes rows, and a snapshot copies it. A sound peer whose checkpoint is at `since` has always sent just such a patch.
+- Only a step that writes a key changes its pages, its deadline entries or its deletion record, and expiry is such a step. The exception is `FLUSHALL`, which ends the replay.
+- Sequence numbers count deliveries, so timestamps play no part. With `since == now` the run begins with the first delivery of the backlog.
+- A peer whose backlog is too short answers "later". One whose store is past `since` answers as before.
+
+These experiments were not kept:
+
+- 574 random histories of three stores, with partial compactions, purges, flushes, snapshots and 29,000 repairs, for which peers made 16,000 replays with a mark and 1,000 with `since == now`.
+  Every value was right, and no run had an older row. A planted bug was found at once.
+- 150,000 random backlogs with expiry, `ADD`, collections, batches, and times and timestamps out of order. For every known key the replay told exactly the real writes after the mark, also those that change nothing.
+  In 18,000 of them a key was unknown before the mark.
+- Real processes, where two replicas cannot read one key and the third has damage in all its newer tables. Without the fix the shard waited in 3 runs of 3.
+  With it, 13 runs of 18 healed and gave every value under each leader that was tried. In the other 5 one table stayed damaged and the shard waited.
+  That was a small table written last, probably by a compaction of the expiry index. No answer was wrong.
