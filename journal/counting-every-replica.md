@@ -25,7 +25,7 @@ The first A cannot know that it was cloned, and no timer can tell it, for it may
 3. **A recovery ends only when the copied blocks and the hard state are saved.**
 4. **A successor takes its predecessor's epochs** before it counts any answer.
 5. **A disk whose replica has since filled another is lost.** Peers save the fence with which a replica fills a disk (`HardState::filled`), and every recovery inherits those records.
-   They record no ordinary restart. A record no longer applies to a disk on which [a later recovery has ended](bugs/unfinished-fill-outdates-a-sound-disk.md).
+   Ordinary restarts are not recorded.
 6. **A disk that any answering peer knows to be old counts as old,** whatever the setting or the statement.
 7. **`skein replace` applies the census too,** with the old server as a lost disk.
 8. **The default tolerance is the minority:** one of three, two of five.

@@ -22,6 +22,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A volume that was mounted late passed for a sound disk after a true confirmation](late-mounted-volume-loses-write.md)
 - [At tolerance 0, a volume that was mounted late lost a write unasked](late-mounted-volume-at-tolerance-0.md)
 - [Two disks that were old in turn let a replica of five repeat a fence](old-disks-in-turn-repeat-a-fence.md)
+- [A node that ran twice took a lower fence than its twin](twin-recovers-during-the-first-round.md)
 - [A disk that was known to be old counted towards a majority beside an empty one](known-old-disk-beside-empty-disk.md)
 - [An old disk beside an empty one lost a write](old-disk-beside-empty-disk.md)
 - [`skein replace` shut out the last copy of a write beside an old disk that nobody had noticed](replace-beside-unnoticed-old-disk.md)
@@ -120,7 +121,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 ## A shard stopped, or a replica never healed
 
 - [Promotions from different folders could retire a whole shard](successors-retire-whole-shard.md)
-- [A fill that was cut short outdated a disk that had served since](unfinished-fill-outdates-a-sound-disk.md)
+- [A fill that was cut short outdates a disk that has served since](unfinished-fill-outdates-a-sound-disk.md)
 - [A folder from before a restore shuts out the servers that its history had replaced](abandoned-folder-spreads-its-replacements.md)
 - [A replica that lags behind a restore believes an abandoned folder that its disk is out of date](abandoned-folder-outdates-a-lagging-disk.md)
 - [A folder from before a restore made both of its sound peers exit](abandoned-folder-stops-sound-nodes.md)

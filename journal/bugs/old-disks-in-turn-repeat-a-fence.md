@@ -21,17 +21,25 @@ too low, and showed that old ballots die all the same. But the fence is also the
 
 ## Fix
 
-A replica of five whose census relies on the tolerance asks the same processes once more, and picks its fence from those answers. They all ran when that round began, so a disk that is old when it answers was old then.
+A replica of five asks the same processes once more, and picks its fence from those answers. They all ran when that round began, so a disk that is old when it answers was old then.
 Three replicas need no such round: the fence can only be too low if the replica's own disk is old or lost, and then it relies on no peer that may be old.
 
 ## Test
 
-`a_fill_outdates_it_also_if_its_first_answers_came_from_two_old_disks_in_turn`, in `testing/sim/tests/sim/outdated_disks.rs`. Without the fix it reads a stale value.
+`a_fill_outdates_it_also_if_its_first_answers_came_from_two_old_disks_in_turn`, in `testing/sim/tests/sim/outdated_disks.rs`. Without the fix it finds that the incarnation has not risen.
 
 ## Cost
 
-One more round trip, without a save, when several of five replicas start together. No format changed.
+One more round trip, without a save, at every start of one of five replicas. No format changed.
 
 ## Attempts that failed
 
 None was built. Taking back the rule under review also passes the test. But the incarnation would still repeat, and by the same argument so could the fence of an earlier fill.
+
+## Review
+
+A second reader broke the first form of this fix, which asked again only if the census relied on the tolerance: [a node that ran twice](twin-recovers-during-the-first-round.md) still took a lower fence, and lost a write.
+The round is now always repeated, and the rule that turned a low fence into a loss is taken back. So the test also compares the incarnations.
+
+Old copies within the tolerance, clones, successors, unsafe recovery, early confirmations, three replicas and clocks that are set back were only read. That found no other low fence, and no recovery that never ends:
+the repeated round times out and starts over like the later ones.

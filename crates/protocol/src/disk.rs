@@ -23,23 +23,13 @@ pub struct HardState {
     /// The origin before an unsafe recovery. It is cleared when the log next changes.
     pub former_origin: Option<Origin>,
     /// For each replica, the round of the last fence with which it is known to have begun to fill a disk. The replica's own
-    /// entry is the one with which it filled this disk, so a higher one at a peer shows that it has run on another.
+    /// entry is the one with which it filled this disk, so a higher one at a peer shows that it has since run on another.
     pub filled: [u32; MAX_REPLICAS],
-    /// The round of the fence of the last recovery that ended on this disk, which has all that was acked on any other before that.
-    /// It is written whenever something else is, and so before the replica acks anything.
-    pub recovered: u32,
     /// How far each peer is known to have saved the committed log. The replica's own entry is the furthest that its log
     /// has ever reached. This only serves to notice a rollback, and is written whenever something else is.
     pub acked: [Index; MAX_REPLICAS],
     /// How much of this log is known to be committed. It too is written whenever something else is.
     pub commit: Index,
-}
-
-impl HardState {
-    /// Whether `witness` knows that `replica`, whose disk this is, has begun to fill another since it last recovered on this one.
-    pub(crate) fn is_outdated_by(&self, witness: &Self, replica: usize) -> bool {
-        witness.filled[replica] > self.filled[replica].max(self.recovered)
-    }
 }
 
 /// The unit of replication: the entries that a leader appended between two messages to its followers.

@@ -45,7 +45,7 @@ impl Group {
 
     fn join(&mut self, origin: Origin, cx: &mut Context) {
         self.set_origin(origin, cx);
-        (self.hard.acked, self.hard.filled, self.hard.recovered) = Default::default();
+        (self.hard.acked, self.hard.filled) = Default::default();
         self.make_loss_final();
         if let Phase::Recovering(recovery) = &mut self.phase {
             recovery.start_over(cx);

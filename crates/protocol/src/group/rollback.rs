@@ -6,8 +6,7 @@
 //!
 //! A disk also lacks commits if its replica has run on another meanwhile, as when a volume was mounted late. Nobody has restored
 //! anything then, so no operator could know. Peers therefore save in [`HardState::filled`] the fence with which a replica fills an
-//! empty disk, and every earlier disk of that replica counts as lost. Safety does rest on this. A fill that was cut short may be
-//! known to so few that an earlier disk recovers without hearing of it. That disk then lacks nothing, and the record no longer applies to it.
+//! empty disk, and every earlier disk of that replica counts as lost. Safety does rest on this.
 //!
 //! A peer that has not recovered may be on a folder from [another history](super::divergence), and a replica that lags behind the
 //! fork cannot tell. So it believes such a **witness** at once. But if another answer contradicts the witness's committed log, the
@@ -74,7 +73,7 @@ impl Group {
         let me = usize::from(cx.me.replica);
         // A promoted learner's log is always a little behind what its replica has acked.
         let is_behind = self.handover.predecessor(cx).is_none() && self.check_own_disk(&peer.hard, cx);
-        let is_earlier = self.hard.is_outdated_by(&peer.hard, me);
+        let is_earlier = self.hard.filled[me] < peer.hard.filled[me];
         let (gives_up, has_recovered) = (self.hard.complete && is_earlier, peer.trust == Trust::Recovered);
         if gives_up {
             (self.hard.complete, self.witnesses.can_take_back) = (false, true);

@@ -71,9 +71,9 @@ impl Saving {
     /// Whether this state has anything that must be saved, and that the disk has not been given.
     fn is_behind(&self, hard: HardState, log: &Log) -> bool {
         // An epoch needs no save of its own. It has to be durable only once the fence that follows it is.
-        let HardState { epochs, recovered, acked, commit, .. } = self.hard;
+        let HardState { epochs, acked, commit, .. } = self.hard;
         self.reset
-            || self.hard != HardState { epochs, recovered, acked, commit, ..hard }
+            || self.hard != HardState { epochs, acked, commit, ..hard }
             || self.handed < log.tail().index
     }
 

@@ -161,7 +161,7 @@ pub struct Recover {
     pub nonce: u64,
     /// `None` in the first round, which asks for no promise.
     pub fence: Option<Ballot>,
-    /// The sender's disk is not complete, and enough peers hold its fence, so it is about to [fill](HardState::filled) that.
+    /// The sender's disk is not complete, so it is about to [fill](HardState::filled) it.
     pub fills: bool,
     /// The sender's log as far as it knows it to be committed.
     pub committed: History,

@@ -91,7 +91,7 @@ impl Answers {
         let reached = peer.hard.acked[replica].max(peer.tail.index);
         if peer.trust == Trust::Recovered {
             disk(&peer.hard, peer.trust)
-        } else if witnesses().any(|witness| peer.hard.is_outdated_by(&witness, replica)) {
+        } else if witnesses().any(|witness| witness.filled[replica] > peer.hard.filled[replica]) {
             Disk::Lost
         } else if witnesses().any(|witness| witness.acked[replica] > reached) {
             disk(&peer.hard, Trust::RolledBack)

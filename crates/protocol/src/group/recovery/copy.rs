@@ -125,7 +125,7 @@ impl Group {
         {
             cx.mark(Mark::RecoveredOnConfirmation);
         }
-        (self.incarnation, self.hard.recovered) = (Some(incarnation), incarnation);
+        self.incarnation = Some(incarnation);
         let mut follower = Follower::new(cx);
         // With a head start the first replica leads a new shard, so the config decides where leaders begin.
         if cx.me.replica == 0 {

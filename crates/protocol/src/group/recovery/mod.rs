@@ -10,11 +10,9 @@
 //!    instant, and no later recovery can miss that. So the next fence, and with it the next incarnation, is higher.
 //! 4. **[Copy](copy).** It copies a log at least as recent as theirs, takes their largest ballot and clock, and saves it all.
 //!
-//! The tolerance limits the disks that are old at one time, but the first round's answers may come far apart. So a replica of five that
-//! relies on the tolerance **rechecks** them before it picks the fence. Those that answer again all ran when that round began.
-//!
-//! If its disk is not complete, there is a **fill** round before the third, in which the peers [save that](super::rollback). By
-//! then they hold the fence. So if the fill is cut short and an earlier disk recovers, that gets a higher fence than they have saved.
+//! The first round's answers may come far apart. Meanwhile one disk after another may be old, or a peer may restart and help a second
+//! process of this replica to recover. So a replica of five **rechecks** them before it picks the fence. Those that answer again all ran
+//! when that round began. Among three, a replica whose disk may lack its last fence needs the same two peers in every round.
 //!
 //! Each of the rounds needs enough answers for every quorum to have a member among them that has forgotten
 //! nothing. The [`census`] decides that. That member has every block and clock which the quorum ever acks under an old
@@ -55,7 +53,6 @@ enum Stage {
     Probe,
     Recheck,
     Fence(Ballot),
-    Fill(Ballot),
     Confirm(Ballot),
     Copy(Ballot),
 }
@@ -132,9 +129,7 @@ impl Recovery {
     pub fn fence(&self) -> Option<Ballot> {
         match self.stage {
             Stage::Probe | Stage::Recheck => None,
-            Stage::Fence(fence) | Stage::Fill(fence) | Stage::Confirm(fence) | Stage::Copy(fence) => {
-                Some(fence)
-            }
+            Stage::Fence(fence) | Stage::Confirm(fence) | Stage::Copy(fence) => Some(fence),
         }
     }
 
@@ -143,12 +138,12 @@ impl Recovery {
     pub fn discard_answer_of(&mut self, peer: NodeId, cx: &Context) {
         match self.stage {
             Stage::Probe => *self.answers.of(peer.replica) = None,
-            Stage::Recheck | Stage::Fence(_) | Stage::Fill(_) | Stage::Confirm(_)
+            Stage::Recheck | Stage::Fence(_) | Stage::Confirm(_)
                 if self.answers.of(peer.replica).is_some() =>
             {
                 self.start_over(cx)
             }
-            Stage::Recheck | Stage::Fence(_) | Stage::Fill(_) | Stage::Confirm(_) | Stage::Copy(_) => {}
+            Stage::Recheck | Stage::Fence(_) | Stage::Confirm(_) | Stage::Copy(_) => {}
         }
     }
 
@@ -202,14 +197,9 @@ impl Group {
         match stage {
             Stage::Copy(fence) => return self.copy_log(fence, cx),
             _ if !self.has_heard_enough(recovery, cx) => return self.ask_peers(cx),
-            Stage::Probe if self.needs_recheck(recovery, cx) => {
-                self.recovery().begin_round(Stage::Recheck, cx)
-            }
+            Stage::Probe if cx.settings.replicas > 3 => self.recovery().begin_round(Stage::Recheck, cx),
             Stage::Probe | Stage::Recheck => self.raise_fence(cx),
-            Stage::Fence(fence) if !self.hard.complete => self.recovery().begin_round(Stage::Fill(fence), cx),
-            Stage::Fence(fence) | Stage::Fill(fence) => {
-                self.recovery().begin_round(Stage::Confirm(fence), cx)
-            }
+            Stage::Fence(fence) => self.recovery().begin_round(Stage::Confirm(fence), cx),
             Stage::Confirm(fence) => self.recovery().begin_copy(fence, cx),
         }
         self.tick_recovery(cx);
@@ -250,13 +240,6 @@ impl Group {
             || self.unsafe_recovery.is_some_and(|left_out| self.have_all_joined(left_out, recovery, cx))
     }
 
-    /// Whether peers that were old in turn may all have forgotten this replica's last fence. That matters only if its own disk has too,
-    /// and among three no peer's may then be old.
-    fn needs_recheck(&self, recovery: &Recovery, cx: &Context) -> bool {
-        let replicas = cx.settings.replicas;
-        replicas > 3 && !self.census(recovery, cx).is_sufficient(replicas)
-    }
-
     /// An unsafe recovery needs only one complete disk, and every replica that it keeps to have taken the new origin.
     fn have_all_joined(&self, left_out: Replicas, recovery: &Recovery, cx: &Context) -> bool {
         let joined: Replicas = recovery.answers.same_origin(&self.hard).map(|(replica, _)| replica).collect();
@@ -276,7 +259,7 @@ impl Group {
             let question = GroupMessage::Recover(Recover {
                 nonce: recovery.nonce,
                 fence: recovery.fence(),
-                fills: fills && !matches!(recovery.stage, Stage::Fence(_)),
+                fills,
                 committed,
             });
             cx.peers().chain(predecessor).for_each(|peer| cx.send(peer, question.clone()));

@@ -1,0 +1,36 @@
+# A node that ran twice took a lower fence than its twin
+
+Status: fixed.
+
+## How it showed
+
+In the simulator, in a review of [the repeated first round](old-disks-in-turn-repeat-a-fence.md). There are five replicas, and the ballots are ahead of the wall clock.
+
+1. `b` starts on its volume, and then a second time, on an empty folder. Only `c` answers the second process.
+2. `c` restarts before it has saved that epoch. After a true confirmation, the first process recovers with `c` and `d`.
+3. `d` loses its disk. It answers the second process, and so do `a` and `e`. With `c`'s answer that is enough, and none shows the volume's fence. The second process picks a lower one.
+4. `d` recovers, so the later rounds do without `c`. The second process fills the folder, and commits a write with `c` and `d`.
+5. `b` gets its volume back. Under [the rule that excused a disk from earlier fills](unfinished-fill-outdates-a-sound-disk.md), `a`, `b` and `e` serve without the write after a true confirmation.
+
+Without that rule the write is kept, but `b`'s incarnation still goes back.
+
+## Cause
+
+The first round was repeated only if its census relied on the tolerance. But the answer of a sound peer also goes stale, if that peer restarts and forgets the asker's epoch.
+
+## Fix
+
+That rule is taken back, and a replica of five always repeats the first round. A twin then needs one of the peers that go on to promise the fence. That peer has ignored the twin since its first answer.
+So a majority held the twin's fence before the repeated round began, and that round finds it.
+
+## Test
+
+`a_fill_outdates_a_volume_that_has_recovered_during_its_first_round`, in `testing/sim/tests/sim/outdated_disks.rs`. With neither change it reads a stale value, and with only the first it finds a lower incarnation.
+
+## Cost
+
+One more round trip, without a save, at every start of one of five replicas. The wait that the rule had ended is back.
+
+## Attempts that failed
+
+None.
