@@ -37,6 +37,8 @@ Storage seed 3204 at 58af5782 broke strict serializability, and the checker was 
 
 Its tests hold made-up histories on both sides of each limit. The five-minute test in `watches.rs` now checks its history, which the old model rejects. The new mutant `WatchLapsesEarly` gives the answer too soon, and the seeds catch it.
 
+A second reader found the change no looser than the manual. Storage seed 5006019 at e8466337, whose `WATCH` leaves out a deletion that is ten minutes old, also fails without it and passes with it.
+
 ## Promises that were weakened
 
 | Commit | What it took back | Now |
