@@ -27,6 +27,8 @@ So a majority held the twin's fence before the repeated round began, and that ro
 
 `a_fill_outdates_a_volume_that_has_recovered_during_its_first_round`, in `testing/sim/tests/sim/outdated_disks.rs`. With neither change it reads a stale value, and with only the first it finds a lower incarnation.
 
+`a_fence_is_forgotten_by_one_peer_after_another` now cuts each start one round trip later, to reach the same state. Otherwise it missed its mutant.
+
 ## Cost
 
 One more round trip, without a save, at every start of one of five replicas. The wait that the rule had ended is back.

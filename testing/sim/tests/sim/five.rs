@@ -86,11 +86,11 @@ fn an_ack_is_forgotten_while_its_leader_is_out_of_reach() -> TestResult {
 #[test]
 fn a_fence_is_forgotten_by_one_peer_after_another() -> TestResult {
     let mut five = Shard::new(5)?;
-    // Each of these starts picks a higher fence, and nobody hears of any.
+    // Each of these starts picks a higher fence after two round trips, and nobody hears of any.
     for _ in 0..20 {
         five.connect(&["abcd", "bcde"])?;
         five.restart("s0e", false)?;
-        five.run(2)?;
+        five.run(4)?;
         five.connect(&["abcd"])?;
         five.run(2)?;
     }
