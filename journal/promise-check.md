@@ -1,12 +1,12 @@
-# The check of the promises, at 9c3ebec
+# The check of the promises, at eaf7099
 
-Two people who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. **No lost write or wrong answer was seen.**
+Three people who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. **No lost write or wrong answer was seen.**
 Eleven promises are broken, by a delay, a refusal or a node's exit, and each cause is among the README's known issues. The 20 ms of P55 could not be measured. The other 61 held, some only in the part that the table names.
-Commits after 9c3ebec are not covered.
+On eaf7099 only the record, the crashes with damage and the large reads were run. Later commits are not covered.
 
 ## What was run
 
-Fixes landed during the check, so it covers several builds. Other work kept the load average between 45 and 170, on 32 cores.
+Fixes landed during the check, so it covers several builds. Other work kept the load average between 30 and 170, on 32 cores.
 
 | Build | Rounds of a minute or more | Requests | Faults and operator's actions | Rounds that failed |
 | --- | --- | --- | --- | --- |
@@ -15,12 +15,13 @@ Fixes landed during the check, so it covers several builds. Other work kept the 
 | 75c91ba | 29 | 801,154 | 2,077 | 5 |
 | 62c74ba, all after a restore | 18 | 528,177 | 1,009 | 0 |
 | 39e8e71 | 7 | 197,049 | 547 | 0 |
-| **9c3ebec** | 27 | 718,643 | 1,962 | 0 |
-| All | 124 | 3,438,906 | 9,133 | 12 |
+| 9c3ebec | 27 | 718,643 | 1,962 | 0 |
+| **eaf7099** | 26 | 993,884 | 1,577 | 0 |
+| All | 150 | 4,432,790 | 10,710 | 12 |
 
-The *record* comes from a recorder and checker that share no code with Skein, and are not in this repository. For each group of keys it looks for one order that gives every reply. That covers 1,672,255 of the requests,
-of which 76,648 lost their reply and 453,086 were refused. The others repeat the kinds of request behind the [known bugs](bugs), and each kind has a check of its own.
-The rounds had 3 and 5 replicas and tolerances 0 to 2, and 34 were locked. The faults were kills, pauses, cuts, wrong clocks, replacements, twins, folders from before a restore, and hung, full, damaged, empty and old disks.
+The *record* comes from a recorder and checker that share no code with Skein, and are not in this repository. For each group of keys it looks for one order that gives every reply. That covers 2,169,050 of the requests,
+of which 93,255 lost their reply and 571,501 were refused. The others repeat the kinds of request behind the [known bugs](bugs), and each kind has a check of its own.
+The rounds had 3 and 5 replicas and tolerances 0 to 2, and 39 were locked. The faults were kills, pauses, cuts, wrong clocks, replacements, twins, folders from before a restore, and hung, full, damaged, empty and old disks.
 
 On 499dc03 the same recorder catches lost commits, an abandoned history that returns, missed watches, half-seen moves, abandoned writes that land late, forgotten tokens and repeated random numbers.
 Its full disks and read errors are not shown to be able to fail.
@@ -31,10 +32,23 @@ Its full disks and read errors are not shown to be able to fail.
 | `skein check`, 2 × 5 | 76a81f6: clean, 197 faults, 59,066 commits | clean, 211 faults, 62,324 commits |
 | The *scripts* that first showed the known bugs, and three checks | 8bcaa85: 104 held, 4 broken, 3 not staged | 108 held, 2 broken, 1 not staged |
 
-The two that are broken are open: `last-live-copy-damaged` and `pipelined-neighbour-locks-a-healthy-key`. `read-of-expired-keys-blocks-writers` no longer stages its case.
+The two scripts that are broken are open: `last-live-copy-damaged` and `pipelined-neighbour-locks-a-healthy-key`. `read-of-expired-keys-blocks-writers` no longer stages its case.
 On the earlier build, the load kept `burst-of-large-writes-never-ends` from being staged, twice. So did, once, an I/O error in the check of power cuts, probably because another mount namespace held the dead disk.
 
-### Attacks on the latest fixes
+### The last build
+
+After 9c3ebec, recovery with five replicas, the repair of overlapping damage and the throttling of large reads changed. The runs on eaf7099 favoured those.
+
+| What | Runs | Result |
+| --- | --- | --- |
+| Recovery | 21 of the 26 rounds had five replicas. The 26 had 64 late volumes, 25 wiped disks, 12 old ones, 16 twins, 14 folders from before a restore, and 45 confirmations that were accepted or required | held |
+| Damage | 62 crashes of all nodes, 41 with flipped bits, compared as below | All served, and were right |
+| Large reads | 119,018 reads of 0.1 to 5.4 MB, beside 2,807 writes over two shards and 109 kills and stops, mostly of leaders | Each was whole, of one write, and fresh |
+
+Two more rounds held, but are not counted: their recorders were then stopped to free cores. These faults are random, and did not aim at the schedules of
+[the twin](bugs/twin-recovers-during-the-first-round.md), [the two old disks](bugs/old-disks-in-turn-repeat-a-fence.md) or [the overlapping holes](bugs/overlapping-holes-after-crash.md). They show that the fixes broke nothing else that was tried, not that they work.
+
+### Attacks on the fixes up to 9c3ebec
 
 | Fix | Attack | Result |
 | --- | --- | --- |
@@ -48,7 +62,7 @@ On the earlier build, the load kept `burst-of-large-writes-never-ends` from bein
 
 ## What failed
 
-- **[A folder from before a restore made sound nodes exit](bugs/abandoned-folder-stops-sound-nodes.md).** That is all 12 failed rounds, with 18 exits among 55 such folders. It was fixed during the check, and 69 more caused none.
+- **[A folder from before a restore made sound nodes exit](bugs/abandoned-folder-stops-sound-nodes.md).** That is all 12 failed rounds, with 18 exits among 55 such folders. It was fixed during the check, and 83 more caused none.
 - **[Large replies can fill a small disk](bugs/checkpoints-of-replies-use-up-the-reserve.md),** and the replica may not heal. It is new and open.
 - **[`skein status --connect` gives up on an overloaded node](bugs/status-gives-up-on-an-overloaded-node.md).** It is new and open.
 - **P61 has little room.** The worst transaction found was a `SUNIONSTORE` of 130,000 members, which fails as too expensive. On an idle machine, at 75c91ba, it and three like it delayed other keys by at most 188 ms in 72 tries, with no election.
@@ -58,7 +72,8 @@ On the earlier build, the load kept `burst-of-large-writes-never-ends` from bein
 
 - The timed runs and those for P14 to P16 and P55 to P57 were not repeated on the last build. They are of 70eb6b1 and 76a81f6.
 - The table counts every open bug. Those that only the simulator's tests show were not staged on real processes.
-- The fixes of the bootstrap, of unfinished fills, of long ids and of the throttle, and the manual's ways out after a restore, met only the record and the scripts.
+  One is [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md), which is open again since its fix was taken back after 9c3ebec. No round ran into its wait.
+- The fixes of the bootstrap, of long ids and of the throttle, and the manual's ways out after a restore, met only the record and the scripts.
 - Several machines, real power cuts, file systems other than ext4 and tmpfs, and monotonic clocks that jump.
 
 ## Each promise
@@ -76,7 +91,7 @@ On the earlier build, the load kept `burst-of-large-writes-never-ends` from bein
 | P9 | Record, scripts | held |
 | P10 | Scripts | held |
 | P11 | Scripts | held |
-| P12 | Record, 52 crashes with damage, scripts | No damage was served. Repair is **broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md) |
+| P12 | Record, 93 crashes with damage, scripts | No damage was served. Repair is **broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md) |
 | P13 | Script | held |
 | P14 | Ten kinds of transaction, on a replica with an altered value | held |
 | P15 | Record (full disks), three discards, scripts | held |
@@ -108,7 +123,7 @@ On the earlier build, the load kept `burst-of-large-writes-never-ends` from bein
 | P41 | Record | held |
 | P42 | One run with 3,000 commands; three in an overload | held. In the overload one connection of 347 was reset, as the exception allows, and its write was not applied |
 | P43 | Record (stops), one run of the ignored signals | held |
-| P44 | Record, scripts | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md) |
+| P44 | Record, scripts | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md) |
 | P45 | Record (restarts beside dead peers, and beside lost disks), scripts | held in those cells. The others were not checked |
 | P46 | Record, small disks, scripts | **Broken**: [checkpoints-of-replies-use-up-the-reserve](bugs/checkpoints-of-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and those of P44 |
 | P47 | Record, script | held |
