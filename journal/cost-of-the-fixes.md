@@ -30,3 +30,15 @@ The host is the likely cause, but the old build never met the same conditions, s
 
 In the other two sets, the fixes cost about 2% of CPU and 0.5 to 1 ms of median wait at 60,000 a second, which is within the old build's own range for CPU. Bookings that need a paused leader's shard wait about 15 ms longer.
 Neither build holds 100,000 a second on this machine. Costs in availability and in formats are in each bug's file, and in [the changelog](../CHANGELOG.md#upgrading).
+
+## Large clusters
+
+eaf7099 ran once each for 30 s, with 1 ms links, on another quiet machine of 32 cores. 499dc03 was not run beside it. Every booking was answered, and every audit was clean.
+
+| | Fault | Cross-shard p99 | Commits again after | p99 of bystanders | Held |
+| --- | --- | --- | --- | --- | --- |
+| 60 × 3 at 20,000 a second | Leader killed | 444 | 49 | 72 | no |
+| The same, with one request on each connection | Leader paused | 39 | 80 | 32 | yes |
+| 333 × 3 at 2,000 a second | Leader killed | 35 | 42 | 34 | yes |
+
+In the first run the misses were also outside the fault, and the load generator itself ran 142 ms late at the 99th percentile. That was not traced. The second run is the case that had collapsed in two runs of six before the fixes; one run does not show that it cannot.
