@@ -77,3 +77,9 @@ a simulated operator makes a true statement or starts the peer, and the shard mu
 It failed once, on a machine that ran other tests too: a node got an I/O error from a disk that had just been mounted again. The same error comes whenever another program makes a mount namespace while the disk is mounted,
 since that keeps the file system which was shut down alive. That is the likely cause, though the other program was not identified. The test now removes the mount point after each cut, which unmounts it in every namespace. Its cuts, load and checks are the same.
 A second reader found it as strict as before: the mount point goes only after the file system is shut down and unmounted, so that syncs nothing, and no check is skipped or retried.
+
+## A real clock in the simulator
+
+Seed 1643 failed once in CI, and passed when it was run alone: the reference model's small script had "run too long". Besides its steps, a script is limited by its thread's processor time, which was read from the real clock in simulations too.
+The likely cause is a stall of the virtual machine, which counts as processor time. The stall itself was not observed. A simulation's thread now ignores that clock, so a seed cannot depend on it. The limits on steps and memory stay,
+and so does the limit on time in a server. `a_thread_that_ignores_cpu_time_is_limited_only_by_steps` shows both sides.

@@ -16,6 +16,15 @@ const UNTIMED: Duration = Duration::from_micros(500);
 /// What a [hurried](Budget::is_hurried) run has in place of both that and [`CPU_NANOS_PER_RUN`].
 const HURRIED: Duration = Duration::from_micros(100);
 
+thread_local! {
+    static IGNORES_CPU_TIME: Cell<bool> = const { Cell::new(false) };
+}
+
+/// From now on, only steps and memory limit the runs on this thread. That is for a simulation, which must not depend on a real clock.
+pub fn ignore_cpu_time() {
+    IGNORES_CPU_TIME.set(true);
+}
+
 pub fn steps_for_bytes(bytes: usize) -> u64 {
     (bytes / BYTES_PER_STEP) as u64
 }
@@ -134,6 +143,7 @@ impl Meter {
             Clock::Timed { next_read, cpu_deadline } if now >= next_read => {
                 match cpu_deadline.checked_sub(cpu_time()) {
                     Some(rest) => self.clock.set(Clock::Timed { next_read: now + rest, cpu_deadline }),
+                    None if IGNORES_CPU_TIME.get() => {}
                     None => _ = self.abort(Abort::OutOfSteps),
                 }
             }
@@ -155,4 +165,25 @@ impl Meter {
 
 fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_ignores_cpu_time_is_limited_only_by_steps() {
+        let stalled = || {
+            let meter = Meter::default();
+            meter.start(&Budget { steps: 10, memory_bytes: 0, is_hurried: false });
+            meter.clock.set(Clock::Timed { next_read: Instant::now(), cpu_deadline: Duration::ZERO });
+            meter.check_clock();
+            meter
+        };
+        assert!(stalled().status().is_err());
+        ignore_cpu_time();
+        let meter = stalled();
+        assert!(meter.charge(10).is_ok());
+        assert!(meter.charge(1).is_err());
+    }
 }

@@ -163,6 +163,7 @@ impl World {
         seed: u64,
         storage: Option<Storage>,
     ) -> Self {
+        skein_lua::ignore_cpu_time();
         let shards = usize::from(settings.slots.shards());
         let count = shards * usize::from(settings.replicas);
         let settings = Settings { trace: true, ..settings };
