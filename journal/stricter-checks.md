@@ -80,6 +80,6 @@ A second reader found it as strict as before: the mount point goes only after th
 
 ## A real clock in the simulator
 
-Seed 1643 failed once in CI, and passed when it was run alone: the reference model's small script had "run too long". Besides its steps, a script is limited by its thread's processor time, which was read from the real clock in simulations too.
-The likely cause is a stall of the virtual machine, which counts as processor time. The stall itself was not observed. A simulation's thread now ignores that clock, so a seed cannot depend on it. The limits on steps and memory stay,
-and so does the limit on time in a server. `a_thread_that_ignores_cpu_time_is_limited_only_by_steps` shows both sides.
+Seed 1643 failed once in CI, and passed when it was run alone: a script in the reference model had "run too long". Besides its steps, a script is limited by its thread's processor time, which was read from the real clock in simulations too.
+Either the machine stalled, or it was the one script that builds thousands of strings whose hashes collide, on a busy core. Which of the two was not traced. A simulation's thread now ignores that clock, so a seed cannot depend on it. The limits on steps and memory stay,
+and so does the limit on time in a server. `a_thread_that_ignores_cpu_time_is_limited_only_by_steps` shows both sides. A second reader found no test less strict, and no other way for a clock to reach a script.
