@@ -169,7 +169,7 @@ impl Learner {
         cx.count_steps(waiting.len());
         cx.count_steps(waiting.len());
         let held = quorum.held();
-        self.logs.on_committed(shard, held);
+        self.logs.on_committed(shard, held, cx);
         let over = |(_, needed): &mut (TxnId, QuorumAck)| held.covers(*needed) || needed.ballot < held.ballot;
         for (id, _) in waiting.extract_if(.., over).collect::<Vec<_>>() {
             if let Some(txn) = self.transactions.get_mut(&id) {

@@ -38,8 +38,14 @@ impl LogWatch {
         Self { shards: vec![Seen::default(); shards.into()], regressions: BTreeMap::new(), count: 0 }
     }
 
-    pub fn on_committed(&mut self, shard: ShardId, held: QuorumAck) {
+    pub fn on_committed(&mut self, shard: ShardId, held: QuorumAck, cx: &mut Context) {
         if held.index > 0 {
+            // The question may have gone out before this leader served, and nothing more may be heard of the shard.
+            let seen = &mut self.shards[usize::from(shard)];
+            if seen.committed.is_none_or(|committed| committed.ballot < held.ballot) {
+                seen.ask_us = 0;
+                self.check(shard, held.ballot, cx);
+            }
             self.shards[usize::from(shard)].committed =
                 Some(Position { ballot: held.ballot, index: held.index });
         }
