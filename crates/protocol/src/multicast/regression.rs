@@ -88,3 +88,30 @@ impl LogWatch {
         self.count
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use skein_data::SlotMap;
+
+    use super::*;
+    use crate::{Effect, Now, Settings};
+
+    #[test]
+    fn a_lost_question_is_repeated_once_the_later_leader_has_committed() {
+        let settings = Settings::new(SlotMap::even(2), 3);
+        let cx = &mut Context::new(NodeId { shard: 0, replica: 0 }, settings, Now::default());
+        let ballot = |round| Ballot { round, owner: Some(0), ..Ballot::default() };
+        let held = |round, index| QuorumAck { ballot: ballot(round), index, clock: 0 };
+        let is_question = |effect: &Effect| matches!(effect, Effect::Send(_, Message::AskHolds(_)));
+        let questions = |cx: &mut Context| cx.effects.drain(..).filter(is_question).count();
+        let mut watch = LogWatch::new(2);
+        watch.on_committed(1, held(1, 200), cx);
+        watch.check(1, ballot(2), cx);
+        assert_eq!(questions(cx), 1);
+        for (index, expected) in [(5, 1), (6, 0)] {
+            watch.check(1, ballot(3), cx);
+            watch.on_committed(1, held(3, index), cx);
+            assert_eq!(questions(cx), expected);
+        }
+    }
+}
