@@ -190,7 +190,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 
 ## Misleading reports, and small ones
 
-- [A shard whose disks were all rolled back could go unreported until it was used again](lost-commits-go-unreported.md)
+- [A shard whose disks were all rolled back could go unreported until it was used again](question-about-lost-commits-is-not-repeated.md)
 - [Lost commits went unreported once the shard had gone on and changed its leader](lost-commits-go-unreported.md)
 - [After `skein up` on a deployment's folder, `skein down` said that its nodes had stopped](up-on-deployment-makes-down-lie.md)
 - [A node accepted a config in which other shards had changed places](reordered-config-is-accepted.md)

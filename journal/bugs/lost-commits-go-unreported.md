@@ -1,28 +1,32 @@
-# A shard whose disks were all rolled back could go unreported until it was used again
+# Lost commits went unreported once the shard had gone on and changed its leader
 
 Status: fixed.
 
 ## How it showed
 
-`another_shard_reports_that_all_disks_of_a_shard_were_rolled_back` failed once in CI. The restored shard had two elections within a millisecond, took one write, and no node logged "saw shard 1 lose commits" in the next minute.
+All disks of a shard went back to copies. While the other shard could not reach it, it took more writes than it had lost, and changed its leader. The nodes that had seen the lost writes commit then used it again, and reported nothing.
 
 ## Cause
 
-Found by reading, and it fits the logs; the lost message itself was not seen. A node asks the first later leader that it hears of whether that has a committed block. A replica that does not lead at that instant gives no answer.
-The question was repeated only on news of that shard, and only after an election's time. If the shard was then left alone, it never was.
+A node compared the index that it remembered only with the latest ack, or with the first block of the present leader.
 
 ## Fix
 
-The node also asks again when it first sees a commit under a later ballot, since that leader serves.
+A node that hears of a later ballot asks that leader whether it has the last block that the node saw committed, until it gets an answer. The leader knows its [whole history](../two-histories.md), so the answer is
+exact: every later leader has a block that a majority has acked, and there are no false alarms. A leader with a lower ballot is asked once it has been told to take a higher one, after a second of use.
 
 ## Test
 
-`a_lost_question_is_repeated_once_the_later_leader_has_committed` in `crates/protocol/src/multicast/regression.rs`. It fails without the fix. The cluster test is unchanged.
+`testing/sim/tests/sim/histories.rs`: `lost_commits_are_reported_however_the_shard_has_gone_on`.
 
 ## Cost
 
-At most one more small message from a node for each new leader of a shard that it uses.
+Two small messages after each election, for each node that has counted the shard's acks and uses it again.
 
 ## Attempts that failed
 
-None.
+None. Sending the last few ballots with `Leading` was rejected: that list may not reach back far enough, and a node that learns of a leader from its acks never gets it.
+
+## Review
+
+Read for false alarms from deposed leaders, trimmed logs, snapshots and unsafe recoveries. None was found.
