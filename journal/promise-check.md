@@ -70,7 +70,7 @@ In the simulator, 10,000 fresh storage seeds passed. So did 999,998 of the milli
 
 - **[A folder from before a restore made sound nodes exit](bugs/abandoned-folder-stops-sound-nodes.md).** That is all 12 failed rounds, with 18 exits among 55 such folders. It was fixed during the check, and 83 more caused none.
 - **[Large replies can fill a small disk](bugs/checkpoints-of-replies-use-up-the-reserve.md),** and the replica may not heal. It is new and open.
-- **[`skein status --connect` gives up on an overloaded node](bugs/status-gives-up-on-an-overloaded-node.md).** It is new and open.
+- **[`skein status --connect` gives up on an overloaded node](bugs/status-gives-up-on-an-overloaded-node.md).** It was new, and has been fixed since.
 - **P61 has little room.** The worst transaction found was a `SUNIONSTORE` of 130,000 members, which fails as too expensive. On an idle machine, at 75c91ba, it and three like it delayed other keys by at most 188 ms in 72 tries, with no election.
   On the busy one it took 190 to 390 ms, and changed the leader a few times. The event loop's own processor time there was up to 342 ms, so a slower or shared core can miss the 250 ms. The promise asks for a free core, so this counts as held.
 

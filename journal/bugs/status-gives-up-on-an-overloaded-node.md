@@ -1,6 +1,6 @@
 # `skein status --connect` gives up on an overloaded node
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -9,21 +9,24 @@ In [the check of the promises](../promise-check.md), on a busy machine. Clients 
 
 ## Cause
 
-The command asks the client port for the HTTP address, and waits for about half a second. An overloaded node can keep a new connection waiting for longer, and [now does so on purpose](reconnecting-clients-never-get-an-answer.md).
+The command asked the client port for the HTTP address, and waited for about half a second. An overloaded node can keep a new connection waiting for longer, and [now does so on purpose](reconnecting-clients-never-get-an-answer.md).
 Before that change five runs of 121 failed.
 
 ## Fix
 
-None. Use `--dir`, or name another node.
+Every command waits 10 s for the node that `--connect` names. `stuck`, `hot`, `unsafe-recover` and `confirm-not-restored` used to wait 3 s. After 0.6 s a line on standard error says that the node may be overloaded or hung.
+The time that this node took no longer leaves the others less than the 0.6 s that they have with `--dir`, or `status` would have shown them all as down.
+
+`skein replace` asked client ports for the running config too, and skipped its check for an outdated folder if none answered. It now asks the HTTP ports.
 
 ## Test
 
-`testing/known-bugs/status-gives-up-on-an-overloaded-node.py` is expected to fail. A proxy stands in for the overload, and holds the connection for a second.
+In `crates/cli/tests/cluster`: `commands_wait_for_a_named_node_that_is_slow_and_say_so` and `an_outdated_folder_is_noticed_although_no_client_port_answers`. Both fail without the fix.
 
 ## Cost
 
-None.
+If the named node hangs, the command fails after 10 s. Other nodes that hang are still shown within a second, provided that the named one answers within 0.4 s.
 
 ## Attempts that failed
 
-None was made. A longer wait for that first answer would do, but would report a hung node later.
+None.

@@ -2,10 +2,15 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use skein_cluster::{Address, Credentials, LocalCluster, Order, RemoteCluster, Target};
+use skein_cluster::{Address, ClusterStatus, Credentials, LocalCluster, Order, RemoteCluster, Target};
+
+/// How long the node that `--connect` names may take. An overloaded node keeps new connections waiting.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 // Selects the cluster, by folder or by address. A doc comment here would show in `--help`.
 #[derive(clap::Args)]
@@ -23,18 +28,31 @@ pub struct TargetArgs {
 }
 
 impl TargetArgs {
-    /// `timeout` bounds the wait for the node named by `--connect`.
-    pub fn find(&self, timeout: Duration) -> anyhow::Result<Target> {
+    pub fn find(&self) -> anyhow::Result<Target> {
         Ok(match (&self.dir, &self.connect) {
             (Some(dir), _) if LocalCluster::is_in(dir) => Target::Local(LocalCluster::open(dir)?),
             (Some(dir), _) => Target::Remote(RemoteCluster::load(dir)?),
             (None, Some(address)) => {
                 let credentials = self.credentials.as_ref().map(Credentials::load).transpose()?;
-                Target::Remote(RemoteCluster::discover(address, credentials, timeout)?)
+                Target::Remote(discover(address, credentials)?)
             }
             (None, None) => anyhow::bail!("give --dir or --connect"),
         })
     }
+}
+
+/// Asks the node that `--connect` names. A hung node cannot be told from an overloaded one, so it is reported early and waited for.
+fn discover(address: &Address, credentials: Option<Credentials>) -> anyhow::Result<RemoteCluster> {
+    let (finished, waiting) = mpsc::channel::<()>();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            if waiting.recv_timeout(ClusterStatus::TIMEOUT) == Err(RecvTimeoutError::Timeout) {
+                say_err!("{address} has not answered yet, and may be overloaded or hung. Waiting for it.\n");
+            }
+        });
+        let _finished = finished;
+        Ok(RemoteCluster::discover(address, credentials, CONNECT_TIMEOUT)?)
+    })
 }
 
 #[derive(clap::Args)]

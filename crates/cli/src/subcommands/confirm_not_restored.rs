@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let target = args.target.find(TIMEOUT)?;
+    let target = args.target.find()?;
     let cluster = target.remote();
     let status = cluster.status(TIMEOUT)?;
     let find =

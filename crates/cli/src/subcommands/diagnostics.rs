@@ -1,7 +1,5 @@
 //! `skein stuck` and `skein hot`
 
-use std::time::Duration;
-
 use serde::Serialize;
 use skein_cluster::{Answers, Stuck};
 
@@ -9,11 +7,10 @@ use crate::options::QueryArgs;
 use crate::output::print;
 use crate::table::table;
 
-const TIMEOUT: Duration = Duration::from_secs(3);
 const ROWS_SHOWN: usize = 25;
 
 pub fn stuck(args: QueryArgs) -> anyhow::Result<()> {
-    let answers = args.target.find(TIMEOUT)?.remote().stuck()?;
+    let answers = args.target.find()?.remote().stuck()?;
     let headings = ["WAITED", "AT", "TRANSACTION", "SHARDS", "NO ANSWER FROM", "A KEY", "WAITS FOR"];
     let list = |shards: &[u16]| shards.iter().map(u16::to_string).collect::<Vec<_>>().join(",");
     args.show(
@@ -35,7 +32,7 @@ pub fn stuck(args: QueryArgs) -> anyhow::Result<()> {
 }
 
 pub fn hot(args: QueryArgs) -> anyhow::Result<()> {
-    let answers = args.target.find(TIMEOUT)?.remote().hot_keys()?;
+    let answers = args.target.find()?.remote().hot_keys()?;
     args.show(&answers, "No hot keys.", ["READS/S", "WRITES/S", "SHARD", "KEY"], |hot| {
         [
             format!("{:.0}", hot.reads_per_s),

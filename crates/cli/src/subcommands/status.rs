@@ -9,7 +9,7 @@ use crate::options::QueryArgs;
 use crate::output::print;
 use crate::table::table;
 
-/// With `--connect`, finding the cluster and asking its nodes share one second.
+/// With `--connect`, finding the cluster and asking its nodes share one second, unless the named node is slow.
 const REMOTE_TIMEOUT: Duration = Duration::from_millis(750);
 
 const HEADINGS: [&str; 13] = [
@@ -19,9 +19,11 @@ const HEADINGS: [&str; 13] = [
 
 pub fn run(args: QueryArgs) -> anyhow::Result<()> {
     let started = Instant::now();
-    let status = match args.target.find(ClusterStatus::TIMEOUT)? {
+    let status = match args.target.find()? {
         Target::Local(cluster) => cluster.status()?,
-        Target::Remote(cluster) => cluster.status(REMOTE_TIMEOUT.saturating_sub(started.elapsed()))?,
+        Target::Remote(cluster) => {
+            cluster.status(REMOTE_TIMEOUT.saturating_sub(started.elapsed()).max(ClusterStatus::TIMEOUT))?
+        }
     };
     if args.json {
         return print(&serde_json::to_string_pretty(&status)?);

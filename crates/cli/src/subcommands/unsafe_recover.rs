@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let target = args.target.find(TIMEOUT)?;
+    let target = args.target.find()?;
     let cluster = target.remote();
     let (place, _) = cluster.config.find(&args.node)?;
     let status = cluster.status(TIMEOUT)?;

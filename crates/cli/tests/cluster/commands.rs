@@ -7,6 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
@@ -133,6 +134,27 @@ fn status_tells_who_leads_and_who_is_down() {
     }
     assert_eq!(local["pid"], json!(cluster.local.pid("s0b").unwrap()));
     assert_eq!(local["data"], json!(cluster.local.data_dir("s0b")));
+}
+
+#[test]
+fn commands_wait_for_a_named_node_that_is_slow_and_say_so() {
+    let cluster = Cluster::start(1);
+    let address = cluster.node("s0b").client.to_string();
+    cluster.fault(Fault::Pause, "s0b");
+    let commands = ["status", "stuck", "hot"].map(|word| {
+        let mut command = Command::new(SKEIN);
+        command.args([word, "--connect", &address]).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let (mut errors, mut line) = (BufReader::new(child.stderr.take().unwrap()), String::new());
+        errors.read_line(&mut line).unwrap();
+        (child, errors, line)
+    });
+    thread::sleep(Duration::from_secs(2));
+    cluster.fault(Fault::Resume, "s0b");
+    for (mut child, errors, line) in commands {
+        assert!(line.contains("has not answered yet"), "{line}");
+        assert!(child.wait().unwrap().success(), "{:?}", errors.lines().collect::<Vec<_>>());
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use skein_cluster::{
-    ClusterStatus, Config, Fault, LearnerState, LocalCluster, RemoteCluster, Spec, promote_learner,
+    ClusterStatus, Config, Fault, LearnerState, LocalCluster, Ports, RemoteCluster, Spec, promote_learner,
 };
 
 use crate::harness::{
@@ -215,6 +215,25 @@ fn an_outdated_folder_cannot_cancel_a_learner_that_has_taken_over() {
     succeeds(&mut skein(cluster.local.dir(), "replace s0b"));
     cluster.reopen();
     fails_saying(&mut skein(&outdated, "replace s0b --cancel"), "cannot be cancelled");
+    cluster.fault(Fault::Kill, &learner);
+    fails_saying(&mut skein(&outdated, "replace s0b --cancel"), "cannot be cancelled");
+}
+
+#[test]
+fn an_outdated_folder_is_noticed_although_no_client_port_answers() {
+    let mut cluster = Cluster::start(1);
+    let learner = cluster.add_learner("s0b");
+    let outdated = cluster.copy_config("outdated");
+    let (path, closed) = (outdated.join("cluster.toml"), Ports::reserve(1).unwrap());
+    let mut config = fs::read_to_string(&path).unwrap();
+    for (id, port) in ["s0a", "s0c"].into_iter().zip(closed.first()..) {
+        let client = cluster.node(id).client.to_string();
+        assert!(config.contains(&client));
+        config = config.replace(&client, &format!("127.0.0.1:{port}"));
+    }
+    fs::write(path, config).unwrap();
+    succeeds(&mut skein(cluster.local.dir(), "replace s0b"));
+    cluster.reopen();
     cluster.fault(Fault::Kill, &learner);
     fails_saying(&mut skein(&outdated, "replace s0b --cancel"), "cannot be cancelled");
 }

@@ -54,9 +54,12 @@ impl RemoteCluster {
         let address = http_address(client, credentials.as_ref(), timeout)?;
         let left = timeout.saturating_sub(started.elapsed());
         let body = http::call(&address, credentials.as_ref(), Method::GET, "/config", left)?;
-        let config: Config = serde_json::from_slice(&body).map_err(|_| Error::NotSkein(client.clone()))?;
-        config.validate()?;
-        Ok(Self { config, credentials })
+        Ok(Self { config: parse_config(&body, client)?, credentials })
+    }
+
+    /// The config that a node runs with. This needs no client connection, which an overloaded node may hold back.
+    pub fn config_of(&self, node: &NodeConfig, timeout: Duration) -> Result<Config, Error> {
+        parse_config(&self.call(node, Method::GET, "/config", timeout)?, &node.http)
     }
 
     /// A node's metrics, in Prometheus's text format.
@@ -80,6 +83,12 @@ impl RemoteCluster {
         let addresses = self.config.servers().map(|(_, node)| node.http.clone()).collect();
         http::call_all(addresses, self.credentials.as_ref(), Method::GET, path, timeout)
     }
+}
+
+fn parse_config(body: &[u8], from: &Address) -> Result<Config, Error> {
+    let config: Config = serde_json::from_slice(body).map_err(|_| Error::NotSkein(from.clone()))?;
+    config.validate()?;
+    Ok(config)
 }
 
 /// Asks a node, on its client port, where its HTTP port is.

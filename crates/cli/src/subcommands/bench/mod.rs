@@ -17,8 +17,6 @@ use skein_kestrel::{Fault, Findings, Plan, Progress, Report, Style, Team, Traffi
 
 use crate::options::TargetArgs;
 
-const FIND_TIMEOUT: Duration = Duration::from_secs(10);
-
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -89,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let archive_bytes = args.archive.map_or(0, |size| size.as_u64());
     let plan = Plan { rate, duration, seed, riders, archive_bytes, archive_reads, traffic, style, fault };
     let team = args.worker.zip(args.gather).map(|(worker, gather)| Team { worker, gather });
-    let target = args.target.find(FIND_TIMEOUT)?;
+    let target = args.target.find()?;
     match skein_kestrel::bench(&target, &plan, team.as_ref(), &show)? {
         Some(report) => publish(&report, args.json.as_deref(), args.report.as_deref()),
         None => {

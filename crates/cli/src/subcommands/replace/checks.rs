@@ -18,8 +18,7 @@ fn running_config(cluster: &RemoteCluster, status: &ClusterStatus, place: NodeId
     let mut nodes: Vec<_> =
         cluster.config.nodes().filter(|&(at, _)| at != place && status.node(at).role.is_some()).collect();
     nodes.sort_by_key(|(at, _)| at.shard != place.shard);
-    let ask = |node: &NodeConfig| RemoteCluster::discover(&node.client, cluster.credentials.clone(), TIMEOUT);
-    let told = nodes.into_iter().find_map(|(_, node)| ask(node).ok())?.config;
+    let told = nodes.into_iter().find_map(|(_, node)| cluster.config_of(node, TIMEOUT).ok())?;
     Some(told).filter(|told| told.cluster == cluster.config.cluster)
 }
 

@@ -15,7 +15,7 @@ use skein_cluster::{LocalCluster, Target};
 use skein_kestrel::transfers::{self, Fault, FaultKind, Guard, Plan, Report, Route, Workload};
 use skein_kestrel::{ProgressSink, Style};
 
-use super::{Args, FIND_TIMEOUT, NO_FAULT, require_clean, show, write};
+use super::{Args, NO_FAULT, require_clean, show, write};
 use crate::options::parse_range;
 
 const RECIPE_RATE: u32 = 8_000;
@@ -125,7 +125,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if let Some(seeds) = args.transfers.seeds.clone() {
         return sweep::run(args, seeds);
     }
-    let target = match args.target.find(FIND_TIMEOUT)? {
+    let target = match args.target.find()? {
         Target::Local(cluster) => Target::Local(args.transfers.with_server(cluster)),
         remote => remote,
     };
