@@ -343,3 +343,41 @@ impl Nemesis {
         world.swap_disk(node, Disk::default());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use skein_data::SlotMap;
+    use skein_protocol::Settings;
+
+    use super::*;
+    use crate::nemesis::Disks;
+    use crate::world::Conditions;
+
+    #[test]
+    fn a_disk_whose_twin_has_prevailed_counts_as_lost_until_its_node_recovers() {
+        let (_, nemesis) = Nemesis::draw(0, Disks::Model);
+        let mut world = World::new(Settings::new(SlotMap::even(1), 3), Conditions::exact(1_000), 0, 0);
+        let [peer, twice] = [0, 1].map(|replica| NodeId { shard: 0, replica });
+        let run = |world: &mut World| {
+            let until_us = world.now_us() + 5_000_000;
+            while world.step(until_us).unwrap() {}
+        };
+        run(&mut world);
+        world.duplicate(twice, [0, 0]);
+        world.start(twice);
+        run(&mut world);
+        assert!(nemesis.can_spare_disk(peer, &world));
+
+        world.crash(twice, 0);
+        world.reroute(0, [100, 100]);
+        world.restart_spare(0);
+        run(&mut world);
+        assert!(!nemesis.can_spare_disk(peer, &world));
+        world.stop_predecessor(0);
+        assert!(!nemesis.can_spare_disk(peer, &world));
+
+        world.start(twice);
+        run(&mut world);
+        assert!(nemesis.can_spare_disk(peer, &world));
+    }
+}

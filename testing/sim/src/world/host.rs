@@ -73,6 +73,7 @@ impl World {
                     self.process(node).recovered = true;
                     let (now_us, machine) = (self.now_us, self.machine_mut(node));
                     (machine.last_recovered_us, machine.suspect, machine.is_copy) = (now_us, false, false);
+                    self.prevail(node);
                 } else if event == Event::Promoted {
                     self.reroute(node.shard, self.machine(node).percents_after_promotion);
                 } else if event == Event::Superseded {

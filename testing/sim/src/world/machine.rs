@@ -37,6 +37,8 @@ pub(crate) struct Machine {
     pub(super) unmounted: Option<Disk>,
     /// Another machine has run as the same replica, so the peers may have seen that replica save more than this disk has.
     pub(super) has_duplicate: bool,
+    /// That machine has recovered since this one did, so this disk is outdated once the other is gone.
+    pub(super) has_lost_to_duplicate: bool,
     pub wall_offset_us: i64,
     /// The operator repeats this at every start, until the disk has its origin.
     pub(super) operator_command: Option<OperatorCommand>,
@@ -143,7 +145,9 @@ impl Machine {
 
     /// Whether the disk is lost, stale or damaged. A shard tolerates only a minority of those.
     pub fn has_bad_disk(&self) -> bool {
-        self.suspect || self.disk.volume.as_ref().is_some_and(|volume| volume.is_damaged)
+        self.suspect
+            || self.has_lost_to_duplicate
+            || self.disk.volume.as_ref().is_some_and(|volume| volume.is_damaged)
     }
 
     pub(super) fn write(&mut self, save: &Save) {

@@ -86,6 +86,15 @@ impl World {
         if has_taken_over { spare(replica.shard) } else { replica }
     }
 
+    /// Notes that `machine` has recovered, and so has taken over from a twin, if it has one.
+    pub(super) fn prevail(&mut self, machine: NodeId) {
+        self.machine_mut(machine).has_lost_to_duplicate = false;
+        let replica = self.replica_on(machine);
+        if self.latest_machine(replica) != replica {
+            self.machine_mut(replica).has_lost_to_duplicate = true;
+        }
+    }
+
     /// The machine that gets something sent to `replica`.
     pub(super) fn recipient(&mut self, replica: NodeId, from_outside: bool) -> NodeId {
         let predecessor = self.machine(spare(replica.shard)).predecessor;
