@@ -39,6 +39,13 @@ Its tests hold made-up histories on both sides of each limit. The five-minute te
 
 A second reader found the change no looser than the manual. Storage seed 5006019 at e8466337, whose `WATCH` leaves out a deletion that is ten minutes old, also fails without it and passes with it.
 
+Two more alarms were suspected, and both could be staged in `watches.rs`:
+
+- **A `WATCH` that waited for five minutes** in a paused node left out a deletion that came after it was asked. The model allowed that, and then rejected the guard. A guard may now pass over what its `WATCH` may leave out, judged by when that ran.
+- **A flush outlasted the record of a later deletion.** The guard's abort was [a true alarm](bugs/old-flush-aborts-a-watch.md). That a `WATCH` then names the flush was a false one. It may now name an earlier flush wherever it may name nothing.
+
+Made-up histories hold both limits to the second.
+
 ## Promises that were weakened
 
 | Commit | What it took back | Now |

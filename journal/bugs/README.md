@@ -195,6 +195,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [After `skein up` on a deployment's folder, `skein down` said that its nodes had stopped](up-on-deployment-makes-down-lie.md)
 - [A node accepted a config in which other shards had changed places](reordered-config-is-accepted.md)
 - [A well-formed but huge command resets the connection](huge-command-resets-the-connection.md)
+- [A flush of five minutes ago could abort a watch](old-flush-aborts-a-watch.md)
 - [After a WATCH over the cost limit, EXEC said to send it again](watch-over-the-cost-limit-is-called-refused.md)
 - ["Shard N is unreachable" was also said of shards that served](sound-shard-is-called-unreachable.md)
 - [A repeated `skein replace` said that there is no such node](repeated-replace-finds-no-such-node.md)

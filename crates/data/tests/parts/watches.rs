@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use skein_data::{
     Answer, Condition, Contents, Deadline, Due, ExpiryOp, HashOp, KEPT_PERIODS, Key, Op, Output, Rejection,
-    Space, Step, StepError, Transaction, deletion_floor,
+    Space, Step, StepError, Timestamp, Transaction, Watched, deletion_floor,
 };
 
 use crate::{Database, any_database, any_transaction, set, transaction};
@@ -112,6 +112,16 @@ fn forgetting_an_earlier_deletion_is_no_change_and_a_key_that_exists_has_no_time
     let guard = database.watch();
     database.window.period += 10 * KEPT_PERIODS;
     assert_eq!(database.run(guard), PASSES);
+}
+
+/// Timestamps can fall after an unsafe recovery.
+#[test]
+fn a_deletion_is_a_change_although_the_watch_names_a_later_one() {
+    let mut database = Database::default();
+    database.window.period = 5;
+    database.run_each("a", [set(1), Op::Delete]);
+    let lost = Watched::Missing { deleted: Some(Timestamp { counter: u64::MAX, shard: 0 }), period: 5 };
+    assert_eq!(database.run(transaction([("a", Op::Guard(Condition::Unchanged(lost)))])), CONFLICT);
 }
 
 proptest! {

@@ -1,6 +1,7 @@
 //! Watches on missing keys, through restarts and for longer than deletions are remembered.
 
-use skein_data::{Answer, Condition, Op, Output, Rejection, Step, StepError, Transaction};
+use skein_data::{Answer, Condition, Key, Op, Output, Rejection, Step, StepError, Transaction, Watched};
+use skein_protocol::Ticket;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 use crate::unchecked::{UncheckedCluster, nodes};
@@ -14,7 +15,13 @@ impl TestCluster {
     fn watch(&mut self, name: &str) -> TestResult<Transaction> {
         let ticket = self.ask("s0b", &format!("watch {name}"))?;
         self.run(SECOND_US / 10)?;
-        let Some(Ok(Answer::Committed(outputs))) = self.world.reply(ticket) else { Err("no answer")? };
+        self.guard_of(ticket, name)
+    }
+
+    fn guard_of(&self, ticket: Ticket, name: &str) -> TestResult<Transaction> {
+        let Some(Ok(Answer::Committed(outputs))) = self.world.reply(ticket) else {
+            Err(format!("{:?}", self.world.reply(ticket)))?
+        };
         let [(_, Output::Version(watched))] = outputs[..] else { Err("no version")? };
         let guard = Step { position: 0, key: self.key(name)?, op: Op::Guard(Condition::Unchanged(watched)) };
         Ok(Transaction { steps: vec![guard], token: None })
@@ -84,6 +91,52 @@ fn a_deletion_that_was_long_in_doubt_is_remembered() -> TestResult {
         cluster.world.reply(ticket),
     )?;
     cluster.expect_guard(&guard, CONFLICT)?;
+    Ok(cluster.world.check_history()?)
+}
+
+/// A deletion is proposed just before a period ends, and ordered after a flush that is proposed just after. So it is forgotten first.
+#[test]
+fn a_flush_that_outlasts_a_later_deletion_is_no_change() -> TestResult {
+    let mut settings = settings(2);
+    settings.timing.forget_us = 10_000;
+    let mut cluster = TestCluster::new(settings)?;
+    cluster.keep_busy(4)?;
+    cluster.run(10 * SECOND_US - cluster.world.now_us() - 70_000)?;
+    cluster.ask("s0a", "set other0 1, set z1 1")?;
+    cluster.run(20_000)?;
+    let steps = vec![Step { position: 0, key: Key::all(), op: Op::Flush }];
+    cluster.world.submit(node("s1a")?, Transaction { steps, token: None });
+    cluster.run(500)?;
+    for (from, to, for_us) in [(1, 0, 100_000), (0, 1, 150_000)] {
+        for from in nodes(from, "abc") {
+            nodes(to, "abc").into_iter().for_each(|to| cluster.world.hold(from, to, for_us));
+        }
+    }
+    cluster.ask("s0a", "set x0 1, delete x0, set z1 1")?;
+    cluster.keep_busy(304)?;
+    let mut names = Vec::new();
+    for _ in 0..6 {
+        let guard = cluster.watch("x0")?;
+        cluster.keep_busy(10)?;
+        cluster.expect_guard(&guard, Answer::Committed(Vec::new()))?;
+        if let Op::Guard(Condition::Unchanged(Watched::Missing { deleted, .. })) = guard.steps[0].op {
+            names.push(deleted);
+        }
+    }
+    names.dedup();
+    ensure(matches!(names[..], [Some(deletion), Some(flush), None] if flush < deletion), &names)?;
+    Ok(cluster.world.check_history()?)
+}
+
+#[test]
+fn a_watch_that_waited_for_longer_than_a_deletion_is_remembered_guards_from_when_it_ran() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.world.pause(node("s0c")?, 360 * SECOND_US);
+    let ticket = cluster.ask("s0c", "watch x0")?;
+    cluster.ask("s0a", "set x0 1, delete x0")?;
+    cluster.keep_busy(364)?;
+    let guard = cluster.guard_of(ticket, "x0")?;
+    cluster.expect_guard(&guard, Answer::Committed(Vec::new()))?;
     Ok(cluster.world.check_history()?)
 }
 

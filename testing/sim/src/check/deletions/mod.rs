@@ -26,6 +26,8 @@ pub(super) fn window() -> TokenWindow {
 pub(super) struct Deletions<'a> {
     /// When the transaction with each final timestamp was decided.
     decided_us: Map<Timestamp, u64>,
+    /// The final timestamps of flushes.
+    flushes: Vec<Timestamp>,
     /// For each name of a missing key, the requests that were given it, each with the earliest time at which it can have run.
     watches: Map<(Key, Watched), Vec<(&'a Call, u64)>>,
     /// The first rejection that a client was told under each token.
@@ -39,6 +41,9 @@ impl<'a> Deletions<'a> {
             this.decided_us.entry(decided.timestamp).or_insert(decided.at_us);
         }
         for call in history.calls.iter().filter(|call| call.is_from_client()) {
+            if call.transaction.steps.iter().any(|step| step.op == Op::Flush) {
+                this.flushes.extend(call.decided.map(|decided| decided.timestamp));
+            }
             // A token may repeat an old answer.
             let since_us = call.transaction.token.as_ref().map_or(call.asked_us, |token| {
                 *first_used_us.entry(token.key.clone()).or_insert(call.asked_us)
@@ -69,10 +74,25 @@ impl<'a> Deletions<'a> {
         }
     }
 
-    /// When the latest `WATCH` began that `call` can have the name from. A name that no client was given is that of a new shard.
-    fn watched_us(&self, call: &Call, key: &Key, watched: Watched) -> u64 {
+    /// The `WATCH`es that `call` can have the name from.
+    fn sources(&self, call: &Call, key: &Key, watched: Watched) -> impl Iterator<Item = &(&'a Call, u64)> {
         let watches = self.watches.get(&(key.clone(), watched)).into_iter().flatten();
-        watches.filter(|(watch, _)| watch.answered < call.asked).map(|(_, us)| *us).max().unwrap_or(0)
+        watches.filter(|(watch, _)| watch.answered < call.asked)
+    }
+
+    /// When the latest of them began. A name that no client was given is that of a new shard.
+    fn watched_us(&self, call: &Call, key: &Key, watched: Watched) -> u64 {
+        self.sources(call, key, watched).map(|(_, us)| *us).max().unwrap_or(0)
+    }
+
+    /// Whether a shard that has forgotten the deletion `last` can give this name: none, or that of an earlier flush.
+    fn leaves_out(&self, named: Option<Timestamp>, last: Option<Timestamp>) -> bool {
+        named.is_none_or(|flush| Some(flush) < last && self.flushes.contains(&flush))
+    }
+
+    /// Whether the deletion may have been forgotten by the time that `call` ran.
+    fn is_old(&self, deletion: Option<Timestamp>, call: &Call) -> bool {
+        self.decided_us(deletion).is_some_and(|us| us + REMEMBERED_US <= call.ran_by_us())
     }
 
     /// `transaction`, which is `call`'s or a member of it, with its watches on missing keys as the model must see them in `state`.
@@ -96,7 +116,11 @@ impl<'a> Deletions<'a> {
             // Another failure may have outranked this guard's.
             let may_have_lapsed = has_failed && watched_us + REMEMBERED_US <= call.ran_by_us();
             // Whether the `WATCH` was right to leave that deletion out is checked with its own answer.
-            let was_forgotten = deleted.is_none() && self.decided_us(last).is_some_and(|us| us < watched_us);
+            let ran_late =
+                |(watch, _): &(&Call, u64)| watch.transaction.token.is_none() && self.is_old(last, watch);
+            let came_first = self.decided_us(last).is_some_and(|us| us < watched_us)
+                || self.sources(call, key, watched).any(ran_late);
+            let was_forgotten = came_first && self.leaves_out(deleted, last);
             let too_old = Rejection::Failed { position: *position, error: StepError::WatchTooOld };
             modelled.to_mut().steps[index].op = Op::Guard(Condition::Unchanged(Watched::Missing {
                 deleted: if may_have_lapsed || was_forgotten { last } else { deleted },
@@ -115,12 +139,11 @@ impl<'a> Deletions<'a> {
         let (Answer::Committed(told), Answer::Committed(modelled)) = (told, modelled) else {
             return told == modelled;
         };
-        let is_old = |last| self.decided_us(last).is_some_and(|us| us + REMEMBERED_US <= call.ran_by_us());
         let is_same = |told: &Output, modelled: &Output| match (told, modelled) {
             (
                 Output::Version(Watched::Missing { deleted, .. }),
                 Output::Version(Watched::Missing { deleted: last, .. }),
-            ) => deleted == last || (deleted.is_none() && is_old(*last)),
+            ) => deleted == last || (self.leaves_out(*deleted, *last) && self.is_old(*last, call)),
             _ => told == modelled,
         };
         told.len() == modelled.len()

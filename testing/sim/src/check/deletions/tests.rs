@@ -43,6 +43,10 @@ fn create_and_delete(second: u64) -> Exchange {
 
 /// The verdict, which must be the same from the models for plain requests and for scripts.
 fn is_accepted(exchanges: &[Exchange]) -> bool {
+    is_accepted_after(exchanges, |_| {})
+}
+
+fn is_accepted_after(exchanges: &[Exchange], edit: impl Fn(&mut History)) -> bool {
     let [plain, script] = [CallRole::Plain, CallRole::Script].map(|role| {
         let mut history = History::default();
         for (second, transaction, answer) in exchanges {
@@ -54,6 +58,7 @@ fn is_accepted(exchanges: &[Exchange]) -> bool {
             call.decided = Some(Decided { instant: call.asked, at_us, timestamp, expired: false });
             answer.iter().for_each(|answer| history.on_reply(ticket, Ok(answer.clone())).unwrap());
         }
+        edit(&mut history);
         serializability::check(&history, &Verdicts::new(&Settings::new(SlotMap::even(1), 3))).is_ok()
     });
     assert_eq!(plain, script);
@@ -97,4 +102,36 @@ fn a_token_repeats_that_a_watch_was_too_old_only_if_it_was() {
     let lost_at = |second| [watch(100), (second, once.clone(), None), (500, outcome.clone(), Some(TOO_OLD))];
     assert!(is_accepted(&lost_at(400)));
     assert!(!is_accepted(&lost_at(399)));
+}
+
+#[test]
+fn a_slow_watch_covers_a_deletion_only_if_it_ran_five_minutes_after_that() {
+    let has_run_at = |second: u64| {
+        is_accepted_after(&[watch(99), create_and_delete(100), guard(401, PASSED)], |history| {
+            let answered = history.calls[1].answered;
+            let watch = &mut history.calls[0];
+            (watch.answered, watch.answered_us) = (answered, 400_000_000);
+            watch.decided.as_mut().unwrap().at_us = second * 1_000_000;
+        })
+    };
+    assert!(has_run_at(400));
+    assert!(!has_run_at(399));
+    assert!(!has_run_at(99));
+}
+
+#[test]
+fn a_watch_may_name_an_earlier_flush_only_in_place_of_an_old_deletion() {
+    let name = Watched::Missing { deleted: Some(Timestamp { counter: 99_000_000, shard: 0 }), period: 7 };
+    let watch = |second| (second, watch(0).1, Some(Answer::Committed(vec![(0, Output::Version(name))])));
+    let guard = |second| (second, request([Op::Guard(Condition::Unchanged(name))]), Some(PASSED));
+    let steps = vec![Step { position: 0, key: Key::all(), op: Op::Flush }];
+    let flush = || (99, Transaction { steps: steps.clone(), token: None }, Some(PASSED));
+    let is_accepted = |exchanges: &[Exchange]| {
+        is_accepted_after(exchanges, |history| history.calls[0].role = CallRole::Plain)
+    };
+    assert!(is_accepted(&[flush(), create_and_delete(100), watch(400), guard(401)]));
+    assert!(!is_accepted(&[flush(), create_and_delete(100), watch(399)]));
+    assert!(!is_accepted(&[create_and_delete(99), create_and_delete(100), watch(400)]));
+    assert!(!is_accepted(&[flush(), watch(100), create_and_delete(101), guard(500)]));
+    assert!(!is_accepted(&[flush(), create_and_delete(100), watch(400), create_and_delete(401), guard(402)]));
 }
