@@ -1,4 +1,4 @@
-//! A log and a store that are moved in under a running node are left as they are.
+//! A log and a store that are moved in under a running node are left as they are, and so is a backup.
 
 #![allow(clippy::unwrap_used, reason = "a test may panic")]
 
@@ -125,4 +125,26 @@ fn neither_is_discarded_by_a_marker_that_was_meant_for_another() {
     }
     let Loaded { stored, checkpoint, .. } = Node::start(stand_in.path()).loaded;
     assert_eq!((stored.blocks.len(), checkpoint.position), (10, position(1)));
+}
+
+#[test]
+fn a_backup_by_hard_links_stays_as_it_was() {
+    let (folder, backup) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let parts = ["log", "store"];
+    Node::start(folder.path()).save_table(0).unwrap();
+    for part in parts {
+        fs::create_dir(backup.path().join(part)).unwrap();
+        for path in contents(&folder.path().join(part)).keys() {
+            fs::hard_link(path, backup.path().join(part).join(path.file_name().unwrap())).unwrap();
+        }
+    }
+    let backed_up = || parts.map(|part| contents(&backup.path().join(part)));
+    let before = backed_up();
+
+    let mut node = Node::start(folder.path());
+    node.fill_log().unwrap();
+    node.save_table(1).unwrap();
+    drop(node);
+    assert!(backed_up() == before, "the backup has changed");
+    assert_eq!(Node::start(folder.path()).loaded.stored.blocks.len(), 10);
 }

@@ -16,6 +16,7 @@ use skein_env::time::{Duration, Instant};
 
 use super::fill::PacedFill;
 use super::segment::Segment;
+use crate::error::At;
 use crate::folder::OwnFolder;
 use crate::label::{Label, OwnLabel, Owner};
 use crate::{Error, files};
@@ -38,6 +39,17 @@ struct List {
 /// The salt of the log in `folder`, which is not open.
 pub(super) fn salt_in(folder: &Path) -> Result<u64, Error> {
     files::read_sealed(&folder.join(LIST)).map(|list: List| list.salt)
+}
+
+/// Replaces a segment by a copy if it has a second link. That is somebody's backup, and segments are overwritten in place.
+fn unshare(folder: &OwnFolder, number: u64) -> Result<(), Error> {
+    let path = Segment::path(folder.path(), number);
+    if fs::metadata(&path).at(&path)?.nlink() <= 1 {
+        return Ok(());
+    }
+    // By way of the list's draft, so that the next save of the list clears up after a failure.
+    let (draft, _) = files::write_draft(folder.index_path(), &fs::read(&path).at(&path)?)?;
+    files::rename(&draft, &path)
 }
 
 /// The segments that are not in use.
@@ -70,6 +82,7 @@ impl Pool {
         list.label.check_owner(own_folder.index_path(), owner)?;
         // The list that we read may be newer than the one that a power cut would leave.
         files::sync_folder(folder)?;
+        list.sizes.keys().try_for_each(|&number| unshare(&own_folder, number))?;
         let open = |(&number, &bytes)| Segment::open(folder, number, bytes);
         let segments = list.sizes.iter().map(open).collect::<Result<_, _>>()?;
         let pool = Self {
