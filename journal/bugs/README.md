@@ -45,6 +45,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A running node overwrote a log and a store that were moved into its folder](real-files-moved-under-running-node-are-overwritten.md)
 - [A stopped node deleted a log and a store that were moved into its folder](old-marker-discards-moved-in-files.md)
 - [A node deleted other people's files in a folder that it took for an empty one](wrong-data-folder-loses-its-draft.md)
+- [A node overwrote the log of a backup that was made with hard links](hard-linked-backup-is-overwritten.md)
 
 ## A write ran twice, out of order or without its guard
 
@@ -148,6 +149,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [One block that hung under a due key stopped active expiry and all walks, with no report](hung-due-key-stops-expiry.md)
 - [Read errors that passed left tables damaged for good, and made a sole replica quarantine its data](passing-read-error-never-heals.md)
 - [A damaged range of over 64 MiB was never mended unless somebody read it](large-damage-is-never-mended.md)
+- [A node could not restart by itself once its program had been replaced](node-cannot-restart-after-its-program-is-replaced.md)
 - [A node that crashed during the first bootstrap could leave its shard with two origins](bootstrap-splits-a-shard-after-a-crash.md)
 - [One flipped bit on each replica after a power cut stops the shard for good](one-bit-on-each-replica-after-crash.md)
 - [After a power cut, damage on every replica can still stop a shard](overlapping-holes-after-crash.md)

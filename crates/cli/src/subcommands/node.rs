@@ -71,13 +71,15 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
     let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
     // The server changes directory, and the arguments may be relative to this one.
     let first_folder = std::env::current_dir().unwrap_or_else(|_| "/".into());
+    // Asked now, for Linux gives no usable path once an upgrade has replaced the file.
+    let program = std::env::current_exe();
     match skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked)) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.needs_restart() => {
             tracing::error!("{error}");
             flush_before_end(log);
             let mut words = std::env::args_os();
-            let failure = Command::new(std::env::current_exe()?)
+            let failure = Command::new(program?)
                 .arg0(words.next().unwrap_or_default())
                 .args(words)
                 .current_dir(first_folder)

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use skein_check::disk;
-use skein_cluster::{ClusterStatus, Fault};
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use crate::disks::{archive_value, check_archive, snapshots_installed};
-use crate::harness::{Cluster, eventually, skein, succeeds, text};
+use crate::harness::{Cluster, SKEIN, eventually, skein, succeeds, text};
 use crate::quarantine::{Damage, archive, wait_for_compactions};
 
 const IDS: [&str; 3] = ["s0a", "s0b", "s0c"];
@@ -116,9 +117,18 @@ fn a_range_that_is_damaged_everywhere_is_reported_as_beyond_repair() {
     assert!(IDS.iter().all(|id| !cluster.local.data_dir(id).join("quarantine").exists()));
 }
 
+/// Puts a new copy of the program in `scratch`, as an upgrade does.
+fn install(scratch: &Path) -> PathBuf {
+    let (draft, program) = (scratch.join("draft"), scratch.join("skein"));
+    succeeds(Command::new("cp").arg(SKEIN).arg(&draft));
+    fs::rename(draft, &program).unwrap();
+    program
+}
+
 #[test]
 fn a_store_with_a_range_too_large_for_a_patch_is_replaced_although_nobody_reads_it() {
-    let cluster = Cluster::start(1);
+    let cluster =
+        Cluster::start_after(Spec::default(), 1, |local, scratch| local.with_program(install(scratch)));
     let bytes = |file: &PathBuf| file.metadata().map_or(0, |metadata| metadata.len());
     let largest = || {
         let files = disk::files(&cluster.local.data_dir("s0b").join("store")).unwrap_or_default();
@@ -135,6 +145,8 @@ fn a_store_with_a_range_too_large_for_a_patch_is_replaced_although_nobody_reads_
     cluster.fault(Fault::Restart, "s0b");
     cluster.wait_until(ClusterStatus::is_healthy);
     wait_for_compactions(&cluster, "s0b");
+    // The node must restart by itself although the file that it runs from is gone.
+    install(cluster.scratch.path());
     let table = largest();
     let zeros = vec![0; bytes(&table) as usize * 9 / 10];
     fs::File::options().write(true).open(&table).unwrap().write_all_at(&zeros, 0).unwrap();
