@@ -73,6 +73,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [TIME in a block with ONCE gave each resend another reply](resend-gets-another-time.md)
 - [`KEYS`, `DBSIZE` and `RANDOMKEY` showed half of a transaction](keys-and-dbsize-show-half-a-transaction.md)
 - [`KEYS` and `DBSIZE` missed a key that a transaction moved at its deadline](keys-misses-a-key-that-moves-at-its-deadline.md)
+- [`KEYS` showed a key that an earlier `KEYS` had seen expire](keys-shows-a-key-that-another-keys-saw-expired.md)
 - [A clock that NTP was slewing ended lifetimes early](slewed-clock-ends-holds-early.md)
 - [A folder from before a restore moved the shard's time, so keys expired early](abandoned-folder-sets-the-time.md)
 - [A script that read a key's `PEXPIRETIME` could end its lifetime early](script-that-reads-a-deadline-ends-it-early.md)

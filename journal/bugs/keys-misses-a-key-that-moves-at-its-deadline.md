@@ -33,3 +33,5 @@ None.
 
 Read for transactions that find a due key alive and are not noted: inherited ones, postponed ones, and those under a new leader. None was found.
 The change to the simulator's `hidden.rs` only adds checks. No seed checks that a snapshot shows a key with a lifetime, so only the directed test guards this fix.
+
+A later review found [two that were not noted](keys-shows-a-key-that-another-keys-saw-expired.md): another snapshot, and a reader that was delivered first.

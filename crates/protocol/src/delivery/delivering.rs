@@ -43,7 +43,7 @@ impl Scheduler {
         env.cx.trace(|| Event::Delivered(id, decision.timestamp));
         let effects = (applied.writes, applied.cost);
         let index = self.log_delivery(id, decision, Ending::Proven, effects, token_delay_ms, env);
-        self.on_snapshot_delivered(id, index, env.cx);
+        self.key_snapshots.on_delivered(id, index);
         self.conflicts.note_delivered(lock, env.cx);
         self.close(id);
     }

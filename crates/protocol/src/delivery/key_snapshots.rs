@@ -7,12 +7,17 @@
 //! Only that delivery makes a snapshot, and the walk needs one on every shard. So a leader may abandon the transaction at any
 //! time, even an inherited one, and may drop a snapshot at any time. The walk is then refused.
 //!
-//! A key that is due at the snapshot's time is absent from it, though it has not been deleted. Only a transaction that was open then
-//! can have an earlier time, and so still find the key alive. If one of those uses the key, the walk is refused.
+//! A key that is due at the snapshot's time is absent from it, though it has not been deleted. Only a transaction that is open at the
+//! vote can come later with an earlier time, and so still find the key alive. If one of those uses the key, the walk is refused.
+//! The delivery would be too late to look for them, since one that only reads here may be delivered first. And a new leader
+//! cannot know what was open at its predecessor's vote, so it takes no snapshot for a transaction that it has inherited.
+//!
+//! Another snapshot uses all keys of its slots. But until its own vote it can be given the later time, and then finds none of them alive.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use skein_data::{Blob, KeySource, WalkResult};
+use skein_data::{Blob, KeySource, WalkResult, slot_of};
 
 use super::{Env, Scheduler};
 use crate::context::Context;
@@ -32,15 +37,28 @@ pub(super) struct KeySnapshot {
     renewed_us: u64,
     /// `None` until its transaction is delivered.
     pub taken: Option<Taken>,
+    /// Its transaction's time, or that of another snapshot which was voted on first.
+    now_ms: u64,
+    /// See [`Taken::earliest_ms`]. `None` until the vote.
+    earliest_ms: Option<u64>,
     /// The keys that open transactions with earlier times had yet to look at.
     contested: BTreeSet<Blob>,
+    /// The slots of the open snapshots with earlier times.
+    contested_slots: Vec<RangeInclusive<u16>>,
+}
+
+impl KeySnapshot {
+    fn is_contested(&self, name: &Blob) -> bool {
+        self.contested.contains(name)
+            || self.contested_slots.iter().any(|slots| slots.contains(&slot_of(name)))
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Taken {
     /// The block of the delivery.
     pub index: Index,
-    /// The transaction's time.
+    /// The snapshot's time.
     pub now_ms: u64,
     /// No later transaction has an earlier time than this, so a key that was due by then is absent for all of them.
     pub earliest_ms: u64,
@@ -55,9 +73,24 @@ impl KeySnapshots {
         self.0.len() >= MAX_SNAPSHOTS
     }
 
-    pub(super) fn on_proposed(&mut self, id: TxnId, cx: &mut Context) {
-        self.0.insert(id, KeySnapshot { renewed_us: cx.now_us, taken: None, contested: BTreeSet::new() });
+    pub(super) fn on_proposed(&mut self, id: TxnId, now_ms: u64, cx: &mut Context) {
+        let snapshot = KeySnapshot {
+            renewed_us: cx.now_us,
+            taken: None,
+            now_ms,
+            earliest_ms: None,
+            contested: BTreeSet::new(),
+            contested_slots: Vec::new(),
+        };
+        self.0.insert(id, snapshot);
         self.tell_host(cx);
+    }
+
+    /// Notes that the transaction `id` is delivered in the block `index`.
+    pub(super) fn on_delivered(&mut self, id: TxnId, index: Index) {
+        if let Some(KeySnapshot { taken, now_ms, earliest_ms, .. }) = self.0.get_mut(&id) {
+            *taken = earliest_ms.map(|earliest_ms| Taken { index, now_ms: *now_ms, earliest_ms });
+        }
     }
 
     pub(super) fn on_keep(&mut self, id: TxnId, keep: bool, cx: &mut Context) {
@@ -72,7 +105,7 @@ impl KeySnapshots {
     pub fn are_gone(&self, id: TxnId, walked: &WalkResult) -> bool {
         let KeySource::Snapshot(sequence) = walked.source else { return false };
         let snapshot = self.get(TxnId { sequence, ..id });
-        snapshot.is_some_and(|snapshot| walked.due.iter().all(|name| !snapshot.contested.contains(name)))
+        snapshot.is_some_and(|snapshot| walked.due.iter().all(|name| !snapshot.is_contested(name)))
     }
 
     pub fn drop_all(&self, cx: &mut Context) {
@@ -87,19 +120,37 @@ impl KeySnapshots {
 }
 
 impl Scheduler {
-    /// Notes that the open transaction `id` is delivered in the block `index`.
-    pub(super) fn on_snapshot_delivered(&mut self, id: TxnId, index: Index, cx: &mut Context) {
-        let Some(snapshot) = self.key_snapshots.0.get_mut(&id) else { return };
-        cx.count_steps(self.open.len());
-        let now_ms = self.open[&id].proposed.window.now_ms;
-        let mut earliest_ms = now_ms;
-        for open in self.open.values().filter(|open| open.proposed.window.now_ms < now_ms) {
-            earliest_ms = earliest_ms.min(open.proposed.window.now_ms);
-            cx.count_steps(open.part.steps.len());
-            let looks = open.part.steps.iter().filter(|step| step.op.may_find_alive());
-            snapshot.contested.extend(looks.map(|step| step.key.name.clone()));
+    /// If the open transaction `id` takes a snapshot, notes at its first vote which others may yet find its due keys alive.
+    pub(super) fn on_snapshot_voted(&mut self, id: TxnId, cx: &mut Context) {
+        let snapshots = &mut self.key_snapshots.0;
+        let Some(&KeySnapshot { now_ms, earliest_ms: None, .. }) = snapshots.get(&id) else { return };
+        if self.open[&id].inherited {
+            return;
         }
-        snapshot.taken = Some(Taken { index, now_ms, earliest_ms });
+        cx.count_steps(self.open.len());
+        let (mut earliest_ms, mut contested, mut contested_slots) = (now_ms, BTreeSet::new(), Vec::new());
+        for (other, open) in self.open.iter().filter(|(_, open)| open.proposed.window.now_ms < now_ms) {
+            match (open.part.takes_snapshot(), snapshots.get_mut(other)) {
+                (None, _) => {
+                    earliest_ms = earliest_ms.min(open.proposed.window.now_ms);
+                    cx.count_steps(open.part.steps.len());
+                    let looks = open.part.steps.iter().filter(|step| step.op.may_find_alive());
+                    contested.extend(looks.map(|step| step.key.name.clone()));
+                }
+                (Some(_), Some(other)) if other.earliest_ms.is_none() => {
+                    other.now_ms = other.now_ms.max(now_ms)
+                }
+                (Some(walk), Some(other)) if other.now_ms < now_ms => {
+                    earliest_ms = earliest_ms.min(other.now_ms);
+                    contested_slots.push(walk.slots());
+                }
+                (Some(_), _) => {}
+            }
+        }
+        snapshots.entry(id).and_modify(|own| {
+            (own.earliest_ms, own.contested, own.contested_slots) =
+                (Some(earliest_ms), contested, contested_slots);
+        });
     }
 
     /// Drops the snapshots that nobody will read, and abandons the transactions that would hold up all writers for long.

@@ -1,11 +1,15 @@
 //! Walks over all keys beside transactions and failures, and flushes beside failures.
 
-use skein_data::{Answer, Output, Walk, cursor_at, slot_of};
+use skein_data::{Answer, Output, SLOTS, Walk, cursor_at, slot_of};
 use skein_protocol::Ticket;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 const SECOND_US: u64 = 1_000_000;
+
+fn first_of_two_shards() -> Walk {
+    Walk { end: cursor_at(SLOTS / 2), ..Walk::all(None) }.at_one_instant()
+}
 
 impl TestCluster {
     fn walk(&mut self, delegate: &str, walk: Walk) -> TestResult<Ticket> {
@@ -101,6 +105,62 @@ fn a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive() -> 
         ensure(cluster.found(walk)? == (!moves).then_some(0), (touched, cluster.found(walk)))?;
     }
     Ok(())
+}
+
+/// One snapshot is proposed before the key's deadline and another after it. That one is ordered first, and then a write.
+#[test]
+fn a_due_key_that_one_snapshot_lacks_is_not_in_a_later_one() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.ask("s0a", "set x0 1 for 30")?;
+    cluster.run(28 * DELAY_US)?;
+    cluster.world.pause(node("s1a")?, 6 * DELAY_US);
+    let later = cluster.walk("s0a", Walk::all(None).at_one_instant())?;
+    cluster.run(3 * DELAY_US)?;
+    let earlier = cluster.walk("s0a", first_of_two_shards())?;
+    cluster.run(DELAY_US)?;
+    cluster.ask("s0a", "set y0 1")?;
+    cluster.run(SECOND_US)?;
+    let found = (cluster.found(earlier)?, cluster.found(later)?);
+    ensure(found == (Some(0), Some(1)), found)
+}
+
+/// Shard 0 has voted on the first when it gets the second. Shard 1 does not know yet how late that has put the first.
+#[test]
+fn a_snapshot_does_not_lack_a_due_key_that_one_with_a_vote_out_will_show() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.world.set_clock(node("s0a")?, 100 * DELAY_US as i64);
+    cluster.ask("s0a", "set x0 1 for 30")?;
+    cluster.run(28 * DELAY_US)?;
+    cluster.world.hold(node("s0a")?, node("s1a")?, 11 * DELAY_US);
+    let later = cluster.walk("s0b", Walk::all(None).at_one_instant())?;
+    cluster.run(3 * DELAY_US)?;
+    let earlier = cluster.walk("s0a", first_of_two_shards())?;
+    cluster.run(3 * DELAY_US)?;
+    // Its proposal takes the delivery before it to the disks, which an idle leader is in no hurry to do.
+    cluster.walk("s0a", first_of_two_shards())?;
+    cluster.run(4 * DELAY_US)?;
+    let earlier = cluster.found(earlier)?;
+    cluster.ask("s1a", "set x1 1")?;
+    cluster.run(SECOND_US)?;
+    let found = (earlier, cluster.found(later)?);
+    ensure(found != (Some(0), Some(2)), found)
+}
+
+/// The write finds the key alive and follows the snapshot. Shard 0 gets shard 2's vote late, so it delivers the write first.
+#[test]
+fn a_snapshot_does_not_miss_a_due_key_that_a_later_reader_has_already_found_alive() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.ask("s0a", "set x0 1 for 30")?;
+    cluster.run(20 * DELAY_US)?;
+    cluster.world.hold(node("s0b")?, node("s1a")?, 16 * DELAY_US);
+    let write = cluster.ask("s0b", "require x0 = 1, set x1 1")?;
+    cluster.run(13 * DELAY_US)?;
+    let walk = cluster.walk("s2a", Walk::all(None).at_one_instant())?;
+    cluster.run(2 * DELAY_US)?;
+    cluster.world.hold(node("s2a")?, node("s0a")?, 12 * DELAY_US);
+    cluster.run(SECOND_US)?;
+    cluster.committed_after_us(write)?;
+    ensure(cluster.found(walk)?.is_none(), cluster.found(walk))
 }
 
 #[test]

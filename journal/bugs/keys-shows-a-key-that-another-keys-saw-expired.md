@@ -1,0 +1,36 @@
+# `KEYS` showed a key that an earlier `KEYS` had seen expire
+
+Status: fixed.
+
+## How it showed
+
+On real processes, in 8 tries of 12. A key `k` had a few milliseconds left, and another shard's leader was paused for 12 ms. One client sent `KEYS *`. After the deadline a
+second sent `KEYS {tag}*`, and a third then set `w`. The second got no keys. The first got `k` and `w`, so it came later, and no order of the three explains that.
+
+A directed test showed a second way. A block required `k` just before its deadline, and set a key on another shard. `DBSIZE` gave 0, so it came before the block but after the end of `k`.
+
+## Cause
+
+A snapshot leaves out a due key [unless an open transaction with an earlier time uses it](keys-misses-a-key-that-moves-at-its-deadline.md). That check had two holes.
+
+- Another snapshot names no keys, and so counted as using none.
+- It was made at the delivery. A later transaction that only reads on this shard does not wait for the snapshot, and may have been delivered by then.
+
+## Fix
+
+The check is made at the leader's first vote. Whatever was delivered before that comes before the snapshot. Another snapshot with an earlier time gets the later time if it has had
+no vote yet, and otherwise counts as using all keys of its slots. A leader takes no snapshot for a transaction that it has inherited.
+
+## Test
+
+`testing/sim/tests/sim/walks.rs`: `a_due_key_that_one_snapshot_lacks_is_not_in_a_later_one`, `a_snapshot_does_not_lack_a_due_key_that_one_with_a_vote_out_will_show` and
+`a_snapshot_does_not_miss_a_due_key_that_a_later_reader_has_already_found_alive`.
+
+## Cost
+
+`KEYS` or `DBSIZE` is refused if a key's lifetime ends between its arrival and that of another which is still being decided. It is also always refused if a leader changes
+during its transaction, which the manual allowed already. No format changes.
+
+## Attempts that failed
+
+None.
