@@ -24,12 +24,14 @@ no vote yet, and otherwise counts as using all keys of its slots. A leader takes
 ## Test
 
 `testing/sim/tests/sim/walks.rs`: `a_due_key_that_one_snapshot_lacks_is_not_in_a_later_one`, `a_snapshot_does_not_lack_a_due_key_that_one_with_a_vote_out_will_show` and
-`a_snapshot_does_not_miss_a_due_key_that_a_later_reader_has_already_found_alive`.
+`a_snapshot_does_not_miss_a_due_key_that_a_later_reader_has_already_found_alive`. The case on real processes then showed in no try of 12.
 
 ## Cost
 
-`KEYS` or `DBSIZE` is refused if a key's lifetime ends between its arrival and that of another which is still being decided. It is also always refused if a leader changes
-during its transaction, which the manual allowed already. No format changes.
+`KEYS` or `DBSIZE` is refused if a key's lifetime ends between its arrival and that of another which is still being decided. With about 1,000 keys ending a second, three clients
+that sent `DBSIZE` without a pause had 12% refused, and 4% with pauses of 25 ms; before, none was. Making snapshots wait for each other would avoid that, but writers would wait for the whole queue.
+
+The command is also always refused if a leader changes during its transaction, which the manual allowed already. No format changes.
 
 ## Attempts that failed
 
