@@ -32,6 +32,6 @@ Putting it in the answer to a ping. Only the first five messages after a pause c
 A first review counted the pings, and a second staged the consequence: with five replicas and writes of three shards every 10 ms, or three replicas and five shards, a resend got `EXPIRED` early.
 It did not run again, since `SENT` is required. Hence the present fix, without which both cases fail.
 
-Such a load still keeps the leader from comparing that follower's wall clock with its own.
+Such a load also [kept the leader from comparing](periodic-load-hides-a-wrong-clock.md) that follower's wall clock with its own.
 
 A third reader read the change to acks, and found no fault.

@@ -132,7 +132,7 @@ impl Context {
             self.loopback.push_back(message);
         } else if !self.is_learner {
             self.send_waiting(to);
-            let ping = self.measurements.ping(&message, self.now_us, &self.settings.timing);
+            let ping = self.measurements.ping(to, &message, self.now_us, &self.settings.timing);
             self.effects.push_back(Effect::Send(to, message));
             if let Some(ping) = ping {
                 self.ping_monotonic_us = self.monotonic_us;

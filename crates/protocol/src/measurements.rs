@@ -14,9 +14,13 @@
 //! Every measurement is bounded by the configured timers, and no rule's safety depends on any of them.
 
 use crate::time::Backoff;
-use crate::{Message, Request, Timing};
+use crate::{GroupMessage, MAX_REPLICAS, Message, NodeId, Request, Timing};
 
 const HEARTBEATS_PER_PING: u64 = 4;
+
+/// A leader needs every follower's [wall time](crate::clock_skew), but under periodic load the same few nodes can get all its
+/// pings. So a follower that has had none for this many `quorum_us` gets one out of turn.
+const QUORUMS_WITHOUT_PING: u64 = 2;
 
 /// The least round trip is that of the last one or two periods of this many `quorum_us`.
 /// A period ends at a sample, and on an idle shard those are up to a second apart.
@@ -42,6 +46,8 @@ struct Pings {
     sent: u8,
     /// How many messages to let pass once a ping is due. It varies, or a leader would always ping its first follower.
     skips: u8,
+    /// When each replica was last pinged as this one's follower.
+    followers_us: [u64; MAX_REPLICAS],
 }
 
 /// A smoothed value and its mean deviation, as in TCP (RFC 6298).
@@ -70,7 +76,13 @@ impl Estimate {
 impl Measurements {
     pub fn new() -> Self {
         Self {
-            pings: Pings { next: Backoff::new(0, 0), awaited_us: None, sent: 0, skips: 0 },
+            pings: Pings {
+                next: Backoff::new(0, 0),
+                awaited_us: None,
+                sent: 0,
+                skips: 0,
+                followers_us: [0; _],
+            },
             least_round_trips_us: [None; 2],
             period_ends_us: 0,
             queueing: Estimate::default(),
@@ -79,18 +91,26 @@ impl Measurements {
     }
 
     /// The ping to send along with `message`, if one is due. Pings go only to nodes that are sent a message anyway.
-    pub fn ping(&mut self, message: &Message, now_us: u64, base: &Timing) -> Option<Message> {
+    pub fn ping(&mut self, to: NodeId, message: &Message, now_us: u64, base: &Timing) -> Option<Message> {
         let pings = &mut self.pings;
         let is_carrier = matches!(
             message,
             Message::Group(..) | Message::Ack(_) | Message::Request(Request::Part { .. } | Request::Read(..))
         );
-        if !is_carrier || pings.next.urgency(now_us).is_none() {
-            return None;
+        let follower =
+            matches!(message, Message::Group(_, GroupMessage::Append(_))).then_some(usize::from(to.replica));
+        let is_overdue = |at: usize| now_us - pings.followers_us[at] > QUORUMS_WITHOUT_PING * base.quorum_us;
+        if pings.awaited_us.is_some() || !follower.is_some_and(is_overdue) {
+            if !is_carrier || pings.next.urgency(now_us).is_none() {
+                return None;
+            }
+            if pings.skips > 0 {
+                pings.skips -= 1;
+                return None;
+            }
         }
-        if pings.skips > 0 {
-            pings.skips -= 1;
-            return None;
+        if let Some(at) = follower {
+            pings.followers_us[at] = now_us;
         }
         if pings.awaited_us.replace(now_us).is_some() {
             pings.next.fire(now_us);
@@ -98,7 +118,7 @@ impl Measurements {
             pings.next = Backoff::new(now_us, HEARTBEATS_PER_PING * base.heartbeat_us);
         }
         pings.sent = pings.sent.wrapping_add(1);
-        pings.skips = pings.sent % crate::MAX_REPLICAS as u8;
+        pings.skips = pings.sent % MAX_REPLICAS as u8;
         Some(Message::Ping(now_us))
     }
 

@@ -1,6 +1,8 @@
 //! A replica whose wall clock disagrees with its peers' says so, and does not lead.
 
-use crate::cluster::{TestResult, ensure, node};
+use skein_protocol::Settings;
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::shard::Shard;
 
 const HOURS_2_US: i64 = 7_200_000_000;
@@ -59,6 +61,26 @@ fn a_pause_is_not_taken_for_skew() -> TestResult {
     for _ in 0..3_500 {
         shard.run(1)?;
         ensure(skews_s(&shard).iter().flatten().all(|&skew_s| skew_s == 0), skews_s(&shard))?;
+    }
+    Ok(())
+}
+
+/// Pings ride on the first five messages after a pause. Here those go to other shards and to the first followers.
+#[test]
+fn a_leader_with_a_wrong_clock_is_replaced_under_periodic_load_too() -> TestResult {
+    for (replicas, shards) in [(3, 5), (3, 6), (5, 4), (5, 6)] {
+        let (mut cluster, first) =
+            (TestCluster::new(Settings { replicas, ..settings(shards) })?, node("s0a")?);
+        let steps = Vec::from_iter((0..shards).map(|shard| format!("set x{shard} a"))).join(", ");
+        for tick in 0..800 {
+            if tick == 100 {
+                cluster.world.set_clock(first, HOURS_2_US);
+            }
+            cluster.ask("s0a", &steps)?;
+            cluster.run(10 * DELAY_US)?;
+        }
+        let leader = cluster.world.leader(0);
+        ensure(leader.is_some_and(|leader| leader != first), (replicas, shards, leader))?;
     }
     Ok(())
 }
