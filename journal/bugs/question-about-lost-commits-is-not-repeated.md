@@ -13,15 +13,17 @@ The question was repeated only on news of that shard, and only after an election
 
 ## Fix
 
-The node also asks again when it first sees a commit under a later ballot, since that leader serves.
+The node also asks again when it first sees a commit under a later ballot, since that leader serves. And it asks all the shard's replicas once a second until it has an answer.
 
 ## Test
 
 `a_lost_question_is_repeated_once_the_later_leader_has_committed` in `crates/protocol/src/multicast/regression.rs`. It fails without the fix. The cluster test is unchanged.
 
+`and_although_the_question_or_its_answer_is_lost` in `testing/sim/tests/sim/histories.rs` fails without the timer.
+
 ## Cost
 
-At most one more small message from a node for each new leader of a shard that it uses.
+At most one more small message from a node for each new leader of a shard that it uses. While a question is open, one a second to each replica.
 
 ## Attempts that failed
 
@@ -29,4 +31,4 @@ None.
 
 ## Review
 
-A second reader found, by reading, no false report and no excess of messages. No timer repeats the question. So if this second one or its answer is lost too, the report waits until the node next uses the shard.
+A second reader found, by reading, no false report and no excess of messages. A third staged the loss of the second question, and of its answer. No report came while the node left the shard alone. Hence the timer.

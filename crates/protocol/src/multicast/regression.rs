@@ -1,7 +1,7 @@
 //! Noticing that a shard has lost commits, as when all its disks are restored from copies.
 //!
 //! The shard's own replicas cannot tell. But a node that has counted its acks knows a block that a majority held, and every
-//! later leader must have that. So when the node hears of a later ballot, it asks that leader. This is only reported: the commits
+//! later leader must have that. So when the node hears of a later ballot, it asks that leader, and then all replicas until one answers. This is only reported: the commits
 //! are gone either way.
 
 use std::collections::BTreeMap;
@@ -61,6 +61,15 @@ impl LogWatch {
         {
             *ask_us = cx.now_us + cx.timing.election_us;
             cx.send(NodeId { shard, replica }, Message::AskHolds(position));
+        }
+    }
+
+    /// Repeats the open questions, for nothing more may be heard of their shards. Any replica may lead by now.
+    pub fn repeat(&self, cx: &mut Context) {
+        for (shard, seen) in (0..).zip(&self.shards) {
+            if let Some(position) = seen.unchecked.filter(|_| cx.now_us >= seen.ask_us) {
+                cx.replicas_of(shard).for_each(|node| cx.send(node, Message::AskHolds(position)));
+            }
         }
     }
 

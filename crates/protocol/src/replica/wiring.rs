@@ -40,7 +40,10 @@ impl Replica {
             Input::Alive { asked_us } => self.group.on_alive(asked_us, cx),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
             // These are repeated anyway, and losing one says nothing about who leads.
-            Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong { .. }) => {}
+            Input::Unsent(
+                _,
+                Message::Gossip(_) | Message::Ping(_) | Message::Pong { .. } | Message::AskHolds(_),
+            ) => {}
             // The link with a predecessor or a successor says nothing about who leads either.
             Input::Unsent(peer, _) | Input::PeerLost(peer) if peer == cx.me => {}
             Input::Unsent(to, message) => {
@@ -313,6 +316,7 @@ impl Replica {
         if cx.now_us >= self.tidy_us {
             self.tidy_us = cx.now_us + cx.timing.quorum_us;
             learner.tidy(cx);
+            learner.logs.repeat(cx);
         }
         if let Some(scheduler) = &mut self.scheduler {
             scheduler.sweep(

@@ -1,6 +1,6 @@
 //! One shard has two histories: it was initialized again, went back to copies of its disks, or had too many old ones.
 
-use skein_protocol::{Event, NodeId, Role, Settings, Stored, Waiting};
+use skein_protocol::{Event, Message, NodeId, Role, Settings, Stored, Waiting};
 
 use crate::cluster::settings;
 use crate::unchecked::{Disk, UncheckedCluster, nodes};
@@ -518,6 +518,29 @@ fn lost_commits_are_reported_however_the_shard_has_gone_on() {
             write(&mut cluster, WITNESS, "again", 1);
             cluster.run(1_000);
         }
+        assert_eq!(cluster.status(WITNESS).regression_count, is_restored.into());
+    }
+}
+
+/// The witness uses the shard only once more. By the time that its question could be answered, the shard has another leader.
+#[test]
+fn and_although_the_question_or_its_answer_is_lost() {
+    let losses: [fn(&Message) -> bool; 2] =
+        [|message| matches!(message, Message::AskHolds(_)), |message| matches!(message, Message::Holds(..))];
+    for (loses, is_restored) in losses.into_iter().flat_map(|loses| [(loses, true), (loses, false)]) {
+        let mut cluster = UncheckedCluster::new(settings(2));
+        let backup = ALL.map(|node| cluster.disk(node));
+        write(&mut cluster, WITNESS, "lost", 30);
+        (cluster.wall_us, cluster.loses) = (cluster.wall_us + HOUR_US, loses);
+        let disks = if is_restored { backup } else { ALL.map(|node| cluster.disk(node)) };
+        start_all_on(&mut cluster, disks);
+        write(&mut cluster, WITNESS, "again", 1);
+        cluster.run(5_000);
+        assert!(ALL.into_iter().any(|node| cluster.replica(node).transfer_leadership()));
+        cluster.run(1_000);
+
+        cluster.loses = |_| false;
+        cluster.run(5_000);
         assert_eq!(cluster.status(WITNESS).regression_count, is_restored.into());
     }
 }

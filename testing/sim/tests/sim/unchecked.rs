@@ -31,6 +31,8 @@ pub struct UncheckedCluster {
     in_flight: Vec<(NodeId, NodeId, Message)>,
     /// The nodes that neither send nor receive.
     pub isolated: BTreeSet<NodeId>,
+    /// Says which messages are lost.
+    pub loses: fn(&Message) -> bool,
     /// So many of the next copies of a snapshot fail.
     pub failing_snapshots: u32,
     now_us: u64,
@@ -55,6 +57,7 @@ impl UncheckedCluster {
             nodes,
             in_flight,
             isolated,
+            loses: |_| false,
             failing_snapshots,
             now_us,
             wall_us,
@@ -145,7 +148,7 @@ impl UncheckedCluster {
         for _ in 0..milliseconds {
             self.now_us += 1_000;
             for (from, to, message) in std::mem::take(&mut self.in_flight) {
-                if !self.isolated.contains(&from) && !self.isolated.contains(&to) {
+                if !self.isolated.contains(&from) && !self.isolated.contains(&to) && !(self.loses)(&message) {
                     self.replica(to).handle_message(from, message);
                 }
             }
