@@ -18,6 +18,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A replaced server vouched for an exclusion that had ended](replace-beside-excluded-then-old-disk.md)
 - [A true confirmation let a replaced server and an excluded replica serve without a write](confirm-loses-write-after-replace-beside-excluded.md)
 - [After a confirmation had readmitted a replica, one lost disk lost a write](confirm-then-one-lost-disk.md)
+- [A true confirmation still counted after a clone had run](confirm-then-clone-loses-write.md)
 - [A peer whose disk hung forgot a successor that it had answered](confirm-loses-write-after-hung-disk.md)
 - [A volume that was mounted late passed for a sound disk after a true confirmation](late-mounted-volume-loses-write.md)
 - [At tolerance 0, a volume that was mounted late lost a write unasked](late-mounted-volume-at-tolerance-0.md)
@@ -195,6 +196,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 ## Misleading reports, and small ones
 
 - [A shard whose disks were all rolled back could go unreported until it was used again](question-about-lost-commits-is-not-repeated.md)
+- [Periodic load kept a leader from noticing its wrong clock](periodic-load-hides-a-wrong-clock.md)
 - [Lost commits went unreported once the shard had gone on and changed its leader](lost-commits-go-unreported.md)
 - [After `skein up` on a deployment's folder, `skein down` said that its nodes had stopped](up-on-deployment-makes-down-lie.md)
 - [A node accepted a config in which other shards had changed places](reordered-config-is-accepted.md)

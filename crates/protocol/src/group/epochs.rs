@@ -89,6 +89,7 @@ impl Group {
             }
             self.set_epochs(self.hard.epochs.with(peer, heard), cx);
             self.handover.displaced_epochs[usize::from(peer.replica)] = self.incarnation.map(|_| known);
+            self.confirmation.on_later_process(peer);
             if let Phase::Recovering(recovery) = &mut self.phase {
                 recovery.discard_answer_of(peer, cx);
             }
@@ -102,6 +103,8 @@ impl Group {
     }
 
     fn on_superseded(&mut self, by: Epoch, cx: &mut Context) {
+        // The other process may have run on a copy of this disk.
+        self.confirmation = Default::default();
         match &mut self.phase {
             Phase::Recovering(recovery) if recovery.fence().is_none() => {
                 recovery.start_over(cx);

@@ -14,12 +14,13 @@
 //! An [`idle`] shard sends fewer heartbeats.
 //! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
 //! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
-//! [`origin`] starts a shard, and [`epochs`] shuts out its former processes.
+//! [`origin`] starts a shard, and [`epochs`] shuts out its former processes. An operator's [`confirmation`] ends a recovery's wait.
 //! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
 
 mod catch_up;
 mod complaints;
+mod confirmation;
 mod detector;
 mod divergence;
 mod election;
@@ -42,6 +43,7 @@ mod saving;
 use std::collections::VecDeque;
 
 use self::complaints::Complaints;
+use self::confirmation::Confirmation;
 use self::detector::{BusyLeaders, CheckLateness};
 use self::election::Candidate;
 use self::follow::Follower;
@@ -97,8 +99,7 @@ pub(crate) struct Group {
     handover: Handover,
     /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
     unsafe_recovery: Option<Replicas>,
-    /// An operator has stated that this process did not start from a copy of its disk, and that no copy of it has run.
-    is_confirmed: bool,
+    confirmation: Confirmation,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,
     preferred_leader: PreferredLeader,
@@ -150,7 +151,7 @@ impl Group {
             had_leader_us: Some(0),
             handover: Handover::new(cx),
             unsafe_recovery: None,
-            is_confirmed: false,
+            confirmation: Confirmation::default(),
             disk_loss: None,
             witnesses: Witnesses::default(),
             preferred_leader: PreferredLeader::default(),

@@ -13,8 +13,7 @@
 //! finding lasts only as long as both processes do, unless the replica has raised a fence on it. That leaves the replica as it
 //! would be if the witness's answers had been lost.
 //!
-//! An operator can **confirm** that a disk is no copy, and that no copy of it has run. That is a fact about one start of the
-//! process, so it is kept only in memory.
+//! An operator can [confirm](super::confirmation) that a disk is no copy, and that no copy of it has run.
 
 use super::{Group, Phase};
 use crate::context::Context;
@@ -129,20 +128,15 @@ impl Group {
     }
 
     /// How far a recovering replica can rely on this one's disk, if that is complete.
-    pub(super) fn trust(&self) -> Trust {
+    pub(super) fn trust(&self, cx: &Context) -> Trust {
         if !matches!(self.phase, Phase::Recovering(_)) {
             Trust::Recovered
         } else if self.disk_loss.is_some_and(|loss| !loss.was_empty) {
             Trust::RolledBack
-        } else if self.is_confirmed {
+        } else if self.is_confirmed(cx) {
             Trust::Confirmed
         } else {
             Trust::Unverified
         }
-    }
-
-    /// An operator states that this process did not start from a copy of its disk, and that no copy of that has run.
-    pub fn confirm_not_restored(&mut self) {
-        self.is_confirmed = true;
     }
 }

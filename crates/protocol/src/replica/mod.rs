@@ -272,7 +272,12 @@ impl Replica {
     /// States that this process did not start from a copy of its disk, and that no copy of that disk has run. Both count from
     /// the last recovery that ended on it. The caller tells every replica that is up.
     pub fn confirm_not_restored(&mut self) {
-        self.group.confirm_not_restored()
+        self.group.confirm_not_restored(&self.cx)
+    }
+
+    /// Whether that statement still counts. It lapses once a copy could have run unnoticed.
+    pub fn is_confirmed(&self) -> bool {
+        self.group.is_confirmed(&self.cx)
     }
 
     /// A client wants the slot map. Returns the monotonic time from which [`Replica::leader_of`] should be up to date for

@@ -111,8 +111,6 @@ pub(crate) struct Process {
     /// The last block that the store has applied since the process started.
     pub(super) applied: Index,
     pub recovered: bool,
-    /// An operator has confirmed its disk.
-    pub(super) is_confirmed: bool,
     /// The save under way.
     pub(super) save: Option<Save>,
     /// The replica has asked for a save, and has not yet been handed the receipt.
@@ -208,7 +206,6 @@ impl World {
             turn: None,
             applied: 0,
             recovered: false,
-            is_confirmed: false,
             save: None,
             awaits_receipt: false,
             key_snapshots: Default::default(),
@@ -377,8 +374,7 @@ impl World {
     /// Has an operator tell every replica that is up that its disk is no old copy, whether or not that is true.
     pub fn confirm_not_restored(&mut self, shard: ShardId) {
         for node in self.replicas_of(shard) {
-            if let Some(process) = &mut self.machine_mut(node).process {
-                process.is_confirmed = true;
+            if self.machine(node).process.is_some() {
                 self.input(0, node, Input::ConfirmNotRestored);
             }
         }
@@ -394,13 +390,13 @@ impl World {
         copies.into_iter().for_each(|node| self.start(node));
     }
 
-    /// Whether a true statement could cover a process of the shard that is recovering, and that none has covered yet.
+    /// Whether a true statement could cover a process of the shard that is recovering, and that none covers now.
     pub(crate) fn can_confirm_more(&self, shard: ShardId) -> bool {
         let machines =
             self.replicas_of(shard).map(|node| self.machine(node)).filter(|machine| !machine.is_copy);
         machines
             .flat_map(|machine| &machine.process)
-            .any(|process| !process.recovered && !process.is_confirmed)
+            .any(|process| !process.recovered && !process.replica.borrow().is_confirmed())
     }
 
     /// Changes the setting for the shard's processes that start from now on.

@@ -94,3 +94,55 @@ fn a_replaced_server_acks_nothing_to_other_shards() -> TestResult {
     cluster.run(400 * DELAY_US)?;
     ensure(cluster.committed_after_us(write).is_err(), cluster.world.reply(write))
 }
+
+/// `a` restarts, and is truly confirmed, but cannot recover. Later a clone of its disk commits a write with `c`. Then the first
+/// process reaches only `b`. At first it is heard by `b` or by nobody, and `b` never saves its epoch.
+fn clone_a_confirmed_disk(clock_ahead_us: i64, is_heard: bool, b_restarts: bool) -> TestResult {
+    let (mut shard, a) = (Shard::new(3)?, node("s0a")?);
+    shard.connect(&[if is_heard { "ab" } else { "bc" }])?;
+    let copy = shard.back_up("s0a")?;
+    shard.0.world.set_clock(a, clock_ahead_us);
+    shard.restart("s0a", false)?;
+    shard.run(10)?;
+    shard.connect(&[])?;
+    shard.confirm()?;
+    shard.run(4_000)?;
+    if b_restarts {
+        shard.restart("s0b", false)?;
+    }
+
+    shard.0.world.duplicate(a, [0, 0]);
+    shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
+    shard.0.world.set_clock(a, 0);
+    shard.restart_from("s0a", copy)?;
+    shard.connect(&["abc"])?;
+    shard.0.run_until("s0a", "has recovered")?;
+    if shard.is_recovering("s0b")? {
+        shard.0.run_until("s0b", "has recovered")?;
+    }
+    shard.connect(&["ac"])?;
+    shard.run(1_000)?;
+    shard.write("s0c")?;
+
+    shard.kill("s0a")?;
+    shard.connect(&["ab"])?;
+    shard.0.world.reroute(0, [100, 100]);
+    shard.run(8_000)?;
+    shard.read_nothing_stale("s0b")?;
+    shard.find_the_write()
+}
+
+#[test]
+fn a_confirmation_does_not_cover_a_clone_that_runs_later() -> TestResult {
+    clone_a_confirmed_disk(0, false, false).and_then(|()| clone_a_confirmed_disk(0, true, false))
+}
+
+#[test]
+fn nor_one_whose_epoch_is_lower() -> TestResult {
+    clone_a_confirmed_disk(3_600_000_000, false, false)
+}
+
+#[test]
+fn nor_one_that_recovers_from_a_peer_which_has_forgotten_the_confirmed_process() -> TestResult {
+    clone_a_confirmed_disk(3_600_000_000, true, true)
+}

@@ -223,7 +223,7 @@ impl Group {
     }
 
     fn census(&self, recovery: &Recovery, cx: &Context) -> Census {
-        recovery.answers.census(&self.hard, self.trust(), cx)
+        recovery.answers.census(&self.hard, self.trust(cx), cx)
     }
 
     fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
@@ -290,7 +290,7 @@ impl Group {
             let filled = &mut self.hard.filled[usize::from(from.replica)];
             *filled = fence.round.max(*filled);
         }
-        let (hard, tail, boot_id, trust) = (self.hard, self.log.tail(), self.boot_id, self.trust());
+        let (hard, tail, boot_id, trust) = (self.hard, self.log.tail(), self.boot_id, self.trust(cx));
         let displaced_epoch = self.handover.displaced_epochs[usize::from(from.replica)];
         let committed = self.committed();
         let is_contradicted =
@@ -327,6 +327,7 @@ impl Group {
             self.disk_loss.take_if(|loss| is_news && !loss.was_empty);
             return recovery.discard_answer_of(from, cx);
         }
+        self.confirmation.on_answer(from, cx);
         match recovery.respondents.map(|respondents| respondents[usize::from(from.replica)]) {
             Some(None) => return,
             Some(Some(boot_id)) if boot_id != state.boot_id => return recovery.start_over(cx),
