@@ -36,3 +36,14 @@ One more round trip, without a save, at every start of one of five replicas. The
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader took out the repeated round, and the test then found incarnation 3603 after 3604.
+
+It was read against a twin with a lower and with a higher epoch, a twin that recovers during the repeated round, a respondent that has a twin of its own or raises its epoch, a successor, and three replicas.
+In each case some respondent either shows the twin's fence, or makes the recovery start over. Random schedules aimed at this lost nothing either: 9,000 of them, of three and five replicas, with twins on empty folders and on copies,
+late volumes, handovers and true confirmations, and with the ballots ahead of the wall clock. About one in 130 tripped the check that no replica without a commit could be elected,
+which knows only one disk of a node that runs twice. Without that check they kept every other invariant.
+
+The reading did find [a confirmation that outlived its truth](confirm-then-clone-loses-write.md), which is older than this fix.
