@@ -96,7 +96,7 @@ fn a_replaced_server_acks_nothing_to_other_shards() -> TestResult {
 }
 
 /// `a` restarts, and is truly confirmed, but cannot recover. Later a clone of its disk commits a write with `c`. Then the first
-/// process reaches only `b`. At first it is heard by `b` or by nobody, and `b` never saves its epoch.
+/// process reaches only `b`. At first it is heard by `b` or by nobody. If `b` restarts, it has not saved that epoch.
 fn clone_a_confirmed_disk(clock_ahead_us: i64, is_heard: bool, b_restarts: bool) -> TestResult {
     let (mut shard, a) = (Shard::new(3)?, node("s0a")?);
     shard.connect(&[if is_heard { "ab" } else { "bc" }])?;
@@ -105,11 +105,11 @@ fn clone_a_confirmed_disk(clock_ahead_us: i64, is_heard: bool, b_restarts: bool)
     shard.restart("s0a", false)?;
     shard.run(10)?;
     shard.connect(&[])?;
-    shard.confirm()?;
-    shard.run(4_000)?;
+    shard.0.world.confirm_not_restored(0);
     if b_restarts {
         shard.restart("s0b", false)?;
     }
+    shard.run(6_000)?;
 
     shard.0.world.duplicate(a, [0, 0]);
     shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
