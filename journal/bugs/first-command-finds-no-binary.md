@@ -25,3 +25,8 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+In a fresh clone the command built and ran the demo to a clean audit, and left no file that Git sees. The documents' `cargo run` with `--example` and with `sim` work too. Without `default-run`, the error is back and the check fails.
+A second package with a `default-run` brings the error back as well, and the check missed that. It now demands exactly one.
