@@ -52,7 +52,7 @@ A developer then ran the rest on eaf7099. On a quiet machine the scripts gave th
 In the simulator, 10,000 fresh storage seeds passed. So did 999,998 of the million seeds from 70,000,000. The other two ended with a shard that waits for an operator, and neither lost anything:
 
 - **70462436** is [an open bug](bugs/unfinished-fill-outdates-a-sound-disk.md). A fill was cut short, the node recovered on its volume, and that was later given up beside a peer's outdated disk.
-- **70570188** is a fault of the simulator, which is not fixed. A node ran twice, and the first process restarted and prevailed. The simulator then destroyed that one's disk to replace a second node, so two disks of three were lost. It is right to wait then.
+- **70570188** is a fault of the simulator, which has been [fixed since](stricter-checks.md#a-twin-that-prevails). A node ran twice, and the first process restarted and prevailed. The simulator then destroyed that one's disk to replace a second node, so two disks of three were lost. It is right to wait then.
 
 ### Attacks on the fixes up to 9c3ebec
 

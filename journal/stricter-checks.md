@@ -24,6 +24,12 @@ and as many without either widening, so the seeds seldom come near it. The direc
 That search found seed 58599, in which the checker was wrong. A node ran twice. The first process restarted, took a later epoch and recovered, so its peers ignored the second.
 The checker still counted the second one's disk, and saw an election that could not happen. It now counts the disk of the process that recovered last.
 
+## A twin that prevails
+
+The nemesis had the same mistake. In seed 70570188 it destroyed the disk of the first process, which had prevailed, and a peer's at once, so the shard was right to wait. A node's own disk now counts as lost from when its twin recovers until it recovers itself.
+The checkers are unchanged. In the seeds 0..200000 a twin prevailed 15 times. The nemesis asked 222,530 times whether a shard can spare a disk, and the old rule and the new one said yes to the same 148,440.
+`a_disk_whose_twin_has_prevailed_counts_as_lost_until_its_node_recovers` fails without the change.
+
 ## The reference model and old watches
 
 Storage seed 3204 at 58af5782 broke strict serializability, and the checker was wrong. A guard with a watch from the start of the run, on a key that was missing, got `WatchTooOld` after 404 s.

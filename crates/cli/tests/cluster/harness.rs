@@ -79,6 +79,11 @@ impl Cluster {
     #[track_caller]
     pub fn fault(&self, fault: Fault, id: &str) {
         self.local.fault(fault, id).unwrap();
+        if fault == Fault::Restart {
+            // That watches the node only briefly. Its HTTP port is the last that it opens.
+            let listens = || TcpStream::connect(self.node(id).http.to_string()).is_ok();
+            eventually("the node to listen or exit", || listens() || self.local.pid(id).is_none());
+        }
     }
 
     #[track_caller]

@@ -2,6 +2,7 @@
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::shard::Shard;
+use crate::unchecked::nodes;
 
 /// Starts a second s0a with an empty disk while the first, which leads, is paused. Then it commits a write with only `holders`.
 fn commit_with_a_twin(shard: &mut Shard, holders: &str) -> TestResult {
@@ -145,4 +146,41 @@ fn nor_one_whose_epoch_is_lower() -> TestResult {
 #[test]
 fn nor_one_that_recovers_from_a_peer_which_has_forgotten_the_confirmed_process() -> TestResult {
     clone_a_confirmed_disk(3_600_000_000, true, true)
+}
+
+/// For a while, all that shard 0 sends to s1b goes to that node's first process. Returns whether a write at the second is answered.
+fn is_answered_beside_a_twin(has_new_origin: bool) -> TestResult<bool> {
+    let (mut cluster, twice) = (TestCluster::new(settings(2))?, node("s1b")?);
+    cluster.world.duplicate(twice, [0, 0]);
+    cluster.world.start(twice);
+    cluster.run_until("s1b", "has recovered")?;
+    if has_new_origin {
+        nodes(1, "abc").into_iter().for_each(|node| cluster.world.crash(node, 0));
+        cluster.world.unsafe_recover(1, Default::default());
+        nodes(1, "abc").into_iter().for_each(|node| cluster.world.start(node));
+    }
+    cluster.run(3_000 * DELAY_US)?;
+    let first = cluster.ask("s1b", "set x0 1")?;
+    cluster.run(20 * DELAY_US)?;
+    cluster.committed_after_us(first)?;
+
+    let second = cluster.ask("s1b", "set x0 2")?;
+    cluster.world.reroute(1, [0, 100]);
+    cluster.run(5_000 * DELAY_US)?;
+    cluster.world.reroute(1, [0, 0]);
+    cluster.world.crash(node("s1z")?, 0);
+    cluster.run(60_000 * DELAY_US)?;
+    Ok(cluster.world.reply(second).is_some())
+}
+
+#[test]
+fn a_write_is_answered_although_a_twin_got_its_outcome() -> TestResult {
+    ensure(is_answered_beside_a_twin(false)?, "no answer")
+}
+
+/// An open bug: journal/bugs/twin-of-a-former-origin-releases-a-request.md.
+#[test]
+#[should_panic(expected = "never answered")]
+fn a_write_is_answered_although_a_twin_from_before_an_unsafe_recovery_got_its_outcome() {
+    assert!(is_answered_beside_a_twin(true).unwrap(), "never answered");
 }
