@@ -27,7 +27,7 @@ The checker still counted the second one's disk, and saw an election that could 
 ## A twin that prevails
 
 The nemesis had the same mistake. In seed 70570188 it destroyed the disk of the first process, which had prevailed, and a peer's at once, so the shard was right to wait. A node's own disk now counts as lost from when its twin recovers until it recovers itself.
-The checkers are unchanged. In the seeds 0..200000 a twin prevailed 15 times. The nemesis asked 222,530 times whether a shard can spare a disk, and the old rule and the new one said yes to the same 148,440.
+The checkers are unchanged. In the seeds 0..200000 a twin prevailed 15 times. The nemesis asked 222,530 times whether a shard can spare a disk, and the old rule and the new one said yes to the same 148,440. Both builds ran the same 777,365,958 events, with the same count of every fault.
 `a_disk_whose_twin_has_prevailed_counts_as_lost_until_its_node_recovers` fails without the change.
 
 ## The reference model and old watches
@@ -90,6 +90,12 @@ a simulated operator makes a true statement or starts the peer, and the shard mu
 It failed once, on a machine that ran other tests too: a node got an I/O error from a disk that had just been mounted again. The same error comes whenever another program makes a mount namespace while the disk is mounted,
 since that keeps the file system which was shut down alive. That is the likely cause, though the other program was not identified. The test now removes the mount point after each cut, which unmounts it in every namespace. Its cuts, load and checks are the same.
 A second reader found it as strict as before: the mount point goes only after the file system is shut down and unmounted, so that syncs nothing, and no check is skipped or retried.
+
+## Nodes that start slowly
+
+A restart watches the node for only half a second, and two tests took it for started after that. `a_node_starts_empty_long_after_a_peer_has_died` then found its port closed, once on a busy machine.
+`of_two_successors_from_two_copies_of_the_config_one_ends` overwrote a config that the node had yet to read. Both fail every time if each node is made to start 0.8 s late, and no other test does.
+The harness now waits until a restarted node listens or has exited, and the second test waits likewise. Their checks and limits are the same.
 
 ## A real clock in the simulator
 

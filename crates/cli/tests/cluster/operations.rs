@@ -134,6 +134,9 @@ fn of_two_successors_from_two_copies_of_the_config_one_ends() {
     let stale_config = fs::read(&path).unwrap();
     let first = cluster.local.replace("s0a", None).unwrap();
     let first_config = fs::read(&path).unwrap();
+    // It must have read the config before that is overwritten.
+    let http = first.config().shards[0].nodes[0].http.to_string();
+    eventually("the first to listen", || std::net::TcpStream::connect(&http).is_ok());
     fs::write(&path, &stale_config).unwrap();
     let port = first.config().shards[0].nodes[0].cluster_port.unwrap() + 1;
     // If it is the loser, it may have ended before this returns.
