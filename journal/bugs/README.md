@@ -47,6 +47,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A stopped node deleted a log and a store that were moved into its folder](old-marker-discards-moved-in-files.md)
 - [A node deleted other people's files in a folder that it took for an empty one](wrong-data-folder-loses-its-draft.md)
 - [A node overwrote the log of a backup that was made with hard links](hard-linked-backup-is-overwritten.md)
+- [A node that restarted by itself could write or delete files outside its folder](restarting-node-writes-outside-its-folder.md)
 
 ## A write ran twice, out of order or without its guard
 

@@ -19,6 +19,9 @@ use crate::log::Log;
 const QUICK_FLUSH: Duration = Duration::from_millis(100);
 const SLOW_FLUSH: Duration = Duration::from_secs(5);
 
+/// The variable in which a node that restarts by itself passes on the folder that it was started in.
+const FIRST_FOLDER: &str = "SKEIN_RESTARTED_FROM";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster's config, the same on every node
@@ -66,6 +69,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
+    if let Some(folder) = std::env::var_os(FIRST_FOLDER) {
+        std::env::set_current_dir(folder)
+            .context("cannot return to the folder that the node was started in")?;
+    }
     let config = Config::load(&args.config)?;
     crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
     let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
@@ -79,10 +86,11 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
             tracing::error!("{error}");
             flush_before_end(log);
             let mut words = std::env::args_os();
+            // The other threads still run, and name their files relative to the data folder. So only the new program may leave it.
             let failure = Command::new(program?)
                 .arg0(words.next().unwrap_or_default())
                 .args(words)
-                .current_dir(first_folder)
+                .env(FIRST_FOLDER, first_folder)
                 .exec();
             Err(failure).context("cannot restart; start the node again, and it will catch up with its peers")
         }

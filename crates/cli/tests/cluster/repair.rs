@@ -9,7 +9,7 @@ use skein_check::disk;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use crate::disks::{archive_value, check_archive, snapshots_installed};
-use crate::harness::{Cluster, SKEIN, eventually, skein, succeeds, text};
+use crate::harness::{Cluster, SKEIN, eventually, script, skein, succeeds, text};
 use crate::quarantine::{Damage, archive, wait_for_compactions};
 
 const IDS: [&str; 3] = ["s0a", "s0b", "s0c"];
@@ -129,6 +129,31 @@ fn install(scratch: &Path) -> PathBuf {
 fn a_store_with_a_range_too_large_for_a_patch_is_replaced_although_nobody_reads_it() {
     let cluster =
         Cluster::start_after(Spec::default(), 1, |local, scratch| local.with_program(install(scratch)));
+    // The node must restart by itself although the file that it runs from is gone.
+    have_a_store_replaced(&cluster, || _ = install(cluster.scratch.path()));
+}
+
+/// Its other threads run until the new program does, and name their files relative to the data folder.
+#[test]
+fn a_node_that_restarts_by_itself_stays_in_its_folder_until_then_and_may_have_relative_paths() {
+    let mut installed = PathBuf::new();
+    let cluster = Cluster::start_after(Spec::default(), 1, |local, scratch| {
+        fs::create_dir(scratch.join("bin")).unwrap();
+        installed = install(&scratch.join("bin"));
+        let relative = "node --config cluster/cluster.toml --id $5 --data cluster/$5";
+        local.with_program(script(&format!("cd {scratch:?}\nexec {installed:?} {relative}"), scratch))
+    });
+    let (new, note) = (cluster.scratch.path().join("new"), cluster.scratch.path().join("folder"));
+    have_a_store_replaced(&cluster, || {
+        fs::create_dir(&new).unwrap();
+        fs::rename(script(&format!("pwd -P > {note:?}\nexec {SKEIN:?} \"$@\""), &new), &installed).unwrap();
+    });
+    let folder = fs::read_to_string(note).unwrap();
+    assert_eq!(Path::new(folder.trim_end()), cluster.local.data_dir("s0b").canonicalize().unwrap());
+}
+
+/// Damages a range of s0b's store that is too large for a patch, and checks all values after the restart that this causes.
+fn have_a_store_replaced(cluster: &Cluster, before_the_damage: impl FnOnce()) {
     let bytes = |file: &PathBuf| file.metadata().map_or(0, |metadata| metadata.len());
     let largest = || {
         let files = disk::files(&cluster.local.data_dir("s0b").join("store")).unwrap_or_default();
@@ -141,12 +166,11 @@ fn a_store_with_a_range_too_large_for_a_patch_is_replaced_although_nobody_reads_
         keys += 1;
     }
     // The restart leaves no dead table.
-    wait_for_compactions(&cluster, "s0b");
+    wait_for_compactions(cluster, "s0b");
     cluster.fault(Fault::Restart, "s0b");
     cluster.wait_until(ClusterStatus::is_healthy);
-    wait_for_compactions(&cluster, "s0b");
-    // The node must restart by itself although the file that it runs from is gone.
-    install(cluster.scratch.path());
+    wait_for_compactions(cluster, "s0b");
+    before_the_damage();
     let table = largest();
     let zeros = vec![0; bytes(&table) as usize * 9 / 10];
     fs::File::options().write(true).open(&table).unwrap().write_all_at(&zeros, 0).unwrap();
@@ -158,6 +182,6 @@ fn a_store_with_a_range_too_large_for_a_patch_is_replaced_although_nobody_reads_
     for key in 0..keys {
         assert_eq!(cluster.ask("s0b", &[format!("GETRANGE wide:{key} -1 -1")]), text("x"));
     }
-    assert_eq!(metric(&cluster, "s0b", "skein_damaged_tables"), 0);
+    assert_eq!(metric(cluster, "s0b", "skein_damaged_tables"), 0);
     assert!(!cluster.local.data_dir("s0b").join("quarantine").exists());
 }
