@@ -211,13 +211,65 @@ fn nor_does_it_stop_one_through_a_peer_that_is_copying() {
     assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
 }
 
+/// `B` has no block of the restored shard when `C` starts on a folder that knows of higher epochs, and perhaps of a successor of `A`.
+fn lag_beside_an_abandoned_folder(is_replaced: bool) -> UncheckedCluster {
+    let (mut cluster, abandoned) = restore(|cluster| {
+        if is_replaced {
+            cluster.run(1_000);
+            cluster.replace(A);
+        }
+        write(cluster, B, "mistake", 3);
+    });
+    sell_without_b(&mut cluster);
+    cluster.start_on(C, abandoned);
+    cluster
+}
+
+#[test]
+fn nor_does_it_stop_one_that_lags_behind_the_fork() {
+    for is_replaced in [false, true] {
+        for cut_off_ms in [0, 5_000] {
+            let mut cluster = lag_beside_an_abandoned_folder(is_replaced);
+            cluster.isolated.insert(B);
+            cluster.run(cut_off_ms);
+            // It hears the folder first.
+            cluster.isolated = [A].into();
+            cluster.run(500);
+            cluster.isolated.clear();
+            cluster.run(5_000);
+            assert_eq!(stopped(&cluster), [], "a sound process stops");
+            assert!(matches!(cluster.status(C).waiting, Some(Waiting::Diverged(_))));
+            assert_eq!(cluster.reads(B, "sold"), Some(true));
+        }
+    }
+}
+
+/// `B` cannot catch up, for it needs both peers to recover. But it hears `A`, whether that has restarted or not.
+#[test]
+fn nor_through_one_that_lags_and_recovers() {
+    for is_replaced in [false, true] {
+        for restarted in [&[B][..], &[A, B]] {
+            let mut cluster = lag_beside_an_abandoned_folder(is_replaced);
+            restarted.iter().for_each(|&node| cluster.restart(node));
+            cluster.run(10_000);
+            assert_eq!(stopped(&cluster), []);
+            assert!(matches!(cluster.status(B).waiting, Some(Waiting::Diverged(_))));
+
+            cluster.start_on(C, Disk::default());
+            [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+            cluster.run(5_000);
+            assert_eq!(stopped(&cluster), []);
+            assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
+        }
+    }
+}
+
 /// This bug is open: `journal/bugs/abandoned-folder-stops-a-lagging-node.md`.
 #[test]
 #[should_panic(expected = "a sound process stops")]
-fn nor_does_it_stop_one_that_lags_behind_the_fork() {
-    let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 3));
-    sell_without_b(&mut cluster);
-    cluster.start_on(C, abandoned);
+fn nor_does_it_stop_one_that_lags_and_hears_nobody_else() {
+    let mut cluster = lag_beside_an_abandoned_folder(false);
+    cluster.isolated.insert(A);
     cluster.run(5_000);
     assert_eq!(stopped(&cluster), [], "a sound process stops");
 }
