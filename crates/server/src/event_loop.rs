@@ -275,7 +275,12 @@ impl EventLoop {
                     ));
                 }
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
-                Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
+                Effect::Report(Event::Recovered) => {
+                    tracing::info!("caught up with its peers");
+                    if membership.trust_folder() {
+                        self.handles.connector.announce(|other| other.shard == membership.me.shard);
+                    }
+                }
                 Effect::Report(Event::Superseded) => {
                     self.handles.shutdown.end(Err(Error::Superseded(membership.own().id.clone())))
                 }

@@ -5,6 +5,9 @@
 //! to every node, each node that learns of it tells its own shard, and any two nodes exchange their replacements
 //! whenever they connect. Each node saves what it learns.
 //!
+//! A data folder may be from before a restore, and list replacements that the cluster has gone back on. A replica does not recover on such
+//! a folder. So until it has recovered, a node tells nobody of a replacement that only its folder knows of.
+//!
 //! This only decides whom to dial and whom to turn away. The protocol itself keeps a replaced server from doing harm,
 //! however slowly the change spreads.
 
@@ -26,6 +29,8 @@ pub(crate) struct Membership {
     pub config: Config,
     own: NodeConfig,
     current: RwLock<Arc<Config>>,
+    /// The replicas whose replacements it keeps to itself.
+    withheld: Mutex<Vec<NodeId>>,
     dir: DataDir,
     /// Held while the note is written, so that an older list cannot overwrite a newer one.
     saving: Mutex<()>,
@@ -34,9 +39,12 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn load(me: NodeId, own: NodeConfig, config: Config, dir: DataDir) -> Self {
         let current = RwLock::new(Arc::new(Config { learners: Vec::new(), ..config.clone() }));
-        let membership = Self { me, own, current, config, dir, saving: Mutex::default() };
+        let (withheld, saving) = Default::default();
+        let membership = Self { me, own, current, withheld, config, dir, saving };
         // If the note is lost, the first peer to connect supplies the same information.
-        membership.learn(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
+        let mut noted = membership.learn(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
+        noted.retain(|&place| place != me);
+        *membership.withheld.lock() = noted;
         membership
     }
 
@@ -90,17 +98,28 @@ impl Membership {
     /// Saves the replacements that it knows of. Blocks for as long as the disk hangs.
     pub fn save(&self) {
         let _saving = self.saving.lock();
-        if let Err(error) = self.dir.keep_note(NOTE, &self.successors()) {
+        if let Err(error) = self.dir.keep_note(NOTE, &self.successors_except(&[])) {
             tracing::warn!(
                 "cannot save that a server was replaced, and will learn it again after a restart: {error}"
             );
         }
     }
 
-    /// The entries of all replacement servers, as JSON.
+    /// Its replica has recovered, so its folder is of the cluster's history. Returns whether there is more to tell now.
+    pub fn trust_folder(&self) -> bool {
+        !std::mem::take(&mut *self.withheld.lock()).is_empty()
+    }
+
+    /// The entries of the replacement servers that it tells other nodes of, as JSON.
     pub fn successors(&self) -> String {
+        let withheld = self.withheld.lock().clone();
+        self.successors_except(&withheld)
+    }
+
+    fn successors_except(&self, places: &[NodeId]) -> String {
         let config = self.current();
-        let successors: Vec<_> = config.nodes().filter(|(_, node)| node.generation > 0).collect();
+        let successors: Vec<_> =
+            config.nodes().filter(|(place, node)| node.generation > 0 && !places.contains(place)).collect();
         serde_json::to_string(&successors).expect("a config can be encoded")
     }
 
@@ -117,6 +136,9 @@ impl Membership {
         for (place, successor) in successors {
             let (shard, replica) = (usize::from(place.shard), usize::from(place.replica));
             let holder = config.shards.get(shard).and_then(|shard| shard.nodes.get(replica));
+            if holder.is_some_and(|holder| holder.generation <= successor.generation) {
+                self.withheld.lock().retain(|&other| other != place);
+            }
             if holder.is_some_and(|holder| holder.generation < successor.generation) {
                 Arc::make_mut(&mut config).shards[shard].nodes[replica] = successor;
                 changed.push(place);

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use skein_check::{disk, unix_ms};
-use skein_cluster::{ClusterStatus, Fault, LocalCluster, Spec};
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, RemoteCluster, Spec};
 
 use crate::disks::{ARCHIVE_KEYS, archive_value};
 use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, ok, skein, succeeds, text};
@@ -105,8 +105,12 @@ fn an_abandoned_folder_waits_and_repairs_no_table() {
 
 /// Stops every node, and returns copies of their folders.
 fn cold_copies(cluster: &Cluster, name: &str) -> [PathBuf; 3] {
-    IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
-    IDS.map(|id| {
+    cold_copies_of(cluster, IDS, name)
+}
+
+fn cold_copies_of<const N: usize>(cluster: &Cluster, ids: [&str; N], name: &str) -> [PathBuf; N] {
+    ids.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    ids.map(|id| {
         let copy = cluster.scratch.path().join(format!("{id}.{name}"));
         disk::copy(&cluster.local.data_dir(id), &copy).map(|()| copy).unwrap()
     })
@@ -118,34 +122,86 @@ fn start_on(cluster: &Cluster, id: &str, copy: &Path) {
     cluster.fault(Fault::Restart, id);
 }
 
+/// `s0a` is replaced, and a cluster of two shards goes back to a backup from before that. Returns the abandoned `cluster.toml`, and the
+/// abandoned folders of `s0c` and `s1c`.
+fn go_back_on_a_replacement(cluster: &Cluster) -> (String, [PathBuf; 2]) {
+    let ids = ["s0a", "s0b", "s0c", "s1a", "s1b", "s1c"];
+    let read_config = || fs::read_to_string(cluster.local.config_path()).unwrap();
+    let (config, backup) = (read_config(), cold_copies_of(cluster, ids, "backup"));
+    ids.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    let replaced = cluster.local.replace("s0a", None).unwrap();
+    replaced.wait_until(TIMEOUT, ClusterStatus::is_healthy).unwrap();
+    for (shard, id) in [(0, "s0c"), (1, "s1c")] {
+        eventually("the note", || cluster.local.data_dir(id).join("successors.note").exists());
+        // The second is saved once the first is known to be committed.
+        for _ in 0..2 {
+            assert_eq!(cluster.ask(id, &[format!("SET {} mistake", cluster.key(shard, "seat"))]), ok());
+        }
+    }
+    replaced.fault(Fault::Kill, &replaced.config().shards[0].nodes[0].id).unwrap();
+    let [_, _, s0c, _, _, s1c] = cold_copies_of(cluster, ids, "abandoned");
+    let abandoned = (read_config(), [s0c, s1c]);
+
+    fs::write(cluster.local.config_path(), config).unwrap();
+    ids.iter().zip(backup).for_each(|(id, copy)| start_on(cluster, id, &copy));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    abandoned
+}
+
+#[test]
+fn an_abandoned_folder_keeps_its_replacements_to_itself() {
+    let cluster = Cluster::start(2);
+    let (_, folders) = go_back_on_a_replacement(&cluster);
+    let seat = cluster.key(0, "seat");
+    assert_eq!(cluster.ask("s0a", &[format!("SET {seat} sold")]), ok());
+    for (id, folder) in ["s0c", "s1c"].into_iter().zip(folders) {
+        start_on(&cluster, id, &folder);
+        // It has had an answer, and so has shaken hands.
+        cluster.wait_until_logged(id, &["two histories"]);
+    }
+    for id in ["s0a", "s0b", "s1a", "s1b"] {
+        let known = RemoteCluster::discover(&cluster.node(id).client, None, TIMEOUT).unwrap().config;
+        assert_eq!(known.shards, cluster.local.config().shards, "{id} has heard of a successor");
+    }
+    assert_eq!(cluster.ask("s0a", &[format!("GET {seat}")]), text("sold"));
+}
+
+/// The successor is down, so only the folders of its peers know of it.
+#[test]
+fn a_node_that_has_recovered_tells_of_the_replacements_in_its_folder() {
+    let cluster = Cluster::start(2);
+    let stale_config = fs::read(cluster.local.config_path()).unwrap();
+    ["s0a", "s1c"].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    let replaced = cluster.local.replace("s0a", None).unwrap();
+    let successor = &replaced.config().shards[0].nodes[0].id;
+    for id in ["s1a", "s1b"] {
+        eventually("the note", || cluster.local.data_dir(id).join("successors.note").exists());
+    }
+    replaced.stop().unwrap();
+
+    fs::write(cluster.local.config_path(), stale_config).unwrap();
+    ["s1a", "s1b", "s1c"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    eventually("the news", || {
+        let found = RemoteCluster::discover(&cluster.node("s1c").client, None, TIMEOUT);
+        found.is_ok_and(|found| found.config.find(successor).is_ok())
+    });
+}
+
 /// The manual's way out of `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
 #[test]
 fn a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_out() {
     let mut cluster = Cluster::start_like(Spec { locked: true, ..Spec::default() }, 2);
     let (dir, seat) = (cluster.local.dir().to_owned(), cluster.key(0, "seat"));
-    let others = ["s1a", "s1b", "s1c"];
     let config = fs::read_to_string(cluster.local.config_path()).unwrap();
-    let backup = cold_copies(&cluster, "backup");
-    others.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
-    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
-    cluster.wait_until(|status| status.shards[0].nodes.iter().all(|node| node.is_active()));
-    let replaced = cluster.local.replace("s0a", None).unwrap();
-    replaced
-        .wait_until(TIMEOUT, |status| status.shards[0].nodes.iter().all(|node| node.is_active()))
-        .unwrap();
-    eventually("the note", || cluster.local.data_dir("s0c").join("successors.note").exists());
-    replaced.fault(Fault::Kill, &replaced.config().shards[0].nodes[0].id).unwrap();
-    let [.., abandoned] = cold_copies(&cluster, "abandoned");
-
-    fs::write(cluster.local.config_path(), &config).unwrap();
-    IDS.iter().zip(backup).for_each(|(id, copy)| start_on(&cluster, id, &copy));
-    others.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
-    cluster.wait_until(ClusterStatus::is_healthy);
+    let (abandoned_config, [abandoned, _]) = go_back_on_a_replacement(&cluster);
     cluster.fault(Fault::Kill, "s0b");
     assert_eq!(cluster.ask("s0a", &[format!("SET {seat} sold")]), ok());
-    // Now only `s0a` has that.
+    // Now only `s0a` has that. A node believes its `cluster.toml` at once.
+    fs::write(cluster.local.config_path(), abandoned_config).unwrap();
     start_on(&cluster, "s0c", &abandoned);
     eventually("its end", || cluster.local.pid("s0a").is_none());
+    fs::write(cluster.local.config_path(), &config).unwrap();
     cluster.fault(Fault::Restart, "s0b");
     IDS[..2].iter().for_each(|id| cluster.wait_until_logged(id, &["has been replaced"]));
 

@@ -274,6 +274,21 @@ fn nor_does_it_stop_one_that_lags_and_hears_nobody_else() {
     assert_eq!(stopped(&cluster), [], "a sound process stops");
 }
 
+/// This bug is open: `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
+#[test]
+#[should_panic(expected = "a sound server is shut out")]
+fn nor_does_it_tell_such_a_replica_of_a_successor() {
+    let mut cluster = lag_beside_an_abandoned_folder(true);
+    cluster.isolated.insert(A);
+    cluster.restart(B);
+    cluster.run(5_000);
+    cluster.start_on(C, Disk::default());
+    cluster.isolated.clear();
+    cluster.replica(B).confirm_not_restored();
+    cluster.run(5_000);
+    assert_eq!(cluster.reads(A, "sold"), Some(true), "a sound server is shut out");
+}
+
 /// The abandoned history has run for a minute longer, and its reading of the shard's time has the higher ballot.
 #[test]
 fn an_abandoned_folder_does_not_set_the_shards_time() {
@@ -426,7 +441,7 @@ fn a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk() {
     }
 }
 
-/// This covers the epochs. The list of servers that nodes exchange does spread: `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
+/// This covers the epochs. A test on real processes covers the list of servers that nodes exchange.
 #[test]
 fn an_abandoned_folder_raises_no_generation() {
     let (mut cluster, abandoned) = restore(|cluster| {
