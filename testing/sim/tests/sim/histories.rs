@@ -264,6 +264,62 @@ fn nor_through_one_that_lags_and_recovers() {
     }
 }
 
+/// `B` copies a snapshot, which takes longer than its peers would to answer.
+#[test]
+fn nor_one_that_is_slow_to_catch_up() {
+    for has_restarted in [false, true] {
+        let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 3));
+        sell_without_b(&mut cluster);
+        cluster.isolated.insert(B);
+        for _ in 0..2 * settings(1).limits.retained_checkpoints {
+            write(&mut cluster, A, "sold", 1);
+            [A, C].into_iter().for_each(|node| cluster.replica(node).request_checkpoint());
+        }
+        trim(&mut cluster, &[A, C]);
+        (cluster.isolated, cluster.failing_snapshots) = (Default::default(), u32::MAX);
+        if has_restarted {
+            cluster.restart(B);
+        }
+        cluster.run(100);
+        cluster.start_on(C, abandoned);
+        cluster.run(if has_restarted { 1_800 } else { 5_000 });
+        assert!(cluster.status(B).commit_index < cluster.status(A).log_base_index);
+        assert_eq!(stopped(&cluster), []);
+    }
+}
+
+/// `C` is sound, and the only one to know of the last process of `A`. `B` lags, and would need no more than one answer.
+#[test]
+fn a_peer_that_is_not_believed_yet_does_not_count_as_absent() {
+    let mut cluster = UncheckedCluster::new(Settings { rollback_tolerance: 0, ..settings(1) });
+    write(&mut cluster, A, "free", 1);
+    let old = cluster.disk(A);
+    cluster.isolated.insert(B);
+    cluster.wall_us += HOUR_US;
+    cluster.restart(A);
+    write(&mut cluster, C, "sold", 3);
+    cluster.wall_us -= HOUR_US;
+    let disks = [old, cluster.disk(B), cluster.disk(C)];
+    start_all_on(&mut cluster, disks);
+    cluster.isolated = [C].into();
+    cluster.run(500);
+    cluster.isolated = [A].into();
+    cluster.run(5_000);
+    assert_eq!(cluster.reads(B, "sold"), Some(true));
+}
+
+/// Each of the other two has heard of the other's process before `B` starts, with a shorter log.
+#[test]
+fn a_replica_that_lags_does_not_delay_the_start_after_a_power_cut() {
+    let mut cluster = UncheckedCluster::new(settings(1));
+    cluster.isolated.insert(B);
+    write(&mut cluster, A, "sold", 3);
+    ALL.into_iter().for_each(|node| cluster.restart(node));
+    cluster.run(100);
+    cluster.isolated.clear();
+    assert!(cluster.set(B, &[0], "resold", 500));
+}
+
 /// This bug is open: `journal/bugs/abandoned-folder-stops-a-lagging-node.md`.
 #[test]
 #[should_panic(expected = "a sound process stops")]
