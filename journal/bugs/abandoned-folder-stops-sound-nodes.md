@@ -15,7 +15,7 @@ One such epoch was enough: the other peer learned it, and shut the first out.
 ## Fix
 
 - A recovery's question now carries the asker's committed history, as its answer already did. If that contradicts the receiver's, the receiver takes no epoch from the message. It still answers or reads it, so the folder's node reports two histories as before.
-- A replica that has not recovered sends `Superseded` only in reply to a question or an answer, whose history it has just compared. Its own questions tell everybody else.
+- A replica that has not recovered sends `Superseded` only in reply to a question or an answer, whose history it has just compared. Its own questions tell everybody else. (It [now sends none](abandoned-folder-stops-a-lagging-node.md).)
 - Nor does it reply to a fetch that was meant for a former process, since the reply would carry its epochs and no history.
 
 **Why fencing still holds.** The [argument](../epochs.md#why-it-is-safe) needs epochs to pass only along with answers that count, and between replicas that have recovered. A committed log only grows, so a contradiction that the
@@ -52,6 +52,6 @@ With `ContradictingAnswerCounts` planted it fired in half of them. No schedule c
 One gap was found, and closed by the third rule. `s0b` was copying from `s0c` when that started on the folder. The reply to its next fetch brought the folder's epoch of `s0a`, which then exited, although nobody lagged behind the fork.
 
 The changed tests in `histories.rs` are stricter: they no longer edit the folder's epochs, restart stopped processes or confirm disks.
-The expected failure that left that file is now `abandoned-folder-spreads-its-replacements.py`, which showed its bug in ten runs of ten on a busy machine, with a debug build.
+The expected failure that left that file became a script for [the replacements](abandoned-folder-spreads-its-replacements.md), which showed its bug in ten runs of ten on a busy machine, with a debug build.
 
 A third reader read the rule for fetches. It only drops a message, which the protocol must bear anyway.
