@@ -40,6 +40,7 @@ Saving the loss only with the fence, or on the word of a recovered peer, ended t
 The simulator's operator, who confirms only beside a disk that is saved as lost, waited for ever in one seed of 90. It was undone.
 Saving the witness's history with the loss would close the first gap, but the hard state has a fixed size. One position would fit, but decides nothing against a shorter log with lower ballots.
 Neither helps with a folder that contradicts nothing, for that looks exactly like a true witness. They were not built.
+Nor would a mark that the restored shard saves, since [it cannot reach](abandoned-folder-stops-a-lagging-node.md#attempts-that-failed) a replica that has been down since the backup.
 
 ## Review
 
