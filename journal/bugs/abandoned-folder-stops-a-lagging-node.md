@@ -31,8 +31,8 @@ Taking the sender's epoch shuts out only that sender's former processes, as the 
 In `testing/sim/tests/sim/histories.rs`, `nor_does_it_stop_one_that_lags_and_hears_nobody_else` is expected to fail. `nor_does_it_stop_one_that_lags_behind_the_fork`, `nor_through_one_that_lags_and_recovers` and
 `nor_one_that_is_slow_to_catch_up` fail without the fix. With `a_peer_that_is_not_believed_yet_does_not_count_as_absent` they catch four mutants.
 
-In 3,000 schedules of `forks.rs`, a node that was not on an abandoned folder had to stop in 272 before, and in 162 now. Of 76 such schedules that were traced, 72 had a folder without a commit of its own, 3 had a replica that
-heard nobody else, and in one no folder was to blame. 12,000 schedules changed no history. Two ended with most disks counted as lost, as in [the other wait](abandoned-folder-outdates-a-lagging-disk.md), and do so without this fix too (seeds 5307 and 9742).
+In 3,000 schedules of `forks.rs`, a node that was not on an abandoned folder had to stop in 272 before, and in 162 now. Of 76 such schedules that were traced, 71 had a folder without a commit of its own, 3 had a replica that
+heard nobody else, and 2 were not explained. 12,000 schedules changed no history. Two ended with most disks counted as lost, as in [the other wait](abandoned-folder-outdates-a-lagging-disk.md), and do so without this fix too (seeds 5307 and 9742).
 Also passed: 200,000 fresh seeds, and 5,000 with the real storage.
 
 ## Cost
