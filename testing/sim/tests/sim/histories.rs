@@ -114,9 +114,13 @@ fn sell_without_b(cluster: &mut UncheckedCluster) {
 /// `B` has no block of the restored shard, so nothing on its own disk speaks against the abandoned one.
 #[test]
 fn a_replica_that_lags_does_not_side_with_an_abandoned_folder() {
-    let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 30));
-    sell_without_b(&mut cluster);
-    survives_power_cut_with(cluster, abandoned);
+    // With the later clock, the folder knows of no higher epoch that would make `B` doubt it.
+    for later_us in [0, 2 * HOUR_US] {
+        let (mut cluster, abandoned) = restore(|cluster| write(cluster, A, "mistake", 30));
+        sell_without_b(&mut cluster);
+        cluster.wall_us += later_us;
+        survives_power_cut_with(cluster, abandoned);
+    }
 }
 
 /// It was stopped as soon as it had a new leader's first block, so it contradicts nothing that it knows to be committed. `B` lags.
@@ -500,18 +504,21 @@ fn a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk() {
 /// This covers the epochs. A test on real processes covers the list of servers that nodes exchange.
 #[test]
 fn an_abandoned_folder_raises_no_generation() {
-    let (mut cluster, abandoned) = restore(|cluster| {
-        cluster.run(1_000);
-        cluster.replace(A);
-        write(cluster, B, "mistake", 3);
-    });
-    write(&mut cluster, A, "sold", 1);
-    for disk in [abandoned, Disk::default()] {
-        cluster.start_on(C, disk);
-        cluster.run(3_000);
-        assert_eq!(stopped(&cluster), []);
+    // The restored log is the shorter one, or the longer.
+    for writes in [1, 30] {
+        let (mut cluster, abandoned) = restore(|cluster| {
+            cluster.run(1_000);
+            cluster.replace(A);
+            write(cluster, B, "mistake", 3);
+        });
+        write(&mut cluster, A, "sold", writes);
+        for disk in [abandoned, Disk::default()] {
+            cluster.start_on(C, disk);
+            cluster.run(3_000);
+            assert_eq!(stopped(&cluster), []);
+        }
+        assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
     }
-    assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
 }
 
 /// `A` is cut off, and alone has a commit. `B` has just started on one old disk more than the shard tolerates.
