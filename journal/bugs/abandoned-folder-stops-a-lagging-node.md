@@ -33,7 +33,7 @@ In `testing/sim/tests/sim/histories.rs`, `nor_does_it_stop_one_that_lags_and_hea
 
 In 3,000 schedules of `forks.rs`, a node that was not on an abandoned folder had to stop in 272 before, and in 162 now. Of 76 such schedules that were traced, 71 had a folder without a commit of its own, 3 had a replica that
 heard nobody else, and 2 were not explained. 12,000 schedules changed no history. Two ended with most disks counted as lost, as in [the other wait](abandoned-folder-outdates-a-lagging-disk.md), and do so without this fix too (seeds 5307 and 9742).
-Also passed: 200,000 fresh seeds, and 5,000 with the real storage.
+Also passed: 200,000 fresh seeds, and 4,999 of 5,000 with the real storage. Seed 9002336 ends in a wait for a confirmation, with or without this fix.
 
 ## Cost
 
