@@ -23,6 +23,7 @@ use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within}
 
 use super::flow::Backpressure;
 use super::{Env, LockId, Owner, Scheduler};
+use crate::context::Context;
 use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};
 
 #[derive(Clone, Debug, Default)]
@@ -38,6 +39,8 @@ pub(super) struct Reads {
     confirmed: Vec<Evaluated>,
     /// The size of the verdicts in both.
     answer_bytes: u64,
+    /// The size of those among them that are not cheap.
+    large_answer_bytes: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -63,7 +66,7 @@ impl Reads {
         if needs <= env.group.commit() {
             return env.cx.send(id.delegate, Message::ReadReply(id, verdict));
         }
-        self.answer_bytes += verdict.size_bytes() as u64;
+        self.count_answer(&verdict, env.cx);
         self.confirmed.push(Evaluated { id, verdict, needs });
     }
 
@@ -71,9 +74,19 @@ impl Reads {
         self.waiting.is_empty()
     }
 
-    pub fn answer_bytes(&self) -> u64 {
-        self.answer_bytes
+    pub fn large_answer_bytes(&self) -> u64 {
+        self.large_answer_bytes
     }
+
+    fn count_answer(&mut self, verdict: &Verdict, cx: &Context) {
+        let bytes = verdict.size_bytes() as u64;
+        self.answer_bytes += bytes;
+        self.large_answer_bytes += if_large(bytes, cx);
+    }
+}
+
+fn if_large(bytes: u64, cx: &Context) -> u64 {
+    if bytes > cx.settings.limits.cheap_bytes { bytes } else { 0 }
 }
 
 impl Scheduler {
@@ -194,14 +207,14 @@ impl Scheduler {
         };
         self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
         let verdict = run.verdict;
-        self.reads.answer_bytes += verdict.size_bytes() as u64;
+        self.reads.count_answer(&verdict, env.cx);
         let read_round = env.group.request_read_round();
         let needs = view.rests_on();
         self.reads.evaluated.push_back((read_round, Evaluated { id, verdict, needs }));
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {
-        let Reads { evaluated, confirmed, answer_bytes, .. } = &mut self.reads;
+        let Reads { evaluated, confirmed, answer_bytes, large_answer_bytes, .. } = &mut self.reads;
         let (read_round, commit) = (env.group.confirmed_read_round(), env.group.commit());
         while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= read_round) {
             confirmed.push(read);
@@ -209,6 +222,7 @@ impl Scheduler {
         for Evaluated { id, verdict, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
             let bytes = verdict.size_bytes() as u64;
             *answer_bytes -= bytes;
+            *large_answer_bytes -= if_large(bytes, env.cx);
             self.throttle.on_answered(bytes, env.cx);
             env.cx.send(id.delegate, Message::ReadReply(id, verdict));
         }

@@ -292,7 +292,8 @@ impl Replica {
         (self.cx.now_us, self.cx.wall_us) = (self.stopwatch.read(now), now.wall_us);
         self.cx.monotonic_us = self.cx.monotonic_us.max(now.monotonic_us);
         self.cx.stalls = self.stopwatch.stalls();
-        self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(&self.cx));
+        let tail = self.group.log().tail().index;
+        self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(tail, &self.cx));
         let unapplied_bytes = self.group.log().bytes_between(self.apply_queue.applied(), self.group.commit());
         self.cx.store_lags = unapplied_bytes > self.cx.settings.limits.backlog_bytes / 32;
         self.apply_queue.report_progress(&mut self.group, &self.cx);

@@ -105,3 +105,38 @@ fn a_leader_that_is_paused_during_expensive_work_rests_only_briefly() -> TestRes
     }
     Ok(())
 }
+
+/// Sends `cheap(n)` twice a millisecond for a second, over links of 10 ms. That keeps more under way than the 64 KiB that count
+/// as a backlog here, though nothing queues. A large read and a large write must take no longer than they would alone.
+fn serves_large_requests_beside(cheap: impl Fn(u64) -> String) -> TestResult {
+    let mut settings = settings(1);
+    settings.limits.backlog_bytes = 2 << 20;
+    let mut cluster = TestCluster::with_delay(settings, 10 * DELAY_US)?;
+    cluster.run(500 * DELAY_US)?;
+    cluster.ask("s0a", &format!("set x0 {}, set y0 {}", "v".repeat(4_000), "v".repeat(20_000)))?;
+    cluster.run(100 * DELAY_US)?;
+    let mut large = Vec::new();
+    for n in 0..2_000 {
+        cluster.ask("s0b", &cheap(n))?;
+        cluster.run(DELAY_US / 2)?;
+        match n {
+            1_000 => large.push(cluster.ask("s0c", "get y0")?),
+            1_400 => large.push(cluster.ask("s0c", &format!("set z0 {}", "v".repeat(20_000)))?),
+            _ => {}
+        }
+    }
+    cluster.run(200 * DELAY_US)?;
+    let waits_us =
+        large.into_iter().map(|it| cluster.committed_after_us(it)).collect::<TestResult<Vec<_>>>()?;
+    ensure(waits_us.iter().all(|&wait_us| wait_us < 50 * DELAY_US), waits_us)
+}
+
+#[test]
+fn a_stream_of_cheap_reads_does_not_starve_large_requests() -> TestResult {
+    serves_large_requests_beside(|_| "get x0".into())
+}
+
+#[test]
+fn nor_does_one_of_cheap_writes() -> TestResult {
+    serves_large_requests_beside(|n| format!("set k{n}x0 {}", "v".repeat(3_000)))
+}

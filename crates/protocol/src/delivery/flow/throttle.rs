@@ -6,6 +6,9 @@
 //! the allowance is small. A request that needs more stops early without changing anything, and waits in a queue that
 //! cheap requests bypass. One that waits there too long is refused.
 //!
+//! Cheap work alone is no backlog in the log or among the replies. A steady stream of it always has a round trip's worth
+//! under way, and would keep expensive work waiting for as long as it lasts.
+//!
 //! Outputs count as work too, because a short request can name one record many times. They are charged once for each
 //! run, and again for each node that receives or logs them.
 //!
@@ -45,6 +48,8 @@ pub(in crate::delivery) struct Throttle {
     /// When this turn began, on the host's monotonic clock.
     turn_began_us: u64,
     rest_until_us: u64,
+    /// No later block of the log has any expensive work of an earlier turn.
+    expensive_index: Index,
     /// No large vote or outcome is sent a second time before then.
     resend_us: u64,
     /// The cost of the deliveries in each block that the store has yet to apply, and of all together.
@@ -227,8 +232,12 @@ impl Scheduler {
     ///
     /// It lasts as long as the turn that did the work, which may be far longer than the bytes suggest. A cheap request takes
     /// several turns, and with a shorter pause each of them would come after a long one.
-    pub fn begin_turn(&mut self, cx: &Context) {
+    pub fn begin_turn(&mut self, tail: Index, cx: &Context) {
         let throttle = &mut self.throttle;
+        if throttle.expensive_bytes > 0 {
+            // The block after the tail is still being filled.
+            throttle.expensive_index = tail + 1;
+        }
         let took_us = cx.monotonic_us - std::mem::replace(&mut throttle.turn_began_us, cx.monotonic_us);
         let [work_us, answers_us] = [&mut throttle.expensive_bytes, &mut throttle.answered_bytes]
             .map(|bytes| std::mem::take(bytes) / cx.settings.limits.expensive_bytes_per_us);
@@ -262,12 +271,13 @@ impl Scheduler {
 
     fn may_do_expensive_work(&self, env: &Env) -> bool {
         let (throttle, limits, log) = (&self.throttle, &env.cx.settings.limits, env.group.log());
+        let commit = env.group.commit();
         env.cx.now_us >= throttle.rest_until_us
             && throttle.expensive_bytes < limits.block_bytes
             && throttle.unapplied_bytes <= limits.backlog_bytes
             // Cheap writes queue behind these in the log, and heartbeats behind both on the links.
-            && log.bytes_after(env.group.commit()) <= limits.backlog_bytes / 32
-            && self.reads.answer_bytes() <= limits.backlog_bytes / 32
+            && (commit >= throttle.expensive_index || log.bytes_after(commit) <= limits.backlog_bytes / 32)
+            && self.reads.large_answer_bytes() <= limits.backlog_bytes / 32
             && !env.group.must_pause_log(env.cx)
     }
 
