@@ -27,6 +27,7 @@ impl Delegate {
             let met_hot_key = contended || !hot_keys.is_empty();
             let sample = answer.map(|_| Sample { sent_us, is_logged: !job.is_read(), met_hot_key });
             self.windows.on_ended(&job, sample, cx);
+            self.windows.pause_after(&job, sent_us, answer.is_none(), cx);
             self.resumed |= job.footprint.bulk_bytes() > 0 && !self.held.is_empty();
         }
         if !job.is_read() {

@@ -7,6 +7,8 @@
 //! - It grows with each answer that took little longer than the quickest recent one.
 //! - It halves when most answers take much longer, or none come.
 //! - It is never far above recent use, so the backlog of an outage goes out in a slow start.
+//! - Under total order even one attempt from each node can be too many. Then the node **pauses** between attempts, and
+//!   the window does not grow with answers.
 //!
 //! An attempt counts once for each of its shards, because a leader exchanges messages with all the others. One that
 //! waits for a failed shard stops counting, or it would keep its other shards' windows shut. Bulky requests also have a
@@ -68,6 +70,9 @@ struct ShardWindow {
     late: usize,
     /// Some answer was late, even if it was sent before the last narrowing.
     was_slow: bool,
+    /// The pause after each attempt of several shards, and when the last one ends. It is 0 except under total order.
+    pause_us: u64,
+    paused_until_us: u64,
 }
 
 /// How an attempt ended.
@@ -81,8 +86,23 @@ pub(super) struct Sample {
 }
 
 impl ShardWindow {
-    fn has_room(&self) -> bool {
-        self.in_flight < self.size
+    fn has_room(&self, cx: &Context) -> bool {
+        self.in_flight < self.size && cx.now_us >= self.paused_until_us
+    }
+
+    /// The pause follows the time that attempts spend in the leaders' queues, so that they wait here instead. It begins only
+    /// once one has been abandoned there, because a shard may just be slow. It is at most half of a request's deadline.
+    fn pause(&mut self, took_us: u64, is_abandoned: bool, cx: &Context) {
+        let (patience_us, failover_us) = (cx.timing.patience_us, cx.timing.failover_us());
+        let is_late = took_us > failover_us / 2;
+        // A quick refusal says nothing about the queue.
+        let counts = if is_abandoned { is_late } else { self.pause_us > 0 };
+        if counts {
+            let queued_us = if is_late { took_us.saturating_sub(patience_us).min(failover_us) } else { 0 };
+            let pause_us = self.pause_us.midpoint(queued_us);
+            self.pause_us = if pause_us < patience_us / 4 { 0 } else { pause_us };
+            self.paused_until_us = cx.now_us + self.pause_us;
+        }
     }
 
     fn measure(&mut self, Sample { sent_us, is_logged, met_hot_key }: Sample, width: usize, cx: &Context) {
@@ -91,7 +111,8 @@ impl ShardWindow {
             self.base_us = Some(self.base_us.unwrap_or(2 * timing.retry_us).min(took_us));
         }
         let queued_us = if met_hot_key { 0 } else { took_us.saturating_sub(self.base_us.unwrap_or(0)) };
-        self.size += width * usize::from(queued_us < timing.patience_us && self.size < HEADROOM * self.peak);
+        let may_grow = self.size < HEADROOM * self.peak && self.pause_us == 0;
+        self.size += width * usize::from(queued_us < timing.patience_us && may_grow);
         if queued_us < 2 * timing.patience_us {
             self.prompt += 1;
         } else {
@@ -115,8 +136,8 @@ impl ShardWindow {
 }
 
 impl ShardWindows {
-    pub fn has_room(&self, shard: ShardId) -> bool {
-        self.shards.get(&shard).is_none_or(ShardWindow::has_room)
+    pub fn has_room(&self, shard: ShardId, cx: &Context) -> bool {
+        self.shards.get(&shard).is_none_or(|window| window.has_room(cx))
     }
 
     /// Whether more is in flight than the recent peak, for which the window has [`HEADROOM`].
@@ -163,6 +184,15 @@ impl ShardWindows {
         }
     }
 
+    /// Under total order, pauses after an attempt that has just [ended](Self::on_ended), if it took turns with all others.
+    pub fn pause_after(&mut self, job: &Job, sent_us: u64, is_abandoned: bool, cx: &Context) {
+        if cx.settings.order == Order::Total && job.parts.len() > 1 {
+            for shard in job.shards() {
+                self.shards.entry(shard).and_modify(|it| it.pause(cx.now_us - sent_us, is_abandoned, cx));
+            }
+        }
+    }
+
     pub fn review(&mut self, has_queue: impl Fn(ShardId) -> bool, directory: &Directory, cx: &mut Context) {
         if cx.now_us < self.review_us {
             return;
@@ -182,5 +212,27 @@ impl ShardWindows {
                 window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * cx.timing.retry_us));
             window.peak > 0 || has_queue(shard)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::SlotMap;
+
+    use super::*;
+    use crate::{NodeId, Now, Settings};
+
+    #[test]
+    fn a_pause_begins_only_with_a_late_refusal_and_is_short_and_ends() {
+        let settings = Settings::new(SlotMap::even(2), 3);
+        let cx = Context::new(NodeId { shard: 0, replica: 0 }, settings, Now::default());
+        let mut window = ShardWindow::default();
+        window.pause(60_000_000, false, &cx);
+        window.pause(1_000, true, &cx);
+        assert_eq!(window.pause_us, 0);
+        (0..100).for_each(|_| window.pause(60_000_000, true, &cx));
+        assert!((1..=cx.timing.refuse_us / 2).contains(&window.pause_us));
+        (0..7).for_each(|_| window.pause(1_000, false, &cx));
+        assert_eq!((window.pause_us, window.paused_until_us), (0, cx.now_us));
     }
 }

@@ -129,7 +129,7 @@ impl Rig {
 #[test]
 fn the_wait_for_admission_and_the_wait_for_a_window_share_one_deadline() {
     let (mut rig, cold) = (Rig::new(), || request("cold", Op::Delete, &[1, 2]));
-    while rig.delegate.windows.has_room(1) {
+    while rig.delegate.windows.has_room(1, &rig.cx) {
         rig.submit(cold());
     }
     let fresh = rig.submit(cold());

@@ -131,7 +131,7 @@ impl Delegate {
         let least_window = cx.settings.limits.least_window;
         // A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
         // no other shard always go.
-        let full = job.shards().find(|&shard| !self.windows.has_room(shard));
+        let full = job.shards().find(|&shard| !self.windows.has_room(shard, cx));
         let is_one_of_few =
             || job.parts.len() == 1 && self.quotas.requests_like(job.footprint) <= least_window;
         let full = full.filter(|_| !is_one_of_few());
@@ -176,7 +176,7 @@ impl Delegate {
     fn has_room_at(&self, wait: &Wait, cx: &Context) -> bool {
         match wait {
             Wait::Key(key_class) => self.hot_keys.has_room(key_class, cx),
-            Wait::Shard(shard) => self.windows.has_room(*shard),
+            Wait::Shard(shard) => self.windows.has_room(*shard, cx),
             _ => false,
         }
     }

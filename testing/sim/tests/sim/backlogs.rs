@@ -41,7 +41,7 @@ fn a_burst_on_one_key_leaves_a_short_queue_at_its_leader() -> TestResult {
 fn commits_under_total_order(shards: u16, delay_us: u64, clients: usize) -> TestResult<usize> {
     let settings = Settings { order: Order::Total, ..settings(shards) };
     let mut cluster = TestCluster::with_delay(settings, delay_us)?;
-    let delegates = Vec::from_iter(cluster.world.nodes().map(|node| format!("{node:?}")));
+    let delegates = Vec::from_iter(cluster.world.nodes());
     let (mut tickets, mut commits) = (vec![None; clients], 0);
     for round in 0..1_200 {
         for (client, ticket) in tickets.iter_mut().enumerate() {
@@ -50,9 +50,10 @@ fn commits_under_total_order(shards: u16, delay_us: u64, clients: usize) -> Test
                 Some(Some(reply)) => commits += usize::from(reply.is_ok() && round >= 600),
                 None => {}
             }
-            let delegate = &delegates[client % delegates.len()];
+            let delegate = delegates[client % delegates.len()];
             let steps = format!("set k{client}r{round}x0 a, set k{client}r{round}x1 a");
-            *ticket = Some(cluster.ask(delegate, &steps)?);
+            let request = cluster.transaction(None, &steps)?;
+            *ticket = Some(cluster.world.submit(delegate, request).ok_or("the delegate is down")?);
         }
         cluster.run(5 * DELAY_US)?;
         cluster.lines.clear();
@@ -78,11 +79,22 @@ fn and_so_does_one_from_thirty_nodes() -> TestResult {
     keeps_goodput_under_total_order(10, 10 * DELAY_US)
 }
 
+/// Even one request from each node is too long a queue, so the nodes must pause.
+#[test]
+fn and_so_does_one_from_thirty_nodes_over_slow_links() -> TestResult {
+    keeps_goodput_under_total_order(10, 40 * DELAY_US)
+}
+
+#[test]
+fn and_so_does_one_from_ninety_nodes() -> TestResult {
+    keeps_goodput_under_total_order(30, 5 * DELAY_US)
+}
+
 /// An open bug: `journal/bugs/total-order-goodput-falls-with-many-nodes.md`.
 #[test]
 #[should_panic(expected = "less goodput")]
-fn and_so_does_one_from_thirty_nodes_over_slow_links() {
-    keeps_goodput_under_total_order(10, 40 * DELAY_US).unwrap();
+fn and_so_does_one_from_180_nodes_over_slow_links() {
+    keeps_goodput_under_total_order(60, 10 * DELAY_US).unwrap();
 }
 
 #[test]

@@ -130,7 +130,7 @@ impl TestCluster {
 
     pub fn key(&self, name: &str) -> TestResult<Key> {
         let shard: u16 = name[name.len() - 1..].parse()?;
-        let mut names = ('a'..='z').chain('à'..='ÿ').map(|tag| format!("{name}{{{tag}}}"));
+        let mut names = ('a'..='z').chain('à'..='\u{7ff}').map(|tag| format!("{name}{{{tag}}}"));
         let name = names.find(|name| self.slots.shard_of(name.as_bytes()) == shard).ok_or("no such shard")?;
         Ok(Key::data(name))
     }
