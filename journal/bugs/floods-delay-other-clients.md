@@ -39,7 +39,28 @@ to 64 and 52. Requests that cost less than 16 KiB earn no rest.
 
 ## Attempts that failed
 
-None was made for the other two. The second needs large messages to be decoded and logged off the event loop. For the third, frontends once had a low priority, which [slowed honest clients](../one-way-to-run.md).
+Both were built, run in turns with the old code on 32 cores at a load of 100 to 300, and dropped. There the event loops waited for a core about half of the time, so the waits say little about a quiet machine.
+
+**Fewer copies, for the second cause.** In a profile of `MSET`s of 8 MB from six nodes, the leader's event loop spent 26% of its time copying a part out of its frame and the values out of the part,
+19% in buffers that grew by doubling, 19% in the kernel's sockets, 9% on checksums, and most of the rest on single copies into frames, the log and checkpoints. Page faults are included in those.
+The attempt gave each large frame its whole room at once, at the sender and the receiver.
+
+| Three runs each | Before | With it |
+| --- | --- | --- |
+| Processor time of the shard's three event loops for one such write, ms | 85, 103, 96 | 80, 89, 87 |
+| Their page faults for it | 4,500, 6,200, 4,900 | 3,500, 4,000, 3,800 |
+| The longest turn at two of them, in ms of processor time | 32, 45, 50 | 39, 90, 39 |
+| The same with 9,999 values of 780 bytes | 58, 56, 64 | 58, 51, 49 |
+| A bystander's longest wait, ms | 295, 499, 621 | 422, 1,176, 465 |
+
+It saves a tenth of the work, and shortens neither the longest turns nor the waits. The other copies were left: values that shared their frame's memory would keep megabytes alive for a few bytes.
+No saving of this kind can make the simulator's test pass. At its prices a block of 8 MB takes the leader 160 ms and then a follower as long, and a small write that comes just behind waits for both.
+That needs large parts to be logged in pieces, which changes the disk format, or off the event loop. Neither was built.
+
+**Resting frontends, for the third.** For half a second after refusing a request as overloaded, a frontend left its busy connections alone for three times as long as it had last worked on them. Quiet ones were served as before.
+In 13 pairs of the floods of round 41005, eight of them on four cores, the frontends' median processor time fell from 11.7 to 9.4 s, and the median of the longest waits from 800 to 600 ms.
+But 12 of the 13 still had a wait over 250 ms and an election, and in four pairs the wait grew. It would also slow honest pipelines during any overload.
+Frontends once had a low priority, which [slowed honest clients](../one-way-to-run.md) too.
 
 ## Review
 
@@ -58,4 +79,4 @@ What held:
 - In total order, small requests wait behind throttled ones, as they did before. The longest wait in the simulator's floods, apart from that of the largest writes, fell from 630 to 420 ms.
 - On a starved core, a request that takes longer than its deadline is refused, with or without the fix.
 
-Also with or without it, cheap reads of about 1 GB a second hold up large requests for as long as they last, because their unconfirmed answers count as a backlog.
+Also with or without it, [a stream of cheap requests held up large ones](cheap-stream-starves-large-requests.md). That is fixed.

@@ -29,7 +29,7 @@ On real processes, 400 clients now commit about 250 a second and wait for about 
 
 Under total order a burst starts from a smaller window. The default delivery is unchanged.
 
-The queue still grows with the number of nodes that send to one shard, by one transaction for each, and [that can still cost goodput](total-order-goodput-falls-with-many-nodes.md).
+The queue still grows with the number of nodes that send to one shard, by one transaction for each, so nodes now pause, but [it can still cost goodput](total-order-goodput-falls-with-many-nodes.md).
 
 ## Attempts that failed
 
