@@ -22,12 +22,23 @@ use crate::load::when_there_is_room;
 use crate::replace::can_restart;
 use crate::snapshot::{self, Request};
 
-/// A replica whose log has no room discards only if its peers' stores are smaller than its own by this much.
+/// A replica whose log has no room discards only if its peers' stores are smaller than what it would free by this much.
 const LEAST_GAIN_BYTES: u64 = 256 << 10;
+
+/// A log may take this much again soon after a discarding, so only the rest of it counts as a gain.
+const USUAL_LOG_BYTES: u64 = 16 << 20;
+
+/// Nor is a log in the way that is at most this part of the store, as a divisor. A large store is not copied again for so little.
+const USUAL_LOG_SHARE: u64 = 4;
+
+/// Emptying the log takes some room before it gives any back, so the log counts only beside a store of this size.
+const LEAST_STORE_BYTES: u64 = 1 << 20;
 
 /// Whether the replica that made `request` has a store that it may discard.
 pub(super) fn is_obsolete(node: &Arc<dyn Host>, reader: &Reader, request: &Request) -> bool {
-    is_superseded(node, reader, request.origin, request.tail, request.is_complete, u64::MAX)
+    // An empty store makes no room, and the node would restart without end.
+    reader.disk_bytes() > 0
+        && is_superseded(node, reader, request.origin, request.tail, request.is_complete, u64::MAX)
 }
 
 /// Whether a replica whose `log` has no room for `save` may discard its store, and would gain room by that. It cannot get the
@@ -35,7 +46,12 @@ pub(super) fn is_obsolete(node: &Arc<dyn Host>, reader: &Reader, request: &Reque
 pub(super) fn is_in_the_way(node: &Arc<dyn Host>, reader: &Reader, log: &Log, save: &Save) -> bool {
     let index = save.after.index + save.blocks.len() as u64;
     let tail = save.blocks.last().map_or(save.after, |last| Position { ballot: last.ballot, index });
-    let most_bytes = reader.disk_bytes().checked_sub(LEAST_GAIN_BYTES);
+    // A store that cannot save lets no log be trimmed.
+    let store_bytes = reader.disk_bytes();
+    let usual_bytes = USUAL_LOG_BYTES.max(store_bytes / USUAL_LOG_SHARE);
+    let log_bytes =
+        if store_bytes < LEAST_STORE_BYTES { 0 } else { log.disk_bytes().saturating_sub(usual_bytes) };
+    let most_bytes = (store_bytes + log_bytes).checked_sub(LEAST_GAIN_BYTES);
     // The peers of a new origin say nothing about what the disk still holds.
     log.origin() == save.hard.origin
         && most_bytes.is_some_and(|bytes| is_superseded(node, reader, log.origin(), tail, true, bytes))
@@ -56,9 +72,7 @@ fn is_superseded(
             snapshot::ask(node, peer, origin, Default::default()).and_then(|head| reader.peek(head));
         offered.is_ok_and(|(checkpoint, bytes)| checkpoint.position > tail && bytes <= most_bytes)
     };
-    // An empty store makes no room, and the node would restart without end.
-    reader.disk_bytes() > 0
-        && node.peers().into_iter().filter(is_ahead).count() >= needed
+    node.peers().into_iter().filter(is_ahead).count() >= needed
         && can_restart(node)
         // An operator may give a running node a new origin.
         && node.status().is_some_and(|status| status.origin == origin)

@@ -73,6 +73,7 @@ fn save_when_there_is_room(store: &Store, dir: &DataDir, log: &mut Log, save: &S
             Err(error @ Error::DiskFull { .. }) => {
                 node.state().space.write_failed.store(true, Relaxed);
                 node.state().activity.note();
+                log.release_spares();
                 if attempt % 50 == 0 {
                     tracing::error!("{error}");
                 }

@@ -67,8 +67,12 @@ pub(crate) fn draft_of(path: &Path) -> PathBuf {
 pub(crate) fn write_draft(path: &Path, contents: &[u8]) -> Result<(PathBuf, File), Error> {
     let draft = draft_of(path);
     let mut file = File::create(&draft).at(&draft)?;
-    file.write_all(contents).and_then(|()| file.sync_all()).at(&draft)?;
-    Ok((draft, file))
+    let written = file.write_all(contents).and_then(|()| file.sync_all()).at(&draft);
+    if let Err(Error::DiskFull { .. }) = written {
+        // What it has taken may be what the log needs, so that a smaller manifest can follow.
+        drop(file.set_len(0));
+    }
+    written.map(|()| (draft, file))
 }
 
 /// Moves a file or a folder, durably. The system refuses to put a folder in the place of one that is not empty.

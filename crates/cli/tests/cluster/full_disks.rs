@@ -283,6 +283,37 @@ fn a_replica_whose_disk_is_full_of_deleted_keys_catches_up() {
     assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ann"));
 }
 
+/// `s0c` can save no checkpoint, so its log takes all the room. Its peers' stores are no smaller than its own.
+#[test]
+fn a_replica_whose_disk_is_full_of_its_log_catches_up() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let cluster = &shard.cluster;
+    cluster.make_leader("s0a");
+    let set = |number| assert_eq!(cluster.ask("s0a", &[format!("SET key:{number} {}", value(number))]), ok());
+    (0..200).for_each(set);
+    let node = |status: &ClusterStatus, at: usize| status.shards[0].nodes[at].status.clone();
+    cluster.wait_until(|status| node(status, 2).is_some_and(|node| node.store_bytes > 2 << 20));
+    let draft = cluster.local.data_dir("s0c").join("store/manifest.new");
+    eventually("no other draft", || std::os::unix::fs::symlink("/dev/full", &draft).is_ok());
+    (200..400).for_each(set);
+    for round in 0.. {
+        (0..20).for_each(set);
+        if cluster.log("s0c").lines().any(|line| line.contains("ERROR") && line.contains("log/")) {
+            break;
+        }
+        assert!(round < 1_000, "the log never runs out of room");
+    }
+    // The log finds some room again whenever an attempt of the store has failed.
+    eventually("a discarding", || {
+        (0..20).for_each(set);
+        cluster.log("s0c").contains("discarding its obsolete store")
+    });
+    let applied = |status: &ClusterStatus, at| node(status, at).map(|node| node.applied_index);
+    cluster.wait_until(|status| status.is_healthy() && applied(status, 2) >= applied(status, 0));
+    cluster.fault(Fault::Kill, "s0b");
+    shard.check([0, 399].into_iter());
+}
+
 /// The snapshot of an empty store has no table, so only its manifest does not fit.
 #[test]
 fn a_replica_without_room_to_install_a_snapshot_discards_its_store() {

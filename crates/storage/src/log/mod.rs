@@ -149,6 +149,11 @@ impl Log {
         self.pool.release_spares();
     }
 
+    /// The size of its segments, spares included.
+    pub fn disk_bytes(&self) -> u64 {
+        self.pool.disk_bytes()
+    }
+
     /// The bytes written since the log was opened, padding included. A small save takes a whole page, so
     /// this, and not the size of the blocks, is what tells when a checkpoint is due.
     pub fn written_bytes(&self) -> u64 {

@@ -24,6 +24,9 @@ use crate::{Error, files};
 const LIST: &str = "segments";
 const FIRST_SEGMENT_BYTES: u64 = 256 << 10;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+/// The part of the free space, as a divisor, that a new segment may take. One that did not fit would leave the log to grow its
+/// current segment, of which no trimming gives anything back.
+const SEGMENT_SHARE: u64 = 8;
 /// Spares beyond this are removed. It is more than a checkpoint frees, so a steady load removes none.
 const MAX_SPARE_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 128 << 20 };
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -59,6 +62,8 @@ pub(super) struct Pool {
     pub label: OwnLabel,
     next_number: u64,
     spares: Vec<Segment>,
+    /// The numbers and sizes of former spares that are yet to be removed. A full disk may have no room for the new list.
+    surplus: BTreeMap<u64, u64>,
     /// The one change to the list that is under way. It yields the segment that it made, if any.
     job: Option<JoinHandle<Result<Option<Segment>, Error>>>,
     paced_fill: PacedFill,
@@ -91,6 +96,7 @@ impl Pool {
             label: OwnLabel::new(list.label.clone()),
             list,
             spares: Vec::new(),
+            surplus: BTreeMap::new(),
             job: None,
             paced_fill: PacedFill::default(),
             failed_at: None,
@@ -112,6 +118,10 @@ impl Pool {
         self.list.salt
     }
 
+    pub fn disk_bytes(&self) -> u64 {
+        self.list.sizes.values().chain(self.surplus.values()).sum()
+    }
+
     /// A spare, if there is one or one is being made.
     pub fn take(&mut self) -> Option<Segment> {
         self.finish_job();
@@ -126,10 +136,15 @@ impl Pool {
         // The job saves its own copy of the list, which would undo this.
         self.settle();
         self.folder.check()?;
-        segment.erase(segment.bytes..bytes, self.salt())?;
         let mut list = self.list_to_save();
         list.sizes.insert(segment.number(), bytes);
-        self.folder.save_index(&list)?;
+        let grown =
+            segment.erase(segment.bytes..bytes, self.salt()).and_then(|()| self.folder.save_index(&list));
+        if let Err(Error::DiskFull { .. }) = grown {
+            // Without a free page no spare could be removed, and no checkpoint saved.
+            segment.cut_back();
+        }
+        grown?;
         (self.list, segment.bytes) = (list, bytes);
         Ok(())
     }
@@ -155,15 +170,20 @@ impl Pool {
         }
     }
 
-    /// Starts removing all spares but the smallest.
+    /// Starts removing all spares but the smallest, and that too if it has grown beyond the usual size.
     pub fn release_spares(&mut self) {
         self.finish_job();
-        if self.spares.len() > 1 && self.job.is_some() {
+        let keeps_one = self.spares.iter().any(|spare| spare.bytes <= MAX_SEGMENT_BYTES);
+        let count = self.spares.len() - usize::from(keeps_one);
+        if count == 0 && self.surplus.is_empty() {
+            return;
+        }
+        if self.job.is_some() {
             // A segment is being filled in step with the log, which may now all but stand still.
             self.paced_fill.unthrottle();
-        } else if self.spares.len() > 1 {
+        } else {
             self.spares.sort_unstable_by_key(|spare| std::cmp::Reverse(spare.bytes));
-            self.shrink(self.spares.len() - 1);
+            self.shrink(count);
         }
     }
 
@@ -172,7 +192,7 @@ impl Pool {
         self.paced_fill.unthrottle();
         let Some(thread) = self.job.take() else { return };
         match thread.join().expect("a job does not panic") {
-            Ok(None) => {}
+            Ok(None) => self.surplus.clear(),
             Ok(Some(segment)) => {
                 self.list.sizes.insert(segment.number(), segment.bytes);
                 self.spares.push(segment);
@@ -187,7 +207,10 @@ impl Pool {
 
     fn grow(&mut self) {
         let (number, mut list) = (self.next_number, self.list_to_save());
-        let bytes = (FIRST_SEGMENT_BYTES << list.sizes.len().min(16)).min(MAX_SEGMENT_BYTES);
+        let share_bytes = files::free_bytes(self.folder.path()).unwrap_or(u64::MAX) / SEGMENT_SHARE;
+        let most_bytes =
+            (share_bytes - share_bytes % FIRST_SEGMENT_BYTES).clamp(FIRST_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        let bytes = (FIRST_SEGMENT_BYTES << list.sizes.len().min(16)).min(most_bytes);
         self.next_number += 1;
         self.paced_fill = PacedFill::default();
         let paced_fill = self.paced_fill.clone();
@@ -206,9 +229,10 @@ impl Pool {
         });
     }
 
-    /// Removes the first `count` spares.
+    /// Removes the first `count` spares, and those that could not be removed before.
     fn shrink(&mut self, count: usize) {
-        let numbers: Vec<_> = self.spares.drain(..count).map(|spare| spare.number()).collect();
+        self.surplus.extend(self.spares.drain(..count).map(|spare| (spare.number(), spare.bytes)));
+        let numbers = Vec::from_iter(self.surplus.keys().copied());
         self.list.sizes.retain(|listed, _| !numbers.contains(listed));
         let list = self.list_to_save();
         self.start_job(move |folder| {

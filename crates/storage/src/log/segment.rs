@@ -109,6 +109,11 @@ impl Segment {
         self.write(range.start, sector::blank(Pages::default().get((range.end - range.start) as usize), salt))
     }
 
+    /// Gives back what an extension that did not finish has taken. A failure only wastes space.
+    pub fn cut_back(&self) {
+        drop(self.file.set_len(HEADER_BYTES as u64 + self.bytes));
+    }
+
     fn write_durably(&self, offset: u64, pages: &[u8]) -> Result<(), Error> {
         self.file.write_all_at(pages, offset).at(&self.path)?;
         if !self.direct {

@@ -399,3 +399,72 @@ fn two_torn_saves_do_not_add_up_to_the_first() {
         rig = rig.reopen(|folder| overwrite(folder, 0, lost.start, &before[lost])).unwrap();
     }
 }
+
+/// A log on a simulated disk, and what is free there.
+fn log_on(disk: &Arc<Disk>) -> (Log, impl Fn() -> u64) {
+    disk.mount();
+    Log::create(disk.root(), &Label::default()).unwrap();
+    (Log::open(disk.root(), &Owner::default()).unwrap().0, || files::free_bytes(disk.root()).unwrap())
+}
+
+/// Saves one block after `after`, and waits for the pool.
+fn save_block(log: &mut Log, [base, after]: [u64; 2], bytes: usize) -> Result<(), Error> {
+    let mut rng = fastrand::Rng::with_seed(after);
+    let block = Block { ballot: Ballot::default(), payload: (0..bytes).map(|_| rng.u8(..)).collect() };
+    let saved =
+        log.save(&Save::new(HardState::default(), position(base), position(after), vec![block], false));
+    log.pool.settle();
+    saved
+}
+
+#[test]
+fn a_save_that_does_not_fit_leaves_the_free_space_to_others() {
+    let disk = Disk::new("/unfit", 0);
+    let (mut log, free_bytes) = log_on(&disk);
+    disk.set_fill(Some(Fill::Leaving(400 << 10)));
+    assert!(matches!(save_block(&mut log, [0, 0], 1 << 20), Err(Error::DiskFull { .. })));
+    assert_eq!(free_bytes(), 400 << 10);
+}
+
+#[test]
+fn a_log_that_is_kept_short_goes_on_in_less_room_than_its_next_segment_would_take() {
+    let disk = Disk::new("/short", 0);
+    let (mut log, free_bytes) = log_on(&disk);
+    disk.set_fill(Some(Fill::Leaving(400 << 10)));
+    (0..100).for_each(|index| save_block(&mut log, [index, index], 50_000).unwrap());
+    assert!(free_bytes() > 100 << 10);
+}
+
+#[test]
+fn spares_go_once_there_is_room_for_the_list_without_them() {
+    let disk = Disk::new("/spares", 0);
+    let (mut log, free_bytes) = log_on(&disk);
+    (0..10).for_each(|index| save_block(&mut log, [0, index], 100_000).unwrap());
+    save_block(&mut log, [10, 10], 1).unwrap();
+    for left_bytes in [0, PAGE_BYTES as u64] {
+        disk.set_fill(Some(Fill::Leaving(left_bytes)));
+        log.release_spares();
+        log.pool.settle();
+    }
+    assert!(free_bytes() > 256 << 10);
+    drop(log);
+    assert_eq!(Log::open(disk.root(), &Owner::default()).unwrap().1.base, position(10));
+}
+
+#[test]
+fn a_spare_that_has_grown_huge_is_not_kept_on_a_full_disk() {
+    let mut rig = Rig::new();
+    rig.append(&[17 << 20]);
+    rig.try_save(1, 1, &[100], false).unwrap();
+    rig.log.release_spares();
+    assert!(rig.reopen(|_| ()).unwrap().disk_bytes() < 2 << 20);
+}
+
+#[test]
+fn a_file_that_does_not_fit_leaves_the_free_space_to_others() {
+    let disk = Disk::new("/draft", 0);
+    let (_log, free_bytes) = log_on(&disk);
+    disk.set_fill(Some(Fill::Leaving(400 << 10)));
+    assert!(matches!(files::replace(disk.root(), "large", &[1; 1 << 20]), Err(Error::DiskFull { .. })));
+    assert_eq!(free_bytes(), 400 << 10);
+}

@@ -109,7 +109,9 @@ impl Reader {
     /// The free space that the store needs to give any back: for saving what is in memory, and then for rewriting one table.
     pub fn reclaim_bytes(&self) -> u64 {
         let (manifest, unsaved_bytes) = (self.store.versions.manifest(), self.unsaved_bytes());
-        unsaved_bytes + manifest.tables().map(|table| table.bytes()).fold(unsaved_bytes, u64::max)
+        let table_bytes = manifest.tables().map(|table| table.bytes()).fold(unsaved_bytes, u64::max);
+        // The next manifest is written beside this one.
+        unsaved_bytes + table_bytes + manifest.checkpoint.txn_table.len() as u64
     }
 
     /// Whether a checkpoint has found no room since the last call.
