@@ -1,6 +1,6 @@
-# A stream of large replies can use up a small disk's reserve, and the replica may not heal
+# A stream of large replies could use up a small disk's reserve, and the replica did not heal
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -14,34 +14,49 @@ Every answer was right.
 
 ## Cause
 
-A checkpoint holds each reply until its delegate has released it and the other shards have confirmed its end. Each delegate and each leader sees to that once a second, or after 4 MiB of replies.
-But the leader lets a margin's worth through every 150 ms, so a checkpoint can hold several margins.
-It lies in the manifest, which is written beside the old one, and `reclaim_bytes` does not count it. The four full disks that were listed had a manifest of 11 to 17 MB, and a part of the next.
+A checkpoint holds each reply until its delegate has released it and the other shards have confirmed its end, which took a second or more. But the leader let a margin's worth through every 150 ms,
+so a checkpoint could hold several margins. It lies in the manifest, which is written beside the old one, and the reserve did not count it. Without a checkpoint the log is not trimmed.
 
-Without a checkpoint the log is not trimmed, and it takes whatever room is left: stuck replicas had 48 to 84 MiB of log. And a replica [discards its store](full-replica-never-heals.md) only if its log waits for room and its peers' stores are smaller. So one whose store alone is stuck does not, nor does one that is full of its log.
+A replica that had run out then stayed so, for several reasons:
+
+- A manifest or an extension of the log that did not fit kept what it had written, so each took the last page from the other.
+- The log's next segment had up to 16 MiB, however little was free. If that did not fit, the current segment grew, and trimming gives none of that back.
+- Spare segments were removed only after a save had succeeded. If there was no page for the new list of segments, they were forgotten, and stayed until a restart.
+- It [discarded its store](full-replica-never-heals.md) only if its peers' stores were smaller, although 48 to 84 MiB of log filled the disk.
 
 ## Fix
 
-None. Both remedies were tried with this load, on real processes at 9c3ebec, on tmpfs and a busy machine.
+With a small margin, the leader does no expensive work while the large replies of the last second exceed a quarter of it and are not forgotten. Meanwhile it asks for their release every 12 ms, and a delegate
+that holds a large reply answers at once (`delivery/flow/small_disks.rs`). This only delays. Older replies do not count, since their delegate may be down. The reserve counts them instead, as it now counts the checkpoint's transaction table.
 
-**Adding space works, if it is enough for the log that the replica has missed.** In three runs the shard still refused writes after the load, and in two of them deletes too. Each took writes within about 2 s of getting more space, with no restart or other command.
-With 512 MiB more, all replicas had caught up 3 s later. With 64 MiB more, the full replicas healed in one run. In the other, the full replica spent it all on log and was full again.
+A write that does not fit gives its space back. A new segment takes at most an eighth of what is free. Spares are also removed while a save waits, and a removal that fails is repeated.
+A replica whose log has no room counts that log toward the gain of discarding, beyond 16 MiB and beyond a quarter of its store. The proof that the store is obsolete is unchanged.
 
-**A disk of 1 GiB is better, but can run out too.** The nodes started on such disks, which were then shrunk to 240 or 300 MiB, as if other files took the rest.
-In eight runs without faults the manifest grew to 45 MiB, and at least 27 MiB stayed free. In nine with failovers and tokens, a replica had no byte left in two, and 104 KiB in a third.
-Each found room again by itself, and the shard deleted after all 17 runs. That is too few to say that none can get stuck.
+On real processes with disks of 128 MiB, on a busy machine, under the loads above, with data that nearly filled the disks:
+
+| | Runs | With failovers | Largest manifest of a run | Runs with no byte left | Shard refused `DEL` after the load |
+|---|---|---|---|---|---|
+| Before | 12 | 9 | 10 to 20 MiB | 9 | 5 |
+| After | 35 | 28 | 3 to 9 MiB | 4 | 0 |
+
+Those four found room again by themselves. In the two that we looked into, a replica was copying a snapshot that did not fit.
+In one run, at a load of over 250 on 32 cores, `FLUSHALL` was refused for 5 s while writes and deletes went through. We did not find out why, and it did not recur.
+Disks that started with 1 GiB and were shrunk to 240 MiB have the whole margin, so the leader does not wait there. With failovers and tokens, one had no byte left for a while in two runs of five before, and in one of seven after. None stayed stuck.
 
 ## Test
 
-`the_replies_in_a_checkpoint_fit_in_a_small_margin` in `testing/sim/tests/sim/full_disks.rs` is expected to fail. It shows a checkpoint of four margins. It does not show the stuck replica.
+`the_replies_in_a_checkpoint_fit_in_a_small_margin` in `testing/sim/tests/sim/full_disks.rs`, `a_replica_whose_disk_is_full_of_its_log_catches_up` in `crates/cli/tests/cluster/full_disks.rs`,
+and the last five tests in `crates/storage/src/log/tests.rs`.
 
 ## Cost
 
-None.
+With a disk of less than 1 GiB, replies of megabytes pass one at a time. The load above made about eight commits a second, on a busy machine. If the delegate of such a reply dies, other expensive requests on that shard wait for up to a second.
+
+On any disk the reserve grows by the size of the transaction table, and a delegate may release a reply of more than 16 KiB sooner. With less than 128 MiB free, new log segments are smaller. No format or message has changed.
 
 ## Attempts that failed
 
-Two changes were tried on real processes, with disks of 128 MiB and no faults.
+Two other changes were tried first, on real processes, with disks of 128 MiB and no faults.
 
 1. A reply of 256 KiB or more weighs a whole `forget_batch`, so its delegate releases it at once, and the leaders sweep at once.
 2. `reclaim_bytes` also counts the checkpoint's transaction table, twice.
@@ -54,4 +69,4 @@ Two changes were tried on real processes, with disks of 128 MiB and no faults.
 
 The first halves the manifest, but that still outgrows the margin, and disks still fill. It also costs a sweep for each large reply on disks of any size. The second made no clear difference. Neither was kept, nor tried with failovers.
 
-Not tried: keeping the log from taking the room that the next checkpoint needs, and letting a replica discard when its store cannot save or its log fills the disk.
+What they lacked was that the leader waits for the forgetting.

@@ -16,7 +16,7 @@ The margin is 64 MiB. On a disk of less than 1 GiB it is a sixteenth of the disk
 and rests after other large writes, so that the nodes can look at their disks (`delivery/flow/small_disks.rs`). It knows what a part writes only at its vote. A verdict may not depend on a disk, so it abandons the
 transaction in place of its first vote. It does the same, on disks of any size, to a large write that was admitted before the shard became full.
 
-Not counted: a transaction that a new leader has inherited, which cannot be abandoned. That is [an open bug](inherited-replies-use-up-the-reserve.md).
+Not counted: a transaction that a new leader has inherited, which cannot be abandoned. That is [a bug of its own](inherited-replies-use-up-the-reserve.md).
 
 ## Test
 

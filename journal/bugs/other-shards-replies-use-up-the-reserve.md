@@ -22,7 +22,7 @@ It refuses what exceeds the margin, has votes out for at most one margin of anno
 
 The check is on the verdict that was found, so it covers every kind, and no verdict depends on a disk. Its only action is to abandon before the first vote, which a leader may always do.
 
-Not counted: a transaction that a new leader has inherited, and a second vote for another timestamp, since neither can be abandoned. That is [an open bug](inherited-replies-use-up-the-reserve.md).
+Not counted: a transaction that a new leader has inherited, and a second vote for another timestamp, since neither can be abandoned. That is [a bug of its own](inherited-replies-use-up-the-reserve.md).
 Nothing is announced to shards with the whole margin of 64 MiB. With 66 MiB free, such a shard took replies of 2 to 7 MB from 8 to 24 shards at once, and never had less than 20 MiB left.
 
 ## Test
@@ -57,4 +57,4 @@ Another reader checked that repeat. It follows only an attempt that can never co
 No random seed had a small disk. `no_seed_with_small_disks_fails` now runs seeds that do, with about one such abandon each, and these found the second fault. They do not reach the limit on awaited replies.
 When requests compete for that limit on two small shards, they can displace each other. In 72 simulated bursts of six, one to six committed before the deadline.
 
-A change of leader [still uses up the reserve](inherited-replies-use-up-the-reserve.md).
+A change of leader [still used up the reserve](inherited-replies-use-up-the-reserve.md).

@@ -69,6 +69,7 @@ pub(crate) struct Delegate {
     /// The shards that should be sent a new horizon.
     to_release: BTreeSet<ShardId>,
     unreleased: u64,
+    has_large_unreleased: bool,
     /// The snapshots of keys that walks are done with, by shard and sequence number.
     snapshots_to_drop: Vec<(ShardId, u64)>,
     /// What is left of each walk that has moved since the last renewal, by its snapshots' sequence number.
@@ -412,6 +413,7 @@ impl Delegate {
         self.dispatch_held(directory, cx);
         if cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch {
             (self.release_us, self.unreleased) = (cx.now_us + cx.timing.forget_us, 0);
+            self.has_large_unreleased = false;
             self.release(directory, cx);
             self.renew_snapshots(directory, cx);
         }
@@ -420,7 +422,13 @@ impl Delegate {
     pub fn on_ask_release(&mut self, from: NodeId, id: TxnId, cx: &mut Context) {
         match self.incarnation {
             None => {}
-            Some(_) if id.origin == self.origin => _ = self.to_release.insert(from.shard),
+            Some(_) if id.origin == self.origin => {
+                self.to_release.insert(from.shard);
+                // A shard with a small disk may be waiting to forget it.
+                if self.has_large_unreleased {
+                    self.release_us = cx.now_us;
+                }
+            }
             // A former process has sent it. No more is released than was asked for, since that origin may come back.
             Some(_) => {
                 let next = TxnId { sequence: id.sequence.saturating_add(1), ..id };

@@ -37,6 +37,12 @@ impl Delegate {
         Some(job)
     }
 
+    /// Notes the size of a decision that its shards keep until it is released.
+    fn count_unreleased(&mut self, decision: &Decision, cx: &Context) {
+        self.unreleased += decision.weight() - 1;
+        self.has_large_unreleased |= decision.size_bytes() > cx.settings.limits.cheap_bytes;
+    }
+
     fn attempt_mut(&mut self, id: TxnId, cx: &Context) -> Option<&mut Attempt> {
         let is_own = id == self.id(id.sequence, cx);
         self.sent.get_mut(&id.sequence).filter(|_| is_own)
@@ -48,8 +54,8 @@ impl Delegate {
         let is_saved =
             matches!(&verdict, Verdict::DecidedByToken(answer) if **answer != Answer::TokenExpired);
         let is_unknown_token = job.parts[0].1.token.is_some() && !is_saved;
-        let (answer, weight) = if job.is_read() {
-            (Answer::of(&[verdict]), 1)
+        let answer = if job.is_read() {
+            Answer::of(&[verdict])
         } else {
             let Some(at) = job.shards().position(|other| other == shard) else { return };
             replies.resize(job.parts.len(), None);
@@ -62,7 +68,8 @@ impl Delegate {
                 verdicts: replies.drain(..).flatten().collect(),
                 spans_origins: false,
             };
-            (Answer::of(&decision.verdicts), decision.weight())
+            self.count_unreleased(&decision, cx);
+            Answer::of(&decision.verdicts)
         };
         if let Some(mut job) = self.finish(id, Some(&answer), cx) {
             job.note_snapshot(id);
@@ -70,7 +77,6 @@ impl Delegate {
                 let refusal = job.too_large_for.map_or(Refusal::DiskFull(shard), Refusal::DiskTooSmall);
                 return self.reply(job, Err(refusal), cx);
             }
-            self.unreleased += weight - 1;
             self.conclude(job, answer, cx);
         }
     }
@@ -82,7 +88,7 @@ impl Delegate {
             Outcome::Decided(decision) => {
                 let answer = Answer::of(&decision.verdicts);
                 let Some(job) = self.finish(id, Some(&answer), cx) else { return };
-                self.unreleased += decision.weight() - 1;
+                self.count_unreleased(decision, cx);
                 self.conclude(job, answer, cx);
             }
             Outcome::Refused => {

@@ -38,6 +38,10 @@ impl Scheduler {
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         let token_delay_ms = part.has_token().then(|| window.token_clock_ms - proposed.window.token_clock_ms);
         applied.settle(part, window, &decision.verdicts);
+        let part = part.clone();
+        if self.wait_for_room(id, &decision, &applied, env) {
+            return self.throttle.charge(part.run_bytes(&applied), env.cx);
+        }
         self.throttle.rest_after_writing(applied.written_bytes() + part.others_replies_bytes(), env);
         self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.timestamp));
@@ -103,6 +107,7 @@ impl Scheduler {
         let ending = ending(Outcome::Decided(decision.clone()));
         let is_tentative = matches!(ending, Ending::OnCommit(_));
         self.forgetting.ends += decision.weight() - 1;
+        self.note_kept(id, &decision, env);
         let entry = Entry::Deliver {
             id,
             decision,

@@ -74,6 +74,11 @@ impl Forgetting {
         }
     }
 
+    /// Brings the next sweep forward, because other work waits for it.
+    pub fn hurry(&mut self, cx: &Context) {
+        self.due_us = self.due_us.min(cx.now_us + cx.timing.patience_us);
+    }
+
     pub fn sweep(&mut self, timekeeper: &mut Timekeeper, env: &mut Env) {
         let due = env.cx.now_us >= self.due_us || self.ends >= env.cx.settings.limits.forget_batch;
         if !due || env.group.is_log_full(env.cx) {

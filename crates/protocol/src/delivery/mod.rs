@@ -55,7 +55,7 @@ pub use txn_table::Entry;
 pub(crate) use txn_table::TxnTable;
 
 use self::conflicts::{Conflicts, LockId, Owner};
-use self::flow::{StallTimeout, Throttle};
+use self::flow::{Room, StallTimeout, Throttle};
 use self::forgetting::Forgetting;
 use self::key_snapshots::KeySnapshots;
 use self::overlay::Overlay;
@@ -101,6 +101,7 @@ pub(crate) struct Scheduler {
     pub key_snapshots: KeySnapshots,
     forgetting: Forgetting,
     throttle: Throttle,
+    room: Room,
     stall_timeout: StallTimeout,
     timekeeper: Timekeeper,
 }
@@ -167,6 +168,7 @@ impl Scheduler {
             chunks: Vec::new(),
             key_snapshots: KeySnapshots::default(),
             throttle: Throttle::default(),
+            room: Room::default(),
             stall_timeout: StallTimeout::default(),
             forgetting: Forgetting::new(env.cx),
             timekeeper: Timekeeper::new(env.txn_table.window, env.txn_table.token_history.clone()),
@@ -210,6 +212,7 @@ impl Scheduler {
             || !self.reads.is_empty()
             || self.has_waiting_chunks()
             || !self.throttle.is_idle()
+            || self.room.needs_sweeping()
     }
 
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, env: &mut Env) {
@@ -289,6 +292,7 @@ impl Scheduler {
         self.sweep_key_snapshots(env);
         self.clear_way_for_flush(env);
         self.shed_throttled(env);
+        self.sweep_room(env);
         self.forgetting.sweep(&mut self.timekeeper, env);
     }
 }

@@ -228,24 +228,42 @@ fn a_small_disk_awaits_no_more_replies_than_its_margin_holds() -> TestResult {
     ensure((25_000..=MARGIN_BYTES / 2).contains(&logged_bytes), logged_bytes)
 }
 
-/// An open bug: `journal/bugs/checkpoints-of-replies-use-up-the-reserve.md`. The reserve has room for a checkpoint only in its margin.
+/// A checkpoint is written beside the last.
 #[test]
-#[should_panic(expected = "a checkpoint outgrew the margin")]
-fn the_replies_in_a_checkpoint_fit_in_a_small_margin() {
-    let largest_checkpoint_bytes = || -> TestResult<u64> {
-        let (mut cluster, mut largest_bytes) = (small_disk()?, 0);
+fn the_replies_in_a_checkpoint_fit_in_a_small_margin() -> TestResult {
+    for reads in ["get x1", "get x0", "get x0, get n1"] {
+        let mut cluster = small_disk()?;
         for n in 0..10 {
-            let ticket = cluster.ask("s1a", &format!("set k{n}n0 a, get x1"))?;
+            let ticket = cluster.ask("s1a", &format!("set k{n}n0 a, {reads}"))?;
             cluster.run(150 * DELAY_US)?;
             cluster.committed_after_us(ticket)?;
-            cluster.world.request_checkpoint(node("s0b")?);
-            cluster.run(20 * DELAY_US)?;
-            largest_bytes = largest_bytes.max(cluster.world.disk(node("s0b")?).txn_table_bytes());
+            let bytes = checkpoint_bytes(&mut cluster)?;
+            ensure(2 * bytes <= MARGIN_BYTES, (reads, bytes))?;
         }
-        Ok(largest_bytes)
-    };
-    let bytes = largest_checkpoint_bytes().unwrap();
-    assert!(bytes <= MARGIN_BYTES, "a checkpoint outgrew the margin, with {bytes} bytes");
+    }
+    Ok(())
+}
+
+fn checkpoint_bytes(cluster: &mut TestCluster) -> TestResult<u64> {
+    cluster.world.request_checkpoint(node("s0b")?);
+    cluster.run(20 * DELAY_US)?;
+    Ok(cluster.world.disk(node("s0b")?).txn_table_bytes())
+}
+
+#[test]
+fn replies_that_a_dead_delegate_never_releases_hold_up_no_others() -> TestResult {
+    let mut cluster = small_disk()?;
+    cluster.ask("s2b", "set n0 a, get x1")?;
+    cluster.run_until("s0a", "delivers")?;
+    cluster.world.crash(node("s2b")?, 0);
+    cluster.run(1_100 * DELAY_US)?;
+    ensure(checkpoint_bytes(&mut cluster)? > 25_000, "that it is forgotten")?;
+    for n in 0..5 {
+        let ticket = cluster.ask("s1a", &format!("set k{n}n0 a, get x1"))?;
+        cluster.run(170 * DELAY_US)?;
+        cluster.committed_after_us(ticket)?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -346,23 +364,72 @@ fn replies_that_are_announced_one_by_one_do_not_use_up_the_deadline() -> TestRes
     ensure(after_us < 200 * DELAY_US, after_us)
 }
 
+/// Has `s2b` send four blocks, which `leader` proposes. It dies before it has the other shard's proposals. Then shard 0 is full.
+fn inherit(steps: &str, [leader, other]: [&str; 2], delegate_pauses: bool) -> TestResult<TestCluster> {
+    let mut cluster = small_disk()?;
+    cluster.world.hold(node(other)?, node(leader)?, 20 * DELAY_US);
+    for n in 0..4 {
+        cluster.ask("s2b", &steps.replace('#', &n.to_string()))?;
+    }
+    cluster.run(10 * DELAY_US)?;
+    cluster.world.crash(node(leader)?, 0);
+    if delegate_pauses {
+        cluster.world.pause(node("s2b")?, 8_000 * DELAY_US);
+    }
+    for name in ["s0a", "s0b", "s0c"] {
+        cluster.world.fill_disk(node(name)?, 20_000 * DELAY_US);
+    }
+    Ok(cluster)
+}
+
+/// How many of the keys `k0n0` to `k3n0` are set and can be read.
+fn count_delivered(cluster: &mut TestCluster) -> TestResult<usize> {
+    let tickets: Vec<_> =
+        (0..4).map(|n| cluster.ask("s2a", &format!("get k{n}n0"))).collect::<TestResult<_>>()?;
+    cluster.run(100 * DELAY_US)?;
+    let is_set = |&ticket: &_| matches!(cluster.world.reply(ticket), Some(Ok(Answer::Committed(outputs))) if outputs[0].1 != Output::Nil);
+    Ok(tickets.into_iter().filter(is_set).count())
+}
+
+const LARGE_REPLY: &str = "set k#n0 a, get x1, get y1";
+
+#[test]
+fn the_replies_of_inherited_transactions_count_against_a_small_margin() -> TestResult {
+    for delegate_pauses in [false, true] {
+        let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], delegate_pauses)?;
+        for _ in 0..300 {
+            let bytes = checkpoint_bytes(&mut cluster)?;
+            ensure(bytes <= MARGIN_BYTES, (delegate_pauses, bytes))?;
+        }
+        assert_eq!(count_delivered(&mut cluster)?, if delegate_pauses { 1 } else { 4 });
+        ensure(!is_refused(&mut cluster, "s2a", "delete x0")?, "no delete")?;
+        cluster.run(4_000 * DELAY_US)?;
+        assert_eq!(count_delivered(&mut cluster)?, 4);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_writes_of_inherited_transactions_wait_for_room_on_small_disks() -> TestResult {
+    let mut cluster = inherit("set k#n0 a, append x0 a, append y0 a, set k#n1 a", ["s0a", "s1a"], false)?;
+    cluster.run(6_000 * DELAY_US)?;
+    assert_eq!(count_delivered(&mut cluster)?, 1);
+    ensure(!is_refused(&mut cluster, "s2a", "delete z0")?, "no delete")?;
+    cluster.run(17_000 * DELAY_US)?;
+    assert_eq!(count_delivered(&mut cluster)?, 4);
+    Ok(())
+}
+
 /// An open bug: `journal/bugs/inherited-replies-use-up-the-reserve.md`.
 #[test]
-#[should_panic(expected = "more than the margin was logged")]
-fn the_replies_of_inherited_transactions_count_against_a_small_margin() {
-    let logged_bytes = || -> TestResult<u64> {
-        let mut cluster = small_disk()?;
-        let before_bytes = log_bytes(&cluster)?;
-        // Shard 1's leader proposes, and dies before it has shard 0's proposals.
-        cluster.world.hold(node("s0a")?, node("s1a")?, 20 * DELAY_US);
-        for n in 0..4 {
-            cluster.ask("s2a", &format!("set k{n}n0 a, get x1, get y1, get z1"))?;
-        }
-        cluster.run(10 * DELAY_US)?;
-        cluster.world.crash(node("s1a")?, 0);
-        cluster.run(1_000 * DELAY_US)?;
-        Ok(log_bytes(&cluster)? - before_bytes)
+#[should_panic(expected = "a key stays locked")]
+fn a_full_shard_can_delete_the_keys_of_what_it_has_inherited() {
+    let deletes = || -> TestResult<bool> {
+        let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], true)?;
+        cluster.run(3_000 * DELAY_US)?;
+        let ticket = cluster.ask("s2a", "delete k0n0, delete k1n0, delete k2n0, delete k3n0")?;
+        cluster.run(3_000 * DELAY_US)?;
+        Ok(cluster.committed_after_us(ticket).is_ok())
     };
-    let bytes = logged_bytes().unwrap();
-    assert!(bytes <= MARGIN_BYTES, "more than the margin was logged: {bytes} bytes");
+    assert!(deletes().unwrap(), "a key stays locked");
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use skein_data::View;
 
 pub(super) use self::shedding::{Backpressure, StallTimeout};
+pub(super) use self::small_disks::Room;
 pub(super) use self::throttle::{LOGGING_FACTOR, Throttle};
 use super::{Env, Scheduler};
 use crate::{Destinations, Mark, Message, PreparedPart, Request, TimeLimit, TxnId};

@@ -279,6 +279,7 @@ impl Scheduler {
             && (commit >= throttle.expensive_index || log.bytes_after(commit) <= limits.backlog_bytes / 32)
             && self.reads.large_answer_bytes() <= limits.backlog_bytes / 32
             && !env.group.must_pause_log(env.cx)
+            && !self.keeps_many_replies(env)
     }
 
     /// What the next piece of work may cost.
