@@ -127,8 +127,9 @@ impl Group {
     }
 
     fn on_superseded(&mut self, by: Epoch, cx: &mut Context) {
-        // The other process may have run on a copy of this disk.
+        // The other process may have acked commits since an operator excused this one from hearing every quorum.
         self.confirmation = Default::default();
+        self.unsafe_recovery = None;
         match &mut self.phase {
             Phase::Recovering(recovery) if recovery.fence().is_none() => {
                 recovery.start_over(cx);

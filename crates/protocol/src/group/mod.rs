@@ -100,7 +100,7 @@ pub(crate) struct Group {
     /// When it last led, or followed a leader that heard it. `None` once it has stepped down for lack of a quorum.
     had_leader_us: Option<u64>,
     handover: Handover,
-    /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
+    /// From an unsafe recovery until the shard has a leader, or this replica another process: the replicas to go on without.
     unsafe_recovery: Option<Replicas>,
     confirmation: Confirmation,
     disk_loss: Option<DiskLoss>,

@@ -184,3 +184,44 @@ fn a_write_is_answered_although_a_twin_got_its_outcome() -> TestResult {
 fn a_write_is_answered_although_a_twin_from_before_an_unsafe_recovery_got_its_outcome() {
     assert!(is_answered_beside_a_twin(true).unwrap(), "never answered");
 }
+
+/// `c` is cut off while it copies `b`'s log after an unsafe recovery without `a`. Later `a` and a second `c` commit a write.
+#[test]
+fn an_unsafe_recovery_does_not_cover_a_twin_that_runs_later() -> TestResult {
+    let (mut shard, c) = (Shard::new(3)?, node("s0c")?);
+    shard.connect(&["ab"])?;
+    shard.0.ask("s0a", "set y0 a")?;
+    shard.run(400)?;
+    shard.kill("s0a")?;
+    shard.restart("s0b", false)?;
+    shard.restart("s0c", false)?;
+    shard.connect(&["bc"])?;
+    shard.run(100)?;
+    shard.0.world.unsafe_recover(0, [0].into_iter().collect());
+    shard.0.run_until("s0b", "has recovered")?;
+    shard.connect(&["ab", "ac"])?;
+    shard.restart("s0a", true)?;
+    shard.0.world.confirm_not_restored(0);
+    shard.0.run_until("s0a", "has recovered")?;
+    shard.connect(&["ab"])?;
+    shard.run(8_000)?;
+    ensure(shard.is_recovering("s0c")?, "a first process that has recovered")?;
+
+    shard.0.world.duplicate(c, [0, 0]);
+    shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
+    shard.0.world.start(c);
+    shard.connect(&["abc"])?;
+    shard.0.run_until("s0c", "has recovered")?;
+    shard.connect(&["ac"])?;
+    shard.run(1_000)?;
+    shard.write("s0a")?;
+
+    shard.kill("s0c")?;
+    shard.connect(&["bc"])?;
+    shard.0.world.reroute(0, [100, 100]);
+    shard.run(8_000)?;
+    shard.read_nothing_stale("s0b")?;
+    shard.connect(&["abc"])?;
+    shard.run(3_000)?;
+    shard.read_the_write("s0b")
+}
