@@ -97,6 +97,12 @@ A restart watches the node for only half a second, and two tests took it for sta
 `of_two_successors_from_two_copies_of_the_config_one_ends` overwrote a config that the node had yet to read. Both fail every time if each node is made to start 0.8 s late, and no other test does.
 The harness now waits until a restarted node listens or has exited, and the second test waits likewise. Their checks and limits are the same.
 
+## Tests on a shared disk
+
+At a load of 80 to 250 on 32 cores, the cluster tests passed in nine runs of twelve. `skein check` passed 17 runs of 17, the known bugs' scripts nine of nine, and so did the other crates' tests that use real time.
+In each run that failed, unrelated clusters lost their leaders at the same instants, for one second to 45, which points to the disk that they shared with other work. One of the 18 failures was the slow start above. The other tests lost a connection,
+timed out, or lost the state that they had set up. None saw a wrong answer, and none was changed. So these tests need a disk that does not stall for a second.
+
 ## A real clock in the simulator
 
 Seed 1643 failed once in CI, and passed when it was run alone: a script in the reference model had "run too long". Besides its steps, a script is limited by its thread's processor time, which was read from the real clock in simulations too.
