@@ -32,7 +32,7 @@ use crate::error::{At, Error};
 use crate::folder::OwnFolder;
 use crate::label::{FORMAT, Label, Owner};
 use crate::quarantine::{LOG, STORE};
-use crate::{Log, Quarantine, Reader, Writer, files, store};
+use crate::{Log, Quarantine, Reader, Writer, files, reserve, store};
 
 /// The name of the note that has the origin under which the node last took part. It is kept apart from the log, which may be
 /// what is damaged.
@@ -195,15 +195,19 @@ impl DataDir {
         files::replace(&self.path, IDENTITY, identity.as_bytes())
     }
 
-    /// A name in the folder that neither a new volume has, nor an interrupted [`claim`](Self::claim) leaves.
+    /// A name in the folder that a new volume does not have, an interrupted [`claim`](Self::claim) does not leave, and this
+    /// node does not write again if the folder is emptied while it runs.
     fn foreign_entry(&self) -> Result<Option<OsString>, Error> {
         let entries: Vec<_> = fs::read_dir(&self.path).and_then(Iterator::collect).at(&self.path)?;
         let is_expected = |entry: &fs::DirEntry| {
             let is_empty_file = || entry.metadata().is_ok_and(|file| file.is_file() && file.len() == 0);
             let name = entry.file_name();
+            let text = name.to_string_lossy();
             name == "lost+found"
                 || name == files::draft_of(IDENTITY.as_ref())
-                || (name == REBUILD && is_empty_file())
+                || ((name == REBUILD || name == reserve::FILE) && is_empty_file())
+                || text.strip_suffix(".note").is_some_and(|note| self.note(note).is_some())
+                || text.ends_with(".note.new")
         };
         Ok(entries.into_iter().find(|entry| !is_expected(entry)).map(|entry| entry.file_name()))
     }

@@ -66,6 +66,10 @@ pub(crate) fn draft_of(path: &Path) -> PathBuf {
 /// Writes and syncs the [draft](draft_of) of `path`.
 pub(crate) fn write_draft(path: &Path, contents: &[u8]) -> Result<(PathBuf, File), Error> {
     let draft = draft_of(path);
+    // One that a crash has left may have got into a backup, and be a file that counts there by now.
+    if fs::metadata(&draft).is_ok_and(|left| left.nlink() > 1) {
+        fs::remove_file(&draft).at(&draft)?;
+    }
     let mut file = File::create(&draft).at(&draft)?;
     let written = file.write_all(contents).and_then(|()| file.sync_all()).at(&draft);
     if let Err(Error::DiskFull { .. }) = written {

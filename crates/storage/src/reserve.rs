@@ -25,7 +25,7 @@ use skein_env::time::{Duration, Instant};
 
 use crate::error::{At, Error};
 
-const FILE: &str = "reserve";
+pub(crate) const FILE: &str = "reserve";
 
 /// The margin has room to log the largest transaction and to flush its writes. It is at most a sixteenth of the disk.
 const MARGIN_BYTES: u64 = 64 << 20;

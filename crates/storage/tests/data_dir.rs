@@ -49,7 +49,7 @@ fn only_its_owner_may_use_a_folder() {
 
 #[test]
 fn a_folder_with_other_files_is_not_claimed() {
-    for name in ["draft/timetable", "reserve", "rebuild", ".profile"] {
+    for name in ["draft/timetable", "reserve", "rebuild", ".profile", "time.note"] {
         let folder = TempDir::new().unwrap();
         let file = folder.path().join(name);
         fs::create_dir_all(file.parent().unwrap()).unwrap();
@@ -67,6 +67,20 @@ fn a_new_volume_is_claimed_even_after_a_crash_in_the_first_start() {
     fs::write(folder.path().join("rebuild"), "").unwrap();
     fs::write(folder.path().join("identity.new"), "form").unwrap();
     load(&open(folder.path())).unwrap();
+}
+
+#[test]
+fn a_folder_that_was_emptied_under_its_running_node_is_claimed_by_that_node_alone() {
+    let folder = TempDir::new().unwrap();
+    let dir = open(folder.path());
+    let mut reserve = dir.reserve();
+    fs::read_dir(folder.path()).unwrap().for_each(|entry| fs::remove_file(entry.unwrap().path()).unwrap());
+    reserve.review(0, 0, false).unwrap();
+    dir.keep_note("time", "5").unwrap();
+    fs::write(folder.path().join("time.note.new"), "cut sh").unwrap();
+    drop(dir);
+    assert!(refusal(folder.path(), "c1", "s0b").contains("time.note"));
+    assert_eq!(load(&open(folder.path())).unwrap().stored, Stored::default());
 }
 
 #[test]

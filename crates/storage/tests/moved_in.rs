@@ -148,3 +148,15 @@ fn a_backup_by_hard_links_stays_as_it_was() {
     assert!(backed_up() == before, "the backup has changed");
     assert_eq!(Node::start(folder.path()).loaded.stored.blocks.len(), 10);
 }
+
+/// The draft that a crash has left is in the backup too, and becomes the node's file at its next save.
+#[test]
+fn a_draft_with_a_second_link_is_not_written_in_place() {
+    let (folder, backup) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    drop(Node::start(folder.path()));
+    let others_file = backup.path().join("manifest");
+    fs::write(&others_file, "the only copy").unwrap();
+    fs::hard_link(&others_file, folder.path().join("store/manifest.new")).unwrap();
+    Node::start(folder.path()).save_table(0).unwrap();
+    assert!(fs::read(others_file).unwrap() == b"the only copy", "the backup has changed");
+}
