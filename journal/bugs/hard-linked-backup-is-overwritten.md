@@ -26,3 +26,11 @@ The first start after such a backup copies the log, and on a full disk waits for
 ## Attempts that failed
 
 None. Links that are made while the node runs are not noticed until its next start. No copy of a running node is a backup.
+
+## Review
+
+The test fails without the fix. The copy and then its folder are synced, and after a crash or a full disk the segment still has two links, so it is copied again. The hard state is in the log. Notes and indexes are replaced by renaming, and each start unlinks the reserve.
+On real processes a backup had the same bytes after 150,000 more writes and a flush, and after a cluster had run on a linked copy of it.
+
+One file was still written in place: a draft (`*.new`) that a crash had left. It got into the backup, and the node then made it its manifest, its list or a segment. A node that started on the backup truncated that file, in the folder that had been set aside or in a later backup.
+Such a draft is now unlinked first: `a_draft_with_a_second_link_is_not_written_in_place`.

@@ -26,3 +26,8 @@ Such a node goes on with the new program, as it does under systemd.
 ## Attempts that failed
 
 None.
+
+## Review
+
+The test fails without the fix. It is as strict as before: the cluster, the damage, the waits and the assertions are the same, and a program that stays in place takes the same path.
+The path has its symbolic links resolved. So after an upgrade that only changes a link, the node restarts with the old program, and exits if that has been deleted. The manual's steps replace the file.

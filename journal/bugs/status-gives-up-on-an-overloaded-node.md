@@ -30,3 +30,8 @@ If the named node hangs, the command fails after 10 s. Other nodes that hang are
 ## Attempts that failed
 
 None.
+
+## Review
+
+Both tests fail without the fix. With the named node paused, the warning came first and the error after 10.2 s. So `status` is done within a second "whatever is down" only with `--dir`, or if the named node answers or is dead.
+A hung node and an overloaded one look the same at the client port, and the command knows no other. Nothing else was found.

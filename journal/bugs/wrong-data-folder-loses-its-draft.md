@@ -29,3 +29,4 @@ None.
 ## Review
 
 Read for names that pass the check, and for a crash at each step of a claim. Only somebody else's `identity.new` would be overwritten.
+The check was too strict for [a folder that is emptied under its node](emptied-folder-is-refused.md).
