@@ -118,7 +118,7 @@ A few words come up everywhere:
 - [Checking real processes under faults](fault-check.md)
 - [An independent check](independent-check.md)
 - [The list of promises](promise-list.md)
-- [The check of the promises](promise-check.md)
+- [The check of the promises](promise-check.md), and [the earlier ones](promise-check-earlier.md)
 - [What the fixes cost the main job](cost-of-the-fixes.md)
 - [Checks that had been loosened](stricter-checks.md)
 - [A hostile client](client-check.md)
