@@ -28,3 +28,8 @@ Where cheap writes fill a link or a disk, one turn's expensive work can now join
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader saw both tests fail with the fix taken out, and found no fault by reading. The change only decides when a request is run. If the noted block is never written, the old limit applies.
+A new leader has noted none, so it may do one turn's expensive work beside a log that it has inherited.

@@ -46,3 +46,8 @@ After an overload a node takes a few answers to stop pausing. Requests of one sh
 - Adding it up only for abandoned attempts avoids the second fault, and kept about 70%.
 - A pause of up to eight times the last wait left half of the nodes without any commit in 12 s.
 - If windows may grow during a pause, 30 nodes at 40 ms commit only 28 to 50.
+
+## Review
+
+A second reader saw both tests fail without the pause, and found the edits to their harness harmless: they only allow more than ten shards. A pause needs no answer to end, because each sweep reopens the queue.
+After an overload of 30 nodes with links of 40 ms, every request was answered. Three nodes' next requests took up to 357 ms, in place of 120, for at most four requests.
