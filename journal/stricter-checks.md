@@ -30,6 +30,11 @@ The nemesis had the same mistake. In seed 70570188 it destroyed the disk of the 
 The checkers are unchanged. In the seeds 0..200000 a twin prevailed 15 times. The nemesis asked 222,530 times whether a shard can spare a disk, and the old rule and the new one said yes to the same 148,440. Both builds ran the same 777,365,958 events, with the same count of every fault.
 `a_disk_whose_twin_has_prevailed_counts_as_lost_until_its_node_recovers` fails without the change.
 
+### Review
+
+A second reader saw that test fail too, and ran the seeds 0..40000 with the rule and without it. Both runs had the same 155,576,045 events, and the same count of every fault.
+The rule is that of [the promises](../docs/promises.md#what-they-rest-on): a node that is started twice counts as a bad disk until the process that remains has recovered.
+
 ## The reference model and old watches
 
 Storage seed 3204 at 58af5782 broke strict serializability, and the checker was wrong. A guard with a watch from the start of the run, on a key that was missing, got `WatchTooOld` after 404 s.
