@@ -80,6 +80,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A clock that NTP was slewing ended lifetimes early](slewed-clock-ends-holds-early.md)
 - [A folder from before a restore moved the shard's time, so keys expired early](abandoned-folder-sets-the-time.md)
 - [A script that read a key's `PEXPIRETIME` could end its lifetime early](script-that-reads-a-deadline-ends-it-early.md)
+- [A pause or a wall clock could end the lifetime of a key that a script had renamed early](pause-ends-a-renamed-hold-early.md)
 - [A script that read a key's `PEXPIRETIME` could lengthen its lifetime by `LT`](script-that-reads-a-deadline-extends-it-by-lt.md)
 - [A key outlived its deadline if all replicas were down when that passed](key-outlives-its-deadline-after-a-restart.md)
 - [A script that only reads sees a key past its deadline](read-only-script-sees-an-expired-key.md)

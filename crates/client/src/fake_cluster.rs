@@ -201,6 +201,10 @@ impl ScriptHost for Node {
         SlotMap::even((self.shared.ports.len() / REPLICAS) as u16)
     }
 
+    fn monotonic_us(&self) -> u64 {
+        0
+    }
+
     fn unix_us(&self) -> u64 {
         0
     }

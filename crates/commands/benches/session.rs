@@ -25,6 +25,10 @@ impl ScriptHost for Nobody {
         SlotMap::even(1)
     }
 
+    fn monotonic_us(&self) -> u64 {
+        0
+    }
+
     fn unix_us(&self) -> u64 {
         0
     }

@@ -29,6 +29,8 @@ pub trait ScriptHost {
     fn reserve_unix_us(&self, _count: u64) -> u64 {
         self.unix_us()
     }
+    /// Elapsed time, pauses of the process included.
+    fn monotonic_us(&self) -> u64;
     /// The CPU time that the calling thread has used. A host whose time is not real has none.
     fn cpu_us(&self) -> u64 {
         0

@@ -56,6 +56,8 @@ pub struct Execution {
     /// It has passed the brief limits too.
     is_long: bool,
     began_us: u64,
+    /// The same instant on the monotonic clock.
+    began_monotonic_us: u64,
     /// What `TIME` says. It stands still while keys are fetched, because their names may depend on it.
     time_us: u64,
 }
@@ -110,6 +112,7 @@ impl Execution {
             is_slow: false,
             is_long: false,
             began_us: unix_us,
+            began_monotonic_us: host.monotonic_us(),
             time_us: unix_us,
         }
     }
@@ -185,7 +188,7 @@ impl Execution {
         if self.runs > 0 && !self.is_fetching {
             self.time_us = host.reserve_unix_us(times_needed(&self.program));
         }
-        let source = self.read_cache.over(host, self.began_us);
+        let source = self.read_cache.over(host, self.began_monotonic_us);
         let Some(run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
         else {
             self.is_slow = true;

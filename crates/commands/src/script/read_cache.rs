@@ -94,7 +94,7 @@ impl ReadCache {
         self.keys.contains_key(key)
     }
 
-    /// The source for one run of a request that came at `began_us`: this, and under it the node's own store.
+    /// The source for one run of a request that came at `began_us` on the monotonic clock: this, and under it the node's own store.
     pub fn over<'a>(&'a self, host: &'a dyn ScriptHost, began_us: u64) -> LayeredSource<'a> {
         LayeredSource {
             read_cache: self,
@@ -162,8 +162,8 @@ impl Source for LayeredSource<'_> {
     }
 
     fn time_spread_ms(&self) -> u64 {
-        // The limit is for a wall clock that has jumped.
-        const MAX_SPREAD_MS: u64 = 10_000;
-        self.host.unix_us().abs_diff(self.began_us).div_ceil(1_000).min(MAX_SPREAD_MS)
+        let elapsed_us = self.host.monotonic_us().saturating_sub(self.began_us);
+        // A shard's clock may be a little faster than this node's.
+        (elapsed_us + elapsed_us / 1_024).div_ceil(1_000)
     }
 }

@@ -18,6 +18,8 @@ use skein_data::{
 pub struct Memory {
     pub records: Records,
     pub window: TokenWindow,
+    /// How far its wall clock has been set back.
+    pub wall_lag_ms: u64,
     /// Transactions that touch these shards are refused.
     pub down: BTreeSet<ShardId>,
     pub transactions: u64,
@@ -108,8 +110,12 @@ impl ScriptHost for Memory {
         Some(self.guesses.as_ref()?.get(key).cloned())
     }
 
-    fn unix_us(&self) -> u64 {
+    fn monotonic_us(&self) -> u64 {
         self.window.now_ms * 1_000
+    }
+
+    fn unix_us(&self) -> u64 {
+        (self.window.now_ms - self.wall_lag_ms) * 1_000
     }
 
     fn cpu_us(&self) -> u64 {

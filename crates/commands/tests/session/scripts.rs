@@ -114,6 +114,24 @@ fn a_script_that_reads_the_deadline_of_a_renamed_key_does_not_bring_that_forward
 }
 
 #[test]
+fn neither_a_pause_nor_a_wall_clock_brings_the_deadline_of_a_renamed_key_forward() {
+    let script = "redis.call('SET', '{c}', 1)
+        if redis.call('GET', '{a}') then redis.call('RENAME', '{b}', '{a}') end
+        return redis.call('PEXPIRETIME', '{a}')";
+    let deadlines = [(60_000, 0), (500, 500)].map(|(pause_ms, set_back_ms)| {
+        let mut memory = Memory::default();
+        ask(&mut memory, &["SET", "{a}", "old"]);
+        ask(&mut memory, &["SET", "{b}", "hold", "PX", "1000000"]);
+        let seen = ask_while(&mut memory, &["EVAL", script, "0"], |memory| {
+            memory.window.now_ms += pause_ms;
+            memory.wall_lag_ms += set_back_ms;
+        });
+        seen[1..].parse::<u64>().unwrap()
+    });
+    assert!(deadlines.iter().all(|&deadline_ms| deadline_ms >= 1_000_000), "{deadlines:?}");
+}
+
+#[test]
 fn scripts_that_run_at_one_time_draw_different_numbers() {
     let mut memory = Memory::default();
     eval(&mut memory, "for i = 1, 1000 do redis.call('SADD', 'set', i) end");

@@ -10,7 +10,7 @@ use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 use skein_storage::Reader;
 use skein_trust::Keys;
 
-use crate::clock::{reserve_unix_us, rough_thread_cpu_us, unix_us};
+use crate::clock::{monotonic_us, reserve_unix_us, rough_thread_cpu_us, unix_us};
 use crate::membership::Membership;
 use crate::replica_handle::ReplicaHandle;
 use crate::stats::Stats;
@@ -42,6 +42,10 @@ impl SessionHost {
 impl ScriptHost for SessionHost {
     fn slot_map(&self) -> SlotMap {
         self.membership.config.slot_map()
+    }
+
+    fn monotonic_us(&self) -> u64 {
+        monotonic_us()
     }
 
     fn unix_us(&self) -> u64 {

@@ -5,7 +5,7 @@
 
 use skein_commands::script::{Attempt, Execution, Next, ScriptHost};
 use skein_data::{Answer, Key, Record, Records, SlotMap, Transaction};
-use skein_protocol::{NodeId, Refusal, Ticket};
+use skein_protocol::{NodeId, Now, Refusal, Ticket};
 
 use super::{Input, Topic, World, trace};
 use crate::check::CheckResult;
@@ -16,7 +16,7 @@ use crate::coverage::Observation;
 struct Host<'a> {
     slots: SlotMap,
     node: NodeId,
-    unix_us: u64,
+    now: Now,
     /// The node's own store, which may lag. `None` stands for a cold cache.
     store: Option<&'a Records>,
 }
@@ -26,8 +26,12 @@ impl ScriptHost for Host<'_> {
         self.slots
     }
 
+    fn monotonic_us(&self) -> u64 {
+        self.now.monotonic_us
+    }
+
     fn unix_us(&self) -> u64 {
-        self.unix_us
+        self.now.wall_us
     }
 
     fn stored(&self, key: &Key) -> Option<Option<Record>> {
@@ -39,11 +43,11 @@ impl ScriptHost for Host<'_> {
 impl World {
     /// Runs a request's scripts, and submits the attempt or answers the client.
     pub(super) fn run_scripts(&mut self, node: NodeId, request: Ticket) -> CheckResult {
-        let unix_us = self.clocks(node).wall_us;
+        let now = self.clocks(node);
         let execution = self.executions.remove(&request);
         let is_cached = !self.rng.percent(self.conditions.cold_cache_percent);
         let store = self.machine(node).process.as_ref().map(|process| &process.store.data);
-        let host = Host { slots: self.settings.slots, node, unix_us, store: store.filter(|_| is_cached) };
+        let host = Host { slots: self.settings.slots, node, now, store: store.filter(|_| is_cached) };
         let program = &self.checkers.history.calls[request as usize].transaction;
         let mut execution = execution.unwrap_or_else(|| Execution::new(program.clone(), &host));
         let next = match execution.run(&host, &mut 0) {
