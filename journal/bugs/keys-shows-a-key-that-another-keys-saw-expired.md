@@ -28,11 +28,27 @@ no vote yet, and otherwise counts as using all keys of its slots. A leader takes
 
 ## Cost
 
-`KEYS` or `DBSIZE` is refused if a key's lifetime ends between its arrival and that of another which is still being decided. With about 1,000 keys ending a second, three clients
-that sent `DBSIZE` without a pause had 12% refused, and 4% with pauses of 25 ms; before, none was. Making snapshots wait for each other would avoid that, but writers would wait for the whole queue.
-
-The command is also always refused if a leader changes during its transaction, which the manual allowed already. No format changes.
+A snapshot fails if a key's lifetime ends between its arrival and that of another which is still being decided, and always if a leader changes during its transaction.
+Making snapshots wait for each other would avoid the first, but writers would wait for the whole queue. The command starts again instead (see the review). No format changes.
 
 ## Attempts that failed
 
 None.
+
+## Review
+
+The three tests fail without the fix. Read for scripts, plain reads, `SCAN`, `RANDOMKEY`, new leaders, and snapshots that hang or leak, and no fault was found. Other reads of several shards have a due key deleted first.
+
+4,000 simulated races of two expiring keys, whole and one-shard snapshots, reads and writes, with delays, pauses, elections and skewed clocks, were checked for an order that explains all replies.
+None of the 3,989 that ended lacked one; without the fix, 22 of 1,500 did. Eleven stopped at an alarm of the simulator, which takes a snapshot of one shard for a transaction of all.
+
+The refusals were made a delay. A walk whose snapshot fails now starts again with new ones, for 0.7 s and until its first page is complete. On real processes, with clients that sent `DBSIZE` without a pause:
+
+| Keys ending a second | Clients | Refused before | Refused now |
+|---|---|---|---|
+| 1,000 | 3 | 3.8% | 0 of 919 |
+| 10,000 | 3 | 5.2% | 0 of 263 |
+| 10,000 | 8 | 7.4% | 0 of 224 |
+| 10,000 | 16, more than a shard has snapshots | 21% | 14% |
+
+Three of the tests in `walks.rs` now demand the answer, and fail without that.

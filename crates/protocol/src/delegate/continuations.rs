@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use skein_data::{Answer, Due, Part, RetryReason, Transaction, Walk, WalkResult};
 
+use super::walking::Restart;
 use super::{Delegate, Job};
 use crate::context::Context;
 use crate::{Effect, Event, Mark, Prepared, Refusal, Ticket, TxnId};
@@ -40,6 +41,8 @@ pub(super) struct Walker {
     pub walk: Walk,
     /// What the earlier chunks have found.
     pub walked: WalkResult,
+    /// `None` unless it has had its own snapshots taken.
+    pub restart: Option<Restart>,
 }
 
 impl Job {
@@ -126,7 +129,7 @@ impl Delegate {
             (Answer::Postponed(retry_reason), _) => self.prepare_retry(job, *retry_reason, cx),
             (Answer::Committed(outputs), Requester::Walker(_)) => self.walk_on(job, outputs, cx),
             // Its snapshot is gone or cannot settle a due key, or so many of the due keys have been renewed that reading them is too expensive.
-            (_, Requester::Walker(_)) => self.reply(job, Err(Refusal::Blocked), cx),
+            (_, Requester::Walker(_)) => self.restart_walk(job, cx),
             (answer, &Requester::Client(ticket)) => {
                 self.quotas.leave(job.footprint);
                 cx.emit(Effect::Reply(ticket, Ok(answer)));

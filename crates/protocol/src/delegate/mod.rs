@@ -305,7 +305,8 @@ impl Delegate {
             return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new()))));
         };
         if let Some(walk) = first.walk().cloned() {
-            job.requester = Requester::Walker(Box::new(Walker { ticket, walk, walked: Default::default() }));
+            let walker = Walker { ticket, walk, walked: Default::default(), restart: None };
+            job.requester = Requester::Walker(Box::new(walker));
         }
         self.quotas.enter(job.footprint);
         self.hot_keys.on_submitted(&job, cx);

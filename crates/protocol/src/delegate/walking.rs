@@ -1,5 +1,6 @@
 //! Walks over all keys. One goes on chunk by chunk, and reads the keys that a chunk found expired. If it reads
 //! [snapshots](crate::delivery), it first has those taken, renews them while it lasts, and drops each as it leaves its shard.
+//! If one of them fails before the first page is complete, it starts again with new ones.
 
 use skein_data::{Answer, KeySource, Output, ShardId, Walk, cursor_at};
 
@@ -7,7 +8,16 @@ use super::continuations::{Requester, Walker};
 use super::{Delegate, Job};
 use crate::context::Context;
 use crate::multicast::Directory;
-use crate::{Effect, Prepared, Request, TxnId};
+use crate::{Effect, Prepared, Refusal, Request, TxnId};
+
+/// What a walk needs to start again with new snapshots.
+#[derive(Clone, Debug)]
+pub(super) struct Restart {
+    walk: Walk,
+    /// The deadline of its first attempt, after which it is refused instead.
+    until_us: u64,
+    count: u32,
+}
 
 impl Job {
     /// Notes that the attempt `id` has been answered, if that was to take a walk's snapshots.
@@ -15,6 +25,11 @@ impl Job {
         if let Requester::Walker(walker) = &mut self.requester
             && walker.walk.source == KeySource::NewSnapshot
         {
+            walker.restart.get_or_insert(Restart {
+                walk: walker.walk.clone(),
+                until_us: self.deadline_us,
+                count: 0,
+            });
             (walker.walk.source, walker.walked.next) = (KeySource::Snapshot(id.sequence), walker.walk.cursor);
         }
     }
@@ -52,12 +67,30 @@ impl Delegate {
             }
             None => {
                 self.quotas.leave(job.footprint);
-                let Walker { ticket, walk, mut walked } = *walker;
+                let Walker { ticket, walk, mut walked, .. } = *walker;
                 walked.source = walk.source;
                 let outputs = vec![(0, Output::Walked(Box::new(walked)))];
                 cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(outputs))));
             }
         }
+    }
+
+    /// Discards all that a failed walk has found and starts it again, or else refuses it.
+    #[cold]
+    pub(super) fn restart_walk(&mut self, mut job: Job, cx: &mut Context) {
+        let Requester::Walker(walker) = &mut job.requester else { unreachable!("only a walker restarts") };
+        let Some(mut restart) = walker.restart.take().filter(|restart| cx.now_us < restart.until_us) else {
+            return self.reply(job, Err(Refusal::Blocked), cx);
+        };
+        self.leave_snapshots(&walker.walk, walker.walk.end, cx);
+        // Walks that overlap are the usual cause, so it pauses from the second time on.
+        let not_before_us = cx.now_us + cx.timing.patience_us * u64::from(restart.count.min(2));
+        restart.count += 1;
+        let request = Prepared::new(restart.walk.clone().request(), &cx.settings.slots);
+        (walker.walk, walker.walked) = (restart.walk.clone(), Default::default());
+        walker.restart = Some(restart);
+        let next = Job::new(job.requester, request, cx);
+        self.resume(Job { footprint: job.footprint, not_before_us, ..next });
     }
 
     /// Gives up the snapshots that a walk no longer needs once it has come to the cursor `next`.

@@ -5,10 +5,10 @@
 //! lower timestamps, and the leader's host takes the snapshot there. Writers wait for the transaction, and not for the walk.
 //!
 //! Only that delivery makes a snapshot, and the walk needs one on every shard. So a leader may abandon the transaction at any
-//! time, even an inherited one, and may drop a snapshot at any time. The walk is then refused.
+//! time, even an inherited one, and may drop a snapshot at any time. The walk then fails: its delegate starts it again, or refuses it.
 //!
 //! A key that is due at the snapshot's time is absent from it, though it has not been deleted. Only a transaction that is open at the
-//! vote can come later with an earlier time, and so still find the key alive. If one of those uses the key, the walk is refused.
+//! vote can come later with an earlier time, and so still find the key alive. If one of those uses the key, the walk fails.
 //! The delivery would be too late to look for them, since one that only reads here may be delivered first. And a new leader
 //! cannot know what was open at its predecessor's vote, so it takes no snapshot for a transaction that it has inherited.
 //!

@@ -102,7 +102,7 @@ fn a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive() -> 
         let walk = cluster.walk("s1b", Walk::all(None).at_one_instant())?;
         cluster.run(SECOND_US)?;
         cluster.committed_after_us(write)?;
-        ensure(cluster.found(walk)? == (!moves).then_some(0), (touched, cluster.found(walk)))?;
+        ensure(cluster.found(walk)? == Some(moves.into()), (touched, cluster.found(walk)))?;
     }
     Ok(())
 }
@@ -139,11 +139,13 @@ fn a_snapshot_does_not_lack_a_due_key_that_one_with_a_vote_out_will_show() -> Te
     // Its proposal takes the delivery before it to the disks, which an idle leader is in no hurry to do.
     cluster.walk("s0a", first_of_two_shards())?;
     cluster.run(4 * DELAY_US)?;
-    let earlier = cluster.found(earlier)?;
+    while cluster.world.reply(earlier).is_none() {
+        cluster.run(DELAY_US)?;
+    }
     cluster.ask("s1a", "set x1 1")?;
     cluster.run(SECOND_US)?;
-    let found = (earlier, cluster.found(later)?);
-    ensure(found != (Some(0), Some(2)), found)
+    let found = (cluster.found(earlier)?, cluster.found(later)?);
+    ensure(found == (Some(0), Some(1)), found)
 }
 
 /// The write finds the key alive and follows the snapshot. Shard 0 gets shard 2's vote late, so it delivers the write first.
@@ -160,7 +162,7 @@ fn a_snapshot_does_not_miss_a_due_key_that_a_later_reader_has_already_found_aliv
     cluster.world.hold(node("s2a")?, node("s0a")?, 12 * DELAY_US);
     cluster.run(SECOND_US)?;
     cluster.committed_after_us(write)?;
-    ensure(cluster.found(walk)?.is_none(), cluster.found(walk))
+    ensure(cluster.found(walk)? == Some(1), cluster.found(walk))
 }
 
 #[test]
