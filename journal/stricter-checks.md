@@ -53,9 +53,9 @@ A second reader found the change no looser than the manual. Storage seed 5006019
 Two more alarms were suspected, and both could be staged in `watches.rs`:
 
 - **A `WATCH` that waited for five minutes** in a paused node left out a deletion that came after it was asked. The model allowed that, and then rejected the guard. A guard may now pass over what its `WATCH` may leave out, judged by when that ran.
-- **A flush outlasted the record of a later deletion.** The guard's abort was [a true alarm](bugs/old-flush-aborts-a-watch.md). That a `WATCH` then names the flush was a false one. It may now name an earlier flush wherever it may name nothing.
+- **A flush outlasted the record of a later deletion.** The guard's abort was [a true alarm](bugs/old-flush-aborts-a-watch.md). A flush no longer does that, so the model is unchanged.
 
-Made-up histories hold both limits to the second.
+Made-up histories hold the limit to the second. A second reader found that the model still lets no guard pass over a write that must have come after its `WATCH`.
 
 ## Promises that were weakened
 

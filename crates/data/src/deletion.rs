@@ -32,9 +32,7 @@ impl<V: View> Executor<'_, V> {
     pub(crate) fn watch(&mut self, key: &Key) -> Result<Watched, StepError> {
         Ok(match self.get_before(key)? {
             Some(record) => Watched::Present(record.version),
-            None => {
-                Watched::Missing { deleted: self.last_deletion(key)?.map(|(at, _)| at), period: self.period }
-            }
+            None => Watched::Missing { deleted: self.last_deletion(key)?, period: self.period },
         })
     }
 
@@ -43,10 +41,9 @@ impl<V: View> Executor<'_, V> {
         let Watched::Missing { deleted, period } = watched else {
             return Ok(self.get_before(key)?.map(|record| Watched::Present(record.version)) == Some(watched));
         };
-        // A deletion can be dated one period before a flush that it follows. In its own last period, the flush shows again.
-        let floor = deletion_floor(self.period);
-        let is_new = |(at, date)| Some(at) > deleted || (Some(at) < deleted && date != floor);
-        if self.get_before(key)?.is_some() || self.last_deletion(key)?.is_some_and(is_new) {
+        if self.get_before(key)?.is_some()
+            || self.last_deletion(key)?.is_some_and(|last| Some(last) != deleted)
+        {
             return Ok(false);
         }
         // A deletion that came after the watch may have been proposed in the period before.
@@ -54,14 +51,14 @@ impl<V: View> Executor<'_, V> {
         if is_covered { Ok(true) } else { Err(StepError::WatchTooOld) }
     }
 
-    /// Its timestamp and its date. A key's own record is later than any flush, which would have removed it.
-    fn last_deletion(&mut self, key: &Key) -> Result<Option<(Timestamp, u64)>, StepError> {
+    /// A key's own record is later than any flush, which would have removed it.
+    fn last_deletion(&mut self, key: &Key) -> Result<Option<Timestamp>, StepError> {
         let floor = Some(deletion_floor(self.period));
         for deleted in [key, &Key::all()] {
             if let Some(kept) =
                 self.read_view(&deleted.deletion())?.filter(|record| record.deadline_ms >= floor)
             {
-                return Ok(kept.deadline_ms.map(|date| (kept.version.latest, date)));
+                return Ok(Some(kept.version.latest));
             }
         }
         Ok(None)

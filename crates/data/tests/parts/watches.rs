@@ -117,11 +117,16 @@ fn forgetting_an_earlier_deletion_is_no_change_and_a_key_that_exists_has_no_time
 /// Timestamps can fall after an unsafe recovery.
 #[test]
 fn a_deletion_is_a_change_although_the_watch_names_a_later_one() {
-    let mut database = Database::default();
-    database.window.period = 5;
-    database.run_each("a", [set(1), Op::Delete]);
-    let lost = Watched::Missing { deleted: Some(Timestamp { counter: u64::MAX, shard: 0 }), period: 5 };
-    assert_eq!(database.run(transaction([("a", Op::Guard(Condition::Unchanged(lost)))])), CONFLICT);
+    for (deleted, watched, guarded) in [(5, 5, 5), (0, 0, 0), (4, 5, 4 + KEPT_PERIODS)] {
+        let mut database = Database::default();
+        database.window.period = deleted;
+        database.run_each("a", [set(1), Op::Delete]);
+        database.window.period = guarded;
+        let later = Timestamp { counter: u64::MAX, shard: 0 };
+        let lost = Watched::Missing { deleted: Some(later), period: watched };
+        let answer = database.run(transaction([("a", Op::Guard(Condition::Unchanged(lost)))]));
+        assert_eq!(answer, CONFLICT, "deleted in period {deleted}");
+    }
 }
 
 proptest! {

@@ -108,7 +108,13 @@ impl Scheduler {
         env: &mut Env,
     ) {
         let timestamp = self.next_timestamp(env);
-        let window = self.timekeeper.window_for(part.latest_sent_ms(), env.cx);
+        let mut window = self.timekeeper.window_for(part.latest_sent_ms(), env.cx);
+        if part.flushes() {
+            // Its record must not outlast that of a deletion which is proposed already but ordered after it.
+            env.cx.count_steps(self.open.len());
+            let undelivered = self.open.values().filter(|open| !open.is_ending);
+            window.period = undelivered.map(|open| open.proposed.window.period).fold(window.period, u64::min);
+        }
         let (mut part, mut ran) = (part, None);
         let mut program = part.program().filter(|_| destinations.len() == 1).cloned();
         match program

@@ -13,7 +13,8 @@
 //!
 //! Deletions are remembered for `WATCH` for some **periods**. A transaction is dated when it is proposed, and may take effect
 //! much later. So a period ends only once it is in the committed log, and all transactions of earlier periods have ended there.
-//! Whatever is delivered after a `WATCH`, by any leader, is then dated at most one period before it.
+//! Whatever is delivered after a `WATCH`, by any leader, is then dated at most one period before it. A flush gets the earliest
+//! date of the transactions whose ends are not logged yet. That keeps the rule, since it is in the log before those ends.
 
 use std::collections::VecDeque;
 

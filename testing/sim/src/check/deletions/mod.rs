@@ -26,8 +26,6 @@ pub(super) fn window() -> TokenWindow {
 pub(super) struct Deletions<'a> {
     /// When the transaction with each final timestamp was decided.
     decided_us: Map<Timestamp, u64>,
-    /// The final timestamps of flushes.
-    flushes: Vec<Timestamp>,
     /// For each name of a missing key, the requests that were given it, each with the earliest time at which it can have run.
     watches: Map<(Key, Watched), Vec<(&'a Call, u64)>>,
     /// The first rejection that a client was told under each token.
@@ -41,9 +39,6 @@ impl<'a> Deletions<'a> {
             this.decided_us.entry(decided.timestamp).or_insert(decided.at_us);
         }
         for call in history.calls.iter().filter(|call| call.is_from_client()) {
-            if call.transaction.steps.iter().any(|step| step.op == Op::Flush) {
-                this.flushes.extend(call.decided.map(|decided| decided.timestamp));
-            }
             // A token may repeat an old answer.
             let since_us = call.transaction.token.as_ref().map_or(call.asked_us, |token| {
                 *first_used_us.entry(token.key.clone()).or_insert(call.asked_us)
@@ -85,11 +80,6 @@ impl<'a> Deletions<'a> {
         self.sources(call, key, watched).map(|(_, us)| *us).max().unwrap_or(0)
     }
 
-    /// Whether a shard that has forgotten the deletion `last` can give this name: none, or that of an earlier flush.
-    fn leaves_out(&self, named: Option<Timestamp>, last: Option<Timestamp>) -> bool {
-        named.is_none_or(|flush| Some(flush) < last && self.flushes.contains(&flush))
-    }
-
     /// Whether the deletion may have been forgotten by the time that `call` ran.
     fn is_old(&self, deletion: Option<Timestamp>, call: &Call) -> bool {
         self.decided_us(deletion).is_some_and(|us| us + REMEMBERED_US <= call.ran_by_us())
@@ -120,7 +110,7 @@ impl<'a> Deletions<'a> {
                 |(watch, _): &(&Call, u64)| watch.transaction.token.is_none() && self.is_old(last, watch);
             let came_first = self.decided_us(last).is_some_and(|us| us < watched_us)
                 || self.sources(call, key, watched).any(ran_late);
-            let was_forgotten = came_first && self.leaves_out(deleted, last);
+            let was_forgotten = came_first && deleted.is_none();
             let too_old = Rejection::Failed { position: *position, error: StepError::WatchTooOld };
             modelled.to_mut().steps[index].op = Op::Guard(Condition::Unchanged(Watched::Missing {
                 deleted: if may_have_lapsed || was_forgotten { last } else { deleted },
@@ -143,7 +133,7 @@ impl<'a> Deletions<'a> {
             (
                 Output::Version(Watched::Missing { deleted, .. }),
                 Output::Version(Watched::Missing { deleted: last, .. }),
-            ) => deleted == last || (self.leaves_out(*deleted, *last) && self.is_old(*last, call)),
+            ) => deleted == last || (deleted.is_none() && self.is_old(*last, call)),
             _ => told == modelled,
         };
         told.len() == modelled.len()

@@ -120,7 +120,7 @@ fn a_slow_watch_covers_a_deletion_only_if_it_ran_five_minutes_after_that() {
 }
 
 #[test]
-fn a_watch_may_name_an_earlier_flush_only_in_place_of_an_old_deletion() {
+fn a_watch_may_not_name_a_flush_that_a_deletion_has_followed() {
     let name = Watched::Missing { deleted: Some(Timestamp { counter: 99_000_000, shard: 0 }), period: 7 };
     let watch = |second| (second, watch(0).1, Some(Answer::Committed(vec![(0, Output::Version(name))])));
     let guard = |second| (second, request([Op::Guard(Condition::Unchanged(name))]), Some(PASSED));
@@ -129,9 +129,9 @@ fn a_watch_may_name_an_earlier_flush_only_in_place_of_an_old_deletion() {
     let is_accepted = |exchanges: &[Exchange]| {
         is_accepted_after(exchanges, |history| history.calls[0].role = CallRole::Plain)
     };
-    assert!(is_accepted(&[flush(), create_and_delete(100), watch(400), guard(401)]));
+    assert!(is_accepted(&[flush(), watch(100), guard(101)]));
+    assert!(!is_accepted(&[flush(), create_and_delete(100), watch(400)]));
     assert!(!is_accepted(&[flush(), create_and_delete(100), watch(399)]));
     assert!(!is_accepted(&[create_and_delete(99), create_and_delete(100), watch(400)]));
     assert!(!is_accepted(&[flush(), watch(100), create_and_delete(101), guard(500)]));
-    assert!(!is_accepted(&[flush(), create_and_delete(100), watch(400), create_and_delete(401), guard(402)]));
 }
