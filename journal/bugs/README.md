@@ -64,6 +64,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [The rest of a replayed block ran without its ONCE and REQUIRE](rest-of-a-block-runs-without-its-guards.md)
 - [`WATCH` missed a key that was created and deleted again](watch-misses-a-key-that-came-and-went.md)
 - [A `WATCH` on a lost write could pass for another write after an unsafe recovery](watch-passes-after-an-unsafe-recovery.md)
+- [A long `WATCH` could miss a key that came and went after an unsafe recovery](long-watch-passes-after-a-restore.md)
 - [A script runs in place of another with the same SHA-1](script-runs-in-place-of-another.md)
 - [A steady leader could miss a follower's longer keep_tokens](steady-leader-misses-a-longer-keep-tokens.md)
 

@@ -38,6 +38,10 @@ impl Entry {
         if let Work::Run(plan, _) = &self.work { plan.steps().len() as u32 } else { 0 }
     }
 
+    fn is_watch(&self) -> bool {
+        matches!(self.work, Work::Run(_, ReplyFormat::Command(Shape::Watch(_))))
+    }
+
     fn writer<'a>(&self, output: &'a mut Buffer) -> Writer<'a> {
         Writer { bytes: output.tail(), protocol: self.protocol }
     }
@@ -54,6 +58,8 @@ pub(super) struct Pipeline {
     watches: Watches,
     /// Those that have become guards of the block at the front.
     guarding: Watches,
+    /// When the last request with a `WATCH` was sent.
+    watch_sent_us: u64,
     /// Set from the start of an entry that runs alone while others wait, until the next one starts.
     started: Option<Started>,
 }
@@ -134,7 +140,7 @@ impl Pipeline {
                     let mut error = None;
                     if matches!(format, ReplyFormat::Block(_)) && !self.watches.is_empty() {
                         self.guarding = std::mem::take(&mut self.watches);
-                        error = self.guarding.guard(plan).err();
+                        error = self.guarding.guard(plan, node).err();
                     }
                     match error.or_else(|| entry.delay.refusal().cloned()) {
                         Some(error) => {
@@ -142,7 +148,13 @@ impl Pipeline {
                             continue;
                         }
                         None if plan.is_empty() => format.write_commit(&[], &mut out),
-                        None => return Some(self.start(node)),
+                        None => {
+                            let request = self.start(node);
+                            if self.queue.iter().take(self.running).any(Entry::is_watch) {
+                                self.watch_sent_us = node.steady_us();
+                            }
+                            return Some(request);
+                        }
                     }
                 }
                 Work::Topology(_) => return Some(self.start(node)),
@@ -241,7 +253,7 @@ impl Pipeline {
         let entry = self.pop();
         let Work::Run(_, format) = &entry.work else { panic!("this request is not for a transaction") };
         if let ReplyFormat::Command(Shape::Watch(keys)) = format {
-            self.watches.on_answer(keys, answer);
+            self.watches.on_answer(keys, answer, self.watch_sent_us);
         }
         format.write(answer, &mut entry.writer(output));
     }
@@ -262,7 +274,7 @@ impl Pipeline {
             let entry = self.pop();
             let own = take_before(&mut outputs, start + entry.steps());
             if let Work::Run(_, ReplyFormat::Command(Shape::Watch(keys))) = &entry.work {
-                self.watches.note(keys, own);
+                self.watches.note(keys, own, self.watch_sent_us);
             }
             match &entry.work {
                 Work::Run(_, format) => format.write_commit_from(start, own, &mut entry.writer(output)),

@@ -7,18 +7,25 @@ use std::collections::BTreeMap;
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::script::Cause;
-use skein_data::{Answer, Condition, Key, Op, Output, Rejection, Watched};
+use skein_data::{Answer, Condition, Key, Op, Output, Rejection, StepError, Watched};
 
 use crate::error::Error;
+use crate::node::NodeInfo;
 use crate::plan::Plan;
 use crate::reply::Outputs;
 
 const WATCH_REFUSED: &str = "a WATCH was refused; start again from WATCH";
 
+/// The longest watch on a missing key. A shard remembers deletions for a little longer, and notices a watch that is older than that,
+/// but not if an unsafe recovery has taken it back to an earlier period.
+const MAX_MISSING_US: u64 = 305_000_000;
+
 #[derive(Default)]
 pub(super) struct Watches {
     versions: BTreeMap<Key, Watched>,
     key_bytes: usize,
+    /// When the first `WATCH` that found a key missing was sent.
+    missing_since_us: Option<u64>,
     /// The reply to the next `EXEC`, if a `WATCH` has failed. The client may have pipelined that `EXEC` without seeing
     /// the error, and it must not run unguarded.
     error: Option<Error>,
@@ -28,16 +35,16 @@ pub(super) struct Watches {
 
 impl Watches {
     /// Takes any answer to a `WATCH`.
-    pub fn on_answer(&mut self, keys: &[Key], answer: &Result<Answer, Error>) {
+    pub fn on_answer(&mut self, keys: &[Key], answer: &Result<Answer, Error>, sent_us: u64) {
         match answer {
-            Ok(Answer::Committed(outputs)) => self.note(keys, outputs),
+            Ok(Answer::Committed(outputs)) => self.note(keys, outputs, sent_us),
             Ok(Answer::Rejected(Rejection::Failed { error, .. })) => self.fail(Error::from(*error).aborts()),
             _ => self.fail(Error::Refused(WATCH_REFUSED.into())),
         }
     }
 
     /// Notes what a `WATCH` found. A key that is watched already keeps its earlier version.
-    pub fn note(&mut self, keys: &[Key], outputs: Outputs) {
+    pub fn note(&mut self, keys: &[Key], outputs: Outputs, sent_us: u64) {
         self.drop_if_used();
         assert_eq!(keys.len(), outputs.len(), "every watched key has a version");
         for (key, (_, output)) in keys.iter().zip(outputs) {
@@ -47,6 +54,9 @@ impl Watches {
             }
             if self.versions.len() == MAX_STEPS || self.key_bytes + key.name.len() > MAX_TRANSACTION_BYTES {
                 return self.fail(Error::TransactionTooLarge.aborts());
+            }
+            if matches!(version, Watched::Missing { .. }) {
+                self.missing_since_us.get_or_insert(sent_us);
             }
             self.key_bytes += key.name.len();
             self.versions.insert(key.clone(), *version);
@@ -73,7 +83,7 @@ impl Watches {
     }
 
     /// Makes `plan` depend on the watched keys.
-    pub fn guard(&mut self, plan: &mut Plan) -> Result<(), Error> {
+    pub fn guard(&mut self, plan: &mut Plan, node: &dyn NodeInfo) -> Result<(), Error> {
         if self.block.is_some_and(|block| block != plan.fingerprint) {
             *self = Self::default();
         }
@@ -81,6 +91,9 @@ impl Watches {
         if let Some(error) = &mut self.error {
             // No resend can make up for the `WATCH`, so it is not refused again.
             return Err(std::mem::replace(error, Error::Invalid(WATCH_REFUSED).aborts()));
+        }
+        if self.missing_since_us.is_some_and(|since_us| node.steady_us() > since_us + MAX_MISSING_US) {
+            return Err(Error::from(StepError::WatchTooOld).aborts());
         }
         let mut versions = self.versions.iter();
         versions

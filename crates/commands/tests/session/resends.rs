@@ -1,7 +1,7 @@
 //! What tells a resend from another block, and what a client is told to resend.
 
 use skein_commands::Session;
-use skein_data::{Answer, Rejection, StepError};
+use skein_data::{Answer, KEPT_PERIODS, Rejection, StepError};
 
 use crate::memory::Memory;
 
@@ -41,6 +41,29 @@ fn a_watch_that_is_too_expensive_aborts_its_block() {
     let reply = ask(&mut memory, &mut session, b"MULTI\r\nSET a 1\r\nEXEC\r\n");
     assert!(reply.starts_with("-EXECABORT") && reply.contains("too expensive"), "{reply}");
     assert!(memory.records.is_empty());
+}
+
+/// A restore takes the shard back to an earlier period. It then cannot tell that the watch has outlived the deletion's record.
+#[test]
+fn a_long_watch_on_a_missing_key_does_not_pass_after_a_restore() {
+    let (mut memory, mut session, mut other) = (Memory::default(), Session::new(1), Session::new(2));
+    memory.window.period = 1_000;
+    ask(&mut memory, &mut session, b"WATCH a\r\n");
+    memory.window.period = 5;
+    ask(&mut memory, &mut other, b"SET a 1\r\nDEL a\r\n");
+    (memory.window.period, memory.window.now_ms) = (6 + KEPT_PERIODS, 320_000);
+    let reply = ask(&mut memory, &mut session, b"WATCH b\r\nMULTI\r\nSET b 1\r\nEXEC\r\n");
+    assert!(reply.starts_with("-EXECABORT") && reply.contains("too long"), "{reply}");
+}
+
+#[test]
+fn a_missing_key_can_be_watched_for_five_minutes_and_one_that_exists_for_longer() {
+    let (mut memory, mut session) = (Memory::default(), Session::new(1));
+    for for_ms in [300_000, 3_600_000, 1] {
+        ask(&mut memory, &mut session, if for_ms == 1 { b"WATCH b\r\n" } else { b"WATCH a\r\n" });
+        memory.window.now_ms += for_ms;
+        assert_eq!(ask(&mut memory, &mut session, b"MULTI\r\nSET a 1\r\nEXEC\r\n"), "+OK");
+    }
 }
 
 /// Each node has a cache of its own, so the two need never meet in one.

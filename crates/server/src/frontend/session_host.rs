@@ -69,6 +69,10 @@ impl ScriptHost for SessionHost {
 }
 
 impl NodeInfo for SessionHost {
+    fn steady_us(&self) -> u64 {
+        monotonic_us()
+    }
+
     fn id(&self) -> &str {
         &self.membership.own().id
     }
