@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use skein_data::{Answer, Due, Part, RetryReason, Transaction, Walk, WalkResult};
 
-use super::walking::Restart;
 use super::{Delegate, Job};
 use crate::context::Context;
 use crate::{Effect, Event, Mark, Prepared, Refusal, Ticket, TxnId};
@@ -43,6 +42,15 @@ pub(super) struct Walker {
     pub walked: WalkResult,
     /// `None` unless it has had its own snapshots taken.
     pub restart: Option<Restart>,
+}
+
+/// What a walk needs to start again with new snapshots.
+#[derive(Clone, Debug)]
+pub(super) struct Restart {
+    pub walk: Walk,
+    /// The deadline of its first attempt, after which it is refused instead.
+    pub until_us: u64,
+    pub count: u32,
 }
 
 impl Job {

@@ -4,20 +4,11 @@
 
 use skein_data::{Answer, KeySource, Output, ShardId, Walk, cursor_at};
 
-use super::continuations::{Requester, Walker};
+use super::continuations::{Requester, Restart, Walker};
 use super::{Delegate, Job};
 use crate::context::Context;
 use crate::multicast::Directory;
 use crate::{Effect, Prepared, Refusal, Request, TxnId};
-
-/// What a walk needs to start again with new snapshots.
-#[derive(Clone, Debug)]
-pub(super) struct Restart {
-    walk: Walk,
-    /// The deadline of its first attempt, after which it is refused instead.
-    until_us: u64,
-    count: u32,
-}
 
 impl Job {
     /// Notes that the attempt `id` has been answered, if that was to take a walk's snapshots.
