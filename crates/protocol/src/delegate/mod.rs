@@ -43,6 +43,9 @@ const SEQUENCE_STEP_US: u64 = 100_000;
 /// Messages are seldom lost. When many answers are late their leader is slow, and asking again would only add to its work.
 const RESENDS_PER_SWEEP: usize = 2;
 
+/// Within this many `quorum_us`, a leader that has lost its majority steps down, and its followers notice.
+const LEADER_OUTLASTS_QUORUMS: u64 = 3;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Delegate {
     /// `None` while the replica is recovering.
@@ -75,6 +78,8 @@ pub(crate) struct Delegate {
     /// What is left of each walk that has moved since the last renewal, by its snapshots' sequence number.
     snapshots_to_renew: BTreeMap<u64, Walk>,
     release_us: u64,
+    /// When it was first asked to release a transaction of each other origin.
+    other_origins_us: BTreeMap<OriginTag, u64>,
 }
 
 /// A request, from its arrival until its reply. It may take several attempts.
@@ -420,7 +425,8 @@ impl Delegate {
         }
     }
 
-    pub fn on_ask_release(&mut self, from: NodeId, id: TxnId, cx: &mut Context) {
+    /// `has_leader` is about this replica's own shard.
+    pub fn on_ask_release(&mut self, from: NodeId, id: TxnId, has_leader: bool, cx: &mut Context) {
         match self.incarnation {
             None => {}
             Some(_) if id.origin == self.origin => {
@@ -430,10 +436,18 @@ impl Delegate {
                     self.release_us = cx.now_us;
                 }
             }
-            // A former process has sent it. No more is released than was asked for, since that origin may come back.
+            // Another process has sent it, and may be this one's successor. Origins have no order, but one that has been
+            // replaced has no majority left. So this one must still have a leader well after the other is known to exist.
             Some(_) => {
-                let next = TxnId { sequence: id.sequence.saturating_add(1), ..id };
-                cx.send(from, Request::Release(Horizon { next, awaited: Vec::new() }));
+                let known_us = cx.now_us - *self.other_origins_us.entry(id.origin).or_insert(cx.now_us);
+                // A sole replica is its own majority, so waiting would tell it nothing.
+                let has_waited =
+                    cx.settings.majority() == 1 || known_us > LEADER_OUTLASTS_QUORUMS * cx.timing.quorum_us;
+                if has_leader && has_waited {
+                    // No more is released than was asked for, since that origin may come back.
+                    let next = TxnId { sequence: id.sequence.saturating_add(1), ..id };
+                    cx.send(from, Request::Release(Horizon { next, awaited: Vec::new() }));
+                }
             }
         }
     }

@@ -102,7 +102,9 @@ impl Replica {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);
             }
-            Message::AskRelease(id) => self.delegate.on_ask_release(from, id, cx),
+            Message::AskRelease(id) => {
+                self.delegate.on_ask_release(from, id, self.group.known_leader().is_some(), cx)
+            }
             Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
             Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
             Message::PassedOn(complaint, tail, complainant) => {

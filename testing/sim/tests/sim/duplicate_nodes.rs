@@ -149,7 +149,7 @@ fn nor_one_that_recovers_from_a_peer_which_has_forgotten_the_confirmed_process()
 }
 
 /// For a while, all that shard 0 sends to s1b goes to that node's first process. Returns whether a write at the second is answered.
-fn is_answered_beside_a_twin(has_new_origin: bool) -> TestResult<bool> {
+fn is_answered_beside_a_twin(has_new_origin: bool, delays: u64) -> TestResult<bool> {
     let (mut cluster, twice) = (TestCluster::new(settings(2))?, node("s1b")?);
     cluster.world.duplicate(twice, [0, 0]);
     cluster.world.start(twice);
@@ -166,7 +166,7 @@ fn is_answered_beside_a_twin(has_new_origin: bool) -> TestResult<bool> {
 
     let second = cluster.ask("s1b", "set x0 2")?;
     cluster.world.reroute(1, [0, 100]);
-    cluster.run(5_000 * DELAY_US)?;
+    cluster.run(delays * DELAY_US)?;
     cluster.world.reroute(1, [0, 0]);
     cluster.world.crash(node("s1z")?, 0);
     cluster.run(60_000 * DELAY_US)?;
@@ -175,14 +175,14 @@ fn is_answered_beside_a_twin(has_new_origin: bool) -> TestResult<bool> {
 
 #[test]
 fn a_write_is_answered_although_a_twin_got_its_outcome() -> TestResult {
-    ensure(is_answered_beside_a_twin(false)?, "no answer")
+    ensure(is_answered_beside_a_twin(false, 5_000)?, "no answer")
 }
 
-/// An open bug: journal/bugs/twin-of-a-former-origin-releases-a-request.md.
 #[test]
-#[should_panic(expected = "never answered")]
-fn a_write_is_answered_although_a_twin_from_before_an_unsafe_recovery_got_its_outcome() {
-    assert!(is_answered_beside_a_twin(true).unwrap(), "never answered");
+fn a_write_is_answered_although_a_twin_from_before_an_unsafe_recovery_got_its_outcome() -> TestResult {
+    [5_000, 20_000]
+        .into_iter()
+        .try_for_each(|delays| ensure(is_answered_beside_a_twin(true, delays)?, delays))
 }
 
 /// `c` is cut off while it copies `b`'s log after an unsafe recovery without `a`. Later `a` and a second `c` commit a write.
