@@ -107,7 +107,7 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 | P44 | Record, scripts | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md), [slow-disks-leave-a-shard-without-a-leader](bugs/slow-disks-leave-a-shard-without-a-leader.md) |
 | P45 | 65 of the 70 cells, record, scripts | held |
 | P46 | Record, scripts | **Broken**: [checkpoints-of-replies-use-up-the-reserve](bugs/checkpoints-of-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and those of P44 |
-| P47 | Record, script | Held here, but a review found it **broken**: [twin-of-a-former-origin-releases-a-request](bugs/twin-of-a-former-origin-releases-a-request.md) |
+| P47 | Record, script | Held here, but a review found it **broken**: [twin-of-a-former-origin-releases-a-request](bugs/twin-of-a-former-origin-releases-a-request.md), since fixed |
 | P48 | Record, six timed runs, scripts | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md). Later refusals took at most 6 ms |
 | P49 | Record, scripts | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md) |
 | P50 | One run: two shards commit while all of a third is dead | held |

@@ -101,6 +101,8 @@ A second reader found it as strict as before: the mount point goes only after th
 A restart watches the node for only half a second, and two tests took it for started after that. `a_node_starts_empty_long_after_a_peer_has_died` then found its port closed, once on a busy machine.
 `of_two_successors_from_two_copies_of_the_config_one_ends` overwrote a config that the node had yet to read. Both fail every time if each node is made to start 0.8 s late, and no other test does.
 The harness now waits until a restarted node listens or has exited, and the second test waits likewise. Their checks and limits are the same.
+A second reader found both as strict as before. A restart already returned only once the node had answered, if that took less than half a second, so only slow starts wait longer. A node that never listens fails the wait,
+and one that exits is treated as it was. The two successors still start from the same old config, and no assertion has changed.
 
 ## Tests on a shared disk
 

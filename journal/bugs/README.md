@@ -197,7 +197,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)
 - [In the second after a leader has lost its followers, a read is refused after 0.7 s, not within half a second](read-is-refused-late-by-a-leader-without-followers.md)
 - [`skein status --connect` gives up on an overloaded node](status-gives-up-on-an-overloaded-node.md)
-- [A twin from before an unsafe recovery can leave a request unanswered](twin-of-a-former-origin-releases-a-request.md)
+- [A twin from before an unsafe recovery left a request unanswered](twin-of-a-former-origin-releases-a-request.md)
 - [Followers waited up to 77 s for a leader that had stepped down with a hung log](former-leader-passes-for-a-busy-one.md)
 
 ## Misleading reports, and small ones

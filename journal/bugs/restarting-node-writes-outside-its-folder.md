@@ -26,3 +26,8 @@ An earlier build does not know the variable. Do not put one in place under a run
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read for a leak of the variable, and found none. It is set only for the program that replaces the node, a node starts no other process, and only `skein node` reads it. So `skein up` and its nodes never get it from a node.
+Its value is absolute, and each restart sets it anew. Nothing is opened by a relative path before it is used. As before, a node whose first folder has been removed ends with an error instead of restarting.

@@ -28,4 +28,16 @@ None.
 
 ## Attempts that failed
 
-None.
+**A limit that follows the replica's own saves.** If its last two saves had each taken over a second, a replica allowed a second plus twice the shorter one before it stepped down or gave up a campaign.
+It also counted as unfit, so that a leader with a hung disk still gave way to a sound follower after a second, and not to a slow one. In the simulator, with one write and one read a second for a minute:
+
+| Slow disks | Save | Seconds with a leader | Reads answered | Writes answered | Leader steps down after its followers die |
+| --- | --- | --- | --- | --- | --- |
+| All three, with or without the change | 0.9 s | 60 | 60 | 15 | 1.1 s |
+| All three | 1.1 s | 60 | 60 | 6 | 3.0 s |
+| All three | 1.3 s | 60 | 60 | 3 | 3.8 s |
+| All three | 2 s | 49 | 49 | 49 | 5.2 s |
+| Two | 1.1 to 2 s | 0 | 0 | 0 | |
+
+Refusals are not counted as answers. Without the change, all rows but the first have no leader. So it brought back reads, but few writes at 1.1 and 1.3 s, which was not traced. And it did nothing where one disk is fast, for that replica keeps the short limit.
+It also kept a leader without a majority for up to five times as long, and [the promises](../../docs/promises.md) about refusals rest on that time. It was dropped. A whole fix would have to tell peers of each other's save times, and lengthen those promised times with them.
