@@ -50,3 +50,9 @@ Even that would not reach [a replica that has been down since the backup](abando
 
 A second reader went through the manual's way out. Its condition, a replacement "after the copies were taken", also fitted one made after the restore, and the higher generation would then shut out the server
 that has the later commits. It also told the operator to start the successor empty, if that was the node with the abandoned folder. Both are corrected. That was before the fix.
+
+Another read the fix, and found no fault in the list. No vote or read depends on it. A successor names itself in every handshake, so no recovery waits for a withheld address. A node still turns the old server away, and one whose own folder
+says that it was replaced still refuses to start. The epochs did have [a new bug](abandoned-folder-stops-a-lagging-node.md#review), which is mended.
+
+The script that first showed this bug held five times of five. So did 27 scripts about twins, replacements and restores, once each. The restaged test of the way out keeps all its assertions.
+The expected failure took a wrong read for the known wait too. It now expects only that there is no answer.

@@ -14,7 +14,7 @@ Epochs were set aside only if the receiver's own committed log contradicted the 
 
 ## Fix
 
-In part (`group/claims.rs`). A peer that has not recovered, and knows of more commits, may claim that a replica other than its own has a later process. Its questions and answers are then dropped while the receiver catches up,
+In part (`group/claims.rs`). A peer that has not recovered, and knows of more commits, may claim that a replica other than its own has a later process. A receiver that has no commit since its own start then drops its questions and answers while it catches up,
 while another peer's committed log contradicts the sender's, and for a second in any case. Only the sender's own epoch is taken from them. A recovery waits meanwhile, unless a majority serves.
 And a replica that has not recovered no longer sends `Superseded`, which carried its epochs without a history.
 
@@ -33,11 +33,12 @@ In `testing/sim/tests/sim/histories.rs`, `nor_does_it_stop_one_that_lags_and_hea
 
 In 3,000 schedules of `forks.rs`, a node that was not on an abandoned folder had to stop in 272 before, and in 162 now. Of 76 such schedules that were traced, 71 had a folder without a commit of its own, 3 had a replica that
 heard nobody else, and 2 were not explained. 12,000 schedules changed no history. Two ended with most disks counted as lost, as in [the other wait](abandoned-folder-outdates-a-lagging-disk.md), and do so without this fix too (seeds 5307 and 9742).
-Also passed: 200,000 fresh seeds, and 4,999 of 5,000 with the real storage. Seed 9002336 ends in a wait for a confirmation, with or without this fix.
+Also passed: 200,000 fresh seeds, and 4,999 of 5,000 with the real storage. Seed 9002336 ended in [the wait after an unfinished fill](unfinished-fill-outdates-a-sound-disk.md), with or without this fix.
 
 ## Cost
 
-A recovery takes up to a second longer if only a restarted peer with more commits knows of a third replica's last process. A former process that reaches only recovering peers stops about a second later.
+A recovery takes up to a second longer, and an unsafe one two, if only a restarted peer with more commits knows of a third replica's last process. If that process has just died, the peer may settle for its answer meanwhile, and
+its next round times out: that makes five seconds, and was seen only at a tolerance of 0. A former process that reaches only recovering peers stops about a second later.
 No format changes.
 
 ## Attempts that failed
@@ -47,3 +48,16 @@ Its disk and its messages are exactly those of a shard that was never restored, 
 
 It could put that off until it has heard enough, which takes a confirmation at the default tolerance. That was not built. It would hold answers whose epochs it does not yet obey, so commits would depend on it.
 And a former process would no longer stop on the word of its only living peer, which needs it restarted.
+
+## Review
+
+A second reader found one new bug, and mended it. A replica counted as catching up whenever it had a leader, even the leader itself. So it could drop a peer's messages for ever. At a tolerance of 0, a clone of the leader committed beside `C`,
+and `C` restarted. Its first question used to stop the old leader. With the fix that one went on: it gave a stale read, and its next write forked the shard. Clones are outside the promises at that tolerance, but this was a step back.
+Now a replica with a commit since its own start doubts nobody, as before the fix. `a_leader_that_has_a_twin_stops_at_once_on_the_word_of_a_restarted_peer` fails without that, and catches a mutant.
+A replica without such a commit still hears of a twin late, as if the peer had started that much later.
+
+3,000 schedules restarted a whole shard of three or five, at every tolerance, with a replica that lagged and epochs that had spread unevenly. All returned, or one was dead or empty, with confirmations or an unsafe recovery.
+Each recovered with its last write, and no process stopped. Where no replica stayed dead, dropping messages cost less than a quarter of a second. About 3% needed a second confirmation, with or without dropping.
+
+The changed tests are as strict as before. The former expected failure had lost its first schedule, in which `B` hears both peers at once. That is back. Both expected failures end if claims are never believed.
+Seed 9002336 lost nothing: all three logs ended at the same block. Other changes have since given it another schedule, which passes.

@@ -1,8 +1,8 @@
 //! What a replica that lags does before it believes the [epochs](super::epochs) of a peer that has not recovered.
 //!
 //! That peer may be on a folder from [another history](super::divergence), which a log that ends before the fork does not contradict. Its
-//! epochs would stop sound processes. So if it knows of more commits, and **claims** that a replica other than its own has a later
-//! process, its questions and answers are dropped:
+//! epochs would stop sound processes. A replica **lags** if that peer knows of more commits, and it has none since its own start. If
+//! the peer then **claims** that a replica other than its own has a later process, its questions and answers are dropped:
 //!
 //! - while this replica catches up, after which it can compare the logs itself,
 //! - while another peer shows a committed log that contradicts the sender's, and
@@ -74,7 +74,7 @@ impl Group {
         let Some(committed) = message.recovery_history() else { return false };
         let has_recovered =
             matches!(message, GroupMessage::RecoverReply { state, .. } if state.trust == Trust::Recovered);
-        let is_doubtful = has_news && !has_recovered && committed.end().index > self.committed().index;
+        let is_doubtful = has_news && !has_recovered && self.lags_behind(committed);
         let is_catching_up = match &self.phase {
             Phase::Recovering(recovery) => recovery.is_copying(),
             _ => !self.is_cut_off(cx),
@@ -92,5 +92,11 @@ impl Group {
                 || cx.now_us - since_us <= cx.timing.quorum_us);
         self.claims.0[at] = Some(Claim { held_since_us: is_held.then_some(since_us), ..claim });
         is_held
+    }
+
+    /// A block that was committed since this process started is in no folder from before a restore, so a log with one can be compared.
+    fn lags_behind(&self, theirs: &History) -> bool {
+        let own = self.committed();
+        theirs.end().index > own.index && self.incarnation.is_none_or(|fence| own.ballot.round < fence)
     }
 }

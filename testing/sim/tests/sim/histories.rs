@@ -232,13 +232,13 @@ fn lag_beside_an_abandoned_folder(is_replaced: bool) -> UncheckedCluster {
 #[test]
 fn nor_does_it_stop_one_that_lags_behind_the_fork() {
     for is_replaced in [false, true] {
-        for cut_off_ms in [0, 5_000] {
+        for (cut_off_ms, head_start_ms) in [(0, 0), (0, 500), (5_000, 500)] {
             let mut cluster = lag_beside_an_abandoned_folder(is_replaced);
             cluster.isolated.insert(B);
             cluster.run(cut_off_ms);
             // It hears the folder first.
             cluster.isolated = [A].into();
-            cluster.run(500);
+            cluster.run(head_start_ms);
             cluster.isolated.clear();
             cluster.run(5_000);
             assert_eq!(stopped(&cluster), [], "a sound process stops");
@@ -312,6 +312,28 @@ fn a_peer_that_is_not_believed_yet_does_not_count_as_absent() {
     assert_eq!(cluster.reads(B, "sold"), Some(true));
 }
 
+/// A clone of `A` has run beside `C`, which the tolerance allows for no more than an old disk. `A` and `B` have had no write since,
+/// so there is no fork yet. They do not lag, and catch up with nothing.
+#[test]
+fn a_leader_that_has_a_twin_stops_at_once_on_the_word_of_a_restarted_peer() {
+    let [mut cluster, mut beyond_the_cut] = [(); 2].map(|()| {
+        let mut cluster = UncheckedCluster::new(Settings { rollback_tolerance: 0, ..settings(1) });
+        write(&mut cluster, A, "free", 1);
+        cluster.run(1_500);
+        cluster
+    });
+    beyond_the_cut.isolated.insert(B);
+    beyond_the_cut.restart(A);
+    write(&mut beyond_the_cut, C, "sold", 3);
+
+    cluster.start_on(C, beyond_the_cut.disk(C));
+    cluster.run(100);
+    assert_eq!(stopped(&cluster), [A], "it goes on serving");
+    cluster.isolated.insert(A);
+    cluster.run(5_000);
+    assert_eq!(cluster.reads(B, "sold"), Some(true));
+}
+
 /// Each of the other two has heard of the other's process before `B` starts, with a shorter log.
 #[test]
 fn a_replica_that_lags_does_not_delay_the_start_after_a_power_cut() {
@@ -346,7 +368,7 @@ fn nor_does_it_tell_such_a_replica_of_a_successor() {
     cluster.isolated.clear();
     cluster.replica(B).confirm_not_restored();
     cluster.run(5_000);
-    assert_eq!(cluster.reads(A, "sold"), Some(true), "a sound server is shut out");
+    assert!(cluster.reads(A, "sold").expect("a sound server is shut out"));
 }
 
 /// The abandoned history has run for a minute longer, and its reading of the shard's time has the higher ballot.
