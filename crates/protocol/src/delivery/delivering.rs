@@ -38,10 +38,6 @@ impl Scheduler {
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         let token_delay_ms = part.has_token().then(|| window.token_clock_ms - proposed.window.token_clock_ms);
         applied.settle(part, window, &decision.verdicts);
-        let part = part.clone();
-        if self.wait_for_room(id, &decision, &applied, env) {
-            return self.throttle.charge(part.run_bytes(&applied), env.cx);
-        }
         self.throttle.rest_after_writing(applied.written_bytes() + part.others_replies_bytes(), env);
         self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.timestamp));

@@ -393,43 +393,38 @@ fn count_delivered(cluster: &mut TestCluster) -> TestResult<usize> {
 
 const LARGE_REPLY: &str = "set k#n0 a, get x1, get y1";
 
-#[test]
-fn the_replies_of_inherited_transactions_count_against_a_small_margin() -> TestResult {
-    for delegate_pauses in [false, true] {
-        let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], delegate_pauses)?;
-        for _ in 0..300 {
-            let bytes = checkpoint_bytes(&mut cluster)?;
-            ensure(bytes <= MARGIN_BYTES, (delegate_pauses, bytes))?;
-        }
-        assert_eq!(count_delivered(&mut cluster)?, if delegate_pauses { 1 } else { 4 });
-        ensure(!is_refused(&mut cluster, "s2a", "delete x0")?, "no delete")?;
-        cluster.run(4_000 * DELAY_US)?;
-        assert_eq!(count_delivered(&mut cluster)?, 4);
-    }
-    Ok(())
+/// The largest checkpoint while shard 0 delivers large replies whose votes a new leader of shard 1 has cast.
+fn inherited_checkpoint_bytes(delegate_pauses: bool) -> TestResult<u64> {
+    let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], delegate_pauses)?;
+    let largest_bytes =
+        (0..300).try_fold(0, |most, _| checkpoint_bytes(&mut cluster).map(|it| it.max(most)))?;
+    ensure(count_delivered(&mut cluster)? == 4, "that a key stays locked")?;
+    Ok(largest_bytes)
 }
 
 #[test]
-fn the_writes_of_inherited_transactions_wait_for_room_on_small_disks() -> TestResult {
-    let mut cluster = inherit("set k#n0 a, append x0 a, append y0 a, set k#n1 a", ["s0a", "s1a"], false)?;
-    cluster.run(6_000 * DELAY_US)?;
-    assert_eq!(count_delivered(&mut cluster)?, 1);
-    ensure(!is_refused(&mut cluster, "s2a", "delete z0")?, "no delete")?;
-    cluster.run(17_000 * DELAY_US)?;
-    assert_eq!(count_delivered(&mut cluster)?, 4);
-    Ok(())
+fn the_replies_of_inherited_transactions_count_against_a_small_margin() -> TestResult {
+    let bytes = inherited_checkpoint_bytes(false)?;
+    ensure(bytes <= MARGIN_BYTES, bytes)
 }
 
 /// An open bug: `journal/bugs/inherited-replies-use-up-the-reserve.md`.
 #[test]
-#[should_panic(expected = "a key stays locked")]
-fn a_full_shard_can_delete_the_keys_of_what_it_has_inherited() {
-    let deletes = || -> TestResult<bool> {
-        let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], true)?;
-        cluster.run(3_000 * DELAY_US)?;
-        let ticket = cluster.ask("s2a", "delete k0n0, delete k1n0, delete k2n0, delete k3n0")?;
-        cluster.run(3_000 * DELAY_US)?;
-        Ok(cluster.committed_after_us(ticket).is_ok())
-    };
-    assert!(deletes().unwrap(), "a key stays locked");
+#[should_panic(expected = "a checkpoint outgrew the margin")]
+fn inherited_replies_fit_in_a_small_margin_while_their_delegate_is_away() {
+    let bytes = inherited_checkpoint_bytes(true).unwrap();
+    assert!(bytes <= MARGIN_BYTES, "a checkpoint outgrew the margin, with {bytes} bytes");
+}
+
+/// A delivery that waited for room would keep those behind it from voting, and so their keys on shard 1 locked.
+#[test]
+fn what_a_full_shard_has_inherited_keeps_no_key_locked() -> TestResult {
+    let mut cluster = inherit("set k#n0 a, append x0 a, append y0 a, set k#n1 a", ["s0a", "s1a"], false)?;
+    cluster.run(6_000 * DELAY_US)?;
+    for steps in ["get k0n1, get k1n1, get k2n1, get k3n1", "delete x0", "flush"] {
+        let ticket = cluster.ask("s2a", steps)?;
+        cluster.run(1_000 * DELAY_US)?;
+        ensure(cluster.committed_after_us(ticket).is_ok(), steps)?;
+    }
+    Ok(())
 }

@@ -12,16 +12,13 @@
 //! Verdicts stay in every checkpoint until their transaction is forgotten, which may take long. So the leader also counts the
 //! large ones that the shard **keeps**, and lets more follow only as those go.
 //!
-//! Some votes cannot be withheld, such as those on what a new leader has inherited. So the last guard is at the delivery, which a
-//! leader may put off for as long as it likes: a full shard delivers no more than its margin holds.
-
-use std::collections::BTreeMap;
+//! No delivery waits for room. It would keep its locks, and through the transactions behind it those of other shards.
 
 use skein_data::{Applied, Verdict};
 
 use super::Throttle;
-use crate::delivery::{Ending, Env, Open, Scheduler};
-use crate::{Decision, Mark, Message, Order, PreparedPart, TxnId};
+use crate::delivery::{Env, Open, Scheduler};
+use crate::{Decision, Mark, Message, PreparedPart, TxnId};
 
 /// The pause after a whole margin has been used. A node looks at its disk more often than that.
 const MARGIN_REST_US: u64 = 150_000;
@@ -30,14 +27,10 @@ const MARGIN_REST_US: u64 = 150_000;
 /// checkpoint is written beside the last.
 const KEPT_SHARE: u64 = 4;
 
-/// What a leader has used of a small margin, and what waits for it.
+/// What a leader has lately used of a small margin.
 #[derive(Clone, Debug, Default)]
 pub(in crate::delivery) struct Room {
     recent: Vec<Kept>,
-    /// The large writes that it has delivered since the shard became full.
-    grown_bytes: u64,
-    /// The decided transactions that do not fit, and what each needs.
-    waiting: BTreeMap<TxnId, u64>,
 }
 
 /// A large decision that this leader has logged lately, and that is not forgotten yet.
@@ -135,8 +128,8 @@ impl Scheduler {
 
     /// Notes a decision that is being logged.
     pub(in crate::delivery) fn note_kept(&mut self, id: TxnId, decision: &Decision, env: &Env) {
-        let bytes = large(decision.size_bytes(), env);
-        if bytes > 0 && env.group.small_margin_bytes(env.cx).is_some() {
+        let bytes = decision.size_bytes();
+        if bytes > env.cx.settings.limits.cheap_bytes && env.group.small_margin_bytes(env.cx).is_some() {
             self.room.recent.push(Kept { id, bytes, until_us: env.cx.now_us + env.cx.timing.forget_us });
         }
     }
@@ -148,47 +141,7 @@ impl Scheduler {
             && env.group.small_margin_bytes(env.cx).is_some_and(|bytes| kept_bytes > bytes / KEPT_SHARE)
     }
 
-    /// Puts off a delivery that the margin of a full shard cannot hold, and returns whether it did. Its votes could not be
-    /// withheld, or have come all at once. Delivering all such transactions would leave no room even for deletes.
-    pub(in crate::delivery) fn wait_for_room(
-        &mut self,
-        id: TxnId,
-        decision: &Decision,
-        run: &Applied,
-        env: &Env,
-    ) -> bool {
-        let grown_bytes = large(run.written_bytes(), env);
-        let bytes = large(decision.size_bytes(), env) + grown_bytes;
-        if bytes == 0 || self.open[&id].part.is_allowed_when_full() {
-            return false;
-        }
-        let Some(room_bytes) = self.room_bytes(env) else { return false };
-        if bytes > room_bytes {
-            self.room.waiting.insert(id, bytes);
-        } else {
-            self.room.grown_bytes += grown_bytes;
-        }
-        bytes > room_bytes
-    }
-
-    /// What a delivery may still take, if the shard is full and its margin is small. The first may have any size.
-    fn room_bytes(&self, env: &Env) -> Option<u64> {
-        let margin_bytes =
-            env.group.small_margin_bytes(env.cx).filter(|_| env.group.must_stop_growth(env.cx))?;
-        // No delete could pass a delivery that waited.
-        if env.cx.settings.order == Order::Total
-            || self.open.values().any(|open| open.inherited && open.part.flushes())
-        {
-            return None;
-        }
-        let ending = self.ending.values().map(|(Ending::Proven(it) | Ending::OnCommit(it))| it.size_bytes());
-        let ended = env.txn_table.ended.iter().map(|(_, ended)| ended.size_bytes());
-        let used_bytes =
-            self.room.grown_bytes + ending.chain(ended).map(|bytes| large(bytes, env)).sum::<u64>();
-        Some(if used_bytes == 0 { u64::MAX } else { margin_bytes.saturating_sub(used_bytes) })
-    }
-
-    /// Has large replies forgotten soon, and wakes the deliveries for which there is room now.
+    /// Has large replies forgotten soon.
     pub(in crate::delivery) fn sweep_room(&mut self, env: &Env) {
         self.room.recent.retain(|&Kept { id, until_us, .. }| {
             env.cx.now_us < until_us
@@ -197,21 +150,7 @@ impl Scheduler {
         if self.keeps_many_replies(env) {
             self.forgetting.hurry(env.cx);
         }
-        if self.room.grown_bytes > 0 && !env.group.must_stop_growth(env.cx) {
-            self.room.grown_bytes = 0;
-        }
-        if !self.room.waiting.is_empty() {
-            let room_bytes = self.room_bytes(env).unwrap_or(u64::MAX);
-            for (id, _) in self.room.waiting.extract_if(.., |_, bytes| *bytes <= room_bytes) {
-                self.open.get(&id).into_iter().for_each(|open| self.conflicts.wake(open.lock));
-            }
-        }
     }
-}
-
-/// `bytes`, or nothing if that much is cheap.
-fn large(bytes: u64, env: &Env) -> u64 {
-    if bytes > env.cx.settings.limits.cheap_bytes { bytes } else { 0 }
 }
 
 impl Open {
