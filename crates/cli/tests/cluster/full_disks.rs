@@ -293,14 +293,17 @@ fn a_replica_whose_disk_is_full_of_its_log_catches_up() {
     (0..200).for_each(set);
     let node = |status: &ClusterStatus, at: usize| status.shards[0].nodes[at].status.clone();
     cluster.wait_until(|status| node(status, 2).is_some_and(|node| node.store_bytes > 2 << 20));
+    let logged = |status: &ClusterStatus, at| node(status, at).map(|node| node.log_index);
+    let is_full = || cluster.log("s0c").lines().any(|line| line.contains("ERROR") && line.contains("log/"));
+    // If it fell behind it would ask for a snapshot, and discard its store for that.
+    let keep_up = || cluster.wait_until(|status| logged(status, 2) >= logged(status, 0) || is_full());
+    keep_up();
     let draft = cluster.local.data_dir("s0c").join("store/manifest.new");
     eventually("no other draft", || std::os::unix::fs::symlink("/dev/full", &draft).is_ok());
-    (200..400).for_each(set);
-    for round in 0.. {
-        (0..20).for_each(set);
-        if cluster.log("s0c").lines().any(|line| line.contains("ERROR") && line.contains("log/")) {
-            break;
-        }
+    for round in (0..).take_while(|_| !is_full()) {
+        let first = if round < 10 { 200 + 20 * round } else { 0 };
+        (first..first + 20).for_each(set);
+        keep_up();
         assert!(round < 1_000, "the log never runs out of room");
     }
     // The log finds some room again whenever an attempt of the store has failed.
