@@ -122,7 +122,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A `KEYS` that stopped early got other clients' `KEYS` and `DBSIZE` refused](stopped-keys-gets-others-dbsize-refused.md)
 - [Writes with large replies used up a small disk's reserve](large-replies-use-up-the-reserve.md)
 - [Large replies from other shards could use up a small disk's reserve](other-shards-replies-use-up-the-reserve.md)
-- [After a change of leader, large transactions can keep keys locked on a full shard with small disks](inherited-replies-use-up-the-reserve.md)
+- [After a change of leader, large transactions can use up a small disk's reserve](inherited-replies-use-up-the-reserve.md)
 - [A stream of large replies could use up a small disk's reserve, and the replica did not heal](checkpoints-of-replies-use-up-the-reserve.md)
 
 ## A shard stopped, or a replica never healed

@@ -70,3 +70,17 @@ Two other changes were tried first, on real processes, with disks of 128 MiB and
 The first halves the manifest, but that still outgrows the margin, and disks still fill. It also costs a sweep for each large reply on disks of any size. The second made no clear difference. Neither was kept, nor tried with failovers.
 
 What they lacked was that the leader waits for the forgetting.
+
+## Review
+
+A second reader found no risk to a commit. A segment is cut back only to the size in the saved list, since no error after the list's rename counts as a full disk. Only spares become surplus, and their files go after a list without them is durable.
+Discarding still needs a majority of peers with checkpoints beyond the replica's log, so replicas cannot discard on each other's word. It does happen more often, on disks of any size, and costs a copy of the store.
+The pause for each reply ends after a second at most. The same change also put off deliveries without a limit, which [was undone](inherited-replies-use-up-the-reserve.md#review). The table above was measured with that.
+Without it, in ten more runs of those loads, at least 192 KiB stayed free, and `DEL` and `FLUSHALL` went through afterwards.
+
+**"Fixed" means that the shard goes on deleting and that a replica heals,** which is what [promise 5](../../docs/promises.md#5-unavailable-means-delay-or-refusal) says. One replica can still be without a byte for a while after a failover.
+The refused `FLUSHALL` stays unexplained. That run's writes and deletes probed only the small shard, so another shard may have been the slow one.
+
+`a_replica_whose_disk_is_full_of_its_log_catches_up` is new with this fix. Before it was committed, its last wait was changed to go on writing until the store is discarded. That is needed, because the peers must save a checkpoint beyond the
+replica's log, and it asserts no less: without the change to `discard.rs` it failed in three runs of three. But it depended on timing. If the replica stood still for 4 s while its log filled, the log never ran out of room, and the test failed.
+The writes now wait for the replica. It passes with pauses of 4 and 8 s, and with three copies on two cores.

@@ -1,8 +1,6 @@
-# After a change of leader, large transactions can keep keys locked on a full shard with small disks
+# After a change of leader, large transactions can use up a small disk's reserve
 
 Status: open.
-
-They used to use up the reserve, and the shard then refused all deletes. That is fixed, but for two cases. What is left is a wait at their own keys.
 
 ## How it showed
 
@@ -18,33 +16,42 @@ because its predecessor may have voted. So it casts every such vote, and shard 0
 
 ## Fix
 
-Partial. A leader may put off a delivery for as long as it likes, so that is where the small shard protects itself (`delivery/flow/small_disks.rs`). No vote or outcome changes.
+Partial. The small shard delivers large replies only [as the earlier ones are forgotten](checkpoints-of-replies-use-up-the-reserve.md). That suffices while their delegates and their other shards are up:
+on real processes, with the case above, it then had room left and went on deleting.
 
-- It delivers large replies only [as the earlier ones are forgotten](checkpoints-of-replies-use-up-the-reserve.md). That suffices while their delegates and their other shards are up.
-- While the shard is full, the large replies that it keeps and the large writes that this leader has delivered since must fit in the margin. A delivery that does not fit waits, outside the throttle's queue,
-  until replies are forgotten or the shard has room again. The first always passes, and so does whatever a full shard accepts.
-
-On real processes, with the case above and the delegate paused from the moment of the kill, the shard refused `DEL` in five runs of five before, and in none of nine after. It delivered the rest once the delegate went on.
-With a live delegate, or with inherited `COPY`s of 1 MB, neither version got stuck this time. But the old one had no byte left in 12 runs of 14, and the new one in none of 12.
-
-**What is left.** A waiting transaction keeps its keys locked, although its client may have been told that it committed. Reads and deletes of those keys are refused, and so is `FLUSHALL`. Delete other keys, bring the delegate back, or add space.
-
-Where no delete could pass a waiting delivery, none waits, and the reserve can be used up as before: with `delivery = "total-order"`, and beside an inherited `FLUSHALL`. Each further change of leader also allows another margin of large writes.
-Disks of at least 1 GiB are not subject to any of this.
+**What is left.** If the delegate or another shard is down, nothing is forgotten. The shard delivers one large reply a second, until its checkpoint no longer fits. With the delegate paused from the moment of the kill,
+it refused `DEL` in four runs of four, also once the delegate was back. It healed when space was added. Inherited large writes are not held back either. Disks of at least 1 GiB have a margin of 64 MiB, and nothing is paced there.
 
 ## Test
 
-`the_replies_of_inherited_transactions_count_against_a_small_margin` and `the_writes_of_inherited_transactions_wait_for_room_on_small_disks` in `testing/sim/tests/sim/full_disks.rs`.
-`a_full_shard_can_delete_the_keys_of_what_it_has_inherited` is expected to fail.
+`the_replies_of_inherited_transactions_count_against_a_small_margin` and `what_a_full_shard_has_inherited_keeps_no_key_locked` in `testing/sim/tests/sim/full_disks.rs`.
+`inherited_replies_fit_in_a_small_margin_while_their_delegate_is_away` is expected to fail.
 
 ## Cost
 
-The locks above. Some of those transactions would have fitted in the reserve.
+While their delegate is down, each inherited large reply holds up the shard's other expensive requests, and the inherited ones behind it, for up to a second.
 
 ## Attempts that failed
 
-The wait is what was built. To end it, the shard must store or abandon what it has no room for. These were considered, and not built:
+**Putting off the delivery** was built in 526859d1, and undone. A full shard delivered only as many large replies and writes as its margin holds. The others waited, with their keys locked, until replies were forgotten or the shard had room.
+With the delegate paused, the shard then refused `DEL` in none of nine runs, against five of five before. But it caused a new wait without end: see the review.
+
+These were considered, and not built:
 
 - Logging the announced sizes and the flag for a small disk. A successor could then tell at the final timestamp that no predecessor has cast this vote, and abandon. That would make atomicity depend on flow control.
 - Logging no outputs of other shards. A delegate could then no longer get the whole answer from any one shard, and tokens and large writes would still need the room. It changes both formats.
 - Letting the small shard vote last. Two small shards cannot both do so, and a new leader of the small shard still cannot abandon.
+
+## Review
+
+A second reader found no wrong answer in the put-off delivery. Only the leader decided it, and the transaction kept its locks. But the locks spread. In the simulator, a full shard's new leader inherited four blocks that appended
+to the same two large keys, and each set a key on a healthy shard. No node but the old leader was down. The second waited for room, so the last two got no vote. For as long as the shard stayed full:
+
+- the healthy shard, with disks of any size, could not read its keys of those two;
+- the large keys could not be deleted, though they may be all that fills the disks;
+- `FLUSHALL` was refused, and held up a write on a third shard for 0.7 s.
+
+Without the wait all of these go through, and on real processes inherited writes had never stopped a shard. One shard must not stall others, so the wait was undone. `what_a_full_shard_has_inherited_keeps_no_key_locked` is that case.
+The test that was expected to fail showed only the wait's own locks. The present one shows the bug above.
+
+Waiting only for replies that their delegate has not released would end with the delegate's return. It was not tried, and would spread locks in the same way until then.
