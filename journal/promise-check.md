@@ -48,7 +48,7 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 - Two rounds with a single shard failed by a fault of the recorder, which asked a node that it had paused or killed for a refusal.
 - Two forced recoveries each lost an acknowledged transaction on a sound shard as well as on the recovered one. The check had expected the sound shard to keep its part. But the outcome needs the vote that was lost, and the command warns of lost commits.
   Transactions that did not touch the recovered shard were all whole.
-- An `LTRIM` that removes nothing is a write to Redis's `WATCH`, and not to Skein's. The key is the same throughout, so this is now listed as a difference.
+- [An `LTRIM` that removed nothing](bugs/watch-misses-a-trim-of-nothing.md) was a write to Redis's `WATCH`, and not to Skein's. The key is the same throughout.
 - In 6 of 64 tries a replica did not stop for a value that had been altered in its memory, probably because it had just saved the right one and read that. The one such replica that was then made leader had the right value.
 
 ## What was not checked
