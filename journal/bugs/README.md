@@ -157,6 +157,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A damaged range of over 64 MiB was never mended unless somebody read it](large-damage-is-never-mended.md)
 - [A node could not restart by itself once its program had been replaced](node-cannot-restart-after-its-program-is-replaced.md)
 - [A node refused its folder if that had been emptied while it ran](emptied-folder-is-refused.md)
+- [A replica that had discarded its store could keep its disk full of an empty log](discarded-log-keeps-its-room.md)
 - [A node that crashed during the first bootstrap could leave its shard with two origins](bootstrap-splits-a-shard-after-a-crash.md)
 - [One flipped bit on each replica after a power cut stops the shard for good](one-bit-on-each-replica-after-crash.md)
 - [After a power cut, damage on every replica can still stop a shard](overlapping-holes-after-crash.md)

@@ -265,6 +265,8 @@ impl DataDir {
         }
         let (mut log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
         log.save(&Save::new(stored.hard, Position::default(), Position::default(), Vec::new(), true))?;
+        // Otherwise that takes another save, and a replica with a full disk may make none until it has the snapshot.
+        log.remove_spares();
         fs::create_dir_all(&folder).at(&folder)?;
         store::create(&folder, log.label().get())?;
         files::sync_folder(&self.path)

@@ -134,6 +134,25 @@ fn an_obsolete_folder_keeps_its_hard_state_even_if_a_crash_interrupts_the_discar
     }
 }
 
+/// The snapshot needs that room, and the replica may not save again before it has one.
+#[test]
+fn discarding_gives_back_the_room_of_the_log_too() {
+    let folder = TempDir::new().unwrap();
+    let dir = open(folder.path());
+    let segments = || fs::read_dir(folder.path().join("log")).unwrap().count() - 1;
+    let (mut log, base) = (load(&dir).unwrap().log, Position::default());
+    for index in 0..100 {
+        let payload = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(50_000)).into();
+        let blocks = vec![Block { ballot: Ballot::default(), payload }];
+        log.save(&Save::new(HardState::default(), base, Position { index, ..base }, blocks, false)).unwrap();
+    }
+    drop(log);
+    assert!(segments() > 2);
+    dir.mark_obsolete().unwrap();
+    assert_eq!(load(&dir).unwrap().stored, Stored::default());
+    assert!(segments() <= 2, "{} segments are left", segments());
+}
+
 fn contents(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let mut files = Vec::new();
     for part in ["log", "store"] {

@@ -149,6 +149,13 @@ impl Log {
         self.pool.release_spares();
     }
 
+    /// The same, and waits until they are gone.
+    pub(crate) fn remove_spares(&mut self) {
+        self.pool.settle();
+        self.pool.release_spares();
+        self.pool.settle();
+    }
+
     /// The size of its segments, spares included.
     pub fn disk_bytes(&self) -> u64 {
         self.pool.disk_bytes()
