@@ -9,6 +9,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A chosen value collides in the hash that certifies a script's read, and an acknowledged write is lost](script-digest-collision-loses-write.md)
 - [A node that comes back commits a write that its client has abandoned, over later ones](abandoned-write-overwrites-later-ones.md)
 - [A write without a token that is delayed on its way to the leader overwrites later ones](delayed-write-overwrites-later-ones.md)
+- [A write that a leader kept across a fence lost its time limit, and overwrote a later one](fence-lifts-a-writes-time-limit.md)
 - [A token took another block for a resend](token-takes-another-block-for-a-resend.md)
 - [A token takes a script for another with the same SHA-1](token-takes-a-script-for-its-sha1-twin.md)
 - [Zeros at the end of the log were taken for a torn write](zeroed-log-tail-loses-commit.md)
@@ -86,6 +87,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A key outlived its deadline if all replicas were down when that passed](key-outlives-its-deadline-after-a-restart.md)
 - [A script that only reads sees a key past its deadline](read-only-script-sees-an-expired-key.md)
 - [A script sees a time to live that its block did not give](script-sees-ttl-that-never-was.md)
+- [A `PTTL` in a transaction of several shards can exceed the lifetime that was given](ttl-exceeds-the-lifetime.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
 - [A script gets "reads too much" for a path that only a guess led it to](script-error-rests-on-a-guess.md)
 - [A set that a scan had drained refused ordinary members](drained-set-refuses-ordinary-members.md)

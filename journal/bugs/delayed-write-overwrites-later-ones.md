@@ -41,7 +41,7 @@ The second accepted only the leader's own ballot. That cost a refused attempt at
 
 On real processes, 18 clients sent 25,000 blocks and scripts without tokens to two shards, through 49 pauses, cuts and kills of one, two or all three replicas of a shard. None of the 3,581 that were refused was applied,
 and each of the others was applied wholly or not at all, and never twice. After each fault every node took such a write again. By reading: a leader refuses a late part only if it has no record of it, and through the log.
-A part that a leader keeps across a fence loses its limit, but is dropped as soon as that replica follows another.
+A part that a leader keeps across a fence loses its limit, but is dropped as soon as that replica follows another. That was [not enough](fence-lifts-a-writes-time-limit.md), and it now keeps it.
 
 The change to `slow_links.rs` had given a token to more writes than needed one. All have their old workload again. The only exception is the 10 kB that take 3 s, which run with a token, beside 1 MB without one.
 The small write that is held back must now be refused, and must still cause no election.

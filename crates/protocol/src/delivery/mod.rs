@@ -66,7 +66,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
-use crate::{Ballot, Index, NodeId, Outcome, PreparedPart, Proposed, Request, TxnId, Vote};
+use crate::{Ballot, Index, NodeId, Outcome, PreparedPart, Proposed, Request, TimeLimit, TxnId, Vote};
 
 /// A scheduler's environment: the rest of its replica.
 pub(crate) struct Env<'a> {
@@ -122,6 +122,8 @@ struct Open {
     part: Arc<PreparedPart>,
     /// The request, if it is a script that this leader may run again.
     program: Option<Arc<Transaction>>,
+    /// It applies again if the proposal is lost before it is logged.
+    limit: Option<TimeLimit>,
     /// The log up to this index contains the proposal.
     index: Index,
     /// The clock that the replicas were told to save for it.
@@ -191,7 +193,7 @@ impl Scheduler {
             let Proposed { destinations, origin, .. } = open.proposed;
             (
                 id.delegate,
-                Request::Part { id, destinations, part: open.part, origin: Some(origin), limit: None },
+                Request::Part { id, destinations, part: open.part, origin: Some(origin), limit: open.limit },
             )
         })
     }

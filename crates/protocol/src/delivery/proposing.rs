@@ -23,6 +23,7 @@ impl Open {
             proposed,
             part,
             program: None,
+            limit: None,
             index,
             reserved: 0,
             withholds_summary: false,
@@ -149,7 +150,7 @@ impl Scheduler {
             self.conflicts.note_script(lock);
         }
         self.overlay.keep_fetched(&part, store);
-        self.propose(id, Open { program, ..Open::new(proposed, part, index, lock, env.cx) }, env);
+        self.propose(id, Open { program, limit, ..Open::new(proposed, part, index, lock, env.cx) }, env);
     }
 
     /// Whether a part may still be proposed. If it already has been, its delegate is sent its status.

@@ -108,6 +108,7 @@ impl TestCluster {
                 let deadline = Some(if how == "for" { Deadline::In } else { Deadline::At }(ms.parse()?));
                 (name, ExpiryOp::Set { value: value.into(), condition: None, deadline }.into())
             }
+            ["pttl", name] => (name, ExpiryOp::Left.into()),
             ["watch", name] => (name, Op::Version),
             ["delete", name] => (name, Op::Delete),
             ["flush"] => return Ok(Step { position, key: Key::all(), op: Op::Flush }),

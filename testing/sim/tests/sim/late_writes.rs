@@ -108,3 +108,50 @@ fn a_wrong_wall_clock_refuses_nothing() -> TestResult {
     }
     Ok(())
 }
+
+/// s0a has proposed two large writes, and has yet to log them, when the fence of a restarted peer makes it campaign.
+fn fence_unlogged_writes() -> TestResult<(TestCluster, Ticket)> {
+    let mut settings = settings(2);
+    settings.timing.pace_us = 4 * DELAY_US;
+    let mut cluster = TestCluster::new(settings)?;
+    let (leader, restarted) = (node("s0a")?, node("s0c")?);
+    cluster.world.crash(restarted, 0);
+    cluster.world.start(restarted);
+    cluster.run_until("s0c", "from s0a")?;
+    cluster.world.hold(restarted, leader, 7 * DELAY_US);
+    cluster.world.hold(node("s0b")?, leader, 9 * DELAY_US);
+    cluster.run(2 * DELAY_US)?;
+    // The round for this one stays unacknowledged, so the next one waits.
+    cluster.ask("s1c", "set z0 a")?;
+    cluster.run(DELAY_US / 2)?;
+    // The throttle holds the last write back behind this one, also after the election.
+    cluster.ask("s1c", &format!("set y0 {}", "v".repeat(270_000)))?;
+    let ticket = cluster.ask("s1c", &format!("set x0 {}", "v".repeat(20_000)))?;
+    cluster.run(5 * DELAY_US)?;
+    Ok((cluster, ticket))
+}
+
+#[test]
+fn a_write_that_is_kept_across_a_fence_keeps_its_limit() -> TestResult {
+    let (mut cluster, abandoned) = fence_unlogged_writes()?;
+    cluster.world.pause(node("s0a")?, 4 * SECOND_US);
+    cluster.run(4 * SECOND_US)?;
+    let later = cluster.ask("s0a", "set x0 new")?;
+    cluster.run(SECOND_US)?;
+    let read = cluster.ask("s1b", "get x0")?;
+    cluster.run(SECOND_US)?;
+    cluster.committed_after_us(later)?;
+    let new = Ok(Answer::Committed(vec![(0, Output::String("new".into()))]));
+    ensure(cluster.world.reply(read) == Some(&new), "the abandoned write")?;
+    ensure(matches!(cluster.world.reply(abandoned), Some(Err(_))), cluster.world.reply(abandoned))
+}
+
+#[test]
+fn a_fence_alone_refuses_no_write() -> TestResult {
+    let (mut cluster, ticket) = fence_unlogged_writes()?;
+    cluster.run(SECOND_US)?;
+    cluster.committed_after_us(ticket)?;
+    let attempts =
+        cluster.lines.iter().filter(|line| line.text.starts_with(&format!("multicasts #{ticket} ")));
+    ensure(attempts.count() == 1, "a second attempt")
+}
