@@ -27,3 +27,14 @@ One more reading of a clock for each request with a script. After a pause, such 
 ## Attempts that failed
 
 None.
+
+## Review
+
+Without the fix the test fails, with deadlines of 950,010 and 999,500 ms. Six scripts (`RENAME` in both orders of fetching, `COPY`, and `SET … PX`, `LT` and `GT` after a `PTTL`) ran with and without a `PEXPIRETIME`,
+with a pause of 60 s before each attempt in turn and before all, and with a wall clock that was set back. No renamed or copied hold ended early, no pause cost another attempt, and each script saw the deadline that was stored.
+
+The cost is wider than stated. Once a script has read any stored time to live, the added time goes to every lifetime whose `PEXPIRETIME` it reads. So a `PX 100` lasted 60.2 s after a pause of 60 s, where the old limit allowed 10 s.
+That is bounded by the request's duration and 0.1%.
+
+By reading: a plain `RENAME` or `COPY` uses no clock of its node. Two other durations in the commands crate come from the wall clock: how long a script has met conflicts, and how long a refusal has held up a pipeline.
+Both decide only how soon a request is refused. The simulator takes both clocks from one reading of its own time. A machine whose monotonic clock stands still while it is suspended would add too little; that was not staged.
