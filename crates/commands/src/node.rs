@@ -55,10 +55,6 @@ pub trait NodeInfo: ScriptHost {
     fn scripts(&self) -> &ScriptCache;
     /// A shard's nodes, with the one believed to lead first.
     fn members(&self, shard: ShardId) -> Vec<Member>;
-    /// A clock that nobody sets, if the node has one.
-    fn steady_us(&self) -> u64 {
-        self.unix_us()
-    }
     /// What the user with this password may do, if there is one. Only a locked session asks.
     fn authenticate(&self, _user: &[u8], _password: &[u8]) -> Option<Rights> {
         None

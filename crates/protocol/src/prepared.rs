@@ -24,6 +24,7 @@ pub struct Prepared {
     pub(crate) writes_without_token: bool,
     /// When its node read it from its client, on the monotonic clock, if the host has said so.
     pub(crate) taken_up_us: Option<u64>,
+    pub(crate) guards_lapse_us: Option<u64>,
     pub(crate) bytes: usize,
     pub(crate) is_sparse: bool,
     /// It is sparse, and no command of its client waits behind it.
@@ -46,6 +47,7 @@ impl Prepared {
             writes,
             writes_without_token,
             taken_up_us: None,
+            guards_lapse_us: None,
             bytes,
             is_sparse: false,
             is_last: false,
@@ -96,6 +98,16 @@ impl Prepared {
     /// Says when its node took it up, on the monotonic clock. The [`TimeLimit`](crate::TimeLimit) counts from then.
     pub fn set_taken_up(&mut self, monotonic_us: u64) {
         self.taken_up_us = Some(monotonic_us);
+    }
+
+    /// Says from when its guards could miss a write, on the monotonic clock. It is refused unless it is proposed or read before.
+    pub fn set_guards_lapse(&mut self, monotonic_us: Option<u64>) {
+        self.guards_lapse_us = monotonic_us;
+    }
+
+    /// See [`set_guards_lapse`](Self::set_guards_lapse).
+    pub fn guards_lapse_us(&self) -> Option<u64> {
+        self.guards_lapse_us
     }
 
     /// Says which run of its request's scripts it comes from, if any.

@@ -8,6 +8,8 @@
 //! The limit is in the [shard's time](crate::shard_clock), of which the delegate has a lower bound. That time stands still
 //! while no replica runs, so a leader accepts only a reading since which it has seen the time go on. It names its time when it
 //! says that it leads, and when a reading is outdated. A delegate whose write was refused for that tries again.
+//!
+//! A write that a watch on a missing key guards has a limit even with a token: [the end of that watch](crate::Prepared::set_guards_lapse).
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,11 @@ impl TimeLimit {
     pub(crate) fn new(sent: Option<TimeReading>, left_us: u64, bulk_bytes: usize) -> Self {
         let transfer_us = if left_us > 0 { bulk_bytes as u64 * TRANSFER_US_PER_BYTE } else { 0 };
         Self { sent, left_us: (left_us + transfer_us).try_into().unwrap_or(u32::MAX) }
+    }
+
+    /// The same, but with no more than `left_us` left, however large the part is.
+    pub(crate) fn at_most(self, left_us: u64) -> Self {
+        Self { left_us: self.left_us.min(left_us.try_into().unwrap_or(u32::MAX)), ..self }
     }
 
     /// Whether the part may still be proposed by a leader with this clock.

@@ -282,6 +282,11 @@ impl Session {
         }
     }
 
+    /// The monotonic time after which no shard may evaluate this [`Request::Run`], because its guards could miss a write.
+    pub fn guards_lapse_us(&self, id: RequestId) -> Option<u64> {
+        self.pipeline.guards_lapse_us().filter(|_| self.pipeline_request == Some(id))
+    }
+
     /// Takes the answer to a [`Request::Run`], or the reason why it was not and never will be applied.
     pub fn complete(&mut self, id: RequestId, answer: Result<Answer, impl Display>) {
         let answer = answer.map_err(|refusal| Error::Refused(refusal.to_string()));

@@ -95,6 +95,10 @@ impl Pipeline {
         self.watches.size_bytes() + self.guarding.size_bytes()
     }
 
+    pub fn guards_lapse_us(&self) -> Option<u64> {
+        self.guarding.lapse_us()
+    }
+
     pub fn push(&mut self, work: Work, protocol: Protocol, output: &mut Buffer) {
         if let (Work::Reply(text), true) = (&work, self.queue.is_empty()) {
             return output.tail().extend_from_slice(text);
@@ -151,7 +155,7 @@ impl Pipeline {
                         None => {
                             let request = self.start(node);
                             if self.queue.iter().take(self.running).any(Entry::is_watch) {
-                                self.watch_sent_us = node.steady_us();
+                                self.watch_sent_us = node.monotonic_us();
                             }
                             return Some(request);
                         }

@@ -20,6 +20,9 @@ const WATCH_REFUSED: &str = "a WATCH was refused; start again from WATCH";
 /// but not if an unsafe recovery has taken it back to an earlier period.
 const MAX_MISSING_US: u64 = 305_000_000;
 
+/// A block that such a watch guards has this much longer to reach its shards. They remember a deletion for at least 310 s.
+const TRANSIT_US: u64 = 3_000_000;
+
 #[derive(Default)]
 pub(super) struct Watches {
     versions: BTreeMap<Key, Watched>,
@@ -63,6 +66,11 @@ impl Watches {
         }
     }
 
+    /// When they lapse on the monotonic clock, if any is on a missing key.
+    pub fn lapse_us(&self) -> Option<u64> {
+        Some(self.missing_since_us? + MAX_MISSING_US + TRANSIT_US)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.versions.is_empty() && self.error.is_none()
     }
@@ -92,7 +100,7 @@ impl Watches {
             // No resend can make up for the `WATCH`, so it is not refused again.
             return Err(std::mem::replace(error, Error::Invalid(WATCH_REFUSED).aborts()));
         }
-        if self.missing_since_us.is_some_and(|since_us| node.steady_us() > since_us + MAX_MISSING_US) {
+        if self.missing_since_us.is_some_and(|since_us| node.monotonic_us() > since_us + MAX_MISSING_US) {
             return Err(Error::from(StepError::WatchTooOld).aborts());
         }
         let mut versions = self.versions.iter();

@@ -90,6 +90,8 @@ struct Job {
     writes: bool,
     /// If it has a [`TimeLimit`], the monotonic time from which that counts.
     taken_up_us: Option<u64>,
+    /// See [`Prepared::set_guards_lapse`].
+    guards_lapse_us: Option<u64>,
     footprint: Footprint,
     /// No other command of its client waits behind it.
     is_last: bool,
@@ -150,6 +152,7 @@ impl Job {
             parts,
             writes,
             taken_up_us: is_limited.then_some(taken_up_us),
+            guards_lapse_us: request.guards_lapse_us,
             footprint,
             is_last,
             arrived_us,
@@ -178,8 +181,21 @@ impl Job {
     }
 
     fn time_limit(&self, shard: ShardId, directory: &Directory, cx: &Context) -> Option<TimeLimit> {
-        let left_us = self.left_us(cx)?;
-        Some(TimeLimit::new(directory.time(shard, cx), left_us, self.footprint.bulk_bytes()))
+        if !self.has_time_limit() {
+            return None;
+        }
+        let (sent, bulk_bytes) = (directory.time(shard, cx), self.footprint.bulk_bytes());
+        let limit = TimeLimit::new(sent, self.left_us(cx).unwrap_or(u32::MAX.into()), bulk_bytes);
+        Some(self.guards_lapse_us.map_or(limit, |at_us| limit.at_most(at_us.saturating_sub(cx.monotonic_us))))
+    }
+
+    /// A read needs none for its guards, since its reply can still be dropped.
+    fn has_time_limit(&self) -> bool {
+        self.taken_up_us.is_some() || (self.writes && self.guards_lapse_us.is_some())
+    }
+
+    fn have_guards_lapsed(&self, cx: &Context) -> bool {
+        self.guards_lapse_us.is_some_and(|at_us| cx.monotonic_us >= at_us)
     }
 
     fn is_urgent(&self) -> bool {
@@ -201,7 +217,7 @@ impl Job {
     /// Whether it is harmless, or all its shards are known to have leaders, and a time for its limit. The others are asked.
     fn may_be_sent(&self, directory: &mut Directory, cx: &mut Context) -> bool {
         let mut is_ready = |shard| {
-            directory.verify(shard, cx) && (self.taken_up_us.is_none() || directory.verify_time(shard, cx))
+            directory.verify(shard, cx) && (!self.has_time_limit() || directory.verify_time(shard, cx))
         };
         self.is_harmless() || self.shards().filter(|&shard| !is_ready(shard)).count() == 0
     }

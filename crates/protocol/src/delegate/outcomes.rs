@@ -77,6 +77,9 @@ impl Delegate {
                 let refusal = job.too_large_for.map_or(Refusal::DiskFull(shard), Refusal::DiskTooSmall);
                 return self.reply(job, Err(refusal), cx);
             }
+            if !job.writes && job.have_guards_lapsed(cx) {
+                return self.reply(job, Err(Refusal::Blocked), cx);
+            }
             self.conclude(job, answer, cx);
         }
     }

@@ -77,7 +77,9 @@ impl Delegate {
     pub(super) fn dispatch(&mut self, mut job: Job, directory: &mut Directory, cx: &mut Context) {
         let fits = job.fit_full_shards(directory, cx).map_err(Wait::Disk);
         match fits.and_then(|()| self.next_step(&job, directory, cx)) {
-            Ok(_) if job.is_overdue(cx) => self.reply(job, Err(Refusal::Blocked), cx),
+            Ok(_) if job.is_overdue(cx) || job.have_guards_lapsed(cx) => {
+                self.reply(job, Err(Refusal::Blocked), cx)
+            }
             Ok(_) if job.left_us(cx) == Some(0) => self.reply(job, Err(Refusal::Late), cx),
             Ok(hot_keys) => self.attempt(job, hot_keys, directory, cx),
             Err(wait) if job.is_overdue(cx) || self.should_fail_fast(&wait, directory, cx) => {

@@ -69,10 +69,6 @@ impl ScriptHost for SessionHost {
 }
 
 impl NodeInfo for SessionHost {
-    fn steady_us(&self) -> u64 {
-        monotonic_us()
-    }
-
     fn id(&self) -> &str {
         &self.membership.own().id
     }

@@ -134,10 +134,25 @@ impl UncheckedCluster {
     }
 
     pub fn ask(&mut self, delegate: NodeId, shards: &[u16], op: Op, milliseconds: u64) -> Option<Answer> {
-        let (slots, ticket) = (self.settings.slots, self.now_us);
+        let slots = self.settings.slots;
         let step = |(&shard, position)| Step { position, key: key(slots, shard), op: op.clone() };
         let transaction = Transaction { steps: shards.iter().zip(0..).map(step).collect(), token: None };
-        self.replica(delegate).handle_request(ticket, Prepared::new(transaction, &slots));
+        let ticket = self.submit(delegate, Prepared::new(transaction, &slots));
+        self.answer(ticket, milliseconds)
+    }
+
+    pub fn submit(&mut self, delegate: NodeId, request: Prepared) -> u64 {
+        let ticket = self.now_us;
+        self.replica(delegate).handle_request(ticket, request);
+        ticket
+    }
+
+    pub fn is_refused(&self, ticket: u64) -> bool {
+        self.replies.get(&ticket) == Some(&None)
+    }
+
+    /// `None` if it is refused, or not answered in time.
+    pub fn answer(&mut self, ticket: u64, milliseconds: u64) -> Option<Answer> {
         (0..milliseconds).find_map(|_| {
             self.run(1);
             self.replies.remove(&ticket)
@@ -156,7 +171,7 @@ impl UncheckedCluster {
         }
     }
 
-    fn now(&self) -> Now {
+    pub fn now(&self) -> Now {
         Now { monotonic_us: self.now_us, wall_us: self.wall_us }
     }
 
@@ -211,7 +226,7 @@ impl UncheckedCluster {
     }
 }
 
-fn key(slots: SlotMap, shard: u16) -> Key {
+pub fn key(slots: SlotMap, shard: u16) -> Key {
     let mut names = ('a'..='z').map(String::from);
     Key::data(names.find(|name| slots.shard_of(name.as_bytes()) == shard).expect("some key is there"))
 }

@@ -1,10 +1,12 @@
 //! Watches on missing keys, through restarts and for longer than deletions are remembered.
 
-use skein_data::{Answer, Condition, Key, Op, Output, Rejection, Step, StepError, Transaction, Watched};
-use skein_protocol::Ticket;
+use skein_data::{
+    Answer, Condition, Key, Op, Output, Rejection, Step, StepError, Token, TokenUse, Transaction, Watched,
+};
+use skein_protocol::{Prepared, Ticket};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
-use crate::unchecked::{UncheckedCluster, nodes};
+use crate::unchecked::{UncheckedCluster, key, nodes};
 
 const SECOND_US: u64 = 1_000_000;
 const CONFLICT: Answer = Answer::Rejected(Rejection::Conflict);
@@ -166,4 +168,72 @@ fn a_write_after_an_unsafe_recovery_does_not_pass_for_a_watched_one_that_was_los
     ensure(write(&mut cluster, "no seats"), "no third write")?;
     let answer = cluster.ask(client, &[0], Op::Guard(Condition::Unchanged(watched)), 3_000);
     ensure(answer == Some(CONFLICT), answer)
+}
+
+/// A guard on shard 0's key, which is missing, and the time at which a session would let it lapse.
+fn watch_missing(cluster: &mut UncheckedCluster) -> TestResult<(Step, u64)> {
+    let lapse_us = cluster.now().monotonic_us + 308 * SECOND_US;
+    let Some(Answer::Committed(outputs)) = cluster.ask(node("s1a")?, &[0], Op::Version, 3_000) else {
+        Err("no answer")?
+    };
+    let [(_, Output::Version(watched))] = outputs[..] else { Err("no version")? };
+    let key = key(settings(2).slots, 0);
+    Ok((Step { position: 0, key, op: Op::Guard(Condition::Unchanged(watched)) }, lapse_us))
+}
+
+/// The shard goes back by some periods, so it cannot tell that the watch has outlived the deletion's record.
+#[test]
+fn a_guarded_write_that_is_held_up_after_a_restore_does_not_miss_a_key_that_came_and_went() -> TestResult {
+    let (mut cluster, shard, client) = (UncheckedCluster::new(settings(2)), nodes(0, "abc"), node("s1a")?);
+    let (slots, other) = (settings(2).slots, node("s1b")?);
+    let keep_busy = |cluster: &mut UncheckedCluster, periods| {
+        for _ in 0..periods {
+            cluster.ask(other, &[0, 1], Op::Get, 1_000);
+            cluster.run(10_000);
+        }
+    };
+    let old = Vec::from_iter(shard.iter().map(|&node| (node, cluster.disk(node))));
+    keep_busy(&mut cluster, 8);
+    let (guard, lapse_us) = watch_missing(&mut cluster)?;
+    for (node, disk) in old {
+        cluster.start_on(node, disk);
+        cluster.replica(node).unsafe_recover(2, Default::default());
+    }
+    cluster.run(3_000);
+    ensure((0..5).any(|_| cluster.set(client, &[0], "taken", 3_000)), "no write")?;
+    ensure(cluster.ask(client, &[0], Op::Delete, 3_000).is_some(), "no deletion")?;
+
+    let write = Step { position: 1, key: guard.key.clone(), op: Op::Set("mine".into()) };
+    let mut names = (0..).map(|number| Key::token(format!("t{number}")));
+    let name = names.find(|key| slots.shard_of(&key.name) == 0).ok_or("no token")?;
+    let token = Token { key: name, sent_ms: None, purpose: TokenUse::Once { fingerprint: 1 } };
+    let mut request = Prepared::new(Transaction { steps: vec![guard, write], token: Some(token) }, &slots);
+    request.set_guards_lapse(Some(lapse_us));
+    cluster.isolated.insert(client);
+    let ticket = cluster.submit(client, request);
+    keep_busy(&mut cluster, 36);
+    cluster.isolated.clear();
+    cluster.run(20_000);
+    ensure(cluster.is_refused(ticket), cluster.answer(ticket, 1))?;
+    let value = cluster.ask(other, &[0], Op::Get, 3_000);
+    ensure(value == Some(Answer::Committed(vec![(0, Output::Nil)])), value)
+}
+
+#[test]
+fn a_guarded_request_is_refused_only_if_its_watch_lapses_on_the_way() -> TestResult {
+    let (mut cluster, slots) = (UncheckedCluster::new(settings(2)), settings(2).slots);
+    let (guard, _) = watch_missing(&mut cluster)?;
+    for (shard, op) in [(0, Op::Get), (1, Op::Get), (1, Op::Delete)] {
+        for (left_us, is_refused) in [(0, true), (1_500, true), (3 * SECOND_US, false)] {
+            let steps = vec![guard.clone(), Step { position: 1, key: key(slots, shard), op: op.clone() }];
+            let mut request = Prepared::new(Transaction { steps, token: None }, &slots);
+            // It is sent in the next millisecond.
+            request.set_guards_lapse(Some(cluster.now().monotonic_us + left_us));
+            let ticket = cluster.submit(node("s1a")?, request);
+            cluster.run(1_000);
+            let seen = (cluster.is_refused(ticket), cluster.answer(ticket, 1).is_some());
+            ensure(seen == (is_refused, !is_refused), (shard, &op, left_us))?;
+        }
+    }
+    Ok(())
 }

@@ -100,6 +100,7 @@ struct Pending {
     client: ClientId,
     request_id: RequestId,
     arrived_us: u64,
+    guards_lapse_us: Option<u64>,
     is_tokenless_write: bool,
     /// Only a new connection's request holds one.
     permit: Option<Permit>,
@@ -323,11 +324,13 @@ impl Clients {
             self.clients[key].session.poll_request_within(&*self.host, budget_bytes)
         {
             let walk = self.open_walk(key, request_id, &request);
+            let guards_lapse_us = self.clients[key].session.guards_lapse_us(request_id);
             let ticket = || {
                 let pending = Pending {
                     client: id,
                     request_id,
                     arrived_us: now_us,
+                    guards_lapse_us,
                     is_tokenless_write: false,
                     permit: None,
                     walk,

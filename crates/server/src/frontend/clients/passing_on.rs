@@ -46,6 +46,7 @@ impl Clients {
             pending.permit = Some(self.frontends.newcomers.permit());
         }
         request.set_taken_up(pending.arrived_us);
+        request.set_guards_lapse(pending.guards_lapse_us);
         pending.transaction = Some(request.clone());
         true
     }

@@ -505,3 +505,26 @@ fn a_connection_is_new_until_it_gets_more_than_a_refusal_for_overload() {
         assert_eq!(newcomers.admit(2).is_none(), is_new);
     }
 }
+
+#[test]
+fn every_request_of_a_block_tells_the_replica_when_its_watch_on_a_missing_key_lapses() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let slots = node.host.membership.config.slot_map();
+    for command in ["SET key 1", "GET key", "EVAL \"redis.call('SET', 'key', 1)\" 0"] {
+        let mut frontend = node.clients(0, &poll);
+        let _stream = connect(&mut frontend, "WATCH key\r\n");
+        let before_us = clock::monotonic_us();
+        let [watch] = take_up(&mut frontend, 1)[..] else { panic!("no WATCH") };
+        let lapses_us = before_us + 308 * SECOND_US..=clock::monotonic_us() + 308 * SECOND_US;
+        let missing = Output::Version(skein_data::Watched::Missing { deleted: None, period: 0 });
+        frontend.clients[0].session.receive(format!("MULTI\r\n{command}\r\nEXEC\r\n").as_bytes());
+        frontend.reply(watch, Ok(Answer::Committed(vec![(0, missing)])), 2);
+
+        let mut turns = std::iter::repeat_with(|| receive(&mut frontend, 3).pop()).take(100);
+        let (ticket, attempt) = turns.find_map(|request| request).unwrap();
+        let mut request = Prepared::new(attempt.transaction, &slots);
+        assert!(frontend.take_up(ticket, &mut request, 3));
+        assert!(request.guards_lapse_us().is_some_and(|at_us| lapses_us.contains(&at_us)), "{command}");
+    }
+}
