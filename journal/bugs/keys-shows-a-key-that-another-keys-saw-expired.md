@@ -52,3 +52,6 @@ The refusals were made a delay. A walk whose snapshot fails now starts again wit
 | 10,000 | 16, more than a shard has snapshots | 21% | 14% |
 
 Three of the tests in `walks.rs` now demand the answer, and fail without that.
+
+A second review read the restart and found no fault. It discards all that was found, drops the old snapshots, and ignores late replies, since each attempt has a new id. A later page cannot start again,
+so no reply mixes two snapshots. No restart begins after the first attempt's deadline. The three tests fail without the restart, and also with it if contested keys are ignored.

@@ -13,18 +13,31 @@ An unsafe recovery takes the shard back to an earlier period, so the watch seeme
 
 ## Fix
 
-The client's node also times a watch on a missing key, by its monotonic clock from when it sent the `WATCH`. After 305 s `EXEC` answers `EXECABORT`. The 33 periods take at least 320 s.
+The client's node also times a watch on a missing key, by its monotonic clock from when it sent the `WATCH`. After 305 s `EXEC` answers `EXECABORT`. The 33 periods take at least 310 s.
+
+A block that passes this check has until 308 s to be proposed. Its parts carry a [time limit](../../crates/protocol/src/time_limit.rs), even under a token, and however large they are.
+A block that only reads is refused if its reply comes later than that.
 
 ## Test
 
 `crates/commands/tests/session/resends.rs`: `a_long_watch_on_a_missing_key_does_not_pass_after_a_restore`. The test after it holds the other side.
 
+For the time limit, the two tests named `a_guarded_…` in `testing/sim/tests/sim/watches.rs`, `no_time_limit_counts_from_the_time_of_a_former_origin` in `crates/protocol/src/delegate/tests.rs`,
+and `every_request_of_a_block_tells_the_replica_when_its_watch_on_a_missing_key_lapses` in `crates/server/src/frontend/clients/tests.rs`.
+
 ## Cost
 
 Such a watch now always fails after 305 s. It used to last longer on an idle shard, and to answer nil if the key had changed. No format changes.
 
-The node checks before it sends the block. So after an unsafe recovery, a block that is then held up for over 15 s on its way to the shard still has only the shard's check.
+A block that is still on its way at 308 s is refused, and its resend is aborted. One with a token now needs its shards' time, like a write without: it may take one more attempt after all replicas have restarted.
 
 ## Attempts that failed
 
 None. A check at the shard would change verdicts that are in logs already.
+
+## Review
+
+The first test fails without the fix. But the node checked only before it sent the block. In the simulator, a block with a token whose node was then cut off for six minutes committed, although its key had come and gone.
+The limit on writes without a token did not cover it, nor reads, large writes or a script's later attempts. The time limit above was added; it changes no verdict on a logged entry.
+
+A node that learns of a new origin from a rejection now also forgets the shard's time. That of the lost history may be ahead, and would have stretched the limit. None of this was staged on real processes.

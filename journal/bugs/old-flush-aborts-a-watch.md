@@ -1,3 +1,16 @@
+# A flush of five minutes ago could abort a watch
+
+Status: fixed.
+
+## How it showed
+
+In a directed test of a suspected false alarm of the simulator's checker. A client watched a missing key that nobody wrote, and `EXEC` answered nil. Nothing was lost, and a retry passed.
+
+## Cause
+
+[A deletion's record](watch-misses-a-key-that-came-and-went.md) is dated by its proposal. One that was proposed just before a period ended could be ordered after a flush that was proposed just after.
+It was then forgotten ten seconds before the flush. For those seconds the flush was the key's last deletion, and a watch that named the other took that for a change.
+
 ## Fix
 
 The leader gives a flush the earliest date of the transactions that are still open. Whatever is ordered after a flush is then remembered for at least as long.
@@ -23,3 +36,10 @@ The first fix had two faults, each worse than the bug, and was replaced.
 
 `deletion.rs` is again as it was, and the reference model again rejects a `WATCH` that names an earlier flush. The test fails without the new fix. The review also found
 [an older miss after an unsafe recovery](long-watch-passes-after-a-restore.md).
+
+A second review read the new fix and found no fault. The test fails without it.
+
+- While a flush of the earlier period is open, the next period cannot begin. So it is dated at most one period before any `WATCH` that it follows, like a deletion.
+- The logged period can now fall by one, and a new leader may go on from there. That only keeps records longer. The floor that the store is given never falls.
+- Only deletion records and watches read the period. Lifetimes and tokens do not.
+- The model differs from that of 5d8bf20 only for [a `WATCH` that ran five minutes late](../stricter-checks.md). No test of that commit has changed.

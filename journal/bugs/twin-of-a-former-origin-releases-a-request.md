@@ -36,3 +36,8 @@ One of those whose part never came stays in doubt for that long too, if large me
 
 With the wait for sole replicas too, two tests in `unsafe_recovery.rs` found transactions that were still remembered after 3 s.
 A release that names its sender's origin was not built: the shard that gets it does not know which origin is the later one either.
+
+## Review
+
+The test fails without the fix. Read for leaks, waits and writes that run twice, and none was found beyond the cost above. The same release is sent, only later, and both callers ask again.
+The node keeps one entry for each origin that it is asked about. Its own pauses do not count towards the wait.

@@ -107,7 +107,7 @@ marks! {
     AbandonedTooOld,
     /// A leader abandoned a transaction on arrival, because another history of its shard may have proposed it.
     AbandonedWrongOrigin,
-    /// A leader abandoned a write without a token on arrival, because it came too late.
+    /// A leader abandoned a write on arrival, because it was past its time limit.
     AbandonedLate,
     /// A leader abandoned a transaction on arrival, because it had too much to do.
     AbandonedOverloaded,

@@ -451,3 +451,13 @@ fn a_suspected_shard_is_listed_as_failed_only_after_the_time_of_a_failover() {
     cx.now_us += cx.timing.failover_us() + 1;
     assert!(directory.failed(&cx).eq([1]));
 }
+
+#[test]
+fn no_time_limit_counts_from_the_time_of_a_former_origin() {
+    let mut rig = Rig::new();
+    for (origin, attempts) in [(1, 1), (1, 2), (2, 2)] {
+        rig.directory.correct_origin(1, OriginTag::from(origin));
+        rig.submit(request("key", Op::Delete, &[1]));
+        assert_eq!(rig.attempts().len(), attempts);
+    }
+}

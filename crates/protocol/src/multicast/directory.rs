@@ -93,6 +93,14 @@ impl Directory {
         self.shards[usize::from(shard)].origin = Some(origin);
     }
 
+    /// The same for an origin that comes without the shard's time. A former origin's time may be ahead, and would stretch a time limit.
+    pub fn correct_origin(&mut self, shard: ShardId, origin: OriginTag) {
+        let known = &mut self.shards[usize::from(shard)];
+        if known.origin.replace(origin).is_some_and(|former| former != origin) {
+            known.clock = ShardClock::default();
+        }
+    }
+
     /// A lower bound on the shard's time, if anything is known of it.
     pub fn time(&self, shard: ShardId, cx: &Context) -> Option<TimeReading> {
         let own = cx.shard_clock.read(cx.monotonic_us).filter(|_| shard == cx.me.shard);

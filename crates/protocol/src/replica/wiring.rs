@@ -118,7 +118,7 @@ impl Replica {
             Message::Holds(position, diverged) => {
                 self.learner.logs.on_answer(from.shard, position, diverged, cx)
             }
-            Message::Origin(origin) => self.directory.set_origin(from.shard, origin),
+            Message::Origin(origin) => self.directory.correct_origin(from.shard, origin),
             Message::ShardTime(time) => self.directory.set_time(from.shard, time, cx),
             // Giving way to a higher ballot is always safe. The next election then picks one above it.
             Message::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
