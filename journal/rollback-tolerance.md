@@ -71,7 +71,7 @@ One leftover: an exclusion from before a change to 0 is lifted by the next leade
 ## The operator's statement
 
 `skein confirm-not-restored` tells each process that is up that its disk is no copy. Such a process is *confirmed*, says so in its answers, and no longer counts as unverified. The statement is about one start of one process, so it is kept in memory,
-and is gone after the next restart. It [lapses](bugs/confirm-then-clone-loses-write.md) once a clone could have run unnoticed. There is no new origin, and the absent replica later restarts as any other.
+and is gone after the next restart. It is [taken only](bugs/confirm-then-clone-loses-write.md) by a process that would hear of a later clone, and lapses if it does. There is no new origin, and the absent replica later restarts as any other.
 
 That settles four of the five cases. In the fifth, the replicas that are up are no majority of the *members*. So the command also names them as the **electorate** of the next election, in place of the members. That is ordinary Paxos among disks that have forgotten nothing.
 The absent replicas do not vote, or one could promise an excluded candidate, be rolled back, and recover from a peer that never heard of it.

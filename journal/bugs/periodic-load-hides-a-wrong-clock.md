@@ -26,3 +26,7 @@ At most one more ping for each follower in two seconds. No format changed.
 ## Attempts that failed
 
 None.
+
+## Review
+
+By reading only, and nothing was found. A ping out of turn rides on an append, at most one to each follower in two seconds. A dead follower holds up the others' only until the next ordinary ping is answered.

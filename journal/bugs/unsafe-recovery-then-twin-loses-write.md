@@ -21,6 +21,8 @@ A process left out the named replicas until it knew a leader, however long that 
 
 It also stops doing so when it hears of a higher epoch of its own replica. The others needed its answers for their recoveries, and so have saved its epoch. A twin therefore takes a higher one, whatever its clock says.
 
+If they recovered without it, a twin can take a lower one. But that twin has to fill an empty disk, so the exception also ends when a peer knows of a fill that is not this process's.
+
 ## Test
 
 `an_unsafe_recovery_does_not_cover_a_twin_that_runs_later` in `testing/sim/tests/sim/duplicate_nodes.rs`. It loses the write without the fix.
@@ -32,3 +34,10 @@ The command must be repeated if it reaches a node whose wall clock was set back,
 ## Attempts that failed
 
 None.
+
+## Review
+
+The first fix had only the rule about epochs. A process whose clock was ahead, and that no peer had heard, still lost a write: its peers recovered after a confirmation, a twin committed with one of them, and that one's disk was rolled back.
+`nor_a_twin_whose_epoch_is_lower` shows that, and the rule about fills mends it.
+
+By reading, no other command has this mistake. A promotion, a retirement and an initialization excuse no process from the census, and the tolerance is read only at a start.

@@ -1,6 +1,11 @@
 //! An operator's statement that the disks of a waiting shard were not restored from copies.
 
+use std::time::{Duration, Instant};
+
 use crate::{Error, NodeReport, NodeStatus, RemoteCluster, ShardStatus};
+
+/// A node that has just started takes the statement only once its peers have saved that. It is asked again for this long.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What that statement would do for one shard.
 pub struct Confirmation<'a> {
@@ -34,8 +39,21 @@ impl<'a> Confirmation<'a> {
 }
 
 impl RemoteCluster {
-    /// Makes the statement to every replica that is present. It can be repeated.
-    pub fn confirm_not_restored(&self, plan: &Confirmation) -> Result<(), Error> {
-        plan.present.iter().try_for_each(|node| self.post(node, "/confirm-not-restored").map(drop))
+    /// Makes the statement to every replica that is present. It can be repeated. Returns those that have not taken it, and why.
+    pub fn confirm_not_restored<'a>(
+        &self,
+        plan: &Confirmation<'a>,
+    ) -> Result<Vec<(&'a NodeReport, String)>, Error> {
+        let (started, mut left) = (Instant::now(), plan.present.clone());
+        loop {
+            let ask = |node| Ok((node, self.post(node, "/confirm-not-restored")?));
+            let mut refusals = left.into_iter().map(ask).collect::<Result<Vec<_>, Error>>()?;
+            refusals.retain(|(_, why)| !why.is_empty());
+            if refusals.is_empty() || started.elapsed() > PATIENCE {
+                return Ok(refusals);
+            }
+            left = refusals.into_iter().map(|(node, _)| node).collect();
+            std::thread::sleep(Duration::from_millis(100));
+        }
     }
 }

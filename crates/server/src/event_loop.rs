@@ -238,7 +238,9 @@ impl EventLoop {
                 None => _ = reply.send(None),
             },
             Mail::UnsafeRecover(origin, left_out) => self.replica.unsafe_recover(origin, left_out),
-            Mail::ConfirmNotRestored => self.replica.confirm_not_restored(),
+            // A statement that has waited for so long may no longer be true.
+            Mail::ConfirmNotRestored(reply) if reply.is_closed() => {}
+            Mail::ConfirmNotRestored(reply) => _ = reply.send(self.replica.confirm_not_restored()),
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }

@@ -53,7 +53,8 @@ pub(crate) enum Mail {
     Initialize(Origin, oneshot::Sender<Option<Origin>>),
     /// An operator forces the shard to continue without these replicas.
     UnsafeRecover(Origin, Replicas),
-    ConfirmNotRestored,
+    /// The reply says whether the replica has taken the statement.
+    ConfirmNotRestored(oneshot::Sender<bool>),
     /// An operator has this learner take its predecessor's place.
     Promote,
     /// Asks for the followers' lag, and for the transactions that have waited longer than this.

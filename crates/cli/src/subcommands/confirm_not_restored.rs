@@ -66,12 +66,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn confirm(cluster: &RemoteCluster, shard: &ShardStatus) -> anyhow::Result<()> {
     let plan = Confirmation::plan(shard)?;
-    cluster.confirm_not_restored(&plan)?;
-    say!(
-        "Shard {}: confirmed that the disks of {} are not copies.",
-        shard.id,
-        NodeReport::names(&plan.present)
-    );
+    let refusals = cluster.confirm_not_restored(&plan)?;
+    for (node, why) in &refusals {
+        say!(
+            "Shard {}: {} is not confirmed, because it {why}. Repeat this if the status still asks for it.",
+            shard.id,
+            node.id
+        );
+    }
+    let mut confirmed = plan.present;
+    confirmed.retain(|node| refusals.iter().all(|(refuser, _)| refuser.id != node.id));
+    ensure!(!confirmed.is_empty(), "no node of shard {} has taken the statement", shard.id);
+    say!("Shard {}: confirmed that the disks of {} are not copies.", shard.id, NodeReport::names(&confirmed));
     Ok(())
 }
 

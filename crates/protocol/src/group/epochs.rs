@@ -113,7 +113,6 @@ impl Group {
             }
             self.set_epochs(self.hard.epochs.with(peer, heard), cx);
             self.handover.displaced_epochs[usize::from(peer.replica)] = self.incarnation.map(|_| known);
-            self.confirmation.on_later_process(peer);
             if let Phase::Recovering(recovery) = &mut self.phase {
                 recovery.discard_answer_of(peer, cx);
             }

@@ -55,15 +55,14 @@ use self::handover::Handover;
 use self::health::StoreProgress;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
+use self::origin::UnsafeRecovery;
 use self::preferred_leader::PreferredLeader;
 use self::recovery::Recovery;
 use self::rollback::Witnesses;
 use self::save_time::SaveTime;
 use self::saving::Saving;
 use crate::context::Context;
-use crate::{
-    Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, History, Index, NodeId, Replicas, Stored,
-};
+use crate::{Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, History, Index, NodeId, Stored};
 
 /// One replica's consensus state.
 #[derive(Clone, Debug)]
@@ -100,8 +99,8 @@ pub(crate) struct Group {
     /// When it last led, or followed a leader that heard it. `None` once it has stepped down for lack of a quorum.
     had_leader_us: Option<u64>,
     handover: Handover,
-    /// From an unsafe recovery until the shard has a leader, or this replica another process: the replicas to go on without.
-    unsafe_recovery: Option<Replicas>,
+    /// From an unsafe recovery until the shard has a leader, or this replica another process.
+    unsafe_recovery: Option<UnsafeRecovery>,
     confirmation: Confirmation,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,

@@ -20,6 +20,15 @@ use super::{Group, Phase};
 use crate::context::Context;
 use crate::{GroupMessage, Mark, Origin, Recover, Replicas};
 
+/// What excuses a process from hearing every quorum during an unsafe recovery.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct UnsafeRecovery {
+    /// The replicas to go on without.
+    pub left_out: Replicas,
+    /// The round of the last fence that this process has raised since it began.
+    pub fence_round: u32,
+}
+
 impl Group {
     /// Declares that this disk, if it is empty, lacks nothing because the shard is new. Returns the disk's origin.
     ///
@@ -35,7 +44,7 @@ impl Group {
 
     /// Joins a new history that goes on from the best log of all replicas but those `left_out`.
     pub fn unsafe_recover(&mut self, origin: Origin, left_out: Replicas, cx: &mut Context) {
-        self.unsafe_recovery = Some(left_out);
+        self.unsafe_recovery = Some(UnsafeRecovery { left_out, fence_round: 0 });
         // Timestamps are the versions that `WATCH` compares. While they are ahead of the wall clock they only count up, and would
         // repeat those of the lost commits. So the clock skips up to a second, by as much as the random origin says.
         self.hard.clock += origin.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 44;

@@ -73,6 +73,8 @@ impl Group {
         // A promoted learner's log is always a little behind what its replica has acked.
         let is_behind = self.handover.predecessor(cx).is_none() && self.check_own_disk(&peer.hard, cx);
         let is_earlier = self.hard.filled[me] < peer.hard.filled[me];
+        // Another process has filled a disk since the unsafe recovery began. Its epoch may have been lower than this one's.
+        self.unsafe_recovery.take_if(|it| is_earlier && it.fence_round < peer.hard.filled[me]);
         let (gives_up, has_recovered) = (self.hard.complete && is_earlier, peer.trust == Trust::Recovered);
         if gives_up {
             (self.hard.complete, self.witnesses.can_take_back) = (false, true);
@@ -128,12 +130,12 @@ impl Group {
     }
 
     /// How far a recovering replica can rely on this one's disk, if that is complete.
-    pub(super) fn trust(&self, cx: &Context) -> Trust {
+    pub(super) fn trust(&self) -> Trust {
         if !matches!(self.phase, Phase::Recovering(_)) {
             Trust::Recovered
         } else if self.disk_loss.is_some_and(|loss| !loss.was_empty) {
             Trust::RolledBack
-        } else if self.is_confirmed(cx) {
+        } else if self.is_confirmed() {
             Trust::Confirmed
         } else {
             Trust::Unverified

@@ -101,6 +101,8 @@ impl Group {
             return;
         }
         let mut messages = std::mem::take(&mut self.saving.deferred);
+        // A peer that recovers may need its epoch saved before it can be confirmed.
+        let owes_epoch = !messages.is_empty() && self.hard.epochs != self.saving.hard.epochs;
         let health = (self.fitness(cx), self.save_time.save_us(cx));
         match &mut self.phase {
             Phase::Follower(follower) => follower.ack(self.hard, &self.log, health, cx, &mut messages),
@@ -116,7 +118,8 @@ impl Group {
             messages.drain(..).for_each(|(to, message)| cx.send(to, message));
         }
         // A full disk is known to be in trouble, and needs what room it has for deletes.
-        let needs_probe = cx.now_us - saving.idle_since_us >= cx.timing.quorum_us && !self.full_disks.own;
+        let may_probe = !self.full_disks.own || owes_epoch;
+        let needs_probe = cx.now_us - saving.idle_since_us >= cx.timing.quorum_us && may_probe;
         if changed || needs_probe {
             assert!(self.hard.promised >= saving.hard.promised, "the promised ballot has gone back");
             assert!(self.hard.clock >= saving.hard.clock, "the clock has gone back");

@@ -271,13 +271,15 @@ impl Replica {
 
     /// States that this process did not start from a copy of its disk, and that no copy of that disk has run. Both count from
     /// the last recovery that ended on it. The caller tells every replica that is up.
-    pub fn confirm_not_restored(&mut self) {
+    ///
+    /// Returns `false`, and does nothing, while a copy could run unnoticed. Its peers need a second or so to rule that out.
+    pub fn confirm_not_restored(&mut self) -> bool {
         self.group.confirm_not_restored(&self.cx)
     }
 
-    /// Whether that statement still counts. It lapses once a copy could have run unnoticed.
+    /// Whether that statement still counts. It lapses once the process hears of another of its replica.
     pub fn is_confirmed(&self) -> bool {
-        self.group.is_confirmed(&self.cx)
+        self.group.is_confirmed()
     }
 
     /// A client wants the slot map. Returns the monotonic time from which [`Replica::leader_of`] should be up to date for

@@ -1,6 +1,7 @@
 //! The requests with which an operator gets a shard to serve: bootstrap, confirming its disks, and unsafe recovery.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
@@ -11,6 +12,8 @@ use super::enroll::{self, NotEnrolled};
 use crate::monitoring::Observer;
 use crate::replica_handle::Mail;
 use skein_monitoring::Origin;
+
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The first phase of a new cluster's bootstrap.
 pub(super) async fn enroll(State(node): State<Arc<Observer>>) -> Result<(), (StatusCode, String)> {
@@ -70,9 +73,20 @@ pub(super) async fn unsafe_recover(
     StatusCode::OK
 }
 
-pub(super) async fn confirm_not_restored(State(node): State<Arc<Observer>>) {
-    node.event_loop.post(Mail::ConfirmNotRestored);
-    tracing::warn!("an operator has confirmed that its disk is no copy, and that no copy of it has run");
+/// Answers with nothing if the replica has taken the statement, and otherwise with the reason.
+pub(super) async fn confirm_not_restored(State(node): State<Arc<Observer>>) -> &'static str {
+    let (reply, replied) = oneshot::channel();
+    node.event_loop.post(Mail::ConfirmNotRestored(reply));
+    match tokio::time::timeout(CONFIRM_TIMEOUT, replied).await {
+        Ok(Ok(true)) => {
+            tracing::warn!(
+                "an operator has confirmed that its disk is no copy, and that no copy of it has run"
+            );
+            ""
+        }
+        Ok(Ok(false)) => "has not been in touch with a majority of its shard since it started",
+        Ok(Err(_)) | Err(_) => "is stalled",
+    }
 }
 
 fn parse_left_out(query: &str) -> Option<Replicas> {

@@ -65,6 +65,9 @@ pub(crate) struct Machine {
     pub(super) stalled_until_us: [u64; 4],
 }
 
+/// `skein confirm-not-restored` asks a node again for this many `quorum_us`.
+const CONFIRM_QUORUMS: u64 = 5;
+
 /// An operator's command that starts a history of the shard.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum OperatorCommand {
@@ -111,6 +114,8 @@ pub(crate) struct Process {
     /// The last block that the store has applied since the process started.
     pub(super) applied: Index,
     pub recovered: bool,
+    /// Until then an operator repeats a confirmation that it has not taken yet.
+    pub(super) confirm_until_us: u64,
     /// The save under way.
     pub(super) save: Option<Save>,
     /// The replica has asked for a save, and has not yet been handed the receipt.
@@ -206,6 +211,7 @@ impl World {
             turn: None,
             applied: 0,
             recovered: false,
+            confirm_until_us: 0,
             save: None,
             awaits_receipt: false,
             key_snapshots: Default::default(),
@@ -374,7 +380,9 @@ impl World {
     /// Has an operator tell every replica that is up that its disk is no old copy, whether or not that is true.
     pub fn confirm_not_restored(&mut self, shard: ShardId) {
         for node in self.replicas_of(shard) {
-            if self.machine(node).process.is_some() {
+            let until_us = self.now_us + CONFIRM_QUORUMS * self.settings.timing.quorum_us;
+            if let Some(process) = &mut self.machine_mut(node).process {
+                process.confirm_until_us = until_us;
                 self.input(0, node, Input::ConfirmNotRestored);
             }
         }

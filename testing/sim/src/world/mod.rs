@@ -132,6 +132,7 @@ enum Input {
     Leave,
     Promote,
     OperatorCommand,
+    /// It only wakes the process, which is told at each input until it has taken the statement.
     ConfirmNotRestored,
     RequestCheckpoint,
     FindDue {

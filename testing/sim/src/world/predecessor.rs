@@ -32,6 +32,8 @@ impl World {
 
     fn move_to_spare(&mut self, node: NodeId, percents: [u64; 2]) {
         self.stop_predecessor(node.shard);
+        // The operator's command has ended by now.
+        self.machine_mut(node).process.iter_mut().for_each(|process| process.confirm_until_us = 0);
         self.trace(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
         if self.machine(node).process.is_none() && self.has_real_storage() {
             // It may be loading its disk.

@@ -239,8 +239,12 @@ impl World {
             self.trace(node, Topic::of(message), || format!("from {from:?}: {}", trace::message(message)));
         }
         let operator_command = self.machine(node).operator_command;
+        let now_us = self.now_us;
         let process = self.process(node);
         let replica = &mut *process.replica.borrow_mut();
+        if now_us < process.confirm_until_us && replica.confirm_not_restored() {
+            process.confirm_until_us = 0;
+        }
         match input {
             Input::Alarm | Input::TurnOver | Input::Request(..) | Input::RunScripts(_) | Input::Admitted => {
                 unreachable!("these are never queued")
@@ -277,7 +281,7 @@ impl World {
                 }
             }
             Input::HandOver => _ = replica.transfer_leadership(),
-            Input::ConfirmNotRestored => replica.confirm_not_restored(),
+            Input::ConfirmNotRestored => {}
             Input::Leave => replica.leave(),
             Input::Promote => replica.promote(),
             Input::OperatorCommand => {

@@ -1,5 +1,7 @@
 //! A node is started a second time while its first process is out of reach, and that one comes back.
 
+use skein_sim::Disk;
+
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::shard::Shard;
 use crate::unchecked::nodes;
@@ -104,22 +106,31 @@ fn clone_a_confirmed_disk(clock_ahead_us: i64, is_heard: bool, b_restarts: bool)
     let copy = shard.back_up("s0a")?;
     shard.0.world.set_clock(a, clock_ahead_us);
     shard.restart("s0a", false)?;
-    shard.run(10)?;
+    // Its peer saves the epoch when it next probes its disk.
+    shard.run(if b_restarts { 10 } else { 1_200 })?;
     shard.connect(&[])?;
     shard.0.world.confirm_not_restored(0);
     if b_restarts {
         shard.restart("s0b", false)?;
     }
     shard.run(6_000)?;
+    let_a_clone_write(&mut shard, copy)
+}
 
+/// A clone of `a` commits a write with `c`. Then the first process reaches only `b`.
+fn let_a_clone_write(shard: &mut Shard, copy: Disk) -> TestResult {
+    let a = node("s0a")?;
     shard.0.world.duplicate(a, [0, 0]);
     shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
+    shard.run(10)?;
     shard.0.world.set_clock(a, 0);
     shard.restart_from("s0a", copy)?;
     shard.connect(&["abc"])?;
     shard.0.run_until("s0a", "has recovered")?;
-    if shard.is_recovering("s0b")? {
-        shard.0.run_until("s0b", "has recovered")?;
+    for peer in ["s0b", "s0c"] {
+        if shard.is_recovering(peer)? {
+            shard.0.run_until(peer, "has recovered")?;
+        }
     }
     shard.connect(&["ac"])?;
     shard.run(1_000)?;
@@ -146,6 +157,51 @@ fn nor_one_whose_epoch_is_lower() -> TestResult {
 #[test]
 fn nor_one_that_recovers_from_a_peer_which_has_forgotten_the_confirmed_process() -> TestResult {
     clone_a_confirmed_disk(3_600_000_000, true, true)
+}
+
+/// As above, but `c` is the one that has heard the first process. Its own clock was ahead too, so `b` knows no later epoch of it.
+#[test]
+fn nor_one_that_recovers_from_a_peer_whose_restart_goes_unnoticed() -> TestResult {
+    let (mut shard, a, c) = (Shard::new(3)?, node("s0a")?, node("s0c")?);
+    shard.connect(&["ac"])?;
+    let copy = shard.back_up("s0a")?;
+    for (name, node) in [("s0a", a), ("s0c", c)] {
+        shard.0.world.set_clock(node, 3_600_000_000);
+        shard.restart(name, false)?;
+    }
+    shard.run(200)?;
+    shard.connect(&[])?;
+    shard.0.world.confirm_not_restored(0);
+    shard.0.world.set_clock(c, 0);
+    shard.restart("s0c", false)?;
+    shard.run(6_000)?;
+    let_a_clone_write(&mut shard, copy)
+}
+
+/// To the first process, all this happens within seconds of the statement, as if its machine had been frozen with its clocks.
+#[test]
+fn nor_one_that_runs_while_no_time_passes_for_the_first_process() -> TestResult {
+    let (mut shard, a) = (Shard::new(3)?, node("s0a")?);
+    shard.connect(&["bc"])?;
+    let copy = shard.back_up("s0a")?;
+    shard.0.world.set_clock(a, 3_600_000_000);
+    shard.restart("s0a", false)?;
+    shard.run(10)?;
+    shard.0.world.confirm_not_restored(0);
+    shard.run(10)?;
+    let_a_clone_write(&mut shard, copy)
+}
+
+/// A full disk is not probed, so nothing else would save the epoch.
+#[test]
+fn a_node_is_confirmed_beside_a_peer_whose_disk_is_full() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.0.world.fill_disk(node("s0b")?, 100_000 * DELAY_US);
+    shard.lose(&["s0c"])?;
+    shard.restart("s0a", false)?;
+    shard.run(3_000)?;
+    shard.confirm()?;
+    ensure(!shard.is_recovering("s0a")?, "a statement that is never taken")
 }
 
 /// For a while, all that shard 0 sends to s1b goes to that node's first process. Returns whether a write at the second is answered.
@@ -186,8 +242,7 @@ fn a_write_is_answered_although_a_twin_from_before_an_unsafe_recovery_got_its_ou
 }
 
 /// `c` is cut off while it copies `b`'s log after an unsafe recovery without `a`. Later `a` and a second `c` commit a write.
-#[test]
-fn an_unsafe_recovery_does_not_cover_a_twin_that_runs_later() -> TestResult {
+fn start_a_twin_during_an_unsafe_recovery(is_clone: bool) -> TestResult {
     let (mut shard, c) = (Shard::new(3)?, node("s0c")?);
     shard.connect(&["ab"])?;
     shard.0.ask("s0a", "set y0 a")?;
@@ -207,9 +262,10 @@ fn an_unsafe_recovery_does_not_cover_a_twin_that_runs_later() -> TestResult {
     shard.run(8_000)?;
     ensure(shard.is_recovering("s0c")?, "a first process that has recovered")?;
 
+    let disk = if is_clone { shard.back_up("s0c")? } else { Disk::default() };
     shard.0.world.duplicate(c, [0, 0]);
     shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
-    shard.0.world.start(c);
+    shard.restart_from("s0c", disk)?;
     shard.connect(&["abc"])?;
     shard.0.run_until("s0c", "has recovered")?;
     shard.connect(&["ac"])?;
@@ -224,4 +280,41 @@ fn an_unsafe_recovery_does_not_cover_a_twin_that_runs_later() -> TestResult {
     shard.connect(&["abc"])?;
     shard.run(3_000)?;
     shard.read_the_write("s0b")
+}
+
+#[test]
+fn an_unsafe_recovery_does_not_cover_a_twin_that_runs_later() -> TestResult {
+    [false, true].into_iter().try_for_each(start_a_twin_during_an_unsafe_recovery)
+}
+
+/// No peer has heard `c`, whose clock is ahead, when an unsafe recovery begins. A second `c` commits a write with `a`, whose disk is then rolled back.
+#[test]
+fn nor_a_twin_whose_epoch_is_lower() -> TestResult {
+    let (mut shard, c) = (Shard::new(3)?, node("s0c")?);
+    shard.connect(&["ab"])?;
+    shard.0.world.set_clock(c, 3_600_000_000);
+    ["s0a", "s0b", "s0c"].into_iter().try_for_each(|name| shard.restart(name, false))?;
+    shard.run(100)?;
+    shard.0.world.unsafe_recover(0, Default::default());
+    shard.confirm()?;
+    shard.run(6_000)?;
+    let copy = shard.back_up("s0a")?;
+
+    shard.0.world.duplicate(c, [0, 0]);
+    shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
+    shard.run(10)?;
+    shard.0.world.set_clock(c, 0);
+    shard.0.world.start(c);
+    shard.connect(&["abc"])?;
+    shard.0.run_until("s0c", "has recovered")?;
+    shard.connect(&["ac"])?;
+    shard.run(1_000)?;
+    shard.write("s0a")?;
+
+    shard.kill("s0c")?;
+    shard.restart_from("s0a", copy)?;
+    shard.connect(&["abc"])?;
+    shard.0.world.reroute(0, [100, 100]);
+    shard.run(8_000)?;
+    shard.read_nothing_stale("s0b")
 }

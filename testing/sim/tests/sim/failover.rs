@@ -111,7 +111,8 @@ fn a_crowd_that_waits_for_a_failed_shard_does_not_shut_others_out_of_a_sound_one
 /// The checkers assert that the next leader proposes above the final timestamp, of which only that clock still tells.
 #[test]
 fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
-    let mut cluster = TestCluster::new(Settings { reservation_us: 0, ..settings(2) })?;
+    // At this tolerance all three recover at once, with no wait for an operator.
+    let mut cluster = TestCluster::new(Settings { reservation_us: 0, rollback_tolerance: 0, ..settings(2) })?;
     let ([leader, follower, laggard], for_us) =
         ([node("s1a")?, node("s1b")?, node("s1c")?], 10_000 * DELAY_US);
     cluster.world.set_clock(node("s0a")?, 1_000_000_000);
@@ -124,7 +125,6 @@ fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
         cluster.world.cut(node("s0a")?, peer, for_us);
         cluster.world.start(peer);
     }
-    cluster.world.confirm_not_restored(1);
     cluster.run_until("s1b", "has recovered")?;
     cluster.world.crash(leader, 100);
     let ticket = cluster.ask("s1b", "set y1 a")?;

@@ -64,7 +64,7 @@ impl Run {
 
     fn confirm(&mut self) {
         if self.on_abandoned.is_empty() {
-            self.all.iter().for_each(|&node| self.cluster.replica(node).confirm_not_restored());
+            self.cluster.confirm(&self.all);
         }
     }
 

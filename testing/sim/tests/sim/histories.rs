@@ -81,7 +81,7 @@ fn survives_power_cut_with(mut cluster: UncheckedCluster, abandoned: Disk) {
     }
 
     cluster.start_on(C, Disk::default());
-    [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+    cluster.confirm(&[A, B]);
     cluster.run(10_000);
     assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
 }
@@ -210,7 +210,7 @@ fn nor_does_it_stop_one_through_a_peer_that_is_copying() {
     assert_eq!(stopped(&cluster), []);
 
     cluster.start_on(C, Disk::default());
-    cluster.replica(B).confirm_not_restored();
+    cluster.confirm(&[B]);
     cluster.run(5_000);
     assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
 }
@@ -260,7 +260,7 @@ fn nor_through_one_that_lags_and_recovers() {
             assert!(matches!(cluster.status(B).waiting, Some(Waiting::Diverged(_))));
 
             cluster.start_on(C, Disk::default());
-            [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+            cluster.confirm(&[A, B]);
             cluster.run(5_000);
             assert_eq!(stopped(&cluster), []);
             assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
@@ -366,7 +366,7 @@ fn nor_does_it_tell_such_a_replica_of_a_successor() {
     cluster.run(5_000);
     cluster.start_on(C, Disk::default());
     cluster.isolated.clear();
-    cluster.replica(B).confirm_not_restored();
+    cluster.confirm(&[B]);
     cluster.run(5_000);
     assert!(cluster.reads(A, "sold").expect("a sound server is shut out"));
 }
@@ -443,7 +443,7 @@ fn a_replica_that_copies_a_log_learns_what_is_committed() {
     cluster.isolated.clear();
     let disks = [Disk::default(), cluster.disk(B), cluster.disk(C)];
     start_all_on(&mut cluster, disks);
-    [B, C].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+    cluster.confirm(&[B, C]);
     while !cluster.events(A).contains(&Event::Recovered) {
         cluster.run(1);
     }
@@ -476,7 +476,7 @@ fn serves_with_c_emptied(mut cluster: UncheckedCluster) {
     cluster.run(3_000);
     let waiting = cluster.status(B).waiting;
     assert_eq!(waiting, Some(Waiting::Confirmation(vec![C])), "a sound disk counts as lost or old");
-    [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+    cluster.confirm(&[A, B]);
     cluster.run(5_000);
     assert_eq!(ALL.map(|node| cluster.reads(node, "sold")), [Some(true); 3]);
 }
@@ -517,7 +517,7 @@ fn a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk() {
         cluster.run(2_000);
         cluster.start_on(C, Disk::default());
         cluster.start_on(A, a);
-        [A, B].into_iter().for_each(|node| cluster.replica(node).confirm_not_restored());
+        cluster.confirm(&[A, B]);
         cluster.run(5_000);
         assert_eq!(cluster.status(B).waiting, Some(Waiting::Operator(vec![B, C])));
     }

@@ -185,23 +185,21 @@ fn a_fill_outdates_it_also_if_its_first_answers_came_from_two_old_disks_in_turn(
 /// epoch. So the volume recovers with `c` and `d`. Then `d` answers from an empty disk, so no answer shows the volume's fence.
 #[test]
 fn a_fill_outdates_a_volume_that_has_recovered_during_its_first_round() -> TestResult {
-    let (mut shard, b) = (Shard::new(5)?, node("s0b")?);
+    // A bare majority must be enough for the volume.
+    let (mut shard, b) = (Shard::tolerating(5, 0)?, node("s0b")?);
     // From here on the ballots are ahead of the wall clock, which would otherwise order the fences.
     shard.0.world.set_clock(node("s0a")?, 3_600_000_000);
     shard.restart("s0a", false)?;
     shard.run(2_000)?;
     shard.connect(&[])?;
     shard.restart("s0b", false)?;
-    shard.run(10)?;
-    shard.0.world.confirm_not_restored(0);
-    shard.run(10)?;
+    shard.run(20)?;
     shard.0.world.pause(b, 100 * DELAY_US);
     shard.0.world.duplicate(b, [0, 0]);
     shard.connect(&["bc"])?;
     shard.0.world.start(b);
     shard.0.run_until("s0b", "from s0c: promised")?;
     shard.restart("s0c", false)?;
-    shard.0.world.confirm_not_restored(0);
 
     shard.0.world.pause(b, 3_000 * DELAY_US);
     shard.connect(&[])?;

@@ -23,6 +23,8 @@ struct Node {
     disk: Disk,
     process: Option<(Replica, Store)>,
     events: Vec<Event>,
+    /// Until then an operator repeats a confirmation that the process has not taken yet.
+    confirm_until_us: u64,
 }
 
 pub struct UncheckedCluster {
@@ -108,7 +110,13 @@ impl UncheckedCluster {
         );
         let process = Some((replica, store.unwrap_or_default()));
         self.in_flight.retain(|&(from, to, _)| from != node && to != node);
-        self.nodes.insert(node, Node { disk, process, events: Vec::new() });
+        self.nodes.insert(node, Node { disk, process, events: Vec::new(), confirm_until_us: 0 });
+    }
+
+    /// As `skein confirm-not-restored`, which asks a node again for five seconds.
+    pub fn confirm(&mut self, nodes: &[NodeId]) {
+        let until_us = self.now_us + 5_000_000;
+        nodes.iter().for_each(|&node| self.node(node).confirm_until_us = until_us);
     }
 
     pub fn restart(&mut self, node: NodeId) {
@@ -181,7 +189,12 @@ impl UncheckedCluster {
 
     fn turn(&mut self, me: NodeId) {
         let mut node = std::mem::take(self.node(me));
-        let Node { disk, process: Some((replica, store)), events } = &mut node else { unreachable!() };
+        let Node { disk, process: Some((replica, store)), events, confirm_until_us } = &mut node else {
+            unreachable!()
+        };
+        if self.now_us < *confirm_until_us && replica.confirm_not_restored() {
+            *confirm_until_us = 0;
+        }
         replica.advance(self.now(), store);
         while let Some(effect) = replica.poll_effect() {
             match effect {

@@ -227,7 +227,7 @@ impl Group {
     }
 
     fn census(&self, recovery: &Recovery, cx: &Context) -> Census {
-        recovery.answers.census(&self.hard, self.trust(cx), cx)
+        recovery.answers.census(&self.hard, self.trust(), cx)
     }
 
     fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
@@ -242,7 +242,7 @@ impl Group {
             recovery.awaited(cx).is_empty() || cx.now_us - recovery.since_us > cx.timing.quorum_us;
         let needs_no_more = has_waited || census.is_sufficient_however_many_are_old();
         (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more)
-            || self.unsafe_recovery.is_some_and(|left_out| self.have_all_joined(left_out, recovery, cx))
+            || self.unsafe_recovery.is_some_and(|it| self.have_all_joined(it.left_out, recovery, cx))
     }
 
     /// An unsafe recovery needs only one complete disk, and every replica that it keeps to have taken the new origin.
@@ -285,6 +285,7 @@ impl Group {
         recovery.begin_round(Stage::Fence(fence), cx);
         self.hard.promised = fence;
         self.make_loss_final();
+        self.unsafe_recovery.iter_mut().for_each(|it| it.fence_round = fence.round);
         self.set_origin(origin.unwrap_or_default(), cx);
     }
 
@@ -295,7 +296,9 @@ impl Group {
             let filled = &mut self.hard.filled[usize::from(from.replica)];
             *filled = fence.round.max(*filled);
         }
-        let (hard, tail, boot_id, trust) = (self.hard, self.log.tail(), self.boot_id, self.trust(cx));
+        // An epoch gets no save of its own, so the answer does not wait for that.
+        let hard = HardState { epochs: self.saved().epochs, ..self.hard };
+        let (tail, boot_id, trust) = (self.log.tail(), self.boot_id, self.trust());
         let displaced_epoch = self.handover.displaced_epochs[usize::from(from.replica)];
         let committed = self.committed();
         let is_contradicted =
@@ -332,14 +335,15 @@ impl Group {
             self.disk_loss.take_if(|loss| is_news && !loss.was_empty);
             return recovery.discard_answer_of(from, cx);
         }
-        self.confirmation.on_answer(from, cx);
+        self.note_saved_epoch(from, &state, cx);
+        let (own, recovery) = (self.hard, self.recovery());
         match recovery.respondents.map(|respondents| respondents[usize::from(from.replica)]) {
             Some(None) => return,
             Some(Some(boot_id)) if boot_id != state.boot_id => return recovery.start_over(cx),
             _ => {}
         }
         recovery.answers.record(from.replica, state, cx);
-        if recovery.answers.origin(&self.hard) != state.hard.origin {
+        if recovery.answers.origin(&own) != state.hard.origin {
             return;
         }
         // Its peers must save the fence with which it fills this disk again.
