@@ -17,15 +17,17 @@ Before that change five runs of 121 failed.
 Every command waits 10 s for the node that `--connect` names. `stuck`, `hot`, `unsafe-recover` and `confirm-not-restored` used to wait 3 s. After 0.6 s a line on standard error says that the node may be overloaded or hung.
 The time that this node took no longer leaves the others less than the 0.6 s that they have with `--dir`, or `status` would have shown them all as down.
 
+`status` must still end within a second if that node has hung. So after 150 ms it also tries the port two above, which is the HTTP port by default and is not held back. If that is silent too, it gives up.
+
 `skein replace` asked client ports for the running config too, and skipped its check for an outdated folder if none answered. It now asks the HTTP ports.
 
 ## Test
 
-In `crates/cli/tests/cluster`: `commands_wait_for_a_named_node_that_is_slow_and_say_so` and `an_outdated_folder_is_noticed_although_no_client_port_answers`. Both fail without the fix.
+In `crates/cli/tests/cluster`: `commands_wait_for_a_named_node_that_is_slow_and_say_so` and `an_outdated_folder_is_noticed_although_no_client_port_answers`. Both fail without the fix. `status_waits_for_a_named_node_that_holds_back_only_clients` and `status_does_not_wait_for_a_named_node_that_has_hung` hold the two sides of `status`.
 
 ## Cost
 
-If the named node hangs, the command fails after 10 s. Other nodes that hang are still shown within a second, provided that the named one answers within 0.4 s.
+If the named node hangs, the other commands fail after 10 s. So does `status`, if that node's ports are not laid out as by default. Other nodes that hang are still shown within a second, provided that the named one answers within 0.4 s.
 
 ## Attempts that failed
 
@@ -34,4 +36,4 @@ None.
 ## Review
 
 Both tests fail without the fix. With the named node paused, the warning came first and the error after 10.2 s. So `status` is done within a second "whatever is down" only with `--dir`, or if the named node answers or is dead.
-A hung node and an overloaded one look the same at the client port, and the command knows no other. Nothing else was found.
+A hung node and an overloaded one look the same at the client port, and the command knows no other. Nothing else was found. The try at the HTTP port was added for that.

@@ -19,7 +19,7 @@ const HEADINGS: [&str; 13] = [
 
 pub fn run(args: QueryArgs) -> anyhow::Result<()> {
     let started = Instant::now();
-    let status = match args.target.find()? {
+    let status = match args.target.find_promptly()? {
         Target::Local(cluster) => cluster.status()?,
         Target::Remote(cluster) => {
             cluster.status(REMOTE_TIMEOUT.saturating_sub(started.elapsed()).max(ClusterStatus::TIMEOUT))?

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -141,7 +141,7 @@ fn commands_wait_for_a_named_node_that_is_slow_and_say_so() {
     let cluster = Cluster::start(1);
     let address = cluster.node("s0b").client.to_string();
     cluster.fault(Fault::Pause, "s0b");
-    let commands = ["status", "stuck", "hot"].map(|word| {
+    let commands = ["stuck", "hot"].map(|word| {
         let mut command = Command::new(SKEIN);
         command.args([word, "--connect", &address]).stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = command.spawn().unwrap();
@@ -155,6 +155,40 @@ fn commands_wait_for_a_named_node_that_is_slow_and_say_so() {
         assert!(line.contains("has not answered yet"), "{line}");
         assert!(child.wait().unwrap().success(), "{:?}", errors.lines().collect::<Vec<_>>());
     }
+}
+
+/// A proxy holds the connection back, as an overloaded node does.
+#[test]
+fn status_waits_for_a_named_node_that_holds_back_only_clients() {
+    let (cluster, ports) = (Cluster::start(1), Ports::reserve(1).unwrap());
+    let [client, http] = [0, 2].map(|at| TcpListener::bind(("127.0.0.1", ports.first() + at)).unwrap());
+    thread::spawn(move || drop(http.accept()));
+    let mut command = Command::new(SKEIN);
+    command.args(["status", "--connect", &client.local_addr().unwrap().to_string()]);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut errors, mut line) = (BufReader::new(child.stderr.take().unwrap()), String::new());
+    errors.read_line(&mut line).unwrap();
+    assert!(line.contains("has not answered yet"), "{line}");
+    thread::sleep(Duration::from_secs(2));
+    let (held, node) =
+        (client.accept().unwrap().0, TcpStream::connect(cluster.node("s0b").client.to_string()).unwrap());
+    for (mut from, mut to) in [(held.try_clone().unwrap(), node.try_clone().unwrap()), (node, held)] {
+        thread::spawn(move || std::io::copy(&mut from, &mut to));
+    }
+    assert!(child.wait().unwrap().success(), "{:?}", errors.lines().collect::<Vec<_>>());
+}
+
+#[test]
+fn status_does_not_wait_for_a_named_node_that_has_hung() {
+    let cluster = Cluster::start(1);
+    cluster.fault(Fault::Pause, "s0b");
+    let address = cluster.node("s0b").client.to_string();
+    let output = Command::new(SKEIN).args(["status", "--connect", &address]).output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && errors.contains("no answer") && !errors.contains("Waiting"),
+        "{errors}"
+    );
 }
 
 #[test]
