@@ -96,6 +96,11 @@ It failed once, on a machine that ran other tests too: a node got an I/O error f
 since that keeps the file system which was shut down alive. That is the likely cause, though the other program was not identified. The test now removes the mount point after each cut, which unmounts it in every namespace. Its cuts, load and checks are the same.
 A second reader found it as strict as before: the mount point goes only after the file system is shut down and unmounted, so that syncs nothing, and no check is skipped or retried.
 
+## A storage seed that meets an open bug
+
+Changes to the protocol reshuffled the storage seeds, and seed 1441 now ends in [a known wait](bugs/unfinished-fill-outdates-a-sound-disk.md), whose fix lost writes twice. CI plays the same seeds as before, and expects that one to break Availability.
+It fails if the seed passes or breaks anything else. No invariant about data can be listed.
+
 ## Nodes that start slowly
 
 A restart watches the node for only half a second, and two tests took it for started after that. `a_node_starts_empty_long_after_a_peer_has_died` then found its port closed, once on a busy machine.
