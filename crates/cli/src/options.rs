@@ -62,7 +62,7 @@ fn discover(
 ) -> anyhow::Result<RemoteCluster> {
     let (found, waiting) = mpsc::channel();
     let (asked, started) = (address.clone(), Instant::now());
-    thread::spawn(move || found.send(RemoteCluster::discover(&asked, credentials, CONNECT_TIMEOUT)));
+    thread::spawn(move || drop(found.send(RemoteCluster::discover(&asked, credentials, CONNECT_TIMEOUT))));
     if let Ok(result) = waiting.recv_timeout(PROBE_AFTER) {
         return Ok(result?);
     }
