@@ -334,6 +334,35 @@ fn a_leader_that_has_a_twin_stops_at_once_on_the_word_of_a_restarted_peer() {
     assert_eq!(cluster.reads(B, "sold"), Some(true));
 }
 
+/// As above, but `A` and `B` have just recovered and have no leader yet. A block of theirs would fork the shard.
+#[test]
+fn so_does_a_process_that_has_a_twin_and_no_commit_since_its_start() {
+    let [mut cluster, mut beyond_the_cut] = [(); 2].map(|()| {
+        let mut cluster = UncheckedCluster::new(Settings { rollback_tolerance: 0, ..settings(1) });
+        write(&mut cluster, A, "free", 1);
+        cluster.run(1_500);
+        cluster
+    });
+    beyond_the_cut.isolated.insert(B);
+    beyond_the_cut.wall_us += HOUR_US;
+    beyond_the_cut.restart(A);
+    write(&mut beyond_the_cut, C, "sold", 3);
+
+    cluster.isolated.insert(C);
+    [A, B].into_iter().for_each(|node| cluster.restart(node));
+    while [A, B].iter().any(|node| !cluster.events(*node).contains(&Event::Recovered)) {
+        cluster.run(1);
+    }
+    cluster.isolated.clear();
+    cluster.start_on(C, beyond_the_cut.disk(C));
+    cluster.run(5_000);
+    assert_ne!(cluster.reads(B, "free"), Some(true), "a stale read");
+    assert_eq!(stopped(&cluster), [A]);
+    cluster.isolated.insert(A);
+    cluster.run(5_000);
+    assert_eq!(cluster.reads(B, "sold"), Some(true));
+}
+
 /// Each of the other two has heard of the other's process before `B` starts, with a shorter log.
 #[test]
 fn a_replica_that_lags_does_not_delay_the_start_after_a_power_cut() {
