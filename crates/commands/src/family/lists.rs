@@ -117,9 +117,7 @@ pub fn lrem(plan: &mut Plan, args: Args) -> Planned {
 }
 
 pub fn ltrim(plan: &mut Plan, args: Args) -> Planned {
-    plan.push(args[0], ListOp::Trim(integer(args[1])?, integer(args[2])?).into())?;
-    // `WATCH` must notice also a trim that removes nothing. An empty push gives any list that exists a new version.
-    one(plan, args, ListOp::Push { end: End::Last, elements: Vec::new(), creates: false }, Shape::Ok)
+    one(plan, args, ListOp::Trim(integer(args[1])?, integer(args[2])?), Shape::Ok)
 }
 
 pub fn lmpop(args: Args<'_>) -> Parsed<'_> {
