@@ -18,7 +18,6 @@ A replica never takes a log, a snapshot or a patch that lacks a block which it k
 | A follower, in a leader that has committed a block | Restarts empty, and keeps its data in quarantine | A majority serves the other branch. |
 | A replica that lags, between a peer that called its disk out of date and another | [Takes that back](bugs/abandoned-folder-outdates-a-lagging-disk.md), once the first is gone | It may have been true only of the other branch. |
 | Either end of a recovery's question or answer | [Takes no epochs from it](bugs/abandoned-folder-stops-sound-nodes.md) | They are of processes that never ran in this branch. |
-| A replica that lags, between a peer that knows of later processes and another | [Takes no epochs from the first](bugs/abandoned-folder-stops-a-lagging-node.md) | Its own log cannot tell it. |
 | Either end of a transfer | Hangs up | |
 | The receiver of a snapshot, against the log that it is to go on with | Asks another peer | Its own log may end before the fork. |
 | A node that is about to delete a quarantined copy | Keeps it | It may be the last of its branch. |
@@ -40,5 +39,5 @@ A more recent log may lack a committed block without any fork, as in figure 8 of
 
 - A replica that never learned that its last block was committed lets it be overwritten, if too many disks were old.
 - A folder that is left in place when the others go back, before they have committed anything, is simply the most recent one. There is no fork yet.
-- A replica that lags, and hears nobody but an abandoned folder, believes [its epochs](bugs/abandoned-folder-stops-a-lagging-node.md) and [its replacements](bugs/abandoned-folder-spreads-its-replacements.md). It can also [give up its disk](bugs/abandoned-folder-outdates-a-lagging-disk.md) for good, if it restarts before it hears a sound peer.
+- A replica that lags behind the fork believes an abandoned folder's [epochs](bugs/abandoned-folder-stops-a-lagging-node.md) and [replacements](bugs/abandoned-folder-spreads-its-replacements.md). It can also [give up its disk](bugs/abandoned-folder-outdates-a-lagging-disk.md) for good, if it restarts before it hears a sound peer.
 - A delegate's ids name its origin, but not its branch. If all disks of one shard alone are rolled back, only the wall clock keeps its new ids above the old ones. That is outside the promises.

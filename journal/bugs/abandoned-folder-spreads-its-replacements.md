@@ -16,11 +16,10 @@ but [no longer](abandoned-folder-stops-sound-nodes.md) to a replica whose commit
 
 In part, and the case above is gone. Until its replica has recovered, a node tells nobody of a replacement that only its data folder knows of (`server/src/membership.rs`). On an abandoned folder it never recovers,
 whichever shard it is of. Any other node then tells its shard. It still turns the old server away from the start, and what it has from `cluster.toml` or from another node it passes on at once.
-In the epochs, a replica that lags now [waits before it believes](abandoned-folder-stops-a-lagging-node.md) in a successor.
 
 **Why it is safe.** The list only decides whom to dial and whom to turn away. A replaced server is kept from voting by the generations in the epochs, and the simulator, which has no such list, lets it run on.
 
-**What is left:** a replica lags behind the restore and hears nobody but the folder. Or the folder knows of no commit after the backup, and so recovers. Or a node starts with the abandoned `cluster.toml`, as the abandoned successor does.
+**What is left:** a replica lags behind the restore, and [believes the folder's epochs](abandoned-folder-stops-a-lagging-node.md). Or the folder knows of no commit after the backup, and so recovers. Or a node starts with the abandoned `cluster.toml`, as the abandoned successor does.
 Each looks exactly like a real replacement.
 
 [The manual](../../docs/operations.md#a-folder-from-before-a-restore) has a way out that loses nothing: the operator gives the server a higher generation in `cluster.toml`, and it rejoins with its own folder.
@@ -28,7 +27,7 @@ Each looks exactly like a real replacement.
 
 ## Test
 
-In `testing/sim/tests/sim/histories.rs`, `nor_does_it_tell_such_a_replica_of_a_successor` is expected to fail. `an_abandoned_folder_raises_no_generation` and `nor_through_one_that_lags_and_recovers` cover the epochs.
+In `testing/sim/tests/sim/histories.rs`, `nor_does_it_tell_such_a_replica_of_a_successor` is expected to fail. `an_abandoned_folder_raises_no_generation` covers the epochs.
 
 In `crates/cli/tests/cluster/histories.rs`, `an_abandoned_folder_keeps_its_replacements_to_itself` fails without the fix, and `a_node_that_has_recovered_tells_of_the_replacements_in_its_folder` fails if a node does not tell its shard.
 `a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_out` takes the way out, with a commit that only that server has. It now needs the abandoned `cluster.toml` to shut that server out.
@@ -52,7 +51,7 @@ A second reader went through the manual's way out. Its condition, a replacement 
 that has the later commits. It also told the operator to start the successor empty, if that was the node with the abandoned folder. Both are corrected. That was before the fix.
 
 Another read the fix, and found no fault in the list. No vote or read depends on it. A successor names itself in every handshake, so no recovery waits for a withheld address. A node still turns the old server away, and one whose own folder
-says that it was replaced still refuses to start. The epochs did have [a new bug](abandoned-folder-stops-a-lagging-node.md#review), which is mended.
+says that it was replaced still refuses to start. A change to the epochs that came with it had [a new bug](abandoned-folder-stops-a-lagging-node.md#review), and was undone.
 
 The script that first showed this bug held five times of five. So did 27 scripts about twins, replacements and restores, once each. The restaged test of the way out keeps all its assertions.
 The expected failure took a wrong read for the known wait too. It now expects only that there is no answer.

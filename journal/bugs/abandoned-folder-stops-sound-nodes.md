@@ -15,7 +15,7 @@ One such epoch was enough: the other peer learned it, and shut the first out.
 ## Fix
 
 - A recovery's question now carries the asker's committed history, as its answer already did. If that contradicts the receiver's, the receiver takes no epoch from the message. It still answers or reads it, so the folder's node reports two histories as before.
-- A replica that has not recovered sends `Superseded` only in reply to a question or an answer, whose history it has just compared. Its own questions tell everybody else. (It [now sends none](abandoned-folder-stops-a-lagging-node.md).)
+- A replica that has not recovered sends `Superseded` only in reply to a question or an answer, whose history it has just compared. Its own questions tell everybody else.
 - Nor does it reply to a fetch that was meant for a former process, since the reply would carry its epochs and no history.
 
 **Why fencing still holds.** The [argument](../epochs.md#why-it-is-safe) needs epochs to pass only along with answers that count, and between replicas that have recovered. A committed log only grows, so a contradiction that the

@@ -22,12 +22,11 @@
 //! A folder from [another history](super::divergence) knows epochs of processes that never ran in this one. So two replicas whose
 //! committed logs contradict each other take no epochs from each other. They still exchange the questions and answers of a recovery, to
 //! report the two histories. No such answer counts, so to the rules above this is the same as if those messages were lost.
-//! A replica that lags behind the fork finds no contradiction, so it [takes its time](super::claims).
 
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::ids::Epoch;
-use crate::{Epochs, Event, GroupHeader, GroupMessage, Mark, NodeId};
+use crate::{Epochs, Event, GroupMessage, Mark, NodeId};
 
 impl Group {
     /// The wall clock only makes it likely that the first try is also above epochs of which this disk knows nothing.
@@ -42,29 +41,16 @@ impl Group {
     }
 
     /// Merges the epochs that came with a message, and returns whether to accept the message.
-    pub fn meet(
-        &mut self,
-        from: NodeId,
-        header: &GroupHeader,
-        message: &GroupMessage,
-        cx: &mut Context,
-    ) -> bool {
+    pub fn meet(&mut self, from: NodeId, theirs: Epochs, message: &GroupMessage, cx: &mut Context) -> bool {
         if self.is_outside_group(cx) {
             return false;
         }
-        let (theirs, history) = (*header.epochs, message.recovery_history());
-        if theirs == self.hard.epochs && history.is_none() {
+        if theirs == self.hard.epochs {
             return true;
         }
         let (meant_for, own) = (theirs.of(cx.me), self.hard.epochs.of(cx.me));
-        let has_forked = history.is_some_and(|history| self.has_forked_from(history));
-        let has_news = !has_forked && self.would_shut_out(from, theirs, cx);
-        if self.holds_back(from, header, message, has_news, cx) {
-            // Two peers that have restarted would otherwise hold each other up, for each knows of the other's process.
-            self.learn_epochs(Epochs::default().with(from, theirs.of(from)), cx);
-            return false;
-        }
-        if has_forked {
+        let history = message.recovery_history();
+        if history.is_some_and(|history| self.has_forked_from(history)) {
             // A server that has been replaced stays shut out.
             return theirs.of(from).generation >= self.hard.epochs.of(from).generation;
         }
@@ -86,23 +72,13 @@ impl Group {
         }
         if sender < latest {
             // Until it has recovered, it may be of another history than the sender. Its own questions let the sender check that.
-            if self.incarnation.is_some() {
+            if self.incarnation.is_some() || history.is_some() {
                 cx.send(from, GroupMessage::Superseded);
             }
             return false;
         }
         // For the same reason it replies only to a fetch that is meant for this process, whose history the sender has seen.
         self.incarnation.is_some() || meant_for == own || !matches!(message, GroupMessage::Fetch { .. })
-    }
-
-    /// Whether these epochs would stop this process, or that of a replica other than their sender's.
-    fn would_shut_out(&self, from: NodeId, theirs: Epochs, cx: &Context) -> bool {
-        let (meant_for, own) = (theirs.of(cx.me), self.hard.epochs.of(cx.me));
-        if meant_for > own {
-            let can_raise = matches!(&self.phase, Phase::Recovering(recovery) if recovery.fence().is_none());
-            return meant_for.generation == own.generation && !can_raise;
-        }
-        cx.peers().any(|peer| peer != from && theirs.of(peer) > self.hard.epochs.of(peer))
     }
 
     pub(super) fn learn_epochs(&mut self, theirs: Epochs, cx: &mut Context) {

@@ -15,12 +15,10 @@
 //! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
 //! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
 //! [`origin`] starts a shard, and [`epochs`] shuts out its former processes. An operator's [`confirmation`] ends a recovery's wait.
-//! A replica that lags is slow to believe the [`claims`] of a peer that has not recovered.
 //! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
 
 mod catch_up;
-mod claims;
 mod complaints;
 mod confirmation;
 mod detector;
@@ -44,7 +42,6 @@ mod saving;
 
 use std::collections::VecDeque;
 
-use self::claims::Claims;
 use self::complaints::Complaints;
 use self::confirmation::Confirmation;
 use self::detector::{BusyLeaders, CheckLateness};
@@ -104,7 +101,6 @@ pub(crate) struct Group {
     confirmation: Confirmation,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,
-    claims: Claims,
     preferred_leader: PreferredLeader,
     complaints: Complaints,
     save_time: SaveTime,
@@ -157,7 +153,6 @@ impl Group {
             confirmation: Confirmation::default(),
             disk_loss: None,
             witnesses: Witnesses::default(),
-            claims: Claims::default(),
             preferred_leader: PreferredLeader::default(),
             complaints: Complaints::default(),
             save_time: SaveTime::default(),

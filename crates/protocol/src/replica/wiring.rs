@@ -198,7 +198,7 @@ impl Replica {
 
     fn receive_from_peer(&mut self, from: NodeId, header: GroupHeader, message: GroupMessage) {
         let Self { cx, group, .. } = self;
-        if !group.meet(from, &header, &message, cx) {
+        if !group.meet(from, *header.epochs, &message, cx) {
             return;
         }
         cx.peers_keep_tokens_ms[usize::from(from.replica)] = header.keep_tokens_ms;

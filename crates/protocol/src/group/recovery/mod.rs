@@ -133,10 +133,6 @@ impl Recovery {
         }
     }
 
-    pub fn is_copying(&self) -> bool {
-        matches!(self.stage, Stage::Copy(_))
-    }
-
     /// Drops the answer of a peer that has turned out to have a later process, or another history. Once the last round is complete its
     /// answers stand, as they do when a peer restarts.
     pub fn discard_answer_of(&mut self, peer: NodeId, cx: &Context) {
@@ -233,8 +229,7 @@ impl Group {
     fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
         let census = self.census(recovery, cx);
         // It takes no side, unless that is the side of a majority that serves.
-        let may_have_forked = !recovery.diverged(cx).is_empty() || self.claims.is_any_held(cx);
-        if may_have_forked && !census.is_sufficient_however_many_are_old() {
+        if !recovery.diverged(cx).is_empty() && !census.is_sufficient_however_many_are_old() {
             return false;
         }
         // More disks may be old than the setting allows for. A peer that is up would show it, so it gets time to answer.

@@ -10,11 +10,8 @@ impl Group {
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
         let Phase::Recovering(recovery) = &self.phase else { return None };
         let source = recovery.answers.source(&self.hard, self.log.tail());
-        let diverged = match recovery.diverged(cx) {
-            _ if recovery.is_copying() => recovery.disagreeing,
-            shown if shown.is_empty() => self.claims.contradicted(cx),
-            shown => shown,
-        };
+        let is_copying = matches!(recovery.stage, Stage::Copy(_));
+        let diverged = if is_copying { recovery.disagreeing } else { recovery.diverged(cx) };
         Some(match (recovery.stage, source) {
             _ if self.awaiting_snapshot => Waiting::Snapshot,
             _ if !diverged.is_empty() => {
