@@ -399,6 +399,7 @@ fn inherited_checkpoint_bytes(delegate_pauses: bool) -> TestResult<u64> {
     let largest_bytes =
         (0..300).try_fold(0, |most, _| checkpoint_bytes(&mut cluster).map(|it| it.max(most)))?;
     ensure(count_delivered(&mut cluster)? == 4, "that a key stays locked")?;
+    ensure(!is_refused(&mut cluster, "s2a", "delete x0")?, "no delete")?;
     Ok(largest_bytes)
 }
 
@@ -421,6 +422,7 @@ fn inherited_replies_fit_in_a_small_margin_while_their_delegate_is_away() {
 fn what_a_full_shard_has_inherited_keeps_no_key_locked() -> TestResult {
     let mut cluster = inherit("set k#n0 a, append x0 a, append y0 a, set k#n1 a", ["s0a", "s1a"], false)?;
     cluster.run(6_000 * DELAY_US)?;
+    assert_eq!(count_delivered(&mut cluster)?, 4);
     for steps in ["get k0n1, get k1n1, get k2n1, get k3n1", "delete x0", "flush"] {
         let ticket = cluster.ask("s2a", steps)?;
         cluster.run(1_000 * DELAY_US)?;
