@@ -84,3 +84,8 @@ The refused `FLUSHALL` stays unexplained. That run's writes and deletes probed o
 `a_replica_whose_disk_is_full_of_its_log_catches_up` is new with this fix. Before it was committed, its last wait was changed to go on writing until the store is discarded. That is needed, because the peers must save a checkpoint beyond the
 replica's log, and it asserts no less: without the change to `discard.rs` it failed in three runs of three. But it depended on timing. If the replica stood still for 4 s while its log filled, the log never ran out of room, and the test failed.
 The writes now wait for the replica. It passes with pauses of 4 and 8 s, and with three copies on two cores.
+A third reader found that change as strict: no assertion differs, and the log cannot fill before all 400 keys are written.
+
+**A counter that was one too high.** In one run with tokens and failovers, a client's last three commits returned one more than it had counted, on both shards alike. The script then took an `OUTCOME` that stayed refused for an abort,
+and that run had two of those. A commit behind one of them explains it. The log does not name their clients, so that is not proven. It also lacks the mismatch at the final read, which the script skips if it is refused, as that run's `FLUSHALL` was.
+With the script corrected, 15 more runs had no wrong count. Five of them had impatient clients and two cores, and asked for 2,778 outcomes. Of the 108 that first got a refusal or no answer, 76 had committed.

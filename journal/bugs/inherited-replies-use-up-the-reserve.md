@@ -55,3 +55,6 @@ Without the wait all of these go through, and on real processes inherited writes
 The test that was expected to fail showed only the wait's own locks. The present one shows the bug above.
 
 Waiting only for replies that their delegate has not released would end with the delegate's return. It was not tried, and would spread locks in the same way until then.
+
+A third reader checked the replaced tests. They had lost two assertions that still hold, and those are back: the full shard takes a delete after the large replies, and all four inherited writes are delivered.
+The bound on the checkpoint while the delegate is away is now the expected failure. What else went described only the wait.

@@ -41,3 +41,8 @@ It also counted as unfit, so that a leader with a hung disk still gave way to a 
 
 Refusals are not counted as answers. Without the change, all rows but the first have no leader. So it brought back reads, but few writes at 1.1 and 1.3 s, which was not traced. And it did nothing where one disk is fast, for that replica keeps the short limit.
 It also kept a leader without a majority for up to five times as long, and [the promises](../../docs/promises.md) about refusals rest on that time. It was dropped. A whole fix would have to tell peers of each other's save times, and lengthen those promised times with them.
+
+## Review
+
+A second reader ran the script with a debug build on a busy machine. It showed the bug in 15 runs of 15, nine of them with three clusters on one core. With saves of 0.5 s it reports that the bug is gone, which fails CI.
+It needs `cc`, as the build does, and a binary that is linked dynamically with glibc. If the library is not loaded, it also reports that the bug is gone.
