@@ -98,7 +98,7 @@ A second reader found it as strict as before: the mount point goes only after th
 
 ## A storage seed that meets an open bug
 
-Changes to the protocol reshuffled the storage seeds, and seed 1441 now ends in [a known wait](bugs/unfinished-fill-outdates-a-sound-disk.md), whose fix lost writes twice. CI plays the same seeds as before, and expects that one to break Availability.
+Changes to the protocol reshuffled the storage seeds, and seed 1441 ended in [a known wait](bugs/unfinished-fill-outdates-a-sound-disk.md), whose fix lost writes twice. CI plays the same seeds as before, and expected that one to break Availability. A later change reshuffled them again. It now passes, and the list is empty.
 It fails if the seed passes or breaks anything else. No invariant about data can be listed.
 
 ## Nodes that start slowly

@@ -18,7 +18,7 @@ None. A disk that is given up keeps its log, and is filled again if enough peers
 
 ## Test
 
-`a_disk_that_has_recovered_since_a_fill_was_cut_short_still_counts`, in `testing/sim/tests/sim/outdated_disks.rs`, is expected to fail. So is storage seed 1441, which CI plays: see [`storage-failures.txt`](../../testing/sim/storage-failures.txt).
+`a_disk_that_has_recovered_since_a_fill_was_cut_short_still_counts`, in `testing/sim/tests/sim/outdated_disks.rs`, is expected to fail. A storage seed that meets this wait is listed in [`storage-failures.txt`](../../testing/sim/storage-failures.txt).
 
 ## Cost
 
