@@ -1,6 +1,6 @@
-# A `PTTL` in a transaction of several shards can exceed the lifetime that was given
+# A `PTTL` in a transaction of several shards could exceed the lifetime that was given
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -17,22 +17,25 @@ A transaction's time is fixed with its proposal, and its place in the order by t
 
 ## Fix
 
-None yet. A time that is fixed with the vote, and logged, would remove the cause.
+A deadline's entry in the expiry index now holds the time at which it was given, also if it is the same deadline as before. In a transaction of several shards, a `PTTL` that goes to the client counts from that time if it is later than the transaction's own. Both times lie between the request and its reply.
+
+The answer depends only on the data, so a new leader votes the same, and nothing is abandoned. Only the vote looks the entry up. A replay takes the voted number, so neither the applier nor a repair depends on the expiry index.
+
+A transaction still has one time for each shard, fixed with its proposal. So a `PTTL` can be as old as its request, as a [lifetime](../../docs/commands.md) counts from then: two lifetimes in one block may be counted from different instants, and one that overlaps another client's may be the higher although it is ordered later.
 
 ## Test
 
-`testing/sim/tests/sim/time.rs`: `a_transaction_that_has_waited_sees_no_more_of_a_lifetime_than_was_given`, which is expected to fail.
+`testing/sim/tests/sim/time.rs`: `a_transaction_that_has_waited_sees_no_more_of_a_lifetime_than_was_given`, with the mutant `LeftExceedsLifetime`, and `an_inherited_transaction_sees_no_more_of_a_lifetime_than_was_given`.
+`crates/data/tests/parts/lifetimes.rs` has a deadline that is given again, one that is kept, and a replay without the index. `TTL` is the same step, rounded in the reply.
 
 ## Cost
 
-None.
+Disk format 9 and peer protocol 15. Eight bytes for each deadline, and an entry is written even if the deadline stays the same. One more lookup at the leader, not prefetched, for each such `PTTL` of a key with a deadline.
 
 ## Attempts that failed
 
 These were rejected by reasoning, and not built:
 
-- Counting from a later time, or capping the answer at the lifetime. Every replica runs the transaction again and must get the same output, and neither the log nor the record has such a time. That needs a new disk format.
 - Subtracting the request's duration at its node. The answer is then too small, so the next `PTTL` rises, and a resend gets another.
 - Abandoning the transaction if the key's deadline has changed since its proposal. A key whose lifetime is renewed all the time could then never be read in this way, and a new leader may not abandon what it has inherited.
-
-Left to try: run such a block as a procedure, like `RENAME`. It would then cost a round of its own, and conflict with every renewal.
+- Counting from the leader's time at the vote. A new leader would vote another number.

@@ -22,7 +22,7 @@ impl<V: View> Executor<'_, V> {
             let failed = |error| Rejection::Failed { position: *position, error };
             let output = match self.skips(op, outputs.len()) {
                 true => Some(Output::Nil),
-                false => self.step(key, op).map_err(failed)?,
+                false => self.client_step(key, op, outputs.len()).map_err(failed)?,
             };
             self.afford(0).map_err(failed)?;
             if let Some(output) = output {

@@ -5,6 +5,7 @@ mod collections;
 mod costs;
 mod expectations;
 mod hashes;
+mod lifetimes;
 mod msetnx;
 mod scratch;
 mod steps;

@@ -331,14 +331,19 @@ fn a_read_of_expired_keys_leaves_none_locked_whenever_its_other_shard_dies() -> 
     ensure(stages == [(false, false), (true, false), (true, true)], stages)
 }
 
-/// What `steps` see of a lifetime of 1,000 ms, which is given while their part for shard 1 is held back for 10 ms.
-fn left_after_waiting(steps: &str) -> TestResult<i64> {
+/// What `steps` see of a lifetime of 1,000 ms, which is given while their part for shard 1 is held back for `held_us`.
+fn left_after_waiting(
+    steps: &str,
+    held_us: u64,
+    meanwhile: impl Fn(&mut TestCluster) -> TestResult,
+) -> TestResult<i64> {
     let mut cluster = TestCluster::new(settings(2))?;
-    cluster.world.hold(node("s0b")?, node("s1a")?, 10 * DELAY_US);
+    cluster.world.hold(node("s0b")?, node("s1a")?, held_us);
     let ticket = cluster.ask("s0b", steps)?;
     cluster.run(9 * DELAY_US)?;
     cluster.ask("s0a", "set seat0 ann for 1000")?;
-    cluster.run(500 * DELAY_US)?;
+    meanwhile(&mut cluster)?;
+    cluster.run(3_000 * DELAY_US)?;
     match cluster.world.reply(ticket) {
         Some(Ok(Answer::Committed(outputs))) => match outputs[..] {
             [(0, Output::Integer(left_ms)), ..] => Ok(left_ms),
@@ -348,11 +353,21 @@ fn left_after_waiting(steps: &str) -> TestResult<i64> {
     }
 }
 
-/// An open bug: `journal/bugs/ttl-exceeds-the-lifetime.md`.
 #[test]
-#[should_panic(expected = "more is left than was given")]
-fn a_transaction_that_has_waited_sees_no_more_of_a_lifetime_than_was_given() {
-    let left_ms =
-        ["pttl seat0, get x1", "pttl seat0, set x1 a"].map(|steps| left_after_waiting(steps).unwrap());
-    assert!(left_ms.iter().all(|&ms| ms <= 1_000), "more is left than was given: {left_ms:?}");
+fn a_transaction_that_has_waited_sees_no_more_of_a_lifetime_than_was_given() -> TestResult {
+    for steps in ["pttl seat0, get x1", "pttl seat0, set x1 a", "pttl seat0, append seat0 e, set x1 a"] {
+        let left_ms = left_after_waiting(steps, 10 * DELAY_US, |_| Ok(()))?;
+        ensure(left_ms == 1_000, (steps, left_ms))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_inherited_transaction_sees_no_more_of_a_lifetime_than_was_given() -> TestResult {
+    let left_ms = left_after_waiting("pttl seat0, set x1 a", 20 * DELAY_US, |cluster| {
+        cluster.run(4 * DELAY_US)?;
+        cluster.world.crash(node("s0a")?, 0);
+        Ok(())
+    })?;
+    ensure(left_ms == 1_000, left_ms)
 }
