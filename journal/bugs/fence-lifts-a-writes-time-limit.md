@@ -26,3 +26,11 @@ A few dozen bytes for each open transaction. Such a write is refused if the elec
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader asked, by reading, whether the kept limit can refuse a write that commits. It cannot.
+
+- The queued part takes the path of any copy that arrives late. The new scheduler starts only once the whole inherited log is applied, and `is_new` comes before the limit. So a part that was logged after all gets its status.
+- A vote on an unlogged proposal never counted, for that needs a majority to hold the proposal under the same ballot. Nor did a delivery ahead of the log.
+- Another shard that has proposed it cannot decide without this shard's vote. The refusal is an abandon entry, which is told to nobody before it has committed, and then to those shards too.
