@@ -17,12 +17,12 @@ fn left(now_ms: u64, writes: impl IntoIterator<Item = (u64, Op)>) -> i64 {
     }
     database.window.now_ms = now_ms;
     let parts = transaction([("a", ExpiryOp::Left.into()), ("b", set(1))]).split(&SlotMap::even(3));
-    let (_, part) = parts.iter().find(|(_, part)| part.steps[0].key == Key::data("a")).unwrap();
+    let (_, part) = parts.iter().find(|(_, part)| part.steps[0].key == Key::data("a")).expect("a part");
     let voted = certify(part, database.window, &database.records);
     // A replay needs no entry of the expiry index.
     database.records.retain(|key, _| key.space != Space::Deadline);
     let replayed = replay(u64::MAX, &voted, part, database.window, Timestamp::default(), &database.records);
-    assert_eq!(replayed.unwrap().verdict, voted);
+    assert_eq!(replayed.map(|applied| applied.verdict).as_ref(), Some(&voted));
     let Verdict::Yes(outputs) = voted else { panic!("{voted:?}") };
     let [(_, Output::Integer(left_ms))] = outputs[..] else { panic!("{outputs:?}") };
     left_ms
