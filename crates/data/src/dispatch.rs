@@ -64,6 +64,20 @@ impl<V: View> Executor<'_, V> {
             }
     }
 
+    /// Runs a step whose output goes to the client, after `earlier` outputs. It shows no more of a lifetime than was given.
+    #[inline]
+    pub fn client_step(&mut self, key: &Key, op: &Op, earlier: usize) -> Result<Option<Output>, StepError> {
+        match (self.step(key, op)?, op) {
+            // A transaction of one shard comes after none with a later time.
+            (Some(Output::Integer(left_ms @ 1..)), Op::Expiry(op))
+                if **op == ExpiryOp::Left && !self.guess_check.is_whole =>
+            {
+                Ok(Some(Output::Integer(left_ms.min(self.lifetime_ms(key, left_ms, earlier)?))))
+            }
+            (output, _) => Ok(output),
+        }
+    }
+
     /// Runs a step whose output goes to a script, and so is under no limit on outputs. A record is paid for only once, but
     /// each output of it is made and hashed anew. So the cost is at least a multiple of those outputs.
     pub fn observed_step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {

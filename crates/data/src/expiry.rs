@@ -15,7 +15,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::executor::{Executor, GivenDeadline};
-use crate::{Blob, Condition, Deadline, Due, Key, Op, Output, StepError, Value, View};
+use crate::{Blob, Condition, Deadline, Due, Key, Output, StepError, Value, View};
 
 /// The `NX`, `XX`, `GT` and `LT` options of `EXPIRE`. A key without a deadline counts as having an infinite one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -128,31 +128,12 @@ impl<V: View> Executor<'_, V> {
         Ok(Output::Integer(done.into()))
     }
 
-    /// Runs a step whose output goes to the client, after `earlier` outputs. It shows no more of a lifetime than was given.
-    #[inline]
-    pub(crate) fn client_step(
-        &mut self,
-        key: &Key,
-        op: &Op,
-        earlier: usize,
-    ) -> Result<Option<Output>, StepError> {
-        match (self.step(key, op)?, op) {
-            // A transaction of one shard comes after none with a later time.
-            (Some(Output::Integer(left_ms @ 1..)), Op::Expiry(op))
-                if **op == ExpiryOp::Left && !self.guess_check.is_whole =>
-            {
-                Ok(Some(Output::Integer(left_ms.min(self.lifetime_ms(key, left_ms, earlier)?))))
-            }
-            (output, _) => Ok(output),
-        }
-    }
-
     /// The lifetime that the key was given, of which `left_ms` is left at the transaction's time.
     ///
     /// A replay takes the vote's word, so that it does not depend on the expiry index, which a store repairs and thins out on
     /// its own. Hence the lookup must have no cost.
     #[cold]
-    fn lifetime_ms(&mut self, key: &Key, left_ms: i64, earlier: usize) -> Result<i64, StepError> {
+    pub(crate) fn lifetime_ms(&mut self, key: &Key, left_ms: i64, earlier: usize) -> Result<i64, StepError> {
         if let Some(&(_, Output::Integer(voted_ms))) = self.voted.and_then(|voted| voted.get(earlier)) {
             return Ok(voted_ms);
         } else if self.given_deadlines.contains_key(key) {
