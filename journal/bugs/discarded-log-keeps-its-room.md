@@ -25,3 +25,8 @@ The log has to make its segments again.
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read, and no fault was found. The hard state is durable in the current segment before any other is removed, and that segment is never a spare. The list is saved before the files go, so a crash leaves only
+orphans with older frames. The markers go last, so the next start discards again.

@@ -25,3 +25,9 @@ Somebody else's empty file called `reserve`, or one such as `time.note.new`, wou
 ## Attempts that failed
 
 None.
+
+## Review
+
+Read, and no fault was found. A folder with any other file, or with another node's note, is still refused, and a running node keeps its lock on a folder that is emptied.
+The claimed folder starts with an empty log, so it catches up before it votes. A note that is left can do no more than after a rebuild: the time is a lower bound for one origin and one boot,
+and the origin and the order can only make the node refuse a bootstrap or a config.

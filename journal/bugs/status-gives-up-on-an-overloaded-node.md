@@ -37,3 +37,8 @@ None.
 
 Both tests fail without the fix. With the named node paused, the warning came first and the error after 10.2 s. So `status` is done within a second "whatever is down" only with `--dir`, or if the named node answers or is dead.
 A hung node and an overloaded one look the same at the client port, and the command knows no other. Nothing else was found. The try at the HTTP port was added for that.
+
+A second review tried that on real nodes, locked and not. `status` gave up on a paused node after 0.76 s and on a dead one at once, and a cut-off node answered at once.
+It never took a node that 1,200 reconnecting clients flooded for hung. One such run of nine still used up the 10 s.
+A slow node is taken for hung if a firewall drops the port two above, as it may in front of a load balancer.
+Each of the two tests fails if the try's result is fixed at the other value. Both passed 24 runs of 24 on a busy machine; the first would fail if the machine stalled for 0.6 s during the try.

@@ -29,6 +29,8 @@ pub(super) struct Watches {
     key_bytes: usize,
     /// When the first `WATCH` that found a key missing was sent.
     missing_since_us: Option<u64>,
+    /// That was too long ago, so their block cannot commit.
+    are_too_old: bool,
     /// The reply to the next `EXEC`, if a `WATCH` has failed. The client may have pipelined that `EXEC` without seeing
     /// the error, and it must not run unguarded.
     error: Option<Error>,
@@ -66,9 +68,9 @@ impl Watches {
         }
     }
 
-    /// When they lapse on the monotonic clock, if any is on a missing key.
+    /// When they lapse on the monotonic clock, if any is on a missing key and their block can still commit.
     pub fn lapse_us(&self) -> Option<u64> {
-        Some(self.missing_since_us? + MAX_MISSING_US + TRANSIT_US)
+        Some(self.missing_since_us.filter(|_| !self.are_too_old)? + MAX_MISSING_US + TRANSIT_US)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -101,7 +103,15 @@ impl Watches {
             return Err(std::mem::replace(error, Error::Invalid(WATCH_REFUSED).aborts()));
         }
         if self.missing_since_us.is_some_and(|since_us| node.monotonic_us() > since_us + MAX_MISSING_US) {
-            return Err(Error::from(StepError::WatchTooOld).aborts());
+            let Some(key) = self.versions.keys().next().filter(|_| plan.transaction.token.is_some()) else {
+                return Err(Error::from(StepError::WatchTooOld).aborts());
+            };
+            // An earlier attempt may have committed, so the token must answer. If it is unused, one of these guards fails.
+            self.are_too_old = true;
+            return [Condition::Exists, Condition::Absent]
+                .into_iter()
+                .try_for_each(|condition| plan.push_key(key.clone(), Op::Guard(condition)))
+                .map_err(Error::aborts);
         }
         let mut versions = self.versions.iter();
         versions

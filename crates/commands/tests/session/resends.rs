@@ -66,6 +66,25 @@ fn a_missing_key_can_be_watched_for_five_minutes_and_one_that_exists_for_longer(
     }
 }
 
+/// An abort would tell the client that its first attempt has failed too.
+#[test]
+fn a_resend_gets_its_tokens_answer_however_old_its_watch_is() {
+    let (mut memory, mut session, mut other) = (Memory::default(), Session::new(1), Session::new(2));
+    let block = |token| format!("MULTI\r\nONCE {token} SENT 0\r\nINCR n\r\nEXEC\r\n").into_bytes();
+    assert_eq!(ask(&mut memory, &mut other, &block("used")), ":1");
+    for (token, reply) in [("used", ":1"), ("new", "*-1")] {
+        ask(&mut memory, &mut session, b"WATCH a\r\n");
+        memory.window.now_ms += 320_000;
+        session.receive(&block(token));
+        let (id, _) = session.poll_request(&memory).expect("the node cannot know the answer");
+        assert_eq!(session.guards_lapse_us(id), None);
+        session.complete(id, Err::<Answer, _>("the shard is down"));
+        assert_eq!(ask(&mut memory, &mut session, &block(token)), reply);
+        assert_eq!(ask(&mut memory, &mut other, &block(token)), reply);
+    }
+    assert_eq!(ask(&mut memory, &mut other, b"GET n\r\n"), "1");
+}
+
 /// Each node has a cache of its own, so the two need never meet in one.
 #[test]
 fn scripts_that_were_made_to_share_a_sha1_are_never_taken_for_each_other() {
