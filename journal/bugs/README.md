@@ -205,7 +205,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 
 ## Misleading reports, and small ones
 
-- [`WATCH` does not notice an `LTRIM` that removes nothing](watch-misses-a-trim-of-nothing.md)
+- [`WATCH` did not notice an `LTRIM` that removed nothing](watch-misses-a-trim-of-nothing.md)
 - [A shard whose disks were all rolled back could go unreported until it was used again](question-about-lost-commits-is-not-repeated.md)
 - [Periodic load kept a leader from noticing its wrong clock](periodic-load-hides-a-wrong-clock.md)
 - [Lost commits went unreported once the shard had gone on and changed its leader](lost-commits-go-unreported.md)

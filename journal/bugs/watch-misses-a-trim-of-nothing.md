@@ -1,6 +1,6 @@
-# `WATCH` does not notice an `LTRIM` that removes nothing
+# `WATCH` did not notice an `LTRIM` that removed nothing
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,19 +8,19 @@ In [the check of the promises](../promise-check.md), beside Redis. `EXEC` ran af
 
 ## Cause
 
-A list gets a new version only if an element is added or removed.
+A list got a new version only if an element was added or removed.
 
 ## Fix
 
-None. The trim itself has to give the list a new version. An existing log could then replay to other verdicts, so that takes a new disk format and peer protocol.
+A trim gives any list that exists a new version.
 
 ## Test
 
-`testing/known-bugs/watch-misses-a-trim-of-nothing.py`, which is expected to fail. The last case of `crates/commands/tests/transcripts/tokens` guards against the attempt below.
+`crates/commands/tests/transcripts/watch`. Without the fix, its `EXEC` runs. The last case of `crates/commands/tests/transcripts/tokens` guards against the attempt below.
 
 ## Cost
 
-None.
+Such a trim writes the list's header. An older log could replay to other verdicts, so this needs disk format 9 and peer protocol 15, as [another fix](ttl-exceeds-the-lifetime.md) does.
 
 ## Attempts that failed
 

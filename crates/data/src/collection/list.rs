@@ -149,6 +149,8 @@ impl<V: View> OpenCollection<'_, '_, V> {
                 Output::count(self.remove_ranges(&runs.collect::<Vec<_>>())?)
             }
             ListOp::Trim(start, stop) => {
+                // As in Redis, `WATCH` notices also a trim that removes nothing.
+                self.changed |= len > 0;
                 let kept = ranks_between(start, stop, len);
                 self.remove_ranges(&[0..kept.start, kept.end..len]).map(|_| Output::Nil)?
             }
