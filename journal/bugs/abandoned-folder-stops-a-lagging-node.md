@@ -45,3 +45,5 @@ Two readers each got a stale read from that attempt. At a tolerance of 0, a clon
 
 Clones are outside the promises at that tolerance, but a wait is the lesser bug. So the attempt and its mend were undone, and the tests that needed them went too.
 `a_leader_that_has_a_twin_stops_at_once_on_the_word_of_a_restarted_peer` and `so_does_a_process_that_has_a_twin_and_no_commit_since_its_start` keep the two cases. Each failed with the attempt.
+
+A third reader compared `protocol/src/group` with its state before the attempt. Nothing of the attempt is left: what differs belongs to the fixes of confirmations and unsafe recoveries.

@@ -21,7 +21,7 @@ A deadline's entry in the expiry index now holds the time at which it was given,
 
 The answer depends only on the data, so a new leader votes the same, and nothing is abandoned. Only the vote looks the entry up. A replay takes the voted number, so neither the applier nor a repair depends on the expiry index.
 
-A transaction still has one time for each shard, fixed with its proposal. So a `PTTL` can be as old as its request, as a [lifetime](../../docs/commands.md) counts from then: two lifetimes in one block may be counted from different instants, and one that overlaps another client's may be the higher although it is ordered later.
+A transaction still has one time for each shard, fixed with its proposal. So a `PTTL` can be as old as its request, as a [lifetime](../../docs/commands.md) counts from then: two lifetimes in one block may be counted from different instants, and one that overlaps another client's may be the higher although it is ordered later. That is [still open](ttl-rises-between-overlapping-blocks.md).
 
 ## Test
 
@@ -39,3 +39,14 @@ These were rejected by reasoning, and not built:
 - Subtracting the request's duration at its node. The answer is then too small, so the next `PTTL` rises, and a resend gets another.
 - Abandoning the transaction if the key's deadline has changed since its proposal. A key whose lifetime is renewed all the time could then never be read in this way, and a new leader may not abandon what it has inherited.
 - Counting from the leader's time at the vote. A new leader would vote another number.
+
+## Review
+
+A second reader found no way to a verdict mismatch, or to a key that does not expire.
+
+- A replay runs only after a yes, which has every output in order. So the count of earlier outputs finds the voted number, also in a script's validation and in a batch's member.
+- The entry of a key's present deadline is the last one written under its name, and compaction drops only stale ones. So a new leader finds the same time. Nothing else reads an entry's value.
+- A write that keeps the deadline passes the old one, so it needs no new entry. One that gives the same deadline at an earlier time dates the entry back, and rightly: it has given the longer lifetime.
+- If the entry's table is damaged, the leader's event loop waits for the repair, as for any other record that was not prefetched. This was read, not staged.
+
+What is left is a breach of promise 2 that no document had allowed, so it is listed as [an open bug](ttl-rises-between-overlapping-blocks.md).

@@ -371,3 +371,35 @@ fn an_inherited_transaction_sees_no_more_of_a_lifetime_than_was_given() -> TestR
     })?;
     ensure(left_ms == 1_000, left_ms)
 }
+
+/// The outputs of a block that has waited, and of one that it comes after, which has set `mark0`.
+fn outputs_of_overlapping_blocks() -> TestResult<[Vec<Output>; 2]> {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.ask("s0a", "set seat0 ann for 1000")?;
+    cluster.run(20 * DELAY_US)?;
+    cluster.world.hold(node("s0b")?, node("s1a")?, 10 * DELAY_US);
+    let later = cluster.ask("s0b", "pttl seat0, get mark0, get x1")?;
+    cluster.run(9 * DELAY_US)?;
+    let earlier = cluster.ask("s0a", "pttl seat0, set mark0 a")?;
+    cluster.run(500 * DELAY_US)?;
+    let outputs = |ticket| match cluster.world.reply(ticket) {
+        Some(Ok(Answer::Committed(outputs))) => {
+            Ok(outputs.iter().map(|(_, output)| output.clone()).collect())
+        }
+        other => Err(format!("{other:?}")),
+    };
+    Ok([outputs(later)?, outputs(earlier)?])
+}
+
+/// An open bug: `journal/bugs/ttl-rises-between-overlapping-blocks.md`.
+#[test]
+#[should_panic(expected = "more is left later")]
+fn a_block_sees_no_more_of_a_lifetime_than_one_that_it_comes_after() {
+    let [later, earlier] = outputs_of_overlapping_blocks().unwrap();
+    let ([Output::Integer(later_ms), Output::String(_), ..], [Output::Integer(earlier_ms), ..]) =
+        (&later[..], &earlier[..])
+    else {
+        panic!("in another order: {later:?}, {earlier:?}")
+    };
+    assert!(later_ms <= earlier_ms, "more is left later: {earlier_ms}, then {later_ms}");
+}
