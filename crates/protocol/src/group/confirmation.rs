@@ -19,8 +19,12 @@ pub(super) struct Confirmation {
 }
 
 impl Group {
+    pub(super) fn is_epoch_saved_by(&self, peer: &PeerState, cx: &Context) -> bool {
+        peer.hard.epochs.of(cx.me) == self.hard.epochs.of(cx.me)
+    }
+
     pub(super) fn note_saved_epoch(&mut self, from: NodeId, peer: &PeerState, cx: &Context) {
-        if from != cx.me && peer.hard.epochs.of(cx.me) == self.hard.epochs.of(cx.me) {
+        if from != cx.me && self.is_epoch_saved_by(peer, cx) {
             self.confirmation.witnesses = self.confirmation.witnesses.with(from.replica);
         }
     }

@@ -25,7 +25,7 @@ use crate::{GroupMessage, Mark, Origin, Recover, Replicas};
 pub(super) struct UnsafeRecovery {
     /// The replicas to go on without.
     pub left_out: Replicas,
-    /// The round of the last fence that this process has raised since it began.
+    /// The round of the last fence that this process has raised while every replica that is kept had saved its epoch.
     pub fence_round: u32,
 }
 

@@ -101,7 +101,7 @@ impl Group {
             return;
         }
         let mut messages = std::mem::take(&mut self.saving.deferred);
-        // A peer that recovers may need its epoch saved before it can be confirmed.
+        // A peer that recovers may need its epoch saved for a confirmation or an unsafe recovery.
         let owes_epoch = !messages.is_empty() && self.hard.epochs != self.saving.hard.epochs;
         let health = (self.fitness(cx), self.save_time.save_us(cx));
         match &mut self.phase {

@@ -290,12 +290,23 @@ fn an_unsafe_recovery_does_not_cover_a_twin_that_runs_later() -> TestResult {
 /// No peer has heard `c`, whose clock is ahead, when an unsafe recovery begins. A second `c` commits a write with `a`, whose disk is then rolled back.
 #[test]
 fn nor_a_twin_whose_epoch_is_lower() -> TestResult {
-    let (mut shard, c) = (Shard::new(3)?, node("s0c")?);
+    let mut shard = Shard::new(3)?;
+    begin_an_unsafe_recovery_apart(&mut shard, false)?;
+    let_an_empty_twin_write(&mut shard)
+}
+
+fn begin_an_unsafe_recovery_apart(shard: &mut Shard, is_c_empty: bool) -> TestResult {
     shard.connect(&["ab"])?;
-    shard.0.world.set_clock(c, 3_600_000_000);
-    ["s0a", "s0b", "s0c"].into_iter().try_for_each(|name| shard.restart(name, false))?;
+    shard.0.world.set_clock(node("s0c")?, 3_600_000_000);
+    ["s0a", "s0b"].into_iter().try_for_each(|name| shard.restart(name, false))?;
+    shard.restart("s0c", is_c_empty)?;
     shard.run(100)?;
     shard.0.world.unsafe_recover(0, Default::default());
+    Ok(())
+}
+
+fn let_an_empty_twin_write(shard: &mut Shard) -> TestResult {
+    let c = node("s0c")?;
     shard.confirm()?;
     shard.run(6_000)?;
     let copy = shard.back_up("s0a")?;
@@ -317,4 +328,35 @@ fn nor_a_twin_whose_epoch_is_lower() -> TestResult {
     shard.0.world.reroute(0, [100, 100]);
     shard.run(8_000)?;
     shard.read_nothing_stale("s0b")
+}
+
+/// As above, but `c` is empty, and hears both peers just before they restart. A fence that it raised then would be above the twin's.
+fn hear_an_empty_node_briefly(have_peers_recovered: bool) -> TestResult {
+    let mut shard = Shard::new(3)?;
+    begin_an_unsafe_recovery_apart(&mut shard, true)?;
+    shard.run(100)?;
+    ["s0a", "s0b"].into_iter().try_for_each(|name| shard.restart(name, false))?;
+    if have_peers_recovered {
+        shard.confirm()?
+    } else {
+        shard.run(100)?
+    }
+    shard.connect(&["abc"])?;
+    shard.0.run_until("s0b", "from s0c")?;
+    shard.cut("c", "ab")?;
+    shard.run(5)?;
+    shard.connect(&["ab"])?;
+    ["s0a", "s0b"].into_iter().try_for_each(|name| shard.restart(name, false))?;
+    let_an_empty_twin_write(&mut shard)
+}
+
+#[test]
+fn nor_a_twin_whose_fence_is_lower_too() -> TestResult {
+    hear_an_empty_node_briefly(false)
+}
+
+/// Here `c` needs no exception to raise its fence.
+#[test]
+fn nor_such_a_twin_after_the_peers_have_recovered() -> TestResult {
+    hear_an_empty_node_briefly(true)
 }

@@ -29,6 +29,7 @@ mod waiting;
 use self::answers::Answers;
 use self::census::Census;
 use super::election::SAVES_PER_PROMISE;
+use super::origin::UnsafeRecovery;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{
@@ -237,12 +238,17 @@ impl Group {
             recovery.awaited(cx).is_empty() || cx.now_us - recovery.since_us > cx.timing.quorum_us;
         let needs_no_more = has_waited || census.is_sufficient_however_many_are_old();
         (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more)
-            || self.unsafe_recovery.is_some_and(|it| self.have_all_joined(it.left_out, recovery, cx))
+            || self.have_all_joined(recovery, cx)
     }
 
     /// An unsafe recovery needs only one complete disk, and every replica that it keeps to have taken the new origin.
-    fn have_all_joined(&self, left_out: Replicas, recovery: &Recovery, cx: &Context) -> bool {
-        let joined: Replicas = recovery.answers.same_origin(&self.hard).map(|(replica, _)| replica).collect();
+    ///
+    /// Those must also have saved this process's epoch. A twin then either takes a higher one, or its fill shows in their answers.
+    fn have_all_joined(&self, recovery: &Recovery, cx: &Context) -> bool {
+        let Some(UnsafeRecovery { left_out, .. }) = self.unsafe_recovery else { return false };
+        let peers = recovery.answers.same_origin(&self.hard);
+        let joined: Replicas =
+            peers.filter(|(_, peer)| self.is_epoch_saved_by(peer, cx)).map(|(replica, _)| replica).collect();
         let census = self.census(recovery, cx);
         census.complete() > 0
             && recovery.answers.savers(&self.hard, cx).len() >= census.majority()
@@ -269,6 +275,7 @@ impl Group {
     /// Promises a ballot above all that it has heard of, and starts to ask its peers to do the same.
     fn raise_fence(&mut self, cx: &mut Context) {
         let own = self.hard;
+        let have_all_joined = matches!(&self.phase, Phase::Recovering(it) if self.have_all_joined(it, cx));
         let recovery = self.recovery();
         let highest =
             recovery.answers.all().map(|(_, peer)| peer.hard.promised).fold(own.promised, Ballot::max);
@@ -280,7 +287,10 @@ impl Group {
         recovery.begin_round(Stage::Fence(fence), cx);
         self.hard.promised = fence;
         self.make_loss_final();
-        self.unsafe_recovery.iter_mut().for_each(|it| it.fence_round = fence.round);
+        // Until then a twin could still fill a disk unnoticed, under a lower fence than this.
+        if have_all_joined {
+            self.unsafe_recovery.iter_mut().for_each(|it| it.fence_round = fence.round);
+        }
         self.set_origin(origin.unwrap_or_default(), cx);
     }
 
