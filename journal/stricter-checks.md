@@ -124,3 +124,12 @@ timed out, or lost the state that they had set up. None saw a wrong answer, and 
 Seed 1643 failed once in CI, and passed when it was run alone: a script in the reference model had "run too long". Besides its steps, a script is limited by its thread's processor time, which was read from the real clock in simulations too.
 Either the machine stalled, or it was the one script that builds thousands of strings whose hashes collide, on a busy core. Which of the two was not traced. A simulation's thread now ignores that clock, so a seed cannot depend on it. The limits on steps and memory stay,
 and so does the limit on time in a server. `a_thread_that_ignores_cpu_time_is_limited_only_by_steps` shows both sides. A second reader found no test less strict, and no other way for a clock to reach a script.
+
+## Confirmations that a node does not take at once
+
+A node now [refuses a confirmation](bugs/confirm-then-clone-loses-write.md) until a majority has saved its epoch. So the simulated operators ask again for five seconds, as the command does. They ask only the same process,
+and stop when a twin starts, so a true statement stays true. No checker or assertion has changed.
+
+`a_fill_outdates_a_volume_that_has_recovered_during_its_first_round` and `a_clock_is_acked_and_then_lost_with_its_disk` had confirmed nodes that nobody had heard. They now run at tolerance 0.
+A second reader found both as strict as before. At that tolerance the census counts every complete disk as if it were confirmed, so the replicas recover at least as readily, and the faults and assertions are the same.
+Each still catches its mutant (`OnlyUnverifiedAnswersAreRechecked`, `RestartIgnoresClocks`), and so do the other tests whose operator now asks again.

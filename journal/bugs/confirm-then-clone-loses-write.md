@@ -33,7 +33,7 @@ The simulator's operator asks again as the command does. It asks a replica wheth
 
 ## Cost
 
-A node that has heard no majority cannot be confirmed, and one that has just started takes up to a second longer. No format changed.
+A node that has heard no majority cannot be confirmed, and one that has just started takes up to a second longer. Answers carry saved epochs from peer protocol 15 on.
 
 ## Attempts that failed
 
@@ -55,3 +55,9 @@ A request that reaches a paused node after the command has gone is dropped (20 o
 The simulator is as strict as before: only its operator asks `is_confirmed`, to decide whether to repeat a true statement, and no checker of commits does.
 `a_fill_outdates_a_volume_that_has_recovered_during_its_first_round` had confirmed a node that nobody had heard, so that a bare majority would do. It now runs at tolerance 0, and catches the same mutant.
 So does `a_clock_is_acked_and_then_lost_with_its_disk`, which needs its replicas to recover at once.
+
+A review of the present fix, by reading, found no case of the manual in which the statement can no longer be taken. It helps only if a majority answers, and those must be able to save a fence anyway.
+So a peer that hangs was of no use before either. An empty or a full disk saves an epoch like any other, and a sole replica is its own majority. Of five, a node that hears only one peer cannot be confirmed, but could not recover either.
+
+Nothing else read the epochs in an answer. Former processes are shut out by those in a message's header, which are still all that the sender knows.
+But a peer of protocol 14 would pass off an unsaved epoch as saved, and so undo the fix in a mixed cluster. Protocol 15 turns such a peer away.

@@ -23,13 +23,17 @@ It also stops doing so when it hears of a higher epoch of its own replica. The o
 
 If they recovered without it, a twin can take a lower one. But that twin has to fill an empty disk, so the exception also ends when a peer knows of a fill that is not this process's.
 
+The exception applies only once every replica that is kept has saved this process's epoch, and only a fence raised after that counts as the process's own.
+So a twin either came earlier, and its fill shows in the answers, or comes later, and takes a higher epoch.
+
 ## Test
 
 `an_unsafe_recovery_does_not_cover_a_twin_that_runs_later` in `testing/sim/tests/sim/duplicate_nodes.rs`. It loses the write without the fix.
 
 ## Cost
 
-The command must be repeated if it reaches a node whose wall clock was set back, before that has heard its peers. No format changed.
+The command must be repeated if it reaches a node whose wall clock was set back, before that has heard its peers. An unsafe recovery takes up to a second longer if a peer first hears of a process after the command.
+Answers carry saved epochs from peer protocol 15 on.
 
 ## Attempts that failed
 
@@ -41,3 +45,9 @@ The first fix had only the rule about epochs. A process whose clock was ahead, a
 `nor_a_twin_whose_epoch_is_lower` shows that, and the rule about fills mends it.
 
 By reading, no other command has this mistake. A promotion, a retirement and an initialization excuse no process from the census, and the tolerance is read only at a start.
+
+A later review broke the rule about fills, in the simulator. An empty first process, whose clock was ahead, heard both peers and raised a fence. They restarted before they had saved that or its epoch.
+The twin's fill then had a lower fence, so the first process took it for one of its own, and the write was lost as above. Hence the rule about saved epochs.
+`nor_a_twin_whose_fence_is_lower_too` and `nor_such_a_twin_after_the_peers_have_recovered` each lose the write without one half of it. In the second the process raises its fence without the exception.
+
+The rule waits for no replica that was not needed before: each one that is kept already had to save the new origin. `an_unsafe_recovery_ends_beside_a_peer_whose_disk_is_full` covers the disk that is not probed otherwise.

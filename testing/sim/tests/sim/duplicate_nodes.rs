@@ -360,3 +360,18 @@ fn nor_a_twin_whose_fence_is_lower_too() -> TestResult {
 fn nor_such_a_twin_after_the_peers_have_recovered() -> TestResult {
     hear_an_empty_node_briefly(true)
 }
+
+/// The peer has saved the new origin before it hears of this process, and is not probed.
+#[test]
+fn an_unsafe_recovery_ends_beside_a_peer_whose_disk_is_full() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.0.world.fill_disk(node("s0b")?, 100_000 * DELAY_US);
+    shard.lose(&["s0a"])?;
+    shard.connect(&[])?;
+    shard.restart("s0c", true)?;
+    shard.run(100)?;
+    shard.0.world.unsafe_recover(0, [0].into_iter().collect());
+    shard.run(100)?;
+    shard.connect(&["bc"])?;
+    shard.0.run_until("s0c", "has recovered")
+}
