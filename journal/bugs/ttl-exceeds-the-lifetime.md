@@ -30,7 +30,7 @@ A transaction still has one time for each shard, fixed with its proposal. So a `
 
 ## Cost
 
-Disk format 9 and peer protocol 15. Eight bytes for each deadline, and an entry is written even if the deadline stays the same. One more lookup at the leader, not prefetched, for each such `PTTL` of a key with a deadline.
+Disk format 9 and peer protocol 15. Eight bytes for each deadline, and an entry is written even if the deadline stays the same. Three more lookups at the leader, two of them by the prefetcher, for each such `PTTL` of a key with a deadline.
 
 ## Attempts that failed
 
@@ -47,6 +47,8 @@ A second reader found no way to a verdict mismatch, or to a key that does not ex
 - A replay runs only after a yes, which has every output in order. So the count of earlier outputs finds the voted number, also in a script's validation and in a batch's member.
 - The entry of a key's present deadline is the last one written under its name, and compaction drops only stale ones. So a new leader finds the same time. Nothing else reads an entry's value.
 - A write that keeps the deadline passes the old one, so it needs no new entry. One that gives the same deadline at an earlier time dates the entry back, and rightly: it has given the longer lifetime.
-- If the entry's table is damaged, the leader's event loop waits for the repair, as for any other record that was not prefetched. This was read, not staged.
+
+It had one new bug, found by reading and not staged. Unlike pages and deletion records, the entry was not prefetched. So a slow or damaged table of the expiry index stopped the leader's event loop,
+and a repair may need that loop for a checkpoint. The entry is now prefetched, so only the request waits. `lifetimes.rs` checks that the vote needs nothing else.
 
 What is left is a breach of promise 2 that no document had allowed, so it is listed as [an open bug](ttl-rises-between-overlapping-blocks.md).

@@ -187,7 +187,8 @@ impl Prefetcher {
         };
         let is_done = share.fetch(self.store.applied(), &mut look)
             && share.prefetch_deletions(&mut look)
-            && share.prefetch_pages(CHEAP_COST_BYTES, &mut look);
+            && share.prefetch_pages(CHEAP_COST_BYTES, &mut look)
+            && share.prefetch_lifetimes(&mut look);
         if is_done { Ok(()) } else { Err(reason) }
     }
 }
@@ -230,6 +231,7 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
     };
     if share.lookups().all(|(_, key)| look(key).is_some()) && share.prefetch_deletions(&mut look) {
         share.prefetch_pages(MAX_COST_BYTES, &mut look);
+        share.prefetch_lifetimes(&mut look);
     }
     is_intact
 }

@@ -1,6 +1,8 @@
 //! What is left of a lifetime for a transaction whose time is earlier than that of a write before it.
 
-use skein_data::{Deadline, ExpiryOp, Key, Op, Output, SlotMap, Space, Timestamp, Verdict, certify, replay};
+use skein_data::{
+    Deadline, ExpiryOp, Key, Op, Output, SlotMap, Space, Timestamp, Verdict, View, certify, replay,
+};
 
 use super::{Database, set, transaction};
 
@@ -19,6 +21,14 @@ fn left(now_ms: u64, writes: impl IntoIterator<Item = (u64, Op)>) -> i64 {
     let parts = transaction([("a", ExpiryOp::Left.into()), ("b", set(1))]).split(&SlotMap::even(3));
     let (_, part) = parts.iter().find(|(_, part)| part.steps[0].key == Key::data("a")).expect("a part");
     let voted = certify(part, database.window, &database.records);
+    // The vote needs nothing that was not prefetched, or a damaged table would stop the leader's event loop.
+    let mut fetched = Database::default().records;
+    assert!(part.prefetch_lifetimes(|key| {
+        let record = View::get(&database.records, key);
+        fetched.extend(record.clone().map(|record| (key.clone(), record)));
+        Some(record)
+    }));
+    assert_eq!(certify(part, database.window, &fetched), voted);
     // A replay needs no entry of the expiry index.
     database.records.retain(|key, _| key.space != Space::Deadline);
     let replayed = replay(u64::MAX, &voted, part, database.window, Timestamp::default(), &database.records);
