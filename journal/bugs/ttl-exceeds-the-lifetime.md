@@ -48,7 +48,8 @@ A second reader found no way to a verdict mismatch, or to a key that does not ex
 - The entry of a key's present deadline is the last one written under its name, and compaction drops only stale ones. So a new leader finds the same time. Nothing else reads an entry's value.
 - A write that keeps the deadline passes the old one, so it needs no new entry. One that gives the same deadline at an earlier time dates the entry back, and rightly: it has given the longer lifetime.
 
-It had one new bug, found by reading and not staged. Unlike pages and deletion records, the entry was not prefetched. So a slow or damaged table of the expiry index stopped the leader's event loop,
+It had one new bug. Unlike pages and deletion records, the entry was not prefetched. So a slow or damaged table of the expiry index stopped the leader's event loop,
 and a repair may need that loop for a checkpoint. The entry is now prefetched, so only the request waits. `lifetimes.rs` checks that the vote needs nothing else.
+On real processes, with that entry damaged on all three replicas, a block with `TTL` hung the leader, and writes to another key went unanswered or were refused. Now only the block is refused, as damaged, and the leader stays.
 
 What is left is a breach of promise 2 that no document had allowed, so it is listed as [an open bug](ttl-rises-between-overlapping-blocks.md).
