@@ -51,3 +51,11 @@ The twin's fill then had a lower fence, so the first process took it for one of 
 `nor_a_twin_whose_fence_is_lower_too` and `nor_such_a_twin_after_the_peers_have_recovered` each lose the write without one half of it. In the second the process raises its fence without the exception.
 
 The rule waits for no replica that was not needed before: each one that is kept already had to save the new origin. `an_unsafe_recovery_ends_beside_a_peer_whose_disk_is_full` covers the disk that is not probed otherwise.
+
+A further reader tried to break the rule about saved epochs, and could not. Both of its tests lose the write without it.
+
+- **Waits, on real processes.** One command was enough with two empty peers, with three of five kept, after a replacement, when it reached a node 5 s late, and when an empty node restarted just after it.
+  If a kept replica dies, the command must be repeated, and the status names both. `bootstrap --lost-shard` does not use the exception, and worked with three and five replicas. A single replica has no peer to wait for.
+- **Waits, in the simulator.** 1,331 random unsafe recoveries of three and five replicas, with empty disks, clocks that were ahead and cuts, all ended after one command.
+- **Losses, in the simulator.** None of 3,308 random schedules with a twin or a clone and at most one rollback lost the write. Without the check of saved epochs, 27 of 3,037 did.
+  They vary the known schedule, so they say little of others. Two rollbacks among five were only reasoned about. Neither search was kept.
