@@ -18,7 +18,7 @@ None. A disk that is given up keeps its log, and is filled again if enough peers
 
 ## Test
 
-`a_disk_that_has_recovered_since_a_fill_was_cut_short_still_counts`, in `testing/sim/tests/sim/outdated_disks.rs`, is expected to fail. A storage seed that meets this wait is listed in [`storage-failures.txt`](../../testing/sim/storage-failures.txt).
+`a_disk_that_has_recovered_since_a_fill_was_cut_short_still_counts`, in `testing/sim/tests/sim/outdated_disks.rs`, is expected to fail. About one storage seed in several thousand meets this wait, so a change to the protocol can [bring it into CI's seeds](../stricter-checks.md#a-storage-seed-that-meets-an-open-bug).
 
 ## Cost
 

@@ -1,11 +1,11 @@
-//! A list of load or storage seeds that are expected to fail. Each line is a seed and the invariant that it breaks, or a comment.
+//! The list of load seeds that are expected to fail. Each line is a seed and the invariant that it breaks, or a comment.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::Violation;
 
-/// The seeds that are known to miss a bound on speed, or to leave a shard waiting beside a fault that lasts.
+/// The seeds that are known to miss a bound on speed.
 pub struct ExpectedFailures {
     comments: String,
     entries: BTreeSet<(u64, String)>,
@@ -30,13 +30,13 @@ impl ExpectedFailures {
     /// Replaces the entries for `seeds` with those of the failures that may be listed.
     pub fn update(&mut self, seeds: &Range<u64>, failures: &[(u64, Violation)]) {
         self.entries.retain(|(seed, _)| !seeds.contains(seed));
-        self.entries.extend(failures.iter().filter(|(_, it)| it.invariant.may_be_listed()).map(entry));
+        self.entries.extend(failures.iter().filter(|(_, it)| it.invariant.is_about_speed()).map(entry));
     }
 
     /// How the `failures` of `seeds` differ from the list.
     pub fn differences(&self, seeds: &Range<u64>, failures: &[(u64, Violation)]) -> Vec<String> {
         let is_excused =
-            |it: &&(u64, Violation)| it.1.invariant.may_be_listed() && self.entries.contains(&entry(it));
+            |it: &&(u64, Violation)| it.1.invariant.is_about_speed() && self.entries.contains(&entry(it));
         let found: BTreeSet<_> = failures.iter().map(entry).collect();
         let new = failures.iter().filter(|it| !is_excused(it)).map(entry);
         let gone = self.entries.difference(&found).filter(|(seed, _)| seeds.contains(seed));
@@ -73,7 +73,7 @@ mod tests {
     }
 
     #[test]
-    fn not_every_invariant_can_be_listed() {
+    fn only_a_bound_on_speed_can_be_listed() {
         let failures = [failure(3, Invariant::Liveness), failure(4, Invariant::Bystanders)];
         let mut list = ExpectedFailures::parse("# Why\n3 Liveness\n4 Bystanders\n30 Recovery\n").unwrap();
         assert_eq!(list.differences(&(0..10), &failures).len(), 1);

@@ -94,7 +94,7 @@ fn run_phases(disks: Disks, mut nemesis: Nemesis, world: &mut World) -> CheckRes
     }
     crate::liveness::settle(world, &nemesis)?;
     if world.has_real_storage() {
-        // A seed may be expected to end in a wait, which must not hide a wrong answer before it.
+        // A run that ends in a wait must not hide a wrong answer before it.
         crate::persistent::play(world, &nemesis).or_else(|wait| world.check_history().and(Err(wait)))?;
         crate::liveness::settle(world, &nemesis)?;
         if crate::power_cut::play(world, &nemesis)? {

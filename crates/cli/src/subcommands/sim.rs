@@ -39,8 +39,8 @@ pub struct Args {
     /// Fail if some branch or fault was never reached
     #[arg(long, conflicts_with = "seed")]
     reach_all: bool,
-    /// A list of load seeds that are known to miss a bound, or of storage seeds that end in a wait. Fail unless exactly those do
-    #[arg(long, conflicts_with = "seed", value_name = "FILE")]
+    /// A list of load seeds that are known to miss a bound. Fail unless exactly those do
+    #[arg(long, requires = "load", conflicts_with = "seed", value_name = "FILE")]
     expect: Option<PathBuf>,
     /// Rewrite that list with the seeds that now miss a bound
     #[arg(long, requires = "expect")]

@@ -89,11 +89,6 @@ impl Invariant {
     pub(crate) fn is_about_speed(self) -> bool {
         matches!(self, Self::Recovery | Self::Goodput | Self::Bystanders)
     }
-
-    /// Whether a seed may be expected to break it.
-    pub(crate) fn may_be_listed(self) -> bool {
-        self.is_about_speed() || self == Self::Availability
-    }
 }
 
 /// A broken invariant.
