@@ -52,4 +52,8 @@ It had one new bug. Unlike pages and deletion records, the entry was not prefetc
 and a repair may need that loop for a checkpoint. The entry is now prefetched, so only the request waits. `lifetimes.rs` checks that the vote needs nothing else.
 On real processes, with that entry damaged on all three replicas, a block with `TTL` hung the leader, and writes to another key went unanswered or were refused. Now only the block is refused, as damaged, and the leader stays.
 
+A third reader found that this missed a value of more than 16 KiB. The prefetcher only warms such a record, so it did not learn the deadline, and the leader hung as before on real processes.
+It now copies the record, once for each request. The test is `a_damaged_entry_of_the_expiry_index_holds_up_only_the_block_that_reads_it_also_if_the_value_is_large` in `crates/cli/tests/cluster/repair.rs`.
+The prefetch changes no verdict. As with any record, the loop still reads the entry itself for a part that it has inherited, or that the prefetcher has passed on under overload.
+
 What is left is a breach of promise 2 that no document had allowed, so it is listed as [an open bug](ttl-rises-between-overlapping-blocks.md).

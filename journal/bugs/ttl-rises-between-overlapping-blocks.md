@@ -22,7 +22,7 @@ None. Use `PEXPIRETIME` to compare deadlines, or count a `PTTL` from when you se
 
 ## Test
 
-`testing/sim/tests/sim/time.rs`: `a_block_sees_no_more_of_a_lifetime_than_one_that_it_comes_after`, which is expected to fail.
+`testing/sim/tests/sim/time.rs`: `a_block_sees_no_more_of_a_lifetime_than_one_that_it_comes_after`, and `a_block_sees_no_more_of_a_lifetime_than_an_earlier_one_saw_of_another_key_with_that_deadline`. Both are expected to fail.
 
 ## Cost
 
@@ -30,9 +30,16 @@ None.
 
 ## Attempts that failed
 
+Two were built, and run in the simulator. Each made the first test pass, and neither ended the bug, so neither was kept.
+
+1. A `PTTL` in a transaction of several shards claimed its key as a write. In any transaction that writes, it dated the deadline's entry in the expiry index anew, with the instant that it had counted from.
+   But a lone `PTTL` writes nothing, and does not wait for a claim. It said 974, its client then set the mark, and the block saw the mark and said 979.
+2. So every `PTTL` was also made a write, which goes through the log and dates the entry. That ended the case above, and the lone `PTTL` took 10 message delays instead of 2, as it waited for the block.
+   But the entry belongs to one key. With two keys that had one deadline, a block read 974 of one and set the mark, and the held block saw the mark and read 979 of the other. That is the second test.
+
+So the time must rise with the order across keys, and across shards too. That takes one time for each transaction, agreed along with its final timestamp, which is a change to the protocol and was not built.
+
 These were rejected by reasoning, and not built:
 
 - Counting from the leader's time at the vote. A new leader would vote another number, unless that time were logged before the vote is sent, which costs a round of replication.
-- Dating the deadline's entry anew at each `PTTL`. Every such read would become a write.
-
-Left to try: run such a block as a procedure, like `RENAME`, or agree on its time along with its final timestamp.
+- Running such a block as a procedure, like `RENAME`. It would count from its fetch, and its vote checks the deadline but not the time, so it too could come after a later reader.

@@ -372,15 +372,15 @@ fn an_inherited_transaction_sees_no_more_of_a_lifetime_than_was_given() -> TestR
     ensure(left_ms == 1_000, left_ms)
 }
 
-/// The outputs of a block that has waited, and of one that it comes after, which has set `mark0`.
-fn outputs_of_overlapping_blocks() -> TestResult<[Vec<Output>; 2]> {
+/// The outputs of a block that has waited, and of one that it comes after, which has read the lifetime of `key` and set `mark0`.
+fn outputs_of_overlapping_blocks(key: &str) -> TestResult<[Vec<Output>; 2]> {
     let mut cluster = TestCluster::new(settings(2))?;
-    cluster.ask("s0a", "set seat0 ann for 1000")?;
+    cluster.ask("s0a", "set seat0 ann for 1000, set berth0 ann for 1000")?;
     cluster.run(20 * DELAY_US)?;
     cluster.world.hold(node("s0b")?, node("s1a")?, 10 * DELAY_US);
     let later = cluster.ask("s0b", "pttl seat0, get mark0, get x1")?;
     cluster.run(9 * DELAY_US)?;
-    let earlier = cluster.ask("s0a", "pttl seat0, set mark0 a")?;
+    let earlier = cluster.ask("s0a", &format!("pttl {key}, set mark0 a"))?;
     cluster.run(500 * DELAY_US)?;
     let outputs = |ticket| match cluster.world.reply(ticket) {
         Some(Ok(Answer::Committed(outputs))) => {
@@ -395,7 +395,17 @@ fn outputs_of_overlapping_blocks() -> TestResult<[Vec<Output>; 2]> {
 #[test]
 #[should_panic(expected = "more is left later")]
 fn a_block_sees_no_more_of_a_lifetime_than_one_that_it_comes_after() {
-    let [later, earlier] = outputs_of_overlapping_blocks().unwrap();
+    assert_no_more_is_left_later(outputs_of_overlapping_blocks("seat0").unwrap());
+}
+
+/// The same bug, which nothing that is kept for each key can end.
+#[test]
+#[should_panic(expected = "more is left later")]
+fn a_block_sees_no_more_of_a_lifetime_than_an_earlier_one_saw_of_another_key_with_that_deadline() {
+    assert_no_more_is_left_later(outputs_of_overlapping_blocks("berth0").unwrap());
+}
+
+fn assert_no_more_is_left_later([later, earlier]: [Vec<Output>; 2]) {
     let ([Output::Integer(later_ms), Output::String(_), ..], [Output::Integer(earlier_ms), ..]) =
         (&later[..], &earlier[..])
     else {
