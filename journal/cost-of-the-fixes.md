@@ -31,6 +31,24 @@ The host is the likely cause, but the old build never met the same conditions, s
 In the other two sets, the fixes cost about 2% of CPU and 0.5 to 1 ms of median wait at 60,000 a second, which is within the old build's own range for CPU. Bookings that need a paused leader's shard wait about 15 ms longer.
 Neither build holds 100,000 a second on this machine. Costs in availability and in formats are in each bug's file, and in [the changelog](../CHANGELOG.md#upgrading).
 
+## Again, after the last fixes
+
+499dc03 and 3b40752 ran the first two commands in the same way, on another such machine. All twelve runs held, and every audit was clean.
+
+| | Build | Median | p99 | Cross-shard p99 | CPU for a booking, µs |
+| --- | --- | --- | --- | --- | --- |
+| 60,000 a second | 499dc03 | 21.5, 20.9, 21.0 | 33, 31, 34 | 35, 33, 37 | 220, 209, 207 |
+| | 3b40752 | 21.1, 21.5, 20.9 | 31, 32, 31 | 32, 34, 33 | 218, 218, 215 |
+| The same, with a paused leader | 499dc03 | 20.8, 19.7, 20.0 | 32, 32, 32 | 35, 36, 35 | 210, 206, 208 |
+| | 3b40752 | 20.8, 21.4, 20.4 | 32, 33, 31 | 34, 35, 33 | 215, 218, 213 |
+
+| Around the pause | Commits again after | p99 of bystanders | p99 of the affected |
+| --- | --- | --- | --- |
+| 499dc03 | 85, 85, 81 | 27, 26, 26 | 122, 95, 103 |
+| 3b40752 | 80, 85, 82 | 26, 28, 27 | 104, 112, 104 |
+
+So all the fixes together cost 3 to 4% of CPU, and less than 1 ms of median wait. The longer wait behind a paused leader did not show again.
+
 ## Large clusters
 
 eaf7099 ran once each for 30 s, with 1 ms links, on another quiet machine of 32 cores. 499dc03 was not run beside it. Every booking was answered, and every audit was clean.

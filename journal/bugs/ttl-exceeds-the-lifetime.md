@@ -57,3 +57,5 @@ It now copies the record, once for each request. The test is `a_damaged_entry_of
 The prefetch changes no verdict. As with any record, the loop still reads the entry itself for a part that it has inherited, or that the prefetcher has passed on under overload.
 
 What is left is a breach of promise 2 that no document had allowed, so it is listed as [an open bug](ttl-rises-between-overlapping-blocks.md).
+
+The copy of a large record in `fetch_expensive` was read by somebody else. It only warms the cache, changes no verdict, and stops at the request's limit on cost.
