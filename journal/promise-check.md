@@ -1,29 +1,35 @@
-# The check of the promises, at 5d8bf20
+# The check of the promises, at 3b40752
 
-Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on a release build, with each node a process on one machine. **No lost write or wrong answer was seen.** The check found one new bug, which is a wait.
+Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on a release build, with each node a process on one machine. **No lost write or wrong answer was seen,** and the last run found no new bug.
 
-At that commit 11 promises were broken by delays, refusals or exits. Reviews at the same time found 7 more broken, by schedules that this check did not meet, some with a lost write or a wrong answer.
-So a clean record does not show that there is no bug. P55 could not be measured, and the other 54 held. Each bug's file says whether it has been fixed since. [The earlier checks](promise-check-earlier.md) have their own page.
+A promise counts as broken if any open bug breaks it, whether or not the check met that bug. So **13 are broken**: three by [one wrong answer](bugs/ttl-rises-between-overlapping-blocks.md), and ten by delays, refusals or exits.
+The 20 ms of P55 could not be confirmed, and **the other 59 held**. A clean record does not show that there is no bug: at 5d8bf20, reviews found lost writes and wrong answers by schedules that the check did not meet.
+[The earlier checks](promise-check-earlier.md) have their own page.
 
 ## What was run
 
 | Build | Rounds | Requests | Faults and operator's actions | Rounds that failed |
 | --- | --- | --- | --- | --- |
-| **5d8bf20** | 83 | 2,820,041 | 7,098 | 5 |
+| 5d8bf20 | 83 | 2,820,041 | 7,098 | 5 |
 | bab98d4, the record only | 32 | 914,051 | 2,907 | 0 |
+| 2271f13, the record and the scripts, run by a developer | 35 | 1,180,036 | 3,227 | 0 |
+| **3b40752** | 36 | 1,512,756 | 3,158 | 0 |
 
-A round lasts a minute, but one lasted eleven, with more data than cache. Other work kept the load average between 50 and 270, on 32 cores. Commits after the last build in the table are not covered.
+A round lasts about a minute. The load average, on 32 cores, was 50 to 270 for 5d8bf20, and up to about 50 for 3b40752. Later commits are not covered.
 
-The *record* comes from a recorder and checker that share no code with Skein, and are not in this repository. For each group of keys it looks for one order that gives every reply. On 5d8bf20 that covers 1,073,192 requests,
-of which 49,441 lost their reply and 284,094 were refused. The others have checks of their own. The faults of the earlier checks were all repeated, and 11 rounds were locked.
+The *record* comes from a recorder and checker that share no code with Skein, and are not in this repository. For each group of keys it looks for one order that gives every reply. On 3b40752 that covers 559,556 requests,
+of which 18,207 lost their reply and 116,535 were refused.
+The others have checks of their own, such as 206,039 transactions beside Redis. The faults of the earlier checks were repeated, and 6 rounds were locked.
 
-Of the *scripts* that first showed the known bugs, and three checks, 106 held, 4 were broken and 1 was not staged, as before (`read-of-expired-keys-blocks-writers`).
-Two of the four are open bugs: `last-live-copy-damaged` and `pipelined-neighbour-locks-a-healthy-key`. The other two held in a second run, so their first failures are not fully explained:
+Of the *scripts* that first showed the known bugs, and three checks, 108 held, 2 were broken and 1 was not staged (`read-of-expired-keys-blocks-writers`, as before). The counts on 2271f13 were the same.
+The two are open bugs: `last-live-copy-damaged` and `pipelined-neighbour-locks-a-healthy-key`. The check of power cuts kept 15,382 transactions through 51 cuts.
 
-- `burst-of-large-writes-never-ends` had not recovered its goodput after 25 s, at a load average of 165.
-- In the check of power cuts, nodes did not start after a cut, probably because another mount namespace held their dead disks. In a namespace of its own it kept 11,801 transactions through 46 cuts.
+**The timed `skein fuzz --duration 90s` failed,** with one violation in 28 attacks, at a load average of 7 to 14. With seed 659496727 a bystander's `SET` waited 267 ms during a flood of large `SADD`s, and the limit is 250 ms.
+The machine's disk took up to 264 ms to sync during the same attack, which probably explains it. It is counted under [floods-delay-other-clients](bugs/floods-delay-other-clients.md), which is open. There was no election, and no bystander was refused.
 
-## What is new in this check
+Nothing was run twice on 3b40752.
+
+## What was added at 5d8bf20
 
 | Gap | What was added | On 5d8bf20 |
 | --- | --- | --- |
@@ -39,27 +45,30 @@ Two of the four are open bugs: `last-live-copy-damaged` and `pipelined-neighbour
 | Forced recoveries had no load | `unsafe-recover` and `bootstrap --lost-shard` amid transactions over three shards | 20 runs |
 | Few cells of the manual's table of waits | All rows but the broken link, each with a write that must survive | 65 cells |
 
-**The checker can fail.** It noticed a wrong value, a lost write and half a transaction that were planted in a saved record, and all 104 wrong numbers and lost writes that were planted beside Redis.
+**The checker can fail.** At that commit it noticed a wrong value, a lost write and half a transaction that were planted in a saved record, and all 104 wrong numbers and lost writes that were planted beside Redis.
 With old disks at a tolerance of 0, which really loses commits, the comparison with Redis failed 139 times in one round.
 
-## What failed
+## What failed at 5d8bf20
 
-- **[A shard whose disks all take over a second to save has no leader](bugs/slow-disks-leave-a-shard-without-a-leader.md).** It is new. Three rounds missed a limit of 15 s in the same minute, in which the machine's disk was overloaded. Their data was right.
+- **[A shard whose disks all take over a second to save has no leader](bugs/slow-disks-leave-a-shard-without-a-leader.md).** It was new, and is open. Three rounds missed a limit of 15 s in the same minute, in which the machine's disk was overloaded. Their data was right.
 - Two rounds with a single shard failed by a fault of the recorder, which asked a node that it had paused or killed for a refusal.
 - Two forced recoveries each lost an acknowledged transaction on a sound shard as well as on the recovered one. The check had expected the sound shard to keep its part. But the outcome needs the vote that was lost, and the command warns of lost commits.
   Transactions that did not touch the recovered shard were all whole.
-- [An `LTRIM` that removed nothing](bugs/watch-misses-a-trim-of-nothing.md) was a write to Redis's `WATCH`, and not to Skein's. The key is the same throughout.
+- [An `LTRIM` that removed nothing](bugs/watch-misses-a-trim-of-nothing.md) was a write to Redis's `WATCH`, and not to Skein's. That is fixed.
 - In 6 of 64 tries a replica did not stop for a value that had been altered in its memory, probably because it had just saved the right one and read that. The one such replica that was then made leader had the right value.
+- Two more scripts failed once, and held in a second run and on 3b40752, so their failures are not fully explained. `burst-of-large-writes-never-ends` had not recovered after 25 s, at a load average of 165.
+  In the check of power cuts, nodes did not start, probably because another mount namespace held their dead disks.
 
-## What was not checked
+## What was not checked on 3b40752
 
-- The table counts every bug that was open at 5d8bf20. Most of them were not staged again.
+- Most open bugs were not staged again. Nor were those that the table calls fixed since 5d8bf20: the evidence for each is its regression test.
+- The round of eleven minutes with more data than cache, and the planted faults that test the checker, are from 5d8bf20 and were not repeated.
 - `skein check`, the simulator, and damage on several replicas at once.
 - Several machines, real power cuts, and file systems other than ext4 and tmpfs.
 
 ## Each promise
 
-| # | Checked by | Result at 5d8bf20 |
+| # | Checked by | Result at 3b40752 |
 | --- | --- | --- |
 | P1 | Record, Redis, scripts | held |
 | P2 | Record (no acknowledgment while most disks hang), power cuts, script | held |
@@ -67,34 +76,34 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 | P4 | Record (also crashes at each step of a start), power cuts | held |
 | P5 | Record (also spoiled files), scripts | held |
 | P6 | Record (within the tolerance, also in turn), scripts | held |
-| P7 | Record, script | Held here, but a review found it **broken**: [unsafe-recovery-then-twin-loses-write](bugs/unsafe-recovery-then-twin-loses-write.md) |
+| P7 | Record, script | held. Fixed since 5d8bf20: [unsafe-recovery-then-twin-loses-write](bugs/unsafe-recovery-then-twin-loses-write.md) |
 | P8 | Record, scripts | held |
-| P9 | Record, scripts | Held here, but a review found it **broken**: [confirm-then-clone-loses-write](bugs/confirm-then-clone-loses-write.md) |
+| P9 | Record, scripts | held. Fixed since 5d8bf20: [confirm-then-clone-loses-write](bugs/confirm-then-clone-loses-write.md) |
 | P10 | Scripts | held |
-| P11 | 20 forced recoveries under load, scripts | held |
+| P11 | 9 forced recoveries under load, scripts | held |
 | P12 | Record, scripts | No damage was served. Repair is **broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md) |
 | P13 | Record (a peer's log or store), script | held |
 | P14 | Ten kinds of transaction, on a replica with an altered value | held |
 | P15 | Record (full disks), three discards, scripts | held |
 | P16 | Six changed configs, eight mixes of tolerances, record, script | held |
-| P17 | One run, script | Held here, but a review found it **broken**: [hard-linked-backup-is-overwritten](bugs/hard-linked-backup-is-overwritten.md) |
+| P17 | One run, script | held. Fixed since 5d8bf20: [hard-linked-backup-is-overwritten](bugs/hard-linked-backup-is-overwritten.md) |
 | P18 | Script | held |
-| P19 | Record, Redis, scripts | held |
-| P20 | Record, scripts | held |
+| P19 | Record, Redis, scripts | Held here, but **broken** by a wrong answer that a review found: [ttl-rises-between-overlapping-blocks](bugs/ttl-rises-between-overlapping-blocks.md) |
+| P20 | Record, scripts | Held here, but **broken**: a delayed message brings on the bug of P19 |
 | P21 | Record, script | held |
 | P22 | Record, Redis, script | held |
-| P23 | Record, Redis | held |
+| P23 | Record, Redis | Held here, but **broken**: pipelines have the bug of P19 too |
 | P24 | Record, Redis, script | held |
-| P25 | Record | Held here, but a review found it **broken**: [old-flush-aborts-a-watch](bugs/old-flush-aborts-a-watch.md) |
+| P25 | Record | held. Fixed since 5d8bf20: [old-flush-aborts-a-watch](bugs/old-flush-aborts-a-watch.md) |
 | P26 | Record | held |
-| P27 | Record, Redis, 720 long watches, scripts | held, but see `LTRIM` above |
+| P27 | Record, Redis, 720 long watches, scripts | held. Fixed since 5d8bf20: [watch-misses-a-trim-of-nothing](bugs/watch-misses-a-trim-of-nothing.md) |
 | P28 | Record, Redis | held |
 | P29 | Record, Redis, scripts | held |
 | P30 | Redis, scripts | held |
 | P31 | Record (also `HSCAN`, `SSCAN` and `ZSCAN`) | held |
 | P32 | Record | held |
 | P33 | Record (also across reboots), script | held |
-| P34 | Record (lateness only between faults), Redis, scripts | Held here, but a review found it **broken**: [keys-shows-a-key-that-another-keys-saw-expired](bugs/keys-shows-a-key-that-another-keys-saw-expired.md) |
+| P34 | Record (lateness only between faults), Redis, scripts | held. Fixed since 5d8bf20: [keys-shows-a-key-that-another-keys-saw-expired](bugs/keys-shows-a-key-that-another-keys-saw-expired.md) |
 | P35 | Record, scripts | held |
 | P36 | Record, script | held |
 | P37 | Record, Redis, scripts | held |
@@ -106,22 +115,22 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 | P43 | Record (stops), one run of the ignored signals | held |
 | P44 | Record, scripts | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md), [slow-disks-leave-a-shard-without-a-leader](bugs/slow-disks-leave-a-shard-without-a-leader.md) |
 | P45 | 65 of the 70 cells, record, scripts | held |
-| P46 | Record, scripts | **Broken**: [checkpoints-of-replies-use-up-the-reserve](bugs/checkpoints-of-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and those of P44 |
-| P47 | Record, script | Held here, but a review found it **broken**: [twin-of-a-former-origin-releases-a-request](bugs/twin-of-a-former-origin-releases-a-request.md), since fixed |
-| P48 | Record, six timed runs, scripts | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md). Later refusals took at most 6 ms |
+| P46 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and those of P44 |
+| P47 | Record, script | held. Fixed since 5d8bf20: [twin-of-a-former-origin-releases-a-request](bugs/twin-of-a-former-origin-releases-a-request.md) |
+| P48 | Record, six timed runs, scripts | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md). Later refusals took at most 7 ms |
 | P49 | Record, scripts | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md) |
 | P50 | One run: two shards commit while all of a third is dead | held |
 | P51 | Record, ten timed runs, scripts | held. The handover took 1.0 to 2.1 s, and 3.2 s for hung reads. A node that could read no table at all exited, as the manual says |
 | P52 | Record, scripts | held |
 | P53 | Script | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) |
-| P54 | Record, scripts | **Broken**: [checkpoints-of-replies-use-up-the-reserve](bugs/checkpoints-of-replies-use-up-the-reserve.md), [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md) |
-| P55 | 16 restarts and 8 replacements | Not measurable on this machine. With five replicas no request failed, and the longest took 92 ms, against 73 ms between restarts. The run with three met the overloaded disk, and had refusals |
-| P56 | Cuts, a dead shard, a hung disk and a recovery; script | **Broken**: [status-gives-up-on-an-overloaded-node](bugs/status-gives-up-on-an-overloaded-node.md). The rest held |
-| P57 | 12 steps of 0.6 s to 30 days, either way | Handovers took at most 1.5 s, but a review found it **broken**: [periodic-load-hides-a-wrong-clock](bugs/periodic-load-hides-a-wrong-clock.md) |
-| P58 | Record, scripts | **Broken**: [total-order-goodput-falls-with-many-nodes](bugs/total-order-goodput-falls-with-many-nodes.md), [load-seeds-miss-their-bounds](bugs/load-seeds-miss-their-bounds.md), [floods-delay-other-clients](bugs/floods-delay-other-clients.md), [cheap-stream-starves-large-requests](bugs/cheap-stream-starves-large-requests.md) |
+| P54 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md) |
+| P55 | 16 restarts and 8 replacements | Not confirmed. No request failed. In 17 of the 24 the longest took at most 36 ms, but in 7 it took 69 to 83 ms, against at most 41 ms between restarts. The load average was 40, and the cause was not found |
+| P56 | Cuts, a dead shard, a hung disk and a recovery; script | held. Fixed since 5d8bf20: [status-gives-up-on-an-overloaded-node](bugs/status-gives-up-on-an-overloaded-node.md) |
+| P57 | 12 steps of 0.6 s to 30 days, either way | held. Handovers took at most 1.2 s. Fixed since 5d8bf20: [periodic-load-hides-a-wrong-clock](bugs/periodic-load-hides-a-wrong-clock.md) |
+| P58 | Record, scripts, fuzzer | **Broken**: [total-order-goodput-falls-with-many-nodes](bugs/total-order-goodput-falls-with-many-nodes.md), [load-seeds-miss-their-bounds](bugs/load-seeds-miss-their-bounds.md), [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |
 | P59 | Record, scripts | **Broken**: [abandoned-folder-stops-a-lagging-node](bugs/abandoned-folder-stops-a-lagging-node.md). No node exited in the record without cause |
-| P60 | Scripts | held |
-| P61 | 27 kinds of large transaction, script | **Broken**: [large-write-on-slow-link-delays-others](bugs/large-write-on-slow-link-delays-others.md). Without a free core, 6 of 81 tries took 259 to 319 ms, and one met an election |
+| P60 | Scripts, fuzzer | held |
+| P61 | 27 kinds of large transaction, script | **Broken**: [large-write-on-slow-link-delays-others](bugs/large-write-on-slow-link-delays-others.md). On fast links the longest wait in 81 tries was 158 ms, with no election |
 | P62 | One run of three cases, script | held |
 | P63 | Script | held |
 | P64 | Record, script | held |
