@@ -1,9 +1,9 @@
 # The check of the promises, at 3b40752
 
-Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on a release build, with each node a process on one machine. **No lost write or wrong answer was seen,** and the last run found no new bug.
+Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on a release build, with each node a process on one machine. **No lost write or wrong answer was seen,** and the last run found one new bug, which is a short delay.
 
-A promise counts as broken if any open bug breaks it, whether or not the check met that bug. So **13 are broken**: three by [one wrong answer](bugs/ttl-rises-between-overlapping-blocks.md), and ten by delays, refusals or exits.
-The 20 ms of P55 could not be confirmed, and **the other 59 held**. A clean record does not show that there is no bug: at 5d8bf20, reviews found lost writes and wrong answers by schedules that the check did not meet.
+A promise counts as broken if any open bug breaks it, whether or not the check met that bug. So **14 are broken**: three by [one wrong answer](bugs/ttl-rises-between-overlapping-blocks.md), and eleven by delays, refusals or exits.
+**The other 59 held.** A clean record does not show that there is no bug: at 5d8bf20, reviews found lost writes and wrong answers by schedules that the check did not meet.
 [The earlier checks](promise-check-earlier.md) have their own page.
 
 ## What was run
@@ -124,7 +124,7 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 | P52 | Record, scripts | held |
 | P53 | Script | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) |
 | P54 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md) |
-| P55 | 16 restarts and 8 replacements | Not confirmed. No request failed. In 17 of the 24 the longest took at most 36 ms, but in 7 it took 69 to 83 ms, against at most 41 ms between restarts. The load average was 40, and the cause was not found |
+| P55 | 16 restarts and 8 replacements | **Broken**: [restart-pauses-a-shard-for-70-ms](bugs/restart-pauses-a-shard-for-70-ms.md). No request failed. In 17 of the 24 the longest took at most 36 ms, but in 7 it took 69 to 83 ms, against at most 41 ms between restarts. A developer then saw the same on an idle machine |
 | P56 | Cuts, a dead shard, a hung disk and a recovery; script | held. Fixed since 5d8bf20: [status-gives-up-on-an-overloaded-node](bugs/status-gives-up-on-an-overloaded-node.md) |
 | P57 | 12 steps of 0.6 s to 30 days, either way | held. Handovers took at most 1.2 s. Fixed since 5d8bf20: [periodic-load-hides-a-wrong-clock](bugs/periodic-load-hides-a-wrong-clock.md) |
 | P58 | Record, scripts, fuzzer | **Broken**: [total-order-goodput-falls-with-many-nodes](bugs/total-order-goodput-falls-with-many-nodes.md), [load-seeds-miss-their-bounds](bugs/load-seeds-miss-their-bounds.md), [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |
