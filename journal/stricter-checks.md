@@ -104,6 +104,14 @@ A second reader traced the seed at 32ac09ae. `s1c` starts without its volume, an
 With `s1b` dead, `s1c` restarts and gives up a disk that has every commit. That is the known bug. The wait ended that run before its last requests were checked for strict serializability. They now are, and those of that run pass.
 At 4f25de92 the seed met the same bug earlier, beside an empty `s1a`. It then broke Liveness.
 
+## A stall of the machine's disk
+
+At c30df36 one run of CI failed 11 cluster tests. They took 170 s in place of 61, and the kernel reported all tasks waiting for I/O for a fifth of the last minute. In ten of them a node closed a client's connection, and in one it did not answer.
+That is what nodes do whose [disks take over a second to save](bugs/slow-disks-leave-a-shard-without-a-leader.md), which is an open bug. No check of data failed. The syncs were not timed in that run, so the cause is inferred.
+The tests write about 11 GB in that minute. The next run of the same commit passed them, with syncs of at most 0.2 s.
+
+**This is not fixed:** such a stall can fail CI again. The tests were left as they are, since on a disk in memory they would no longer meet real syncs.
+
 ## Nodes that start slowly
 
 A restart watches the node for only half a second, and two tests took it for started after that. `a_node_starts_empty_long_after_a_peer_has_died` then found its port closed, once on a busy machine.

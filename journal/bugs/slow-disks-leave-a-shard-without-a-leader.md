@@ -9,6 +9,8 @@ All replicas were up and in touch, and every save ended. `skein status` showed t
 
 With a delay on each of a shard's three disks, it serves at 0.9 s for a save, and not at 1.05 s. About a second after the disks are fast again, it serves. Nothing is lost. 499dc03 behaves alike.
 
+A stall of the machine's disk [probably failed a run of CI](../stricter-checks.md#a-stall-of-the-machines-disk) in this way.
+
 ## Cause
 
 A save that has taken a second counts as hung (`log_hangs` in `crates/protocol/src/group/health.rs`). A leader steps down once a majority has not answered through its disks for that long (`tick_leader`),
