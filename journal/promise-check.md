@@ -1,6 +1,6 @@
 # The check of the promises, at 3b40752
 
-Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on a release build, with each node a process on one machine. **No lost write or wrong answer was seen,** and the last run found one new bug, which is a short delay.
+Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on a release build, with each node a process on one machine. **No lost write was seen.** The first run on this build found one new bug, which is a short delay, and [a second](#a-second-run-on-3b40752) found a wrong answer.
 
 A promise counts as broken if any open bug breaks it, whether or not the check met that bug. So **14 are broken**: three by [one wrong answer](bugs/ttl-rises-between-overlapping-blocks.md), and eleven by delays, refusals or exits.
 **The other 59 held.** A clean record does not show that there is no bug: at 5d8bf20, reviews found lost writes and wrong answers by schedules that the check did not meet.
@@ -27,7 +27,25 @@ The two are open bugs: `last-live-copy-damaged` and `pipelined-neighbour-locks-a
 **The timed `skein fuzz --duration 90s` failed,** with one violation in 28 attacks, at a load average of 7 to 14. With seed 659496727 a bystander's `SET` waited 267 ms during a flood of large `SADD`s, and the limit is 250 ms.
 The machine's disk took up to 264 ms to sync during the same attack, which probably explains it. It is counted under [floods-delay-other-clients](bugs/floods-delay-other-clients.md), which is open. There was no election, and no bystander was refused.
 
-Nothing was run twice on 3b40752.
+Nothing above was run twice on 3b40752.
+
+## A second run on 3b40752
+
+It used new seeds, at a load average of up to 142, and was ended early to report a wrong answer. **The record held:** 21 rounds, 563,837 requests and 1,424 faults and operator's actions.
+The search for an order covered 172,289 of the requests, of which 7,828 lost their reply and 46,690 were refused. Another 105,040 transactions were compared with Redis.
+
+**A new directed case broke P19 and P20: a block of two shards saw a key alive after a key with a later deadline had been seen gone.**
+
+1. `SET early ann PX 300` is answered. Then `SET late bob PX 305` is sent, to the same shard or another.
+2. About 10 ms before `early` ends, a block that reads `early` and `mark` and also touches a second shard is sent. That shard's leader is paused for about 35 ms.
+3. Another client sees `late` gone, and only then sends `SET mark`.
+4. The block sees both `early` and `mark`. With a `REQUIRE … EXISTS` for each it commits, although the two never held at once.
+
+With the paused shard's wall clocks 100 ms ahead it showed in 16 tries of 48: with reads, writes, `REQUIRE` and a script beside a read. With right clocks it showed in 1 of 64. 499dc03 has it too.
+It fits the cause of [the `PTTL` that rises](bugs/ttl-rises-between-overlapping-blocks.md), a time that is fixed with the proposal, but here that decides a commit. `early` was alive when the block was sent.
+
+60 × 3 ran once at 3,000 bookings a second through a leader's death. The audit was clean, but the machine's load spoiled the run: the generator was 3.8 s late at the 99th percentile, and 3,912 of 45,160 bookings had no answer at its end.
+999 nodes, the scripts and the earlier directed cases were not run again.
 
 ## What was added at 5d8bf20
 
