@@ -60,3 +60,15 @@ Later work had added a circle, and many names that needed a glossary. Older comm
   are flat matches, one struct literal and one test.
 
 Simulator seeds 0 to 1,999 gave the same counts of events, branches and faults before and after the moves, which came after the renames.
+
+## A reading for wrong answers
+
+Somebody who had written none of it read the path of a request line by line: the session and its pipelines, batches, watches, tokens, script runs and their validation, collections,
+walks, the frontend, the Lua sandbox and its libraries, and the Rust client. That found [one bug](bugs/client-says-rejected-for-a-commit.md), in the client. These experiments on real processes, which were not kept, found none:
+
+- 50,000 random commands, blocks, watches, tokens and scripts went in pipelines to three shards, and one at a time to a single node. All replies were the same. Collections had many pages, and indexes were extreme.
+- Twenty clients pipelined blocks with tokens, five to each set of keys, for a minute in which nodes were killed, paused and cut off. Each block incremented a counter. The 68,000 that committed were run again in that order on a single node,
+  and got the same replies. `OUTCOME` and resends agreed with the first answers.
+- Requests at the limits on size, steps and recursion, empty keys and tokens, and extreme cursors on both client ports stopped no node.
+
+Not examined: the commands that pick at random, RESP3 beyond reading it, and keys that expire during such runs.

@@ -75,6 +75,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [OUTCOME said ABORTED of a commit whose token had been forgotten](outcome-says-aborted-for-a-commit.md)
 - [A block committed after OUTCOME had said ABORTED](absent-node-commits-after-outcome-said-aborted.md)
 - [The Rust client said Refused of a transaction that committed](client-says-refused-for-a-commit.md)
+- [The Rust client said Rejected of a transaction that committed](client-says-rejected-for-a-commit.md)
 - [TIME in a block with ONCE gave each resend another reply](resend-gets-another-time.md)
 - [`KEYS`, `DBSIZE` and `RANDOMKEY` showed half of a transaction](keys-and-dbsize-show-half-a-transaction.md)
 - [`KEYS` and `DBSIZE` missed a key that a transaction moved at its deadline](keys-misses-a-key-that-moves-at-its-deadline.md)

@@ -142,7 +142,8 @@ impl Client {
 
     /// Runs `transaction` unless `token` has been used, in which case it gives the first use's outcome.
     ///
-    /// It gives [`Error::Refused`] only if no other call can have applied the token.
+    /// It gives [`Error::Refused`] only if no other call can have applied the token. The same goes for an [`Error::Rejected`]
+    /// that is due to the user's role, or to a `SENT` in the future.
     pub async fn commit_as(&self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
         if let Some(flaw) = transaction.flaw {
             return Err(Error::Rejected(flaw.into()));
@@ -152,7 +153,7 @@ impl Client {
         Outcome::of(self.request(encode, Some(token), self.shards_of(slots)).await)
     }
 
-    /// Whether the transaction under `token` committed. If it has not, it now never will.
+    /// Whether the transaction under `token` committed. If it has not, it now never will. An error tells nothing of it.
     pub async fn settle(&self, token: &Token) -> Result<bool, Error> {
         let encode = |_, output: &mut _| token.encode(b"OUTCOME", output);
         match self.request(encode, None, self.shards_of([slot_of(token.name())])).await {
@@ -213,12 +214,14 @@ impl Client {
                 (encoding, encoded) = (ScriptEncoding::Source, encode(ScriptEncoding::Source));
                 continue;
             }
-            if !response.reply.is_refusal() {
+            let is_denial = writes && response.reply.is_denial();
+            if !is_denial && !response.reply.is_refusal() {
                 budgets().for_each(RetryBudget::earn);
                 return response.reply;
             }
             let pause = backoff.mul_f32(0.5 + fastrand::f32() / 2.0);
-            let goes_on = in_doubt || Instant::now() + pause < deadline && RetryBudget::spend(budgets());
+            let goes_on =
+                in_doubt || !is_denial && Instant::now() + pause < deadline && RetryBudget::spend(budgets());
             if !goes_on && token.is_none_or(Token::end_sole_call) {
                 return response.reply;
             }

@@ -12,8 +12,8 @@ use std::sync::{Arc, Mutex};
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, Session};
 use skein_data::{
-    Answer, Key, MapStore, Part, Record, ShardId, SlotMap, Timestamp, TokenWindow, Transaction, apply,
-    certify,
+    Answer, Key, MapStore, Part, Record, Rights, ShardId, SlotMap, Timestamp, TokenWindow, Transaction,
+    apply, certify,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -60,6 +60,8 @@ pub enum Health {
     Leading(u64),
     /// It serves.
     Following,
+    /// It leads under ballot 1, and a new connection may only read, as after a restart with another role for its user.
+    ReadOnly,
     /// It keeps its connections and does nothing. What was sent to it runs when it wakes.
     Paused,
     /// It closes every connection.
@@ -159,6 +161,12 @@ impl Node {
     async fn serve(mut self, mut stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let (mut session, mut input) = (Session::new(0), Vec::with_capacity(16 << 10));
+        if self.health.borrow()[self.number] == Health::ReadOnly {
+            session = Session::locked(0);
+            session.receive(b"AUTH password\r\n");
+            self.work(&mut session)?;
+            session.consume(session.output().len());
+        }
         while stream.read_buf(&mut input).await? > 0 {
             self.until(|health| health != Health::Paused).await;
             session.receive(&std::mem::replace(&mut input, Vec::with_capacity(16 << 10)));
@@ -220,7 +228,15 @@ impl NodeInfo for Node {
     }
 
     fn ballot(&self) -> u64 {
-        if let Health::Leading(ballot) = self.health.borrow()[self.number] { ballot } else { 0 }
+        match self.health.borrow()[self.number] {
+            Health::Leading(ballot) => ballot,
+            Health::ReadOnly => 1,
+            _ => 0,
+        }
+    }
+
+    fn authenticate(&self, _: &[u8], _: &[u8]) -> Option<Rights> {
+        Some(Rights::ReadOnly)
     }
 
     fn http_address(&self) -> String {

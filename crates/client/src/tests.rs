@@ -112,6 +112,52 @@ async fn a_token_that_an_earlier_call_may_have_applied_is_never_called_refused()
 }
 
 #[tokio::test]
+async fn a_write_in_doubt_is_not_called_rejected_by_a_node_that_denies_its_user() {
+    let cluster = FakeCluster::start(1, |node, store, transaction| match node {
+        0 => (store.run(&transaction), Response::HangUp).1,
+        _ => correct(node, store, transaction),
+    });
+    let cluster = cluster.unwrap();
+    let client = connect(&cluster).await;
+    client.read(Command::new("PING")).await.unwrap();
+    cluster.set(0, Health::ReadOnly);
+    // A write of which no other copy exists is told at once.
+    let denied = count(&connect(&cluster).await, "n").await;
+    assert!(matches!(&denied, Err(Error::Rejected(text)) if text.contains("NOPERM")), "{denied:?}");
+
+    let mut counting = std::pin::pin!(count(&client, "n"));
+    let early = timeout(Duration::from_millis(500), &mut counting).await;
+    assert!(early.is_err(), "{early:?}");
+    cluster.set(0, Health::Dead);
+    cluster.set(1, Health::Leading(2));
+    assert_eq!(counting.await.unwrap(), Reply::Integer(1));
+}
+
+#[tokio::test]
+async fn a_write_in_doubt_is_not_called_rejected_by_a_leader_with_a_wrong_clock() {
+    let (mut attempts, mut delayed) = (0, None);
+    let cluster = FakeCluster::start(1, move |node, store, transaction| {
+        attempts += 1;
+        match attempts {
+            2 => (delayed = Some(transaction), Response::HangUp).1,
+            1 | 3 => Response::Answer(skein_data::Answer::SentInFuture),
+            _ => {
+                if let Some(first) = delayed.take() {
+                    store.run(&first);
+                }
+                correct(node, store, transaction)
+            }
+        }
+    });
+    let cluster = cluster.unwrap();
+    let client = connect(&cluster).await;
+    assert!(matches!(count(&client, "n").await, Err(Error::Rejected(_))));
+    let ended = count(&client, "n").await;
+    assert_eq!(client.get("n").await.unwrap().unwrap(), "1");
+    assert_eq!(ended.unwrap(), Reply::Integer(1));
+}
+
+#[tokio::test]
 async fn a_token_that_has_only_been_refused_can_be_refused_again() {
     let cluster = FakeCluster::start(1, |_, _, _| Response::Refuse).unwrap();
     let client = connect(&cluster).await.with_retry_timeout(Duration::ZERO);
