@@ -70,5 +70,4 @@ walks, the frontend, the Lua sandbox and its libraries, and the Rust client. Tha
 - Twenty clients pipelined blocks with tokens, five to each set of keys, for a minute in which nodes were killed, paused and cut off. Each block incremented a counter. The 68,000 that committed were run again in that order on a single node,
   and got the same replies. `OUTCOME` and resends agreed with the first answers.
 - Requests at the limits on size, steps and recursion, empty keys and tokens, and extreme cursors on both client ports stopped no node.
-
-Not examined: the commands that pick at random, RESP3 beyond reading it, and keys that expire during such runs.
+- Six clients shared keys with lifetimes of 1 to 100 ms, and added random picks, flushes, walks and RESP3, partly under faults. No node stopped, and every request got one well-formed reply or lost its connection. The values were not checked.
