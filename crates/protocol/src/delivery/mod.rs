@@ -185,6 +185,15 @@ impl Scheduler {
         self.ballot
     }
 
+    /// The other delegates that wait for an answer which no successor would send unasked. It would for an open transaction,
+    /// by repeating the proposal.
+    pub fn unanswered_delegates(&self, me: NodeId) -> BTreeSet<NodeId> {
+        let unannounced = self.ending.iter().filter(|(_, ending)| matches!(ending, Ending::OnCommit(_)));
+        let reads = self.reads.ids().chain(self.chunks.iter().map(|chunk| chunk.id));
+        let ids = unannounced.map(|(&id, _)| id).chain(reads).chain(self.throttle.ids());
+        ids.map(|id| id.delegate).filter(|&delegate| delegate != me).collect()
+    }
+
     /// The parts proposed after `index`, in the order of their timestamps.
     pub fn parts_after(self, index: Index) -> impl Iterator<Item = (NodeId, Request)> {
         let mut unlogged: Vec<_> = self.open.into_iter().filter(|(_, open)| open.index > index).collect();

@@ -74,6 +74,13 @@ impl Reads {
         self.waiting.is_empty()
     }
 
+    /// The reads that have not been answered.
+    pub fn ids(&self) -> impl Iterator<Item = TxnId> {
+        let waiting = self.waiting.values().flat_map(|batch| &batch.reads).map(|&(id, ..)| id);
+        let evaluated = self.evaluated.iter().map(|(_, read)| read).chain(&self.confirmed);
+        waiting.chain(evaluated.map(|read| read.id))
+    }
+
     pub fn large_answer_bytes(&self) -> u64 {
         self.large_answer_bytes
     }

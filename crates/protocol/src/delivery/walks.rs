@@ -15,7 +15,7 @@ const MAX_CHUNKS: usize = 64;
 
 #[derive(Clone, Debug)]
 pub(super) struct WaitingChunk {
-    id: TxnId,
+    pub id: TxnId,
     walk: Walk,
     arrived_us: u64,
     awaits: Awaited,

@@ -43,7 +43,8 @@ pub struct Replica {
     scheduler: Option<Scheduler>,
     /// Requests for the leader that this replica is, or may be about to become.
     leader_queue: Lanes<(NodeId, Request)>,
-    /// The nodes that asked for the leader while there was none. They are answered as soon as this replica leads.
+    /// The nodes that asked for the leader while there was none, or whose requests a fence has cut short. They are told as
+    /// soon as this replica leads.
     leader_queries: Vec<NodeId>,
     /// Its store has caught up since the start.
     replayed: bool,

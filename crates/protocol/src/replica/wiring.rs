@@ -278,6 +278,14 @@ impl Replica {
             *logged = Default::default();
             old.key_snapshots.drop_all(cx);
             cx.shard_clock.step_down(cx.monotonic_us);
+            // These would otherwise notice the change only by a timeout. Once they find a leader, they ask it again.
+            for delegate in old.unanswered_delegates(cx.me) {
+                if !group.leads_or_campaigns() {
+                    cx.send(delegate, Message::NotLeader(group.known_leader()));
+                } else if !self.leader_queries.contains(&delegate) {
+                    self.leader_queries.push(delegate);
+                }
+            }
             // After a fence the replica is re-elected at once. It keeps the parts that it had not logged, so that
             // they need not be resent.
             let parts = old.parts_after(group.log().tail().index).filter(|_| group.leads_or_campaigns());

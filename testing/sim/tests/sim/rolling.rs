@@ -1,10 +1,12 @@
 //! A rolling restart under load, where nothing but the protocol can cost time.
 
-use skein_data::{Answer, SlotMap};
-use skein_protocol::{NodeId, Role, Settings, Ticket, Waiting};
+use std::collections::BTreeSet;
+
+use skein_data::{Answer, SlotMap, Walk, cursor_at};
+use skein_protocol::{NodeId, Role, Settings, Ticket, Timing, Waiting};
 use skein_sim::world::Device;
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 const SHARDS: u16 = 3;
 
@@ -103,4 +105,65 @@ fn a_flood_of_reads_goes_on_whichever_follower_has_gone() -> TestResult {
         }
     }
     Ok(())
+}
+
+type Action<T = ()> = fn(&mut TestCluster) -> TestResult<T>;
+
+/// Every kind of request, from a follower of another shard. Only its answer can tell that node of a new leader.
+const LONE_REQUESTS: [(&str, Action<Ticket>); 6] = [
+    ("read", |it| it.ask("s1b", "get x0")),
+    ("write", |it| it.ask("s1b", "add n0 1")),
+    ("cross-shard read", |it| it.ask("s1b", "get x0, get x1")),
+    ("cross-shard write", |it| it.ask("s1b", "add n0 1, add n1 1")),
+    ("script", |it| it.eval("s1b", "return redis.call('INCRBY', KEYS[1], 1)", &["n0".into()])),
+    ("walk", |it| {
+        let walk = Walk { end: cursor_at(1), ..Walk::all(None) };
+        Ok(it.world.submit(node("s1b")?, walk.request()).ok_or("it is down")?)
+    }),
+];
+
+/// Sends each lone request at each step around `change`, to a quiet shard and to a busy one. None may wait for `retry_us`.
+fn no_lone_request_waits_for_a_timeout(prepare: Action, change: Action) -> TestResult {
+    let mut late = BTreeSet::new();
+    for (kind, request) in LONE_REQUESTS {
+        for (others, asked_at) in [0, 4].into_iter().flat_map(|others| (-5..6).map(move |at| (others, at))) {
+            let timing = Timing::default();
+            let mut cluster = TestCluster::new(Settings { timing, ..settings(SHARDS) })?;
+            prepare(&mut cluster)?;
+            cluster.ask("s1b", "set x0 a, set x1 a")?;
+            cluster.run(40 * DELAY_US)?;
+            let mut ticket = 0;
+            for at in -8..8 {
+                for n in 0..others {
+                    cluster.ask("s2a", &format!("set k{at}n{n}x0 a, set k{at}n{n}x1 a"))?;
+                }
+                if at == 0 {
+                    change(&mut cluster)?;
+                }
+                if at == asked_at {
+                    ticket = request(&mut cluster)?;
+                }
+                cluster.run(DELAY_US)?;
+            }
+            cluster.run(100 * DELAY_US)?;
+            ensure(cluster.lines.iter().any(|line| line.text.starts_with("is elected")), "no election")?;
+            if cluster.committed_after_us(ticket)? > 20 * DELAY_US {
+                late.insert(kind);
+            }
+        }
+    }
+    ensure(late.is_empty(), late)
+}
+
+#[test]
+fn a_leader_that_leaves_tells_the_delegates_that_it_has_not_answered() -> TestResult {
+    no_lone_request_waits_for_a_timeout(|_| Ok(()), |it| node("s0a").map(|leader| it.world.leave(leader)))
+}
+
+#[test]
+fn so_does_one_that_is_elected_again_after_a_followers_start() -> TestResult {
+    no_lone_request_waits_for_a_timeout(
+        |it| node("s0c").map(|follower| it.world.crash(follower, 0)),
+        |it| node("s0c").map(|follower| it.world.start(follower)),
+    )
 }

@@ -104,6 +104,10 @@ impl Throttle {
         self.queue.is_empty()
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = TxnId> {
+        self.queue.iter().map(|queued| queued.id)
+    }
+
     pub fn holds(&self, id: TxnId) -> bool {
         self.queued.contains_key(&id)
     }
