@@ -1,6 +1,6 @@
-# About one planned restart in four delays a request for 70 ms, not 20
+# About one planned restart in four delayed a request for 70 ms, not 20
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -9,20 +9,37 @@ In 5 of 24 cases at 3b40752 a request took 68 to 71 ms, and in the others at mos
 
 ## Cause
 
-Not traced. It shows when the leader stops, and when any node starts. The excess matches `retry_us`, so probably a message is dropped in the change of leader, and is sent again only after 50 ms.
+A leader drops its scheduler when it transfers the leadership, and when a starting peer's fence makes it campaign again. It dropped the requests in there without a word.
+The next leader repeats every open proposal, and that tells a write's delegate of it. Nothing did so for:
+
+- a read or a chunk of a walk, which is not in the log;
+- a script that was delivered at once, or an abandoned transaction, whose outcome is sent when its entry commits;
+- a request that waits at the throttle.
+
+A delegate with other requests for the shard soon heard of the new leader, and sent everything again. One without any waited for `retry_us`. On real processes the late request was always the `GET` at the node that had no other client.
 
 ## Fix
 
-None.
+The leader tells those delegates. After a transfer it sends `NotLeader`, as it did for requests that it had not yet taken up. After a fence it sends `Leading` once it leads again. No message is new, and both are only hints.
 
 ## Test
 
-`testing/known-bugs/restart-pauses-a-shard-for-70-ms.py` is expected to fail. It showed the bug in 16 runs of 16, after at most 14 of its 150 restarts.
+`rolling::a_leader_that_leaves_tells_the_delegates_that_it_has_not_answered` and `rolling::so_does_one_that_is_elected_again_after_a_followers_start` send six kinds of lone request at each step around the change,
+to a quiet shard and to a busy one. Without the fix, reads, scripts and walks take over 60 message delays in both.
+
+On real processes, two shards of five replicas ran on a busy machine, with their folders in memory. The table counts the periods in which some request took 50 ms or more.
+
+| | At a stop | At a start | With no restart | Longest wait |
+| --- | --- | --- | --- | --- |
+| Before | 12 of 60 | 15 of 60 | 0 of 60 | 80 ms |
+| After | 0 of 60 | 0 of 60 | 0 of 60 | 46 ms |
+
+The median of each period's longest wait stayed at 18 ms for a stop and 25 ms for a start, against 15 ms with no restart.
 
 ## Cost
 
-None.
+One or two messages to each such delegate, and a pass over the leader's unanswered requests, when it steps down.
 
 ## Attempts that failed
 
-None was made.
+None.
