@@ -47,6 +47,15 @@ It fits the cause of [the `PTTL` that rises](bugs/ttl-rises-between-overlapping-
 60 × 3 ran once at 3,000 bookings a second through a leader's death. The audit was clean, but the machine's load spoiled the run: the generator was 3.8 s late at the 99th percentile, and 3,912 of 45,160 bookings had no answer at its end.
 999 nodes, the scripts and the earlier directed cases were not run again.
 
+## Time against order, on 3b40752
+
+A new random check gives thousands of keys short lifetimes, and reads them near their deadlines beside counters that reveal the order, while leaders are paused and killed.
+It then looks for one instant for each transaction that explains every answer and every `PTTL`. It finds both wrong answers above in each run.
+
+**It found a third, which breaks P19 and P29: a script's `PTTL` is that of its run, and not of its commit.** That takes one shard, right clocks and no fault.
+A script reads `PTTL hold`, computes for 10 ms or more, and sets `sold`. Meanwhile a block sees less of the lifetime, and `sold` absent. The script commits after it all the same.
+That showed in 22 tries of 22, by up to 121 ms. Certification compares only the deadline. Dating a transaction at its vote does not end this, as the script has run by then.
+
 ## What was added at 5d8bf20
 
 | Gap | What was added | On 5d8bf20 |
