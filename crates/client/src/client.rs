@@ -142,10 +142,10 @@ impl Client {
 
     /// Runs `transaction` unless `token` has been used, in which case it gives the first use's outcome.
     ///
-    /// It gives [`Error::Refused`] only if no other call can have applied the token. The same goes for an [`Error::Rejected`]
-    /// that is due to the user's role, or to a `SENT` in the future.
+    /// It gives [`Error::Refused`] or [`Error::Rejected`] only if no copy of the transaction, from this call or another, can be
+    /// applied under the token. To be sure of a rejection it may [`settle`](Self::settle) the token, so use a new one after that.
     pub async fn commit_as(&self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
-        if let Some(flaw) = transaction.flaw {
+        if let Some(flaw) = transaction.flaw.or(token.flaw()) {
             return Err(Error::Rejected(flaw.into()));
         }
         let encode = |encoding, output: &mut _| transaction.encode(token, encoding, output);
@@ -181,8 +181,8 @@ impl Client {
         shards
     }
 
-    /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused. One that writes has a
-    /// `token`.
+    /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused or rejected. One that
+    /// writes has a `token`.
     async fn request(
         &self,
         encode: impl Fn(ScriptEncoding, &mut Vec<u8>),
@@ -214,16 +214,28 @@ impl Client {
                 (encoding, encoded) = (ScriptEncoding::Source, encode(ScriptEncoding::Source));
                 continue;
             }
-            let is_denial = writes && response.reply.is_denial();
-            if !is_denial && !response.reply.is_refusal() {
+            let is_refusal = response.reply.is_refusal();
+            if !is_refusal {
                 budgets().for_each(RetryBudget::earn);
-                return response.reply;
+                if !writes || response.reply.is_from_token() {
+                    return response.reply;
+                }
             }
             let pause = backoff.mul_f32(0.5 + fastrand::f32() / 2.0);
             let goes_on =
-                in_doubt || !is_denial && Instant::now() + pause < deadline && RetryBudget::spend(budgets());
+                in_doubt || is_refusal && Instant::now() + pause < deadline && RetryBudget::spend(budgets());
             if !goes_on && token.is_none_or(Token::end_sole_call) {
                 return response.reply;
+            }
+            if let Some(token) = token.filter(|_| !is_refusal) {
+                // Another copy may have committed, or may yet. If it has, a resend gets its replies.
+                let mut outcome = Vec::new();
+                token.encode(b"OUTCOME", &mut outcome);
+                match route.send(Request { encoded: outcome.into(), writes, deadline }).await.reply {
+                    Reply::Status(status) if status == "ABORTED" => return response.reply,
+                    Reply::Error(text) if text.starts_with("EXPIRED ") => return Reply::Error(text),
+                    _ => {}
+                }
             }
             tokio::time::sleep(pause).await;
             backoff = (backoff * 2).min(LONGEST_BACKOFF);

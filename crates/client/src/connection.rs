@@ -70,7 +70,8 @@ impl Connection {
     /// Sends `transaction` once, guarded by whatever this connection watches.
     ///
     /// After an error that [`is_no_script`](Error::is_no_script), send it [`with_sources`](Transaction::with_sources).
-    /// After that or [`Error::Refused`], the watches still guard the same transaction. A refusal speaks only of this attempt.
+    /// After that or [`Error::Refused`], the watches still guard the same transaction. A refusal or a rejection speaks only
+    /// of this attempt.
     pub async fn commit(&mut self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
         let mut output = Vec::new();
         transaction.encode(token, ScriptEncoding::Digest, &mut output);

@@ -30,12 +30,12 @@ impl Reply {
         matches!(self, Self::Error(text) if text.starts_with("REFUSED"))
     }
 
-    /// Whether it rejects a block for a reason that another node, or an earlier time, may not have had: the user's role or the
-    /// leader's clock. No token saves these, so like a refusal they speak of one attempt.
-    pub(crate) fn is_denial(&self) -> bool {
-        const DENIALS: [&str; 2] =
-            ["EXECABORT Transaction discarded because of: NOPERM", "ERR SENT is more than"];
-        matches!(self, Self::Error(text) if DENIALS.iter().any(|start| text.starts_with(start)))
+    /// Whether this reply to a block is sure to come from its token. Any other error may be the node's own, such as `NOPERM` or
+    /// `NOSCRIPT`, and then speaks only of one attempt.
+    pub(crate) fn is_from_token(&self) -> bool {
+        const ERRORS: [&str; 3] = ["DECLINED ", "EXPIRED ", "ERR this token was used for other commands"];
+        let Self::Error(text) = self else { return true };
+        ERRORS.iter().any(|start| text.starts_with(start))
     }
 
     pub(crate) fn is_no_script(&self) -> bool {

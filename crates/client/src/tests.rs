@@ -157,6 +157,67 @@ async fn a_write_in_doubt_is_not_called_rejected_by_a_leader_with_a_wrong_clock(
     assert_eq!(ended.unwrap(), Reply::Integer(1));
 }
 
+/// The first copy is delayed at the only node that has the script, which the caller names by its SHA-1.
+#[tokio::test]
+async fn a_write_in_doubt_is_called_rejected_only_once_it_cannot_commit() {
+    const SOURCE: &str = "return redis.call('INCR', 'n')";
+    // It arrives just before this transaction of the next leader, or else after the client has ended.
+    for arrives_before in [1, 2, 3, usize::MAX] {
+        let (mut attempts, mut delayed, sent) = (0, None, Arc::new(Notify::new()));
+        let notify = sent.clone();
+        let cluster = FakeCluster::start(1, move |node, store, transaction| {
+            if node == 0 && transaction.token.is_some() {
+                // A run that has seen a missing key.
+                if let skein_data::Answer::Committed(_) = Store::default().run(&transaction) {
+                    return (delayed = Some(transaction), notify.notify_one(), Response::Withhold).2;
+                }
+            } else if node == 1 {
+                attempts += 1;
+                if let Some(first) =
+                    delayed.take_if(|_| attempts == arrives_before || transaction.token.is_none())
+                {
+                    store.run(&first);
+                }
+            }
+            correct(node, store, transaction)
+        });
+        let cluster = cluster.unwrap();
+        [1, 2].into_iter().for_each(|follower| cluster.set(follower, Health::Dead));
+        let client = connect(&cluster).await;
+        let sha1 = client.read(Command::new("SCRIPT").arg("LOAD").arg(SOURCE)).await.unwrap();
+        let call = Command::new("EVALSHA").arg(sha1.into_value().unwrap().unwrap()).integer(0);
+        let fail_over = async {
+            sent.notified().await;
+            cluster.set(0, Health::Dead);
+            cluster.set(1, Health::Leading(2));
+        };
+        match (tokio::join!(client.write(call), fail_over).0, client.get("n").await.unwrap()) {
+            (Ok(Reply::Integer(1)), Some(n)) if n == "1" && arrives_before < usize::MAX => {}
+            (Err(error), None) if error.is_no_script() && arrives_before == usize::MAX => {}
+            other => panic!("{arrives_before}: {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_invalid_write_in_doubt_still_ends() {
+    let cluster = FakeCluster::start(1, correct).unwrap();
+    let client = connect(&cluster).await;
+    let (add, restored) = (|amount| Transaction::new().add("n", amount), |name| Token::restore(name, 1));
+    assert!(matches!(client.commit_as(&add(1), &restored("used")).await, Ok(Outcome::Committed(_))));
+    let invalid = [
+        (add(2), restored("used")),
+        (add(i64::MAX), restored("failed")),
+        (Transaction::new().command(Command::new("NONSENSE")), restored("unused")),
+        (add(1), Token::restore([b'x'; 5_000], 1)),
+        (add(1), Token::restore("late", u64::MAX)),
+    ];
+    for (transaction, token) in invalid {
+        let ended = timeout(Duration::from_secs(60), client.commit_as(&transaction, &token)).await;
+        assert!(matches!(ended, Ok(Err(Error::Rejected(_)))), "{ended:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_token_that_has_only_been_refused_can_be_refused_again() {
     let cluster = FakeCluster::start(1, |_, _, _| Response::Refuse).unwrap();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::SystemTime;
 
+use skein_data::limits::MAX_KEY_BYTES;
 use smallvec::SmallVec;
 
 use crate::command::KeySlots;
@@ -148,7 +149,7 @@ impl Transaction {
 pub struct Token {
     name: SmallVec<[u8; 64]>,
     sent_ms: u64,
-    /// How many calls have begun to send it, and have not ended in a refusal.
+    /// How many calls have begun to send it, and have not been [ended](Self::end_sole_call).
     calls: Arc<AtomicU64>,
 }
 
@@ -184,6 +185,15 @@ impl Token {
         self.sent_ms
     }
 
+    /// Why no node would take it, not even to tell its outcome.
+    pub(crate) fn flaw(&self) -> Option<&'static str> {
+        if self.name.len() > MAX_KEY_BYTES {
+            Some("ERR the token's name is too long")
+        } else {
+            i64::try_from(self.sent_ms).is_err().then_some("ERR the token's time is out of range")
+        }
+    }
+
     pub(crate) fn begin_call(&self) {
         self.calls.fetch_add(1, SeqCst);
     }
@@ -217,7 +227,7 @@ pub enum Outcome {
         /// The requirement's place among the script's calls of `redis.call` and `redis.pcall`, from 0.
         call: usize,
     },
-    /// A watched key changed, or [`Client::settle`](crate::Client::settle) had closed the token.
+    /// A watched key changed, or the token had been [settled](crate::Client::settle).
     Conflict,
 }
 
