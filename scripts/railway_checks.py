@@ -89,6 +89,15 @@ def books_and_pages(cluster):
         expect("free seats and wallet", (service.free_seats(train), wallet(cluster, ann)), ([3, 4], MONEY - 4 * FARE))
 
 
+def does_not_call_an_order_bad_when_it_cannot_tell(cluster):
+    with contextlib.closing(Service(cluster.environment["SKEIN_URL"])) as service:
+        try:
+            answer = service.post("top-ups", (unique(), 1), rider=unique(), amount=MONEY)
+        except Failure as failure:
+            answer = str(failure).partition(" got ")[2][:3]
+        expect("the status of an order that is too old", answer, "500")
+
+
 def serves_the_waiting_list_in_order(cluster):
     with contextlib.closing(Service(cluster.environment["SKEIN_URL"])) as service:
         train, [ann, bob, eve, joe] = service.set_up(4)
@@ -142,4 +151,9 @@ def keeps_its_books_through_the_death_of_the_leader(cluster):
         expect("the wallets", [wallet(cluster, rider) for rider in riders], [MONEY - FARE * len(it) for it in held])
 
 
-TESTS = [books_and_pages, serves_the_waiting_list_in_order, keeps_its_books_through_the_death_of_the_leader]
+TESTS = [
+    books_and_pages,
+    does_not_call_an_order_bad_when_it_cannot_tell,
+    serves_the_waiting_list_in_order,
+    keeps_its_books_through_the_death_of_the_leader,
+]

@@ -51,8 +51,10 @@ class Handler(BaseHTTPRequestHandler):
             return 200, route(**{name: checked(name, value) for name, value in parse_qsl(url.query)})
         except Declined as reason:
             return 409, str(reason)
-        except (TypeError, ValueError, redis.ResponseError) as error:
+        except (TypeError, ValueError) as error:
             return 400, str(error)
+        except redis.ResponseError as error:
+            return 500, str(error)  # An earlier copy of the order may have been applied.
 
     def do_GET(self):
         status, body = self.respond()
