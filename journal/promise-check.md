@@ -56,6 +56,17 @@ It then looks for one instant for each transaction that explains every answer an
 A script reads `PTTL hold`, computes for 10 ms or more, and sets `sold`. Meanwhile a block sees less of the lifetime, and `sold` absent. The script commits after it all the same.
 That showed in 22 tries of 22, by up to 121 ms. Certification compares only the deadline. Dating a transaction at its vote does not end this, as the script has run by then.
 
+With a build that dates transactions, 30 rounds and about 290,000 transactions had no wrong answer but `PTTL`s in scripts, of which some were in scripts that only read. That shows little about instants that differ by less than a millisecond or two.
+In that load, which is all keys near their deadlines, blocks of several shards took twice as long. `KEYS` took four times as long, and with no fault 3 of 45 `KEYS` and `DBSIZE` were refused, against none of 98.
+
+Three more directed checks ran on 3b40752, and held. The first two fail on 499dc03.
+
+- Confirmations, replacements and restarts beside a twin or a clone: over 165 random stories lost no write. Seven ended in a wait. Five of those were played again, and served once the check made the statement that the status asked for, or kept the right disk.
+- 528 watches across old disks, replacements, a restore of a whole shard and both forced recoveries, with right and fast clocks. None missed a write.
+- Backups by hard links, `DBSIZE` and `RANDOMKEY` beside a moving key, lifetimes through five kinds of outage, and the reports of rollbacks.
+
+One cluster did not start within 30 s, and a last story stalled, at about the time when the machine's disk stalled for minutes. Neither was traced.
+
 ## What was added at 5d8bf20
 
 | Gap | What was added | On 5d8bf20 |
