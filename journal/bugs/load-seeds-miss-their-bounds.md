@@ -5,7 +5,7 @@ Status: open.
 ## How it showed
 
 `skein sim --load --seeds 0..200` failed 12 seeds at 499dc03, 10 at eaf7099, and 9 at 2271f13, where seed 148 happens to pass. Which ones changes with every change to the protocol. The current ones are in
-[`load-failures.txt`](../../testing/sim/load-failures.txt). None gives a wrong answer or loses a write, and every one recovers.
+[`load-failures.txt`](../../testing/sim/load-failures.txt). None gives a wrong answer or loses a write, and every one recovers. Seed 372, which CI does not play, [does not](#over-600-seeds).
 
 Seeds 28 and 115 were reported as never recovering. Their backlogs had in fact drained, but the run ended 3.3 s after the fault, before a whole second had been prompt.
 Seed 115 takes 2.6 s. Seed 28 now passes, but nothing was done for it.
@@ -21,6 +21,17 @@ Seed 115 takes 2.6 s. Seed 28 now passes, but nothing was done for it.
 | 26 | 94% of bystanders | All eight late requests read one account, and are answered just after the failover. Most likely the leader that was cut off had answered a write of it as its delegate, while its vote reached nobody. That is the exception in promise 5, but the check excuses it only until the client has its answer. |
 
 Seeds 32 and 160 failed at 499dc03 and now pass. They were not traced.
+
+### Over 600 seeds
+
+At 1f1181f6, 25 of the seeds 0 to 599 fail.
+
+| Miss | Seeds | What they have in common |
+| --- | --- | --- |
+| Recovery, 2.1 to 4.3 s | 14 | Their clients resend for 1 s or more. Leaving out crashes of all nodes, the bound is missed in none of 191 runs whose clients give up within 0.5 s, in 4 of 91 at 1 s, and in 11 of 129 at 1.5 s. At 70% of the capacity, 1.5 s of traffic takes 3.5 s to clear. |
+| Bystanders, 92 to 98% | 6 | A leader is cut off: 6 of 35 such runs, and none of 145 in which a whole shard fails. In seeds 169, 226 and 569 most late requests were sent to the successor, whose turns take up to 19 ms while it receives all that was resent or held. In seed 427 they share 8 accounts with that backlog. |
+| Goodput, 69 to 79% | 4 | Transactions of 4 to 8 accounts, out of at most 60. |
+| No recovery | 1 | Seed 372. **It falls behind without any fault too**, so the rate is above what the workload can sustain. The capacity is measured in the first second. Probably the hot accounts run empty later, and adds near a bound cannot pass each other. |
 
 ## Fix
 
@@ -50,6 +61,17 @@ Each was tried on two to nine seeds that fail or nearly fail.
 | Under overload, serve guarded writes before reads | Seed 35 gets worse. |
 | Fewer status queries in a failover: only to the shard that was found, none for what can be abandoned, one in each sweep | No gain in seeds 130 and 169. |
 | Release what a failover has held at half the rate | Seed 130 gets worse, and 169 stays. |
+
+These were tried on all 25, and none was kept. Any change makes some pass by chance, and none was run on the seeds that pass.
+
+| Attempt | Still fail | Remark |
+| --- | --- | --- |
+| Warn of a hot key after a third of the wait | 15 | Seven of the ten pass at a capacity that has fallen by a fifth or more. |
+| Warn after two thirds of it, or after at most 36 ms | 20, 21 | Seeds 168, 217 and 487 pass at the same rate. Seed 115 loses a fifth of its capacity. |
+| Let a counter near its bound queue 256 transactions, not 64 | 22 | |
+| Let a wide transaction's wait at a hot key narrow its shard's window | 23 | |
+| Three quarters of the delay that a shard's window tolerates | 24 | |
+| One status query in each sweep | 24 | |
 
 Two ideas were not built. A node could serve by `SENT`, so that new writes pass resends, but reads have no `SENT` and clients' clocks differ. And it could refuse all that it reads just after a pause, but it cannot tell
 the old requests from the new, and would refuse clients that are still waiting.

@@ -36,6 +36,9 @@ On real processes, two shards of five replicas ran on a busy machine, with their
 
 The median of each period's longest wait stayed at 18 ms for a stop and 25 ms for a start, against 15 ms with no restart.
 
+The script that first showed the bug had a limit of 50 ms, which a busy machine exceeds by itself. With 55 to 100 runnable threads on 32 cores it still failed 12 runs of 13, with waits of 51 to 67 ms, after 3 to 117 restarts.
+To tell that from a timeout, `retry_us` was raised to 500 ms. In 79 restarts a request then waited that long 21 times without the fix, and none waited 200 ms with it. The fix has not been run on an idle machine.
+
 ## Cost
 
 One or two messages to each such delegate, and a pass over the leader's unanswered requests, when it steps down.
