@@ -71,3 +71,9 @@ walks, the frontend, the Lua sandbox and its libraries, and the Rust client. Tha
   and got the same replies. `OUTCOME` and resends agreed with the first answers.
 - Requests at the limits on size, steps and recursion, empty keys and tokens, and extreme cursors on both client ports stopped no node.
 - Six clients shared keys with lifetimes of 1 to 100 ms, and added random picks, flushes, walks and RESP3, partly under faults. No node stopped, and every request got one well-formed reply or lost its connection. The values were not checked.
+
+## A reading of what is forgotten
+
+Another reader followed a token to its end (its date, the floors, batches, changes of leader, checkpoints), and a transaction's record to its own (horizons, `TooOld`, `AskEnded`, late parts and status queries).
+That found [one bug](bugs/block-commits-after-expired.md): `EXPIRED` is not final. It found no way for a late or repeated message to apply a transaction twice, or on one shard only. Only the bug was staged.
+Restores, unsafe recovery and the discarding of stores were not examined.

@@ -73,6 +73,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 
 - [A replaced leader answered a stale read with the help of an excluded replica](replaced-leader-gives-stale-read.md)
 - [OUTCOME said ABORTED of a commit whose token had been forgotten](outcome-says-aborted-for-a-commit.md)
+- [A block commits after a resend or OUTCOME has said EXPIRED](block-commits-after-expired.md)
 - [A block committed after OUTCOME had said ABORTED](absent-node-commits-after-outcome-said-aborted.md)
 - [The Rust client said Refused of a transaction that committed](client-says-refused-for-a-commit.md)
 - [The Rust client said Rejected of a transaction that committed](client-says-rejected-for-a-commit.md)

@@ -50,3 +50,10 @@ Read, and found right:
 - A script's attempts without the token only fetch, and are certain to be stale, which outranks a decline or a failure.
 - The delegate refuses a write only while no attempt is in flight, and ends an attempt only by its outcome, or when no copy of one part has left the node.
 - The load generators and `skein check` report an unexpected error as a violation. The other examples stop with the error, and claim no outcome.
+
+A third reader read the second fix, ran nothing against it, and found no false `Refused`, `Rejected` or success:
+
+- `ABORTED` is saved under the token, so it holds for the copies of other calls too. If that reply is lost, the next resend gets a null, and the call ends as `Conflict`, which is as true.
+- After `COMMITTED` the client only resends, so a success is always the block's own saved reply. `EVAL` and `EVALSHA` have one fingerprint, so a change between them is not taken for other commands.
+- The new waits are those under Cost. A `NOSCRIPT` that persists is repeated without a pause only once.
+- `Error::Expired` rightly claims no outcome. But the data may not tell yet: [a copy can commit after `EXPIRED`](block-commits-after-expired.md).
