@@ -17,6 +17,8 @@
 //! The log and the store are only ever swapped together, so a folder that has one without the other has been damaged.
 //! A swap deletes nothing. It moves the old pair to the [`Quarantine`], renames the folder with the new pair to
 //! `incoming`, which is its commit point, and moves that pair into place. Each start finishes what a crash has left.
+//!
+//! A start also syncs every file that it goes on from, for a backup that has just been put back may be only in memory.
 
 use std::ffi::OsString;
 use std::io;
@@ -115,6 +117,9 @@ impl DataDir {
         memory_bytes: u64,
         on_checkpoint: impl Fn(Result<u64, Error>) + Send + Sync + 'static,
     ) -> Result<Loaded, Error> {
+        files::sync_found(&self.path.join(IDENTITY))?;
+        // The folder's name may be as new as its files. But the node need not have the right to open what is above it.
+        drop(files::sync_folder(&self.path.join("..")));
         self.swap_if_asked()?;
         // First, so that another node's store is not deleted along with a damaged log.
         store::check_owner(&self.path.join(STORE), &self.owner)?;

@@ -50,6 +50,12 @@ pub(crate) fn sync_folder(folder: &Path) -> Result<(), Error> {
         .map_err(|source| Error::Io { path: folder.to_owned(), source })
 }
 
+/// Makes the contents of a file durable that a start has found. An operator may just have copied it there.
+pub(crate) fn sync_found(path: &Path) -> Result<(), Error> {
+    // Never `DiskFull` either, for a second sync could succeed without the data.
+    sync_folder(path)
+}
+
 /// Gives `folder/name` these contents, durably. A crash leaves the old contents or the new.
 pub(crate) fn replace(folder: &Path, name: &str, contents: &[u8]) -> Result<(), Error> {
     let path = folder.join(name);

@@ -37,6 +37,7 @@ impl OwnFolder {
     pub fn open(path: &Path, index_name: &str) -> Result<Arc<Self>, Error> {
         let index_path = path.join(index_name);
         let file = File::open(&index_path).at(&index_path)?;
+        files::sync_found(&index_path)?;
         let checksum = files::checksum_of(&fs::read(&index_path).at(&index_path)?);
         Ok(Arc::new(Self { path: path.to_owned(), index_path, index: Mutex::new(Index { file, checksum }) }))
     }

@@ -4,8 +4,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
 
-use skein_protocol::{Ballot, Block, HardState, Position, Save, Stored};
+use skein_data::{Key, Record, Value, Version};
+use skein_env::sim::Disk;
+use skein_protocol::{Ballot, Block, Checkpoint, HardState, Position, Save, Stored};
 use skein_storage::{DataDir, Error, Loaded};
 use tempfile::TempDir;
 
@@ -264,5 +268,45 @@ fn a_copy_is_kept_if_it_has_a_commit_that_the_shard_lacks() {
         load(&dir).unwrap();
         dir.quarantine().release(&shard.iter().map(|&round| ballot(round)).collect()).unwrap();
         assert_eq!(copies(&dir), left);
+    }
+}
+
+/// Copies as `cp` does, with no sync. The files may be on a simulated disk.
+fn copy_unsynced(from: &Path, to: &Path) {
+    use skein_env::fs;
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.metadata().unwrap().is_dir() {
+            true => copy_unsynced(&entry.path(), &to.join(entry.file_name())),
+            false => fs::write(to.join(entry.file_name()), fs::read(entry.path()).unwrap()).unwrap(),
+        }
+    }
+}
+
+#[test]
+fn a_backup_that_has_just_been_put_back_survives_a_power_cut() {
+    let disk = Disk::new("/restored", 0);
+    disk.mount();
+    let (backup, data) = (disk.root().join("backup"), disk.root().join("data"));
+    let record =
+        Record { value: Value::String("sold".into()), version: Version::default(), deadline_ms: None };
+    let (key, (report, reports)) = (Key::data("seat"), mpsc::channel());
+    let mut loaded = open(&backup).load(0, move |saved| drop(report.send(saved))).unwrap();
+    loaded.writer.write(vec![(key.clone(), Some(record.clone()))]);
+    loaded.writer.checkpoint(Checkpoint::default());
+    reports.recv().unwrap().unwrap();
+    drop(loaded);
+
+    copy_unsynced(&backup, &data);
+    save_base(&open(&data), 0);
+    // Each cut keeps another part of what was not synced. A thread of its own sees only that disk.
+    for _ in 0..30 {
+        let (after_cut, data, key) = (disk.copy(), data.clone(), key.clone());
+        let read = thread::spawn(move || {
+            after_cut.mount();
+            let loaded = load(&open(&data)).unwrap();
+            (loaded.stored.hard.clock, loaded.reader.get(&key).unwrap())
+        });
+        assert_eq!(read.join().unwrap(), (7, Some(record.clone())));
     }
 }

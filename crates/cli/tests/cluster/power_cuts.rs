@@ -76,11 +76,23 @@ impl Drop for Disk {
     }
 }
 
-fn make_disks(scratch: &Path) -> Option<Vec<Disk>> {
+/// A cluster in which each node has such a disk. `None` if this machine cannot make them.
+fn start(shards: u16, scratch: &Path) -> Option<(Cluster, Vec<Disk>)> {
     let (source, program) =
         (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/shut_down.c"), scratch.join("shut_down"));
     succeeds(Command::new("cc").arg(source).arg("-o").arg(&program));
-    (0..3 * SHARDS).map(|at| Disk::new(scratch.join(format!("disk{at}")), &program)).collect()
+    let disks = (0..3 * shards).map(|at| Disk::new(scratch.join(format!("disk{at}")), &program));
+    let Some(disks) = disks.collect::<Option<Vec<_>>>() else {
+        eprintln!("\nSKIPPED: a test of power cuts; it needs loop devices, ext4, and root or sudo\n");
+        return None;
+    };
+    let cluster = Cluster::start_after(Spec::default(), shards, |local, _| {
+        for ((_, node), disk) in local.config().nodes().zip(&disks) {
+            symlink(disk.folder.join("data"), local.data_dir(&node.id)).unwrap();
+        }
+        local
+    });
+    Some((cluster, disks))
 }
 
 /// Cuts the power of the nodes that are `chosen`, and starts them again. Returns how many disks lost their canaries.
@@ -104,17 +116,7 @@ fn photo(round: usize, number: usize) -> String {
 #[test]
 fn power_cuts_under_load_lose_and_double_nothing() {
     let scratch = TempDir::new().unwrap();
-    let Some(disks) = make_disks(scratch.path()) else {
-        return eprintln!(
-            "\nSKIPPED: the test of power cuts; it needs loop devices, ext4, and root or sudo\n"
-        );
-    };
-    let cluster = &Cluster::start_after(Spec::default(), SHARDS, |local, _| {
-        for ((_, node), disk) in local.config().nodes().zip(&disks) {
-            symlink(disk.folder.join("data"), local.data_dir(&node.id)).unwrap();
-        }
-        local
-    });
+    let Some((cluster, disks)) = &start(SHARDS, scratch.path()) else { return };
     let (load, mut lost_canaries) = (cluster.load(), 0);
     let key = |number: usize| cluster.key(number as u16 % SHARDS, &format!("photo{number}"));
     for round in 0..std::env::var("POWER_CUTS").map_or(9, |cuts| cuts.parse().unwrap()) {
@@ -123,10 +125,10 @@ fn power_cuts_under_load_lose_and_double_nothing() {
             assert_eq!(cluster.ask(leader, &[format!("SET {} {}", key(number), photo(round, number))]), ok());
         }
         // The leader's machine has one replica of each shard.
-        lost_canaries += cut(cluster, &disks, |id| round % 3 > 0 || id[2..] == leader[2..]);
+        lost_canaries += cut(cluster, disks, |id| round % 3 > 0 || id[2..] == leader[2..]);
         if round % 3 == 2 {
             // Again, while the nodes replay their logs and recover.
-            lost_canaries += cut(cluster, &disks, |_| true);
+            lost_canaries += cut(cluster, disks, |_| true);
         }
         cluster.wait_until(ClusterStatus::is_healthy);
         commit_on(&load);
@@ -142,4 +144,27 @@ fn power_cuts_under_load_lose_and_double_nothing() {
         let tables = fs::read_dir(cluster.local.data_dir(id).join("store")).unwrap().count() - 1;
         assert!(tables > 0, "{id} has saved no checkpoint");
     }
+}
+
+#[test]
+fn a_power_cut_just_after_a_restore_loses_no_write() {
+    let scratch = TempDir::new().unwrap();
+    let Some((cluster, disks)) = &start(1, scratch.path()) else { return };
+    for number in 0..PHOTOS {
+        assert_eq!(cluster.ask("s0a", &[format!("SET photo{number} {}", photo(0, number))]), ok());
+    }
+    cluster.local.stop().unwrap();
+    for disk in disks {
+        let (data, backup) = (disk.folder.join("data"), disk.folder.with_extension("backup"));
+        succeeds(Command::new("cp").arg("-a").args([&data, &backup]));
+        fs::remove_dir_all(&data).unwrap();
+        succeeds(Command::new("cp").arg("-a").args([&backup, &data]));
+    }
+    cluster.local.start().unwrap();
+    assert_eq!(cluster.ask("s0a", &["SET seat sold"]), ok());
+
+    cut(cluster, disks, |_| true);
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("sold"));
+    assert!(cluster.ask("s0a", &["GET photo0"]) == text(photo(0, 0)));
 }

@@ -123,6 +123,7 @@ impl Manifest {
         let manifest = Self::from_saved_manifest(saved_manifest, file_manager, |number, metadata| {
             Table::open(file_manager.listed_file(number), metadata)
         })?;
+        manifest.tables().try_for_each(|table| files::sync_found(&table.file.path))?;
         manifest.tables().for_each(|table| table.set_verified_at(None));
         let listed: HashSet<_> = manifest.tables().map(|table| table.file.number).collect();
         for orphan in
