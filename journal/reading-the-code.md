@@ -77,3 +77,14 @@ walks, the frontend, the Lua sandbox and its libraries, and the Rust client. Tha
 Another reader followed a token to its end (its date, the floors, batches, changes of leader, checkpoints), and a transaction's record to its own (horizons, `TooOld`, `AskEnded`, late parts and status queries).
 That found [one bug](bugs/block-commits-after-expired.md): `EXPIRED` is not final. It found no way for a late or repeated message to apply a transaction twice, or on one shard only. Only the bug was staged.
 Restores, unsafe recovery and the discarding of stores were not examined.
+
+## A reading for lost data
+
+Somebody who had written none of it read the log, the store, repair, snapshots, quarantine and discarding line by line, with the disk threads, the pages of collections, and the commands that touch folders.
+That found [one bug](bugs/power-cut-after-restore-loses-writes.md). These experiments on real processes, which were not kept, found none:
+
+- One client ran strings and collections against a model, with flushes, for about 18 minutes in all. File calls were cut short, failed with `ENOSPC`, `EIO` or `EMFILE`, or killed their process. Reads failed or were garbled,
+  tables were damaged, nodes were rebuilt, and clusters went back to hard-linked backups. Over 2,000 tables were repaired. Every reply was right, and no replica found a verdict mismatch.
+- A sole replica was started 788 times under such faults, while it quarantined its data, put that back, or copied the log of a hard-linked backup. It lost nothing, and no backup changed.
+
+None of these runs replaced a store that was beyond repair. Only the simulator and the cluster tests cover that.
