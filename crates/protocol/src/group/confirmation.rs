@@ -3,19 +3,27 @@
 //! It is about one start of the process, so it is kept only in memory. Its second half can become false later: while this
 //! process is cut off or frozen, a clone may recover and ack commits. So the process takes the statement only if it would hear of that.
 //!
-//! A clone needs a peer from every majority. If a majority has saved this process's [epoch](super::epochs) at the time of the
-//! statement, the clone must take a higher one, whatever the clocks say. This process then hears of that before it can count
-//! a majority, and forgets the statement.
+//! A clone needs a peer from every majority. If this process's [epoch](super::epochs) is **established**, that peer knows it, and the
+//! clone must take a higher one, whatever the clocks say. This process then hears of that before it can count a majority, and forgets the statement.
+//!
+//! An epoch is established once a majority of sound disks has held it at one instant, for no recovery can miss that. An earlier answer
+//! does not show it: that peer may have lost its disk since, or have run on an empty folder or a copy. So a **witness** must answer from
+//! one process both before the statement and after it, with a disk that counts. It ran when the statement was made, and so is on no copy.
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{NodeId, PeerState, Replicas};
+use crate::{BootId, MAX_REPLICAS, NodeId, PeerState, Replicas};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Confirmation {
     is_made: bool,
-    /// The peers that have saved this process's epoch.
-    witnesses: Replicas,
+    is_epoch_established: bool,
+    /// The last process of each peer that has said that it has saved the epoch.
+    savers: [Option<BootId>; MAX_REPLICAS],
+    /// The same when the operator last made the statement.
+    asked: [Option<BootId>; MAX_REPLICAS],
+    /// Whether the last answer of each peer is from that process, and to a later question.
+    has_answered_again: [bool; MAX_REPLICAS],
 }
 
 impl Group {
@@ -23,16 +31,37 @@ impl Group {
         peer.hard.epochs.of(cx.me) == self.hard.epochs.of(cx.me)
     }
 
-    pub(super) fn note_saved_epoch(&mut self, from: NodeId, peer: &PeerState, cx: &Context) {
-        if from != cx.me && self.is_epoch_saved_by(peer, cx) {
-            self.confirmation.witnesses = self.confirmation.witnesses.with(from.replica);
+    /// Takes note of an answer that the recovery has just recorded. `sound` are the replicas whose disks now count.
+    pub(super) fn note_saved_epoch(&mut self, from: NodeId, peer: &PeerState, sound: Replicas, cx: &Context) {
+        let at = usize::from(from.replica);
+        if from == cx.me || !self.is_epoch_saved_by(peer, cx) {
+            self.confirmation.has_answered_again[at] = false;
+            return;
         }
+        let Confirmation { is_epoch_established, savers, asked, has_answered_again, .. } =
+            &mut self.confirmation;
+        savers[at] = Some(peer.boot_id);
+        has_answered_again[at] = asked[at] == savers[at];
+        let witnesses = sound.iter().filter(|&replica| has_answered_again[usize::from(replica)]);
+        *is_epoch_established |= 1 + witnesses.count() >= cx.settings.majority();
     }
 
-    /// Returns whether it has taken the statement. One that has recovered needs none.
+    /// The rounds of a recovery establish the epoch too, with the fence.
+    pub(super) fn on_last_round(&mut self) {
+        self.confirmation.is_epoch_established = true;
+    }
+
+    /// Returns whether it has taken the statement. If not, it asks its peers again, so that it may take the next. One that has
+    /// recovered needs none.
     pub fn confirm_not_restored(&mut self, cx: &Context) -> bool {
-        self.confirmation.is_made = 1 + self.confirmation.witnesses.len() >= cx.settings.majority();
-        self.is_confirmed() || !matches!(self.phase, Phase::Recovering(_))
+        let Phase::Recovering(recovery) = &mut self.phase else { return true };
+        let confirmation = &mut self.confirmation;
+        confirmation.is_made = confirmation.is_epoch_established || cx.settings.majority() == 1;
+        if !confirmation.is_made && confirmation.asked != confirmation.savers {
+            (confirmation.asked, confirmation.has_answered_again) = (confirmation.savers, Default::default());
+            recovery.ask_anew();
+        }
+        confirmation.is_made
     }
 
     /// Whether it has taken the statement, and that still counts.

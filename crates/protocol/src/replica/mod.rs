@@ -273,7 +273,8 @@ impl Replica {
     /// States that this process did not start from a copy of its disk, and that no copy of that disk has run. Both count from
     /// the last recovery that ended on it. The caller tells every replica that is up.
     ///
-    /// Returns `false`, and does nothing, while a copy could run unnoticed. Its peers need a second or so to rule that out.
+    /// Returns `false` while a copy could run unnoticed. To rule that out it asks its peers after the first call, so the caller
+    /// must repeat this for some seconds.
     pub fn confirm_not_restored(&mut self) -> bool {
         self.group.confirm_not_restored(&self.cx)
     }

@@ -84,7 +84,7 @@ pub(super) async fn confirm_not_restored(State(node): State<Arc<Observer>>) -> &
             );
             ""
         }
-        Ok(Ok(false)) => "has not been in touch with a majority of its shard since it started",
+        Ok(Ok(false)) => "is not in touch with a majority of its shard's intact disks",
         Ok(Err(_)) | Err(_) => "is stalled",
     }
 }

@@ -192,6 +192,73 @@ fn nor_one_that_runs_while_no_time_passes_for_the_first_process() -> TestResult 
     let_a_clone_write(&mut shard, copy)
 }
 
+/// `b` saves the epoch in an empty folder or on an old copy, and then gets its volume back, which lacks no commit.
+fn be_heard_on_another_disk(is_empty: bool) -> TestResult {
+    let (mut shard, a, b) = (Shard::new(3)?, node("s0a")?, node("s0b")?);
+    shard.connect(&["ab"])?;
+    let (copy, volume) = (shard.back_up("s0a")?, shard.back_up("s0b")?);
+    shard.restart_from("s0b", if is_empty { Disk::default() } else { volume.clone() })?;
+    shard.0.world.set_clock(a, 3_600_000_000);
+    shard.restart("s0a", false)?;
+    shard.run(1_200)?;
+    // The statement is about the nodes that run.
+    if !is_empty {
+        shard.kill("s0b")?;
+    }
+    shard.confirm()?;
+    shard.connect(&[])?;
+    shard.0.world.return_disk(b, volume);
+    shard.restart("s0b", false)?;
+    shard.run(6_000)?;
+    let_a_clone_write(&mut shard, copy)
+}
+
+#[test]
+fn nor_one_that_recovers_from_a_volume_which_was_mounted_late() -> TestResult {
+    be_heard_on_another_disk(true)
+}
+
+#[test]
+fn nor_one_that_recovers_from_a_disk_whose_copy_had_saved_the_epoch() -> TestResult {
+    be_heard_on_another_disk(false)
+}
+
+/// Of five, `b` saves the epoch, and forgets it with its disk before `c` saves it. So no majority ever has it.
+#[test]
+fn nor_one_that_recovers_from_a_peer_which_was_rebuilt_before_the_statement() -> TestResult {
+    let (mut shard, a) = (Shard::new(5)?, node("s0a")?);
+    shard.connect(&["ab", "cde"])?;
+    let copy = shard.back_up("s0a")?;
+    shard.0.world.set_clock(a, 3_600_000_000);
+    shard.restart("s0a", false)?;
+    shard.run(1_200)?;
+    shard.connect(&["bcde"])?;
+    shard.restart("s0b", true)?;
+    shard.0.run_until("s0b", "has recovered")?;
+    shard.connect(&["ac", "bde"])?;
+    shard.run(1_200)?;
+    shard.confirm()?;
+    shard.run(6_000)?;
+
+    shard.0.world.duplicate(a, [0, 0]);
+    shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
+    shard.connect(&["abde"])?;
+    shard.run(10)?;
+    shard.0.world.set_clock(a, 0);
+    shard.restart_from("s0a", copy)?;
+    shard.0.run_until("s0a", "has recovered")?;
+    shard.connect(&["ade"])?;
+    shard.run(1_000)?;
+    shard.write("s0d")?;
+
+    shard.kill("s0a")?;
+    shard.connect(&["abc"])?;
+    shard.0.world.reroute(0, [100, 100]);
+    shard.run(8_000)?;
+    shard.read_nothing_stale("s0b")?;
+    shard.find_the_write()
+}
+
 /// A full disk is not probed, so nothing else would save the epoch.
 #[test]
 fn a_node_is_confirmed_beside_a_peer_whose_disk_is_full() -> TestResult {

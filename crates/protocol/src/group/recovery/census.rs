@@ -77,6 +77,11 @@ impl Census {
         self.with(|disk| matches!(disk, Disk::Lost | Disk::Complete(Trust::RolledBack)))
     }
 
+    /// The disks that have answered, and are not known to lack anything.
+    pub fn sound(&self) -> Replicas {
+        self.with(|disk| matches!(disk, Disk::Complete(trust) if trust > Trust::RolledBack))
+    }
+
     pub fn complete(&self) -> usize {
         self.with(|disk| matches!(disk, Disk::Complete(_))).len()
     }

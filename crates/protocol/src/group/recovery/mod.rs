@@ -117,6 +117,11 @@ impl Recovery {
         };
     }
 
+    /// Goes on with this round, but from now on takes only answers to later questions.
+    pub fn ask_anew(&mut self) {
+        (self.nonce, self.ask_us) = (self.nonce.wrapping_add(1), 0);
+    }
+
     /// Starts over if any round but the first takes too long. A respondent may have gone, and another peer may be back. Or its
     /// disk is slow, so the next attempt gets twice the time.
     fn check_timeout(&mut self, cx: &Context) {
@@ -201,7 +206,10 @@ impl Group {
             Stage::Probe if cx.settings.replicas > 3 => self.recovery().begin_round(Stage::Recheck, cx),
             Stage::Probe | Stage::Recheck => self.raise_fence(cx),
             Stage::Fence(fence) => self.recovery().begin_round(Stage::Confirm(fence), cx),
-            Stage::Confirm(fence) => self.recovery().begin_copy(fence, cx),
+            Stage::Confirm(fence) => {
+                self.on_last_round();
+                self.recovery().begin_copy(fence, cx)
+            }
         }
         self.tick_recovery(cx);
     }
@@ -340,15 +348,17 @@ impl Group {
             self.disk_loss.take_if(|loss| is_news && !loss.was_empty);
             return recovery.discard_answer_of(from, cx);
         }
-        self.note_saved_epoch(from, &state, cx);
-        let (own, recovery) = (self.hard, self.recovery());
+        let (own, trust, recovery) = (self.hard, self.trust(), self.recovery());
         match recovery.respondents.map(|respondents| respondents[usize::from(from.replica)]) {
             Some(None) => return,
             Some(Some(boot_id)) if boot_id != state.boot_id => return recovery.start_over(cx),
             _ => {}
         }
         recovery.answers.record(from.replica, state, cx);
-        if recovery.answers.origin(&own) != state.hard.origin {
+        let is_same_origin = recovery.answers.origin(&own) == state.hard.origin;
+        let sound = recovery.answers.census(&own, trust, cx).sound();
+        self.note_saved_epoch(from, &state, sound, cx);
+        if !is_same_origin {
             return;
         }
         // Its peers must save the fence with which it fills this disk again.
