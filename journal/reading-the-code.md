@@ -88,3 +88,21 @@ That found [one bug](bugs/power-cut-after-restore-loses-writes.md). These experi
 - A sole replica was started 788 times under such faults, while it quarantined its data, put that back, or copied the log of a hard-linked backup. It lost nothing, and no backup changed.
 
 None of these runs replaced a store that was beyond repair. Only the simulator and the cluster tests cover that.
+
+## A reading of recovery and membership
+
+A reader who had written none of it went through `group/`, the operator's commands and the handshake. For each guard it wrote down what that relies on, and looked for a schedule within the [limits](../docs/promises.md#what-they-rest-on) that breaks it.
+
+Two did break, and both excuse a process from the census: [the confirmation](bugs/confirmation-rests-on-a-lost-witness.md) and [the unsafe recovery](bugs/unsafe-recovery-overlooks-a-later-disk.md).
+Each trusted a peer to remember something, without asking whether its disk was the one that counts. Each loss needs a node that runs twice, and a wall clock that was wrong.
+
+These held, by reading alone:
+
+- elections of three and five, and the read index beside former processes;
+- a copy that is cut short, or whose source restarts, and a discarded store;
+- the records of fills, with several volumes that are mounted late;
+- a handover beside twins, rivals and a predecessor that comes back on another disk;
+- a request to initialize or to recover that arrives late;
+- acks that only another shard counts, and forgetting a transaction whose delegate runs twice.
+
+Restores from a backup were only skimmed.

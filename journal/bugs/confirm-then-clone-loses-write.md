@@ -61,3 +61,5 @@ So a peer that hangs was of no use before either. An empty or a full disk saves 
 
 Nothing else read the epochs in an answer. Former processes are shut out by those in a message's header, which are still all that the sender knows.
 But a peer of protocol 14 would pass off an unsaved epoch as saved, and so undo the fix in a mixed cluster. Protocol 15 turns such a peer away.
+
+A later reading broke the first condition: [a peer that had saved the epoch might no longer have it](confirmation-rests-on-a-lost-witness.md).

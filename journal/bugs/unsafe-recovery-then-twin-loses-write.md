@@ -59,3 +59,5 @@ A further reader tried to break the rule about saved epochs, and could not. Both
 - **Waits, in the simulator.** 1,331 random unsafe recoveries of three and five replicas, with empty disks, clocks that were ahead and cuts, all ended after one command.
 - **Losses, in the simulator.** None of 3,308 random schedules with a twin or a clone and at most one rollback lost the write. Without the check of saved epochs, 27 of 3,037 did.
   They vary the known schedule, so they say little of others. Two rollbacks among five were only reasoned about. Neither search was kept.
+
+A later reading did lose a write with [two rollbacks among five](unsafe-recovery-overlooks-a-later-disk.md).

@@ -23,7 +23,7 @@ pub struct HardState {
     /// The origin before an unsafe recovery. It is cleared when the log next changes.
     pub former_origin: Option<Origin>,
     /// For each replica, the round of the last fence with which it is known to have begun to fill a disk. The replica's own
-    /// entry is the one with which it filled this disk, so a higher one at a peer shows that it has since run on another.
+    /// entry is the one with which it filled this disk, or began to, so a higher one at a peer shows that it has since run on another.
     pub filled: [u32; MAX_REPLICAS],
     /// How far each peer is known to have saved the committed log. The replica's own entry is the furthest that its log
     /// has ever reached. This only serves to notice a rollback, and is written whenever something else is.

@@ -74,7 +74,8 @@ impl Group {
         let is_behind = self.handover.predecessor(cx).is_none() && self.check_own_disk(&peer.hard, cx);
         let is_earlier = self.hard.filled[me] < peer.hard.filled[me];
         // Another process has filled a disk since the unsafe recovery began. Its epoch may have been lower than this one's.
-        self.unsafe_recovery.take_if(|it| is_earlier && it.fence_round < peer.hard.filled[me]);
+        let may_be_a_twins = is_earlier || !self.hard.complete;
+        self.unsafe_recovery.take_if(|it| may_be_a_twins && it.fence_round < peer.hard.filled[me]);
         let (gives_up, has_recovered) = (self.hard.complete && is_earlier, peer.trust == Trust::Recovered);
         if gives_up {
             (self.hard.complete, self.witnesses.can_take_back) = (false, true);

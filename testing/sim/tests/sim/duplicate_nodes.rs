@@ -1,5 +1,6 @@
 //! A node is started a second time while its first process is out of reach, and that one comes back.
 
+use skein_protocol::Waiting;
 use skein_sim::Disk;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -426,6 +427,101 @@ fn nor_a_twin_whose_fence_is_lower_too() -> TestResult {
 #[test]
 fn nor_such_a_twin_after_the_peers_have_recovered() -> TestResult {
     hear_an_empty_node_briefly(true)
+}
+
+/// Of five, nobody hears `c` during an unsafe recovery. Returns the disks of `a`, `b` and `d` just after that.
+fn recover_five_without_hearing_c(shard: &mut Shard, left_out: Option<u8>) -> TestResult<[Disk; 3]> {
+    shard.connect(&[])?;
+    shard.0.world.set_clock(node("s0c")?, 3_600_000_000);
+    shard.restart("s0c", true)?;
+    shard.run(2_000)?;
+    shard.0.world.unsafe_recover(0, left_out.into_iter().collect());
+    shard.run(100)?;
+    shard.connect(&["abde"])?;
+    Ok([shard.back_up("s0a")?, shard.back_up("s0b")?, shard.back_up("s0d")?])
+}
+
+/// A second `c` recovers through `a`, `b` and `d`. The first is paused until two seconds after this returns.
+fn let_a_twin_of_five_fill(shard: &mut Shard) -> TestResult {
+    let c = node("s0c")?;
+    shard.0.world.duplicate(c, [0, 0]);
+    shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
+    shard.run(10)?;
+    shard.0.world.set_clock(c, 0);
+    shard.0.world.start(c);
+    shard.connect(&["abcd"])?;
+    shard.run(990)?;
+    ensure(!shard.is_recovering("s0c")?, "a twin that has not recovered")
+}
+
+/// The twin commits a write with `b` and `d`, which are then rolled back. From now on the first process gets all messages.
+fn write_and_roll_back(shard: &mut Shard, b: Disk, d: Disk) -> TestResult {
+    shard.write("s0b")?;
+    shard.kill("s0c")?;
+    shard.0.world.reroute(0, [100, 100]);
+    shard.restart_from("s0b", b)?;
+    shard.restart_from("s0d", d)
+}
+
+fn heal_and_read_nothing_stale(shard: &mut Shard) -> TestResult {
+    shard.connect(&["abcde"])?;
+    shard.run(5_000)?;
+    shard.read_nothing_stale("s0e")
+}
+
+#[test]
+fn nor_a_twin_that_only_a_replica_remembers_which_was_left_out() -> TestResult {
+    let mut shard = Shard::new(5)?;
+    let [_, b, d] = recover_five_without_hearing_c(&mut shard, Some(0))?;
+    shard.restart("s0a", true)?;
+    shard.0.run_until("s0a", "has recovered")?;
+    let_a_twin_of_five_fill(&mut shard)?;
+    shard.connect(&["bcd"])?;
+    shard.run(1_550)?;
+    write_and_roll_back(&mut shard, b, d)?;
+    shard.connect(&["bcde"])?;
+    shard.run(3_000)?;
+    heal_and_read_nothing_stale(&mut shard)
+}
+
+/// `a` answers the first process from the volume that it had before it was rebuilt.
+#[test]
+fn nor_a_twin_that_only_a_disk_remembers_which_is_not_mounted() -> TestResult {
+    let mut shard = Shard::new(5)?;
+    let [outdated, b, d] = recover_five_without_hearing_c(&mut shard, None)?;
+    shard.restart("s0a", true)?;
+    shard.0.run_until("s0a", "has recovered")?;
+    let_a_twin_of_five_fill(&mut shard)?;
+    shard.connect(&["bcd"])?;
+    shard.run(1_550)?;
+    write_and_roll_back(&mut shard, b, d)?;
+    let latest = shard.back_up("s0a")?;
+    shard.restart_from("s0a", outdated)?;
+    shard.connect(&["abcde"])?;
+    shard.run(3_000)?;
+    shard.restart_from("s0a", latest)?;
+    heal_and_read_nothing_stale(&mut shard)
+}
+
+/// `a` loses its disk, and has yet to copy the log of `e` when it answers the first process.
+#[test]
+fn nor_a_twin_that_only_a_replica_knew_which_is_being_rebuilt() -> TestResult {
+    let mut shard = Shard::new(5)?;
+    let [_, b, d] = recover_five_without_hearing_c(&mut shard, None)?;
+    let_a_twin_of_five_fill(&mut shard)?;
+    shard.connect(&["abce", "bcde"])?;
+    shard.run(1_450)?;
+    shard.restart("s0a", true)?;
+    // That is four round trips.
+    shard.run(8)?;
+    shard.connect(&["bcd"])?;
+    shard.run(100)?;
+    let waiting = shard.status("s0a")?.waiting;
+    ensure(waiting == Some(Waiting::Log(node("s0e")?)), waiting)?;
+    write_and_roll_back(&mut shard, b, d)?;
+    shard.connect(&["abcd", "bcde"])?;
+    shard.run(1_300)?;
+    heal_and_read_nothing_stale(&mut shard)
 }
 
 /// The peer has saved the new origin before it hears of this process, and is not probed.

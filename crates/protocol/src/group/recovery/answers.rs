@@ -76,6 +76,21 @@ impl Answers {
             .collect()
     }
 
+    /// For each replica, the last fill that this disk or any answer knows of.
+    pub fn filled(&self, own: &HardState) -> [u32; MAX_REPLICAS] {
+        let known = |at: usize| self.same_origin(own).map(move |(_, peer)| peer.hard.filled[at]);
+        std::array::from_fn(|at| known(at).fold(own.filled[at], u32::max))
+    }
+
+    /// Whether some peer has begun to fill a disk, and has not answered from that.
+    pub fn miss_a_filled_disk(&self, own: &HardState, cx: &Context) -> bool {
+        let filled = self.filled(own);
+        cx.peers().map(|peer| usize::from(peer.replica)).any(|at| {
+            let answer = self.latest[at].filter(|peer| peer.hard.origin == own.origin);
+            answer.map_or(0, |peer| peer.hard.filled[at]) < filled[at]
+        })
+    }
+
     pub fn census(&self, own: &HardState, trust: Trust, cx: &Context) -> Census {
         let mut disks = self.latest.map(|answer| answer.map_or(Disk::Silent, |_| Disk::Lost));
         disks[usize::from(cx.me.replica)] = disk(own, trust);

@@ -103,8 +103,8 @@ impl Group {
         for (_, PeerState { hard, .. }) in recovery.answers.same_origin(&own) {
             self.hard.promised = self.hard.promised.max(hard.promised);
             self.hard.clock = self.hard.clock.max(hard.clock);
-            self.hard.filled = std::array::from_fn(|at| self.hard.filled[at].max(hard.filled[at]));
         }
+        self.hard.filled = recovery.answers.filled(&own);
         if !own.complete {
             self.hard.filled[usize::from(cx.me.replica)] = fence.round;
         }

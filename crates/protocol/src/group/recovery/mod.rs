@@ -252,6 +252,7 @@ impl Group {
     /// An unsafe recovery needs only one complete disk, and every replica that it keeps to have taken the new origin.
     ///
     /// Those must also have saved this process's epoch. A twin then either takes a higher one, or its fill shows in their answers.
+    /// Its witnesses may include a disk that has been filled since the command, so every such disk must be among those that answer.
     fn have_all_joined(&self, recovery: &Recovery, cx: &Context) -> bool {
         let Some(UnsafeRecovery { left_out, .. }) = self.unsafe_recovery else { return false };
         let peers = recovery.answers.same_origin(&self.hard);
@@ -259,6 +260,7 @@ impl Group {
             peers.filter(|(_, peer)| self.is_epoch_saved_by(peer, cx)).map(|(replica, _)| replica).collect();
         let census = self.census(recovery, cx);
         census.complete() > 0
+            && !recovery.answers.miss_a_filled_disk(&self.hard, cx)
             && recovery.answers.savers(&self.hard, cx).len() >= census.majority()
             && cx.peers().all(|peer| left_out.contains(peer.replica) || joined.contains(peer.replica))
     }
@@ -292,8 +294,14 @@ impl Group {
         let floor = (cx.wall_us / 1_000_000).min(HIGHEST_FLOOR.into()) as u32;
         let fence = Ballot { round: floor.max(highest.round + 1), ..Ballot::default() };
         let origin = recovery.answers.origin(&own);
+        let filled = recovery.answers.filled(&own);
         recovery.begin_round(Stage::Fence(fence), cx);
         self.hard.promised = fence;
+        // From now on it counts in a peer's unsafe recovery, so it must know the fills that its former disk did, and its own.
+        if !own.complete {
+            self.hard.filled = filled;
+            self.hard.filled[usize::from(cx.me.replica)] = fence.round;
+        }
         self.make_loss_final();
         // Until then a twin could still fill a disk unnoticed, under a lower fence than this.
         if have_all_joined {

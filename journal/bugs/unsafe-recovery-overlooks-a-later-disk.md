@@ -1,0 +1,38 @@
+# An unfinished unsafe recovery overlooked the disk that knew of a twin
+
+Status: fixed.
+
+## How it showed
+
+In the simulator, after a reading of [the rule that a twin's fill shows in the answers](unsafe-recovery-then-twin-loses-write.md). There are five replicas at the default tolerance.
+
+1. `c` is empty, its wall clock is ahead, and no peer hears it. An unsafe recovery leaves out `a`. `b`, `d` and `e` serve, and `a` rejoins with an empty disk.
+2. `c` is started a second time. That process takes a lower epoch, fills its folder through `a`, `b` and `d`, and commits a write with the last two.
+3. `b` and `d` are rolled back, which the tolerance allows.
+4. The first process reaches `b`, `d` and `e`. None knows of the fill, and it still goes on without `a`. So it recovers, and the shard serves without the write.
+
+The same happened with nobody left out, if `a` answered from a volume that it had before it was rebuilt, or from an empty disk that it had begun to fill.
+
+## Cause
+
+Three peers record a fill, and at most two are old, so one was thought to show it. But that one's disk need not be among those that answer.
+
+## Fix
+
+- The exception applies only while each peer answers from the last disk that it is known to have begun to fill. One that was left out must not have begun any.
+- An empty disk takes over the records of fills when it raises its fence, and no longer only when it has the log. It then notes its own fill too.
+
+Take the first fill since the command whose disk does not answer. Its witnesses do answer: from the same disk, from a later one that has taken over the record, or from an old copy. Not all are old, so the record shows.
+
+## Test
+
+The three tests `nor_a_twin_that_only_…` in `testing/sim/tests/sim/duplicate_nodes.rs`. Each loses the write without the fix. The mutants are `UnsafeRecoveryOverlooksAFilledDisk` and `FillsAreInheritedLate`.
+It was not played on real processes.
+
+## Cost
+
+The command may have to be repeated if an empty node crashes during the save of its fence, before the others have recovered. No format changes.
+
+## Attempts that failed
+
+None was built. Ending the exception at a fill that this process has not seen itself fails beside a link that works one way. Ending it at any fill would stop the empty disks that the command keeps.
