@@ -105,4 +105,4 @@ These held, by reading alone:
 - a request to initialize or to recover that arrives late;
 - acks that only another shard counts, and forgetting a transaction whose delegate runs twice.
 
-Restores from a backup were only skimmed.
+Restores from a backup were only skimmed. 2,500 random schedules with late volumes, twins, confirmations and unsafe recoveries lost nothing. But nearly all were also run without the two fixes, and lost nothing there either, so they show little.

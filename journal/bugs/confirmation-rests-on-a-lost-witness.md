@@ -33,6 +33,9 @@ In `testing/sim/tests/sim/duplicate_nodes.rs`, each of these loses the write wit
 
 It was not played on real processes.
 
+Some older tests cut the links before the statement, which is now not taken, so they missed their mutants. They now also make it one round trip before the cut.
+`a_former_process_cannot_complete_a_recovery` missed its mutant for a like reason, and now runs at tolerance 0 too.
+
 ## Cost
 
 The command takes 100 ms longer. A node cannot be confirmed while it reaches no majority of intact disks, even if it has before. So an empty disk waits if it reaches both its peers, one of them has restarted, and the link between those is broken.

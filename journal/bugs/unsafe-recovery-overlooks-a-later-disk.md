@@ -29,6 +29,8 @@ Take the first fill since the command whose disk does not answer. Its witnesses 
 The three tests `nor_a_twin_that_only_…` in `testing/sim/tests/sim/duplicate_nodes.rs`. Each loses the write without the fix. The mutants are `UnsafeRecoveryOverlooksAFilledDisk` and `FillsAreInheritedLate`.
 It was not played on real processes.
 
+The first rule also stops the loss in `an_unsafe_recovery_does_not_cover_a_twin_that_runs_later`. So that test's mutant has a new one, `nor_a_clone_whose_write_is_on_no_disk_that_answers`.
+
 ## Cost
 
 The command may have to be repeated if an empty node crashes during the save of its fence, before the others have recovered. No format changes.

@@ -37,9 +37,8 @@ fn the_first_process_returns(replicas: u8, holders: &str, others: &str) -> TestR
 }
 
 /// The write's other holder loses its disk, and is answered by the first process. Only b's disk tells of the second process.
-#[test]
-fn a_former_process_cannot_complete_a_recovery() -> TestResult {
-    let mut shard = Shard::new(3)?;
+fn be_answered_by_the_first_process(tolerance: u8) -> TestResult {
+    let mut shard = Shard::tolerating(3, tolerance)?;
     commit_with_a_twin(&mut shard, "ac")?;
     shard.0.world.crash(node("s0a")?, 0);
     shard.connect(&[])?;
@@ -50,14 +49,21 @@ fn a_former_process_cannot_complete_a_recovery() -> TestResult {
     shard.restart("s0c", true)?;
     shard.0.run_until("s0c", "from s0a: promised")?;
     shard.connect(&["ac", "bc"])?;
-    // Otherwise it would wait for b's sake alone.
+    // At a tolerance of 1 it may wait for b's sake alone.
     shard.confirm()?;
     ensure(shard.is_recovering("s0c")?, "a recovery without the write")?;
     shard.0.world.reroute(0, [0, 0]);
     shard.0.world.start(node("s0a")?);
     shard.connect(&["abc"])?;
-    shard.confirm_without(&["s0c"], "s0b")?;
+    if tolerance > 0 {
+        shard.confirm_without(&["s0c"], "s0b")?;
+    }
     shard.find_the_write()
+}
+
+#[test]
+fn a_former_process_cannot_complete_a_recovery() -> TestResult {
+    [1, 0].into_iter().try_for_each(be_answered_by_the_first_process)
 }
 
 #[test]
@@ -99,6 +105,15 @@ fn a_replaced_server_acks_nothing_to_other_shards() -> TestResult {
     ensure(cluster.committed_after_us(write).is_err(), cluster.world.reply(write))
 }
 
+/// The links last for the round trip that a statement needs, and not for a recovery. The command then repeats it.
+fn confirm_and_cut(shard: &mut Shard) -> TestResult {
+    shard.0.world.confirm_not_restored(0);
+    shard.run(3)?;
+    shard.connect(&[])?;
+    shard.0.world.confirm_not_restored(0);
+    Ok(())
+}
+
 /// `a` restarts, and is truly confirmed, but cannot recover. Later a clone of its disk commits a write with `c`. Then the first
 /// process reaches only `b`. At first it is heard by `b` or by nobody. If `b` restarts, it has not saved that epoch.
 fn clone_a_confirmed_disk(clock_ahead_us: i64, is_heard: bool, b_restarts: bool) -> TestResult {
@@ -109,8 +124,7 @@ fn clone_a_confirmed_disk(clock_ahead_us: i64, is_heard: bool, b_restarts: bool)
     shard.restart("s0a", false)?;
     // Its peer saves the epoch when it next probes its disk.
     shard.run(if b_restarts { 10 } else { 1_200 })?;
-    shard.connect(&[])?;
-    shard.0.world.confirm_not_restored(0);
+    confirm_and_cut(&mut shard)?;
     if b_restarts {
         shard.restart("s0b", false)?;
     }
@@ -171,8 +185,7 @@ fn nor_one_that_recovers_from_a_peer_whose_restart_goes_unnoticed() -> TestResul
         shard.restart(name, false)?;
     }
     shard.run(200)?;
-    shard.connect(&[])?;
-    shard.0.world.confirm_not_restored(0);
+    confirm_and_cut(&mut shard)?;
     shard.0.world.set_clock(c, 0);
     shard.restart("s0c", false)?;
     shard.run(6_000)?;
@@ -353,6 +366,36 @@ fn start_a_twin_during_an_unsafe_recovery(is_clone: bool) -> TestResult {
 #[test]
 fn an_unsafe_recovery_does_not_cover_a_twin_that_runs_later() -> TestResult {
     [false, true].into_iter().try_for_each(start_a_twin_during_an_unsafe_recovery)
+}
+
+/// Nobody is left out. A clone of `c` commits a write with `b`, which then loses its disk, and has only begun to fill another.
+#[test]
+fn nor_a_clone_whose_write_is_on_no_disk_that_answers() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.connect(&["ab"])?;
+    shard.restart("s0c", false)?;
+    shard.run(100)?;
+    shard.0.world.unsafe_recover(0, Default::default());
+    shard.run(100)?;
+
+    let copy = shard.back_up("s0c")?;
+    shard.0.world.duplicate(node("s0c")?, [0, 0]);
+    shard.0.world.pause(node("s0z")?, 3_000 * DELAY_US);
+    shard.restart_from("s0c", copy)?;
+    shard.connect(&["abc"])?;
+    shard.0.run_until("s0c", "has recovered")?;
+    shard.connect(&["bc"])?;
+    shard.run(1_000)?;
+    shard.write("s0b")?;
+
+    shard.connect(&["ab", "bc"])?;
+    shard.restart("s0b", true)?;
+    shard.run(3)?;
+    shard.kill("s0c")?;
+    shard.connect(&["abc"])?;
+    shard.0.world.reroute(0, [100, 100]);
+    shard.run(8_000)?;
+    shard.read_nothing_stale("s0a")
 }
 
 /// No peer has heard `c`, whose clock is ahead, when an unsafe recovery begins. A second `c` commits a write with `a`, whose disk is then rolled back.
