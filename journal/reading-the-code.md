@@ -83,11 +83,11 @@ Restores, unsafe recovery and the discarding of stores were not examined.
 Somebody who had written none of it read the log, the store, repair, snapshots, quarantine and discarding line by line, with the disk threads, the pages of collections, and the commands that touch folders.
 That found [one bug](bugs/power-cut-after-restore-loses-writes.md). These experiments on real processes, which were not kept, found none:
 
-- One client ran strings and collections against a model, with flushes, for about 18 minutes in all. File calls were cut short, failed with `ENOSPC`, `EIO` or `EMFILE`, or killed their process. Reads failed or were garbled,
+- One client ran strings and collections against a model, with flushes, for about half an hour in all. File calls were cut short, failed with `ENOSPC`, `EIO` or `EMFILE`, or killed their process. Reads failed or were garbled,
   tables were damaged, nodes were rebuilt, and clusters went back to hard-linked backups. Over 2,000 tables were repaired. Every reply was right, and no replica found a verdict mismatch.
 - A sole replica was started 788 times under such faults, while it quarantined its data, put that back, or copied the log of a hard-linked backup. It lost nothing, and no backup changed.
 
-None of these runs replaced a store that was beyond repair. Only the simulator and the cluster tests cover that.
+Only once did these runs replace a store that was beyond repair, so that still rests on the simulator and the cluster tests.
 
 ## A reading of recovery and membership
 
