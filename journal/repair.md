@@ -75,7 +75,7 @@ which also lets a replica that lags be of use for longer. So a hole in a new run
 ## Limits
 
 - A range that is damaged on every replica is lost. The unit is a block of about 1 KiB.
-- Holes in different keys can block each other if their ranges overlap in runs of about the same age, and a sound replica that lags may be of no help.
+- Holes in different keys can block each other if their ranges [overlap on every replica](bugs/overlapping-holes-after-crash.md) in runs of about the same age, and a sound replica that lags may be of no help.
 - A replica that is far behind *and* stuck on a damaged key may find that no peer has the range as it was. Its store is then [replaced](progress.md), as it is for a range over 64 MiB, whether or not a read waits.
 - The log and the list of tables are neither scrubbed nor repaired. They are read at a start, and damage there means a rebuild.
 - `SCAN` and the background expiry wait for the rewritten table, and not only for the patch.

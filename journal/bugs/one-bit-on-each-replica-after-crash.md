@@ -15,8 +15,8 @@ Replicas checkpoint at different places, and each stops its replay at its own da
 A replica whose applier waits for a repair shows its backlog to the threads that answer peers (`crates/disk/src/look_ahead.rs`). Asked for a patch from further on, such a thread replays that many deliveries in memory, while the store stands still.
 If the backlog is too short, it asks the replica for more of the committed log. The store itself never skips a write.
 
-A decided transaction's writes to a key depend only on that key. So a transaction that meets damage is run again key by key, and each run must give the logged outputs. A key for which that fails is unknown from then on, and a range that may hold
-one of its records is refused, [unless the key is older than the damaged run](overlapping-holes-after-crash.md) (`crates/data/src/execute/scratch.rs`). Once the newest replica has its patch, it rewrites its table, and the others take its snapshot.
+A decided transaction's writes to a key depend only on that key. So a transaction that meets damage is run again key by key, and each run must give the logged outputs. A key for which that fails is unknown from then on, and the patch
+[says so](overlapping-holes-after-crash.md) (`crates/data/src/execute/scratch.rs`). Once the newest replica has its patch, it rewrites its table, and the others take its snapshot.
 
 ## Test
 
@@ -31,7 +31,7 @@ one of its records is refused, [unless the key is older than the damaged run](ov
 
 Only for a replica that is stuck: memory for the backlog and its writes, and a replay for each request.
 
-The shard [still waits](overlapping-holes-after-crash.md) if no peer can work out the range.
+The shard [still waits](overlapping-holes-after-crash.md) if the peers together cannot work out the range.
 
 ## Attempts that failed
 

@@ -9,50 +9,61 @@ But it has a damaged block of other keys, whose range spans that key. Every valu
 
 ## Cause
 
-A patch is a whole range. A peer refused it if the range might hold a key that its own replay could not read, which is so of any range of the expiry index. It also refuses if its backlog has a `FLUSHALL`.
+A patch is a whole range. A peer refused it if the range might hold a key that its own replay could not read, which is so of any range of the expiry index. It also refused if its backlog had a `FLUSHALL`.
 The replica that is ahead then stays damaged, and so cannot send the snapshot that the others need.
 
 ## Fix
 
 In part. A hole lies in a run, which holds only keys that were written after the run began. A request has always said that older keys may be left out.
 So a peer whose store stands before that point now replays up to it, and from there notes what is written and what is unknown anew (`Scratch::mark`). The patch is those writes alone.
-A key that it cannot read no longer matters unless its log may have written it since the run began. The replica that asks is unchanged, and so are the messages.
+A key that it cannot read no longer matters unless its log may have written it since the run began.
+
+Later, patches got gaps (`crates/storage/src/store/gaps.rs`). The argument for a patch holds for each key by itself, so a hole may take its keys from several:
+
+- A peer no longer refuses for its own damage. It sends what it knows, and names its holes in the range and the keys that its replay could not work out. The replica that asks takes each key from the first peer that knows it.
+- For a key that no peer knows, it makes a patch from its own last checkpoint (`local_patch`). That works if a newer run has the key, or if the damaged table's hash index shows that it never had it.
+  The key's header lists the pages that count, and a lost entry of the expiry index is made anew from the key's deadline.
+- The replay in memory goes on after a `FLUSHALL`, and knows a key again after a write that does not read it, such as `SET`.
+
+Nothing is used until the whole hole is accounted for, so the shard never moves on without a key. A local patch raises the horizon to the last checkpoint, so its table is rewritten last,
+and not while another hole of that space has no patch.
 
 The shard still waits in these cases:
 
-- The key that no peer can read was also written in the damaged run, even if a later run has a sound version.
-- The peer's own damaged run is about as old as the hole, and overlaps it. Asking several peers for parts of the range would help, and was not built.
-- The damaged run came from a compaction, and so reaches back to a write of that key. In the expiry index any unknown key counts.
-- The peer's backlog has a `FLUSHALL`.
+- The hole had the last write of a record, and every peer's replay needs a damaged record to work that out. After an `APPEND` the value is on no disk. After a `DEL`, or for one page of a collection whose other page the peers lack, it could be worked out, but is not.
+- Some range lies in a hole on every replica, in runs whose times overlap. Nobody can then list the keys that it had, even if each has a sound version somewhere.
+- A peer is stuck on a damaged token just after it has applied a `FLUSHALL`, and the damaged run began before that. This was read, and not staged.
 
 ## Test
 
-- `testing/sim/tests/sim/damage.rs`: `replicas_repair_each_other_although_their_holes_overlap` catches four mutants.
-  `replicas_repair_each_other_although_a_hole_had_a_key_that_no_peer_can_read` shows the first case above, and is expected to fail.
-- `crates/data/tests/parts/scratch.rs`: `after_a_mark_every_change_is_told_or_its_key_is_unknown`, over random backlogs.
-- One storage run in five ends with damage that is placed to overlap (`testing/sim/src/power_cut.rs`). 4,000 seeds made 70 patches of the new kind, of which 7 would have been refused before.
-  One seed failed, on an expired `WATCH`. It makes no such patch, and fails without this change too. Three planted bugs were found:
-
-  | The patch | Seeds that fail |
-  | --- | --- |
-  | lacks the run's first write | 8 of 400 |
-  | leaves out an unknown key that was written again | 10 of 2,000 |
-  | hides the unknown key's older record | 1 of 2,000 |
+- `testing/sim/tests/sim/damage.rs`: `replicas_repair_each_other_although_their_holes_overlap`, `replicas_repair_each_other_although_a_hole_had_a_key_that_no_peer_can_read`,
+  `a_key_that_no_peer_can_read_is_known_again_once_it_is_overwritten`, `a_flush_in_the_backlog_does_not_block_a_patch` and `a_key_that_no_peer_can_read_does_not_block_the_repair_of_the_expiry_index` catch nine mutants.
+  `replicas_repair_each_other_although_a_hole_had_the_last_write_of_a_key_that_no_peer_can_read` shows the first case above, and is expected to fail.
+- `crates/storage/src/store/tests/repair.rs`: `a_hole_is_filled_from_peers_that_each_have_a_part_of_it` and the tests after it.
+  `patches_with_gaps_never_add_up_to_a_wrong_value` damages three stores at random, and held for 3,000 seeds.
+- `crates/data/tests/parts/scratch.rs`: `after_a_mark_every_change_is_told_or_its_key_is_unknown`, over random backlogs with flushes.
+- One storage run in five ends with damage that is placed to overlap (`testing/sim/src/power_cut.rs`). Where the damage lies as planned, the shard must heal by itself. 15,000 seeds had 453 such healings, and no wrong value.
+  Two seeds waited because a replica had also lost its whole disk at that restart, which the check now allows. Without local patches 6 seeds of 2,000 fail, and without the replay of a flush 1.
+- Real processes, where two replicas cannot read one key and the third is damaged in its expiry index and its deletion records: without gaps the shard waited in 3 runs of 3.
+  With them 7 of 7 healed within 11 s and gave every value, also after the third was killed. With a random block of its newest table of keys damaged as well, 6 runs of 11 healed.
+  In the others that block probably overlapped the peers' holes, which is the second case above, but that was not checked. The script was not kept.
 
 ## Cost
 
-None.
+Peer protocol 16. While a repair is stalled, peers read and send their part of the range for each request, where they used to refuse at the first hole.
+
+An entry of the expiry index that is made anew lacks the time at which its deadline was given. So [the cap on its `PTTL`](ttl-exceeds-the-lifetime.md) is gone. That matters only to a transaction of several shards that was
+proposed before the deadline was given, and is still not ordered after the repair.
 
 ## Attempts that failed
 
-[Sending a snapshot with holes](last-live-copy-damaged.md) can make a sound copy useless for good.
+[Sending a snapshot with holes](last-live-copy-damaged.md) can make a sound copy useless for good. Serving the known part of a hole would let the shard move on in the same way, and was not built.
 
-A patch with exceptions was not built. The replica that asks would have to prove that a later run hides each such key, and raise its horizon to that run, which can block its other repairs.
-And an unknown collection stands for pages and elements that nobody can list.
+Nor was counting the hash index's entries for a damaged block, to prove that all its keys have been found. Its tags have 16 bits, so a lost key could pass for a known one.
 
 ## Review
 
-A second reader tried to make the partial fix lose or change a value, and failed.
+This was before patches had gaps. A second reader tried to make the first part of the fix lose or change a value, and failed.
 
 - No run holds a row older than its `since`. A flush takes it from the last checkpoint, a compaction takes the least of its inputs, and a repair lowers it to the patch's.
   A purge only removes rows, and a snapshot copies it. A sound peer whose checkpoint is at `since` has always sent just such a patch.

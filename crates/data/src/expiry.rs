@@ -15,7 +15,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::executor::{Executor, GivenDeadline};
-use crate::{Blob, Condition, Deadline, Due, Key, Output, StepError, Value, View};
+use crate::{Blob, Condition, Deadline, Due, Key, Output, Record, StepError, Value, View};
 
 /// The `NX`, `XX`, `GT` and `LT` options of `EXPIRE`. A key without a deadline counts as having an infinite one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +64,13 @@ impl ExpiryOp {
 
     pub(crate) fn outputs_deadline(&self) -> bool {
         matches!(self, Self::Left | Self::UnixTime | Self::PinnedUnixTime(_))
+    }
+}
+
+impl Due {
+    /// The record for an [entry](Self::entry) of which it is no longer known when its deadline was given.
+    pub fn undated_record() -> Record {
+        Value::String(Blob::default()).unversioned()
     }
 }
 

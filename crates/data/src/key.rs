@@ -94,6 +94,17 @@ impl Key {
         if self.space == Space::Page { &self.name[..self.name.len() - size_of::<u32>()] } else { &self.name }
     }
 
+    /// The ordinary key whose steps write this record. Tokens and the record of the last flush have none.
+    pub fn owning_key(&self) -> Option<Self> {
+        Some(Self::data(match self.space {
+            Space::Data | Space::Page => self.owner(),
+            Space::Deadline => &self.name[size_of::<u64>()..],
+            Space::Element => Self::in_element_name(&self.name).0,
+            Space::Deletion if !self.name.is_empty() => Self::in_deletion_name(&self.name),
+            Space::Deletion | Space::Token | Space::All => return None,
+        }))
+    }
+
     /// The key of the steps that concern all keys.
     pub fn all() -> Self {
         Self { space: Space::All, name: Blob::default() }

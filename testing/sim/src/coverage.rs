@@ -52,6 +52,8 @@ enum_with_all! {
         TableRepaired,
         /// A replica that is stuck has replayed its backlog in memory, for a peer's patch.
         BacklogReplayed,
+        /// A shard with overlapping holes on all its replicas had to heal by itself, and has.
+        OverlappingHolesHealed,
         StoreReplaced,
         StoreDiscarded,
         Quarantined,

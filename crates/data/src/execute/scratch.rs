@@ -2,12 +2,13 @@
 //!
 //! Once a transaction is decided, what it writes to a key depends only on that key, for any other might live on another shard. So
 //! a key that cannot be read is **unknown** from then on, with all that it owns, and the others get exactly the writes of a real replay.
+//! A write that does not read the key, such as `SET`, makes its record known again, and a flush does so for all keys.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Applied, replay_one};
-use crate::{Answer, Key, Op, Part, Record, Space, Timestamp, TokenWindow, Verdict, View};
+use crate::{Answer, Key, Op, Part, Record, Space, Timestamp, TokenWindow, Verdict, View, Write};
 
 /// What a replay has written since its start or its last [mark](Self::mark), and what it could not work out.
 #[derive(Debug, Default)]
@@ -17,7 +18,8 @@ pub struct Scratch {
     /// The keys whose writes are not all known.
     pub unknown: BTreeSet<Key>,
     written_earlier: BTreeMap<Key, Option<Record>>,
-    unknown_earlier: BTreeSet<Key>,
+    /// The keys whose present records are not known. A mark does not change that.
+    unreadable: BTreeSet<Key>,
 }
 
 struct Overlay<'a, V> {
@@ -28,11 +30,15 @@ struct Overlay<'a, V> {
 
 impl<V: View> View for Overlay<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
-        self.scratch.last_write(key).unwrap_or_else(|| self.base.get(key))
+        self.try_get(key).flatten()
     }
 
     fn try_get(&self, key: &Key) -> Option<Option<Record>> {
-        let found = self.scratch.last_write(key).or_else(|| self.base.try_get(key));
+        // What a key owns is read only after the key, or after a write that has replaced both.
+        let found = match self.scratch.unreadable.contains(key) {
+            true => None,
+            false => self.scratch.last_write(key).or_else(|| self.base.try_get(key)),
+        };
         self.gave_up.update(|gave_up| gave_up || found.is_none());
         found
     }
@@ -40,17 +46,43 @@ impl<V: View> View for Overlay<'_, V> {
 
 impl Scratch {
     /// Empties `written` and `unknown`, so that they tell only of later parts. Those still see all that came before: a key that was
-    /// unknown is listed again as soon as one of them may write it.
+    /// unknown is listed again as soon as one of them may change it.
     pub fn mark(&mut self) {
         self.written_earlier.append(&mut self.written);
-        self.unknown_earlier.append(&mut self.unknown);
+        self.unknown.clear();
+    }
+
+    /// Notes that the key may have been written in a way that is not known.
+    pub fn lose(&mut self, key: &Key) {
+        self.unknown.insert(key.clone());
+        self.unreadable.insert(key.clone());
+    }
+
+    /// The unknown keys, but for those whose records in this space are known all the same.
+    pub fn unknown_in(&self, space: Space) -> impl Iterator<Item = &Key> {
+        self.unknown.iter().filter(move |key| space != Space::Data || self.unreadable.contains(key))
     }
 
     fn last_write(&self, key: &Key) -> Option<Option<Record>> {
-        self.written.get(key).or_else(|| self.written_earlier.get(key)).cloned()
+        let find = |key: &Key| self.written.get(key).or_else(|| self.written_earlier.get(key));
+        find(key).or_else(|| find(&Key::all()).filter(|_| key.space.is_flushed())).cloned()
     }
 
-    /// Replays a part on which its shard has `voted`. Returns `None` if nothing is known any more, as after a flush.
+    /// A flush is noted as a write of [`Key::all`].
+    fn write(&mut self, writes: Vec<Write>) {
+        for (key, record) in writes {
+            if key.space == Space::All {
+                self.written.retain(|key, _| !key.space.is_flushed());
+                self.written_earlier.retain(|key, _| !key.space.is_flushed());
+                self.unknown.clear();
+                self.unreadable.clear();
+            }
+            self.unreadable.remove(&key);
+            self.written.insert(key, record);
+        }
+    }
+
+    /// Replays a part on which its shard has `voted`. Returns `None` if nothing is known any more.
     pub fn replay(
         &mut self,
         voted: &Verdict,
@@ -98,13 +130,13 @@ impl Scratch {
         let Verdict::Yes(outputs) = voted else {
             return part.steps.iter().all(|step| !step.op.writes()).then_some(());
         };
-        if part.flushes() {
-            return None;
-        }
         let whole = Part { token: None, ..part.clone() };
         if let Some(applied) = self.run(voted, &whole, window, timestamp, base) {
             // Another verdict shows that the store is wrong, and a real replay would stop here.
-            return (applied.verdict == *voted).then(|| self.written.extend(applied.writes));
+            return (applied.verdict == *voted).then(|| self.write(applied.writes));
+        }
+        if part.flushes() {
+            return None;
         }
         let written = part.steps.iter().filter(|step| step.op.writes()).map(|step| &step.key);
         for key in BTreeSet::from_iter(written) {
@@ -116,8 +148,8 @@ impl Scratch {
             let is_separable = !steps.iter().any(|step| matches!(step.op, Op::Msetnx(_)));
             let alone = Part { steps, output_quota_bytes: Some(u32::MAX), ..Part::default() };
             match is_separable.then(|| self.run(&voted, &alone, window, timestamp, base)).flatten() {
-                Some(applied) if applied.verdict == voted => self.written.extend(applied.writes),
-                _ => _ = self.unknown.insert(key.clone()),
+                Some(applied) if applied.verdict == voted => self.write(applied.writes),
+                _ => self.lose(key),
             }
         }
         self.unknown.iter().all(|key| key.space == Space::Data).then_some(())
@@ -132,10 +164,6 @@ impl Scratch {
         timestamp: Timestamp,
         base: &impl View,
     ) -> Option<Applied> {
-        let is_unknown = |key| self.unknown.contains(key) || self.unknown_earlier.contains(key);
-        if part.steps.iter().any(|step| is_unknown(&step.key)) {
-            return None;
-        }
         let view = Overlay { scratch: self, base, gave_up: Cell::new(false) };
         let applied = replay_one(u64::MAX, voted, part, window, timestamp, &view)?;
         (!view.gave_up.get()).then_some(applied)

@@ -87,6 +87,12 @@ impl Collection {
         number.checked_sub(FIRST_SLOT).map_or(number < self.table.pages, |slot| slot < self.slots.total)
     }
 
+    /// The keys of all pages and slots that are in use, if this is the header of `owner`.
+    pub fn page_keys(&self, owner: &Key) -> impl Iterator<Item = Key> {
+        let slots = (0..self.slots.total).map(|slot| FIRST_SLOT + slot);
+        (0..self.table.pages).chain(slots).map(|number| page_key(owner, number))
+    }
+
     /// Whether it lies whole in its key's record.
     pub(crate) fn is_inline(&self) -> bool {
         self.table.pages == 0 && self.slots.total == 0

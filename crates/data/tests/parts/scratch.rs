@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use skein_data::{
-    Due, HashOp, Key, Op, Record, Scratch, SlotMap, Space, Timestamp, Transaction, View, certify,
-};
+use skein_data::{HashOp, Key, Op, Record, Scratch, SlotMap, Step, Timestamp, Transaction, View, certify};
 
 use crate::msetnx::any_block;
 use crate::{Database, any_database, any_transaction, set, transaction};
@@ -42,12 +40,25 @@ fn replay(
     voted.try_for_each(|((_, part), voted)| scratch.replay(voted, &verdicts, part, window, timestamp, store))
 }
 
-fn owner(key: &Key) -> Key {
-    Key::data(match key.space {
-        Space::Deadline => Due::in_entry(&key.name).1,
-        Space::Deletion => Key::in_deletion_name(&key.name),
-        _ => key.owner(),
-    })
+fn is_known(scratch: &Scratch, key: &Key) -> bool {
+    key.owning_key().is_none_or(|owner| !scratch.unknown_in(key.space).any(|unknown| *unknown == owner))
+}
+
+/// Now and then a flush, or a blind write of a hash that may have had pages.
+fn any_backlog() -> impl Strategy<Value = Vec<Transaction>> {
+    let flush =
+        Transaction { steps: vec![Step { position: 0, key: Key::all(), op: Op::Flush }], token: None };
+    let overwrite =
+        (select(&["d", "e"]), select(vec![set(1), Op::Delete])).prop_map(|step| transaction([step]));
+    let any = prop_oneof![
+        3 => any_transaction(),
+        3 => any_block(),
+        3 => any_batch(),
+        3 => any_large_fields(),
+        2 => overwrite,
+        1 => Just(flush),
+    ];
+    prop::collection::vec(any, 1..8)
 }
 
 /// Its hashes soon need pages.
@@ -71,10 +82,7 @@ proptest! {
         fields in any_large_fields(),
         unreadable: Index,
         shards in select(&[1, 3]),
-        backlog in prop::collection::vec(
-            prop_oneof![any_transaction(), any_block(), any_batch(), any_large_fields()],
-            1..8,
-        ),
+        backlog in any_backlog(),
     ) {
         database.run(fields);
         let unreadable = database.records.keys().nth(unreadable.index(database.records.len())).cloned();
@@ -82,9 +90,10 @@ proptest! {
         for transaction in backlog {
             prop_assert!(replay(&mut database, shards, transaction, &mut scratch, &store).is_some());
         }
+        let is_flushed = scratch.written.contains_key(&Key::all());
         let keys = database.records.keys().chain(store.records.keys()).chain(scratch.written.keys());
-        for key in keys.filter(|key| !scratch.unknown.contains(&owner(key))) {
-            let found = scratch.written.get(key).map_or(store.records.get(key), Option::as_ref);
+        for key in keys.filter(|key| is_known(&scratch, key)) {
+            let found = scratch.written.get(key).map_or(store.records.get(key).filter(|_| !is_flushed), Option::as_ref);
             prop_assert_eq!(found, database.records.get(key), "{:?}", key);
         }
     }
@@ -96,10 +105,7 @@ proptest! {
         unreadable: Index,
         mark: Index,
         shards in select(&[1, 3]),
-        backlog in prop::collection::vec(
-            prop_oneof![any_transaction(), any_block(), any_batch(), any_large_fields()],
-            1..8,
-        ),
+        backlog in any_backlog(),
     ) {
         database.run(fields);
         let unreadable = database.records.keys().nth(unreadable.index(database.records.len())).cloned();
@@ -112,9 +118,10 @@ proptest! {
             }
             prop_assert!(replay(&mut database, shards, transaction, &mut scratch, &store).is_some());
         }
+        let is_flushed = scratch.written.contains_key(&Key::all());
         let keys = database.records.keys().chain(at_mark.keys()).chain(scratch.written.keys());
-        for key in keys.filter(|key| !scratch.unknown.contains(&owner(key))) {
-            let found = scratch.written.get(key).map_or(at_mark.get(key), Option::as_ref);
+        for key in keys.filter(|key| is_known(&scratch, key)) {
+            let found = scratch.written.get(key).map_or(at_mark.get(key).filter(|_| !is_flushed), Option::as_ref);
             prop_assert_eq!(found, database.records.get(key), "{:?}", key);
         }
     }

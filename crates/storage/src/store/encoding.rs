@@ -1,5 +1,6 @@
 //! Keys and records as bytes. This is a stored format.
 
+use std::cmp::Ordering;
 use std::ops::Bound;
 use std::path::Path;
 
@@ -94,6 +95,19 @@ pub(super) fn may_meet(start: Bound<&SortKey>, end: Bound<&SortKey>) -> bool {
             start < end
         }
     }
+}
+
+/// The keys that are in both ranges, if there may be any.
+pub(super) fn overlap(a: &Bounds, b: &Bounds) -> Option<Bounds> {
+    let tighter = |a: &Bound<SortKey>, b: &Bound<SortKey>, inward: Ordering| match (a, b) {
+        (Bound::Unbounded, bound) | (bound, Bound::Unbounded) => bound.clone(),
+        (Bound::Included(x) | Bound::Excluded(x), Bound::Included(y) | Bound::Excluded(y)) => {
+            let is_first = if x == y { matches!(a, Bound::Excluded(_)) } else { x.cmp(y) == inward };
+            if is_first { a.clone() } else { b.clone() }
+        }
+    };
+    let (start, end) = (tighter(&a.0, &b.0, Ordering::Greater), tighter(&a.1, &b.1, Ordering::Less));
+    may_meet(start.as_ref(), end.as_ref()).then_some((start, end))
 }
 
 /// The hash by which a table finds a key. It is seeded at random, because clients choose the keys.

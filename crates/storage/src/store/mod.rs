@@ -18,6 +18,7 @@ mod elements;
 mod encoding;
 mod filter;
 mod flush;
+mod gaps;
 mod garbage;
 mod index;
 mod manifest;

@@ -19,22 +19,27 @@
 //! The answer is a **patch**. It serves lookups at once, from memory. It goes to disk only when a checkpoint has passed
 //! its number, because a restart applies the log again from the checkpoint. Then the table is written anew, read back,
 //! and swapped for the damaged one.
+//!
+//! That argument holds for each key by itself, so a hole may take its keys from several patches. A peer with damage of its own
+//! sends what it knows, and names the [gaps](super::gaps). A key that is in every peer's gaps must be one for which this store
+//! [does not need the hole](DamagedTable::local_patch). Nothing is used until the whole hole is accounted for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::ops::Bound::Included;
 use std::ops::{ControlFlow, Range, RangeBounds};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Key, Scratch, Space};
+use skein_data::{Due, Key, Scratch, Space, Value};
 
-use super::encoding::{self, Bounds, SPACES, SortKey, SortPrefix, TOMBSTONE};
+use super::encoding::{self, Bounds, SPACES, SortKey, TOMBSTONE};
+use super::gaps::{self, Gaps};
 use super::manifest::Manifest;
 use super::reader::Reader;
 use super::run::{Run, RunWriter};
 use super::shared::Store;
-use super::table::{Diagnosis, Direction, Hole, OwnedRow, Patch, Table};
+use super::table::{Diagnosis, Direction, Hole, LookupError, OwnedRow, Patch, ReadMode, Table};
 use crate::{Error, files};
 
 /// The most that a peer reads for one hole. A replica that lacks more is better rebuilt.
@@ -54,7 +59,7 @@ struct Request {
 #[derive(Serialize, Deserialize)]
 enum Reply {
     Patch(Patch),
-    /// The peer lags, or has damage of its own there.
+    /// The peer lags, or has damage of its own whose extent it does not know yet.
     Later,
     /// It no longer has the range as it was, or the range is too large.
     Unable,
@@ -105,20 +110,25 @@ impl Reader {
         mut ask: impl FnMut(usize, &[u8]) -> Option<Vec<u8>>,
     ) -> Result<Repairs, Error> {
         let (manifest, mut repairs) = (self.store.versions.manifest(), Repairs::default());
-        let mut patched = Vec::new();
+        let (mut patched, mut waiting_spaces) = (Vec::new(), BTreeSet::new());
         for damaged_table in manifest.damaged() {
-            let unpatched = |hole: &Hole| damaged_table.patch(hole).is_none();
+            let unpatched = |hole: &Hole| damaged_table.patches(hole).is_none();
             let diagnosis = damaged_table.table.diagnose(damaged_table.space, unpatched);
             for hole in diagnosis.holes.iter().filter(|hole| unpatched(hole)) {
                 damaged_table.fetch(&self.store, hole, peers, &mut ask, &mut repairs);
             }
             let patches: Option<Vec<_>> =
-                diagnosis.holes.iter().map(|hole| damaged_table.patch(hole)).collect();
+                diagnosis.holes.iter().map(|hole| damaged_table.patches(hole)).collect();
+            waiting_spaces.extend(patches.is_none().then_some(damaged_table.space));
             patched.extend(patches.map(|patches| (damaged_table, diagnosis, patches)));
         }
+        // A local patch raises the horizon to the last checkpoint, where no peer may ever come. So the other holes go first.
+        let is_local = |patches: &[Arc<[Patch]>]| all_of(patches).any(|patch| patch.is_local);
+        patched.retain(|(table, _, patches)| !is_local(patches) || !waiting_spaces.contains(&table.space));
+        patched.sort_by_key(|(.., patches)| is_local(patches));
         // Only now, because lookups wait for the patches and this takes long.
         for (damaged_table, diagnosis, patches) in patched {
-            if patches.iter().any(|patch| patch.sequence > manifest.sequence) {
+            if all_of(&patches).any(|patch| patch.sequence > manifest.sequence) {
                 repairs.wants_checkpoint = true;
                 continue;
             }
@@ -150,11 +160,12 @@ impl Reader {
                 return Some(self.store.read_range(&request));
             }
             // What was written before the damaged run began is not in the hole, so it does not matter if that is unknown.
-            let scratch = replay(request.since.saturating_sub(now)..least - now)
-                .filter(|scratch| !scratch.unknown.iter().any(|key| request.may_cover(key)))?;
+            let scratch = replay(request.since.saturating_sub(now)..least - now)?;
             let request = Request { window: [now; 2], ..request };
-            let mut patch = if request.since >= now {
-                Patch { sequence: now, since: Some(request.since), rows: BTreeMap::new(), run: 0 }
+            let mut patch = if request.space.is_flushed() && scratch.written.contains_key(&Key::all()) {
+                Patch { since: None, ..Patch::default() }
+            } else if request.since >= now {
+                Patch { since: Some(request.since), ..Patch::default() }
             } else {
                 let Reply::Patch(patch) = self.store.read_range(&request) else { return None };
                 patch
@@ -166,38 +177,23 @@ impl Reader {
                     patch.rows.insert(key, value);
                 }
             }
+            let is_in_range = |owner: &&Key| gaps::may_cover(request.space, &request.bounds, owner);
+            patch.gaps.owners.extend(scratch.unknown_in(request.space).filter(is_in_range).cloned());
             Some(Reply::Patch(Patch { sequence: least, ..patch }))
         });
         files::seal(&reply.unwrap_or(Reply::Later))
     }
 }
 
-impl Request {
-    /// Whether the range may have a record that belongs to this key.
-    fn may_cover(&self, owner: &Key) -> bool {
-        let contains = |key: &Key| self.bounds.contains(&SortKey::of(key.space, &key.name));
-        match self.space {
-            Space::Data => contains(owner),
-            Space::Deletion => contains(&owner.deletion()),
-            Space::Token => false,
-            Space::Page | Space::Element => {
-                let slot = |key: &SortKey| key.prefix.0 >> SortPrefix::BITS_IN_SLOT;
-                let widened = |bound: &Bound<SortKey>| match bound {
-                    Included(key) | Excluded(key) => Included(slot(key)),
-                    Unbounded => Unbounded,
-                };
-                (widened(&self.bounds.0), widened(&self.bounds.1))
-                    .contains(&slot(&SortKey::of(Space::Data, &owner.name)))
-            }
-            Space::Deadline | Space::All => true,
-        }
-    }
+/// The patches of all of a table's holes.
+fn all_of(patches: &[Arc<[Patch]>]) -> impl Iterator<Item = &Patch> {
+    patches.iter().flat_map(|patches| &**patches)
 }
 
 impl Store {
     fn read_range(&self, request: &Request) -> Reply {
         let Request { space, ref bounds, since, window: [least, most] } = *request;
-        let mut rows = BTreeMap::new();
+        let (mut rows, mut gaps) = (BTreeMap::new(), Gaps::default());
         let (manifest, sequence, is_intact) = self.versions.hold(|manifest| {
             // Every later run would add its keys in the range to the patch, and there may be over a hundred.
             let early = manifest.first_shown(space, least.max(manifest.horizon(space)));
@@ -220,21 +216,25 @@ impl Store {
         let is_wanted = |run: &&Run| run.until <= sequence && Some(run.until) > wanted_since;
         for run in manifest.runs(space).iter().filter(is_wanted) {
             since = since.min(Some(run.since));
-            let take = |(key, value): OwnedRow| {
+            let mut take = |(key, value): OwnedRow| {
                 bytes += key.name.len() + value.len();
                 rows.entry(key).or_insert(value);
                 if bytes > MAX_PATCH_BYTES { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             };
-            match run.scan(space, bounds, Direction::Ascending, take) {
-                Ok(ControlFlow::Continue(())) => {}
-                Ok(ControlFlow::Break(())) => break,
-                Err(_) => return Reply::Later,
+            let (intact, holes) = run.split_at_holes(bounds);
+            gaps.ranges.extend(holes);
+            for bounds in &intact {
+                match run.scan(space, bounds, Direction::Ascending, &mut take) {
+                    Ok(ControlFlow::Continue(())) => {}
+                    Ok(ControlFlow::Break(())) => return Reply::Unable,
+                    Err(_) => return Reply::Later,
+                }
             }
         }
         if bytes > MAX_PATCH_BYTES {
             Reply::Unable
         } else {
-            Reply::Patch(Patch { sequence, since, rows, run: 0 })
+            Reply::Patch(Patch { sequence, since, rows, gaps, ..Patch::default() })
         }
     }
 }
@@ -282,7 +282,9 @@ impl Manifest {
         };
         let key = SortKey::of(key.space, &key.name);
         if let Some(hole) = diagnosis.holes.iter().find(|hole| hole.bounds.contains(&key)) {
-            let patch = damaged_table.patch(hole).filter(|patch| patch.sequence <= sequence).ok_or(error)?;
+            let patches = damaged_table.patches(hole).unwrap_or_default();
+            let patch = patches.iter().find(|patch| !patch.gaps.contains(damaged_table.space, &key));
+            let patch = patch.filter(|patch| patch.sequence <= sequence).ok_or(error)?;
             return Ok(patch
                 .rows
                 .get(&key)
@@ -306,11 +308,10 @@ impl DamagedTable<'_> {
         self.runs[0].until.max(self.manifest.horizon(self.space))
     }
 
-    /// The hole's patch, if it has one that is still good.
-    fn patch(&self, hole: &Hole) -> Option<Arc<Patch>> {
-        let is_good =
-            |patch: &Arc<Patch>| patch.run == self.runs[0].id && patch.sequence >= self.least_sequence();
-        hole.patch.lock().clone().filter(is_good)
+    /// The hole's patches, if they are all still good.
+    fn patches(&self, hole: &Hole) -> Option<Arc<[Patch]>> {
+        let is_good = |patch: &Patch| patch.run == self.runs[0].id && patch.sequence >= self.least_sequence();
+        hole.patches.lock().clone().filter(|patches| patches.iter().all(is_good))
     }
 
     fn fetch(
@@ -328,37 +329,117 @@ impl DamagedTable<'_> {
             since: run.since,
             window,
         });
-        let mut unable = Vec::new();
+        let (mut patches, mut unable) = (Vec::new(), Vec::new());
+        let mut missing = Gaps { ranges: vec![hole.bounds.clone()], ..Gaps::default() };
         for peer in 0..peers {
             let Some(reply) = ask(peer, &request) else { continue };
             match files::unseal(&reply) {
                 Some(Reply::Patch(patch)) if (window[0]..=window[1]).contains(&patch.sequence) => {
                     repairs.fetched_bytes += reply.len() as u64;
-                    *hole.patch.lock() = Some(Arc::new(Patch { run: run.id, ..patch }));
-                    return;
+                    if patch.gaps.is_empty() {
+                        patches.clear();
+                    }
+                    missing = missing.shared_with(&patch.gaps, self.space);
+                    patches.push(Patch { run: run.id, ..patch });
+                    if missing.is_empty() {
+                        *hole.patches.lock() = Some(patches.into());
+                        return;
+                    }
                 }
                 Some(Reply::Unable) => unable.push(peer),
                 _ => {}
             }
+        }
+        let is_missing = |key: &SortKey| {
+            hole.bounds.contains(key) && patches.iter().all(|patch| patch.gaps.contains(self.space, key))
+        };
+        if missing.ranges.is_empty()
+            && let Some(local) = self.local_patch(store, &missing.owners, is_missing)
+        {
+            *hole.patches.lock() = Some(patches.into_iter().chain([local]).collect());
+            return;
         }
         repairs.missing_ranges += 1;
         repairs.is_hopeless |= peers > 0 && unable.len() == peers;
         repairs.unable_peers.extend(unable);
     }
 
-    /// Replaces the table by its intact blocks and its patches. Returns false if the manifest has changed too much meanwhile.
-    fn rewrite(&self, store: &Store, diagnosis: &Diagnosis, patches: &[Arc<Patch>]) -> Result<bool, Error> {
-        let mut patched = BTreeMap::new();
-        for (hole, patch) in diagnosis.holes.iter().zip(patches) {
-            // What the patch does not have must not show through from below.
-            for run in self.runs[1..].iter().filter(|_| patch.since.is_none()) {
-                let hide = |(key, _)| {
-                    patched.insert(key, TOMBSTONE.to_vec());
-                    ControlFlow::Continue(())
+    /// A patch as of the last checkpoint for the records of `owners` that are missing, if this store can do without what the hole
+    /// had of them. It can if the table's hash index shows that it had nothing, or if a newer run has the record.
+    ///
+    /// Pages and entries of the expiry index count only if their key still uses them, as in a compaction. And a lost entry can be
+    /// made anew from its key.
+    fn local_patch(
+        &self,
+        store: &Store,
+        owners: &BTreeSet<Key>,
+        is_missing: impl Fn(&SortKey) -> bool,
+    ) -> Option<Patch> {
+        let (&Self { manifest, space, .. }, run) = (self, &self.runs[0]);
+        let at = manifest.runs(space).len() - self.runs.len();
+        let (mut rows, mut since) = (BTreeMap::new(), run.since);
+        for owner in owners {
+            let record = || manifest.record(owner, store.file_manager.folder()).ok();
+            let in_use = match space {
+                Space::Data => vec![owner.clone()],
+                Space::Deletion => vec![owner.deletion()],
+                Space::Page => match record()?.map(|record| record.value) {
+                    Some(Value::Collection(collection)) => collection.page_keys(owner).collect(),
+                    _ => Vec::new(),
+                },
+                Space::Deadline => {
+                    let entry = |deadline_ms| Due { deadline_ms, name: owner.name.clone() }.entry();
+                    Vec::from_iter(record()?.and_then(|record| record.deadline_ms).map(entry))
+                }
+                Space::Token | Space::Element | Space::All => return None,
+            };
+            for key in in_use {
+                let sort_key = SortKey::of(space, &key.name);
+                let has_row = |runs| {
+                    manifest
+                        .value_bytes(space, runs, sort_key.prefix, &key.name)
+                        .ok()
+                        .map(|row| row.is_some())
                 };
-                _ = run.scan(self.space, &hole.bounds, Direction::Ascending, hide)?;
+                if !is_missing(&sort_key) || has_row(at..at + 1) == Some(false) {
+                    continue;
+                }
+                let mut value = Vec::new();
+                if has_row(0..at)? {
+                    let found = manifest.get(&key, manifest.sequence, ReadMode::Wait, <[u8]>::to_vec);
+                    value = LookupError::after_waiting(found).ok()?;
+                } else if space == Space::Deadline {
+                    encoding::encode_record(&Due::undated_record(), &mut value);
+                    // Nothing proves that this run is where it was written.
+                    since = 0;
+                } else {
+                    return None;
+                }
+                rows.insert(sort_key, value);
             }
-            patched.extend(patch.rows.clone());
+        }
+        let (sequence, since) = (manifest.sequence, Some(since));
+        Some(Patch { sequence, since, rows, gaps: Gaps::default(), run: run.id, is_local: true })
+    }
+
+    /// Replaces the table by its intact blocks and its patches. Returns false if the manifest has changed too much meanwhile.
+    fn rewrite(&self, store: &Store, diagnosis: &Diagnosis, patches: &[Arc<[Patch]>]) -> Result<bool, Error> {
+        let mut patched = BTreeMap::new();
+        for (hole, patches) in diagnosis.holes.iter().zip(patches) {
+            for (at, patch) in patches.iter().enumerate() {
+                let counts = |key: &SortKey| {
+                    patches.iter().position(|patch| !patch.gaps.contains(self.space, key)) == Some(at)
+                };
+                // What the patch does not have must not show through from below.
+                for run in self.runs[1..].iter().filter(|_| patch.since.is_none()) {
+                    let hide = |(key, _)| {
+                        patched.extend(counts(&key).then(|| (key, TOMBSTONE.to_vec())));
+                        ControlFlow::Continue(())
+                    };
+                    _ = run.scan(self.space, &hole.bounds, Direction::Ascending, hide)?;
+                }
+                patched.extend(patch.rows.clone().into_iter().filter(|(key, _)| counts(key)));
+            }
         }
         if let Some(member) = &self.runs[0].member {
             let hash = |key: &SortKey| encoding::key_hash(&key.name, self.manifest.seed);
@@ -378,11 +459,11 @@ impl DamagedTable<'_> {
         output.run.tables.iter().try_for_each(|table| table.verify(|_| ()))?;
 
         store.versions.commit_edit(|manifest| {
-            if patches.iter().any(|patch| patch.sequence < manifest.horizon(self.space)) {
+            if all_of(patches).any(|patch| patch.sequence < manifest.horizon(self.space)) {
                 return false;
             }
             manifest.repairs += 1;
-            for patch in patches {
+            for patch in all_of(patches) {
                 manifest.raise_horizon(self.space, patch.sequence);
                 if patch.since.is_none() {
                     manifest.forget_deletes(self.space, self.runs[0].until);

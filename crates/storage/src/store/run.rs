@@ -1,11 +1,11 @@
 //! Sorted runs: sequences of tables whose key ranges do not overlap, and how they are written.
 
-use std::ops::ControlFlow;
+use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use skein_data::Space;
 
-use super::encoding::{self, Bounds, SortPrefix};
+use super::encoding::{self, Bounds, SortKey, SortPrefix};
 use super::filter::Member;
 use super::table::{Builder, Cursor, Direction, FileManager, OwnedRow, Table, fresh_number};
 use crate::Error;
@@ -73,6 +73,22 @@ impl Run {
             }
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// Splits a range into the parts that can be [scanned](Self::scan), and those that lie in known holes.
+    pub fn split_at_holes(&self, bounds: &Bounds) -> (Vec<Bounds>, Vec<Bounds>) {
+        let diagnoses = Vec::from_iter(self.tables.iter().filter_map(|table| table.diagnosis()));
+        let holes = diagnoses.iter().flat_map(|diagnosis| &diagnosis.holes);
+        let holes = Vec::from_iter(holes.filter_map(|hole| encoding::overlap(&hole.bounds, bounds)));
+        let beside = |bound: &Bound<SortKey>| match bound.clone() {
+            Bound::Included(key) => Bound::Excluded(key),
+            Bound::Excluded(key) => Bound::Included(key),
+            Bound::Unbounded => unreachable!("a hole lies within its table"),
+        };
+        let starts = [bounds.0.clone()].into_iter().chain(holes.iter().map(|hole| beside(&hole.1)));
+        let ends = holes.iter().map(|hole| beside(&hole.0)).chain([bounds.1.clone()]);
+        let intact = starts.zip(ends).filter(|(start, end)| encoding::may_meet(start.as_ref(), end.as_ref()));
+        (intact.collect(), holes)
     }
 
     /// Reads all its keys into its filter, if it has one, for as long as `goes_on` says so.

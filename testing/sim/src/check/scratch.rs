@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::{Due, Key, Record, Records, Scratch, Space, View, Write};
+use skein_data::{Key, Record, Records, Scratch, View, Write};
 use skein_protocol::Delivery;
 
 use super::{CheckResult, Invariant, ensure};
@@ -27,13 +27,7 @@ pub(crate) fn check(delivery: &Delivery, store: &Records, writes: &[Write], turn
         return Ok(());
     }
     let is_known = |(key, _): &(&Key, _)| {
-        let owner = match key.space {
-            Space::Deadline => Due::in_entry(&key.name).1,
-            Space::Element => Key::in_element_name(&key.name).0,
-            Space::Deletion => Key::in_deletion_name(&key.name),
-            _ => key.owner(),
-        };
-        key.space == Space::Token || !scratch.unknown.contains(&Key::data(owner))
+        key.owning_key().is_none_or(|owner| !scratch.unknown_in(key.space).any(|unknown| *unknown == owner))
     };
     let found = BTreeMap::from_iter(scratch.written.iter().filter(is_known));
     let expected = BTreeMap::from_iter(writes.iter().map(|(key, record)| (key, record)).filter(is_known));

@@ -200,11 +200,20 @@ fn write_and_checkpoint(cluster: &mut TestCluster, steps: &[(&str, &[&str])]) ->
 
 /// Restarts all replicas, each with a flipped bit where its value begins.
 fn restart_with_damage(cluster: &mut TestCluster, values: [impl AsRef<[u8]>; 3]) -> TestResult {
-    for (name, value) in NAMES.into_iter().zip(values) {
+    restart_some_with_damage(cluster, &NAMES, values)
+}
+
+fn restart_some_with_damage(
+    cluster: &mut TestCluster,
+    names: &[&str],
+    values: impl IntoIterator<Item = impl AsRef<[u8]>>,
+) -> TestResult {
+    for (name, value) in names.iter().zip(values) {
         cluster.world.crash(node(name)?, 0);
-        ensure(cluster.world.damage_value(node(name)?, &value.as_ref()[..7]), name)?;
+        let value = value.as_ref();
+        ensure(cluster.world.damage_value(node(name)?, &value[..value.len().min(7)]), name)?;
     }
-    NAMES.into_iter().try_for_each(|name| node(name).map(|node| cluster.world.start(node)))?;
+    names.iter().try_for_each(|name| node(name).map(|node| cluster.world.start(node)))?;
     cluster.run(1_000 * MS)
 }
 
@@ -279,25 +288,95 @@ fn replicas_repair_each_other_although_their_holes_overlap() -> TestResult {
     Ok(())
 }
 
+/// `s0a` and `s0b` cannot read `p0`. `s0c` checkpoints after each of the `requests` but the last, and is damaged where it has `marked`.
+/// A semicolon separates requests with no checkpoint between them. Returns what `read` then gives, if the shard serves again and all its tables are sound.
+fn outlast_overlapping_holes(
+    seed: u64,
+    requests: &[&str],
+    marked: &str,
+    read: &str,
+) -> TestResult<Option<Vec<Output>>> {
+    let mut cluster = TestCluster::with_storage(settings(1), seed)?;
+    let set = format!("set p0 {}", wallet(0));
+    write_and_checkpoint(&mut cluster, &[(&set, &NAMES[..2]), ("append p0 +", &["s0c"])])?;
+    // They are stuck from now on, or they would checkpoint after a flush.
+    restart_some_with_damage(&mut cluster, &NAMES[..2], [wallet(0), wallet(0)])?;
+    for (at, request) in requests.iter().enumerate() {
+        let checkpointing = if at + 1 < requests.len() { &NAMES[2..] } else { &[] };
+        request.split("; ").try_for_each(|request| write_and_checkpoint(&mut cluster, &[(request, &[])]))?;
+        checkpoint(&mut cluster, checkpointing)?;
+    }
+    restart_some_with_damage(&mut cluster, &["s0c"], [marked])?;
+    let nodes: Vec<_> = NAMES.into_iter().map(node).collect::<TestResult<_>>()?;
+    for _ in 0..60 {
+        let ticket = cluster.ask("s0a", read).ok();
+        cluster.run(1_000 * MS)?;
+        if let Some(Ok(Answer::Committed(outputs))) = ticket.and_then(|ticket| cluster.world.reply(ticket))
+            && nodes.iter().all(|&node| cluster.world.has_sound_tables(node))
+        {
+            return Ok(Some(outputs.iter().map(|(_, output)| output.clone()).collect()));
+        }
+    }
+    Ok(None)
+}
+
+/// The same, in every schedule, with what `p0` and `a0` must be. An empty string stands for no key.
+fn expect_healing(requests: &[&str], marked: &str, expected: [&str; 2]) -> TestResult {
+    let expected =
+        expected.map(|value| if value.is_empty() { Output::Nil } else { Output::String(value.into()) });
+    for seed in SCHEDULES {
+        let found = outlast_overlapping_holes(seed, requests, marked, "get p0, get a0")?;
+        ensure(found.as_deref() == Some(&expected[..]), (seed, found))?;
+    }
+    Ok(())
+}
+
 /// The damaged block of `s0c` has a version of `p0`, which no peer can work out. A later run has a sound one.
 #[test]
+fn replicas_repair_each_other_although_a_hole_had_a_key_that_no_peer_can_read() -> TestResult {
+    let requests = ["set a0 7654321, append p0 +, set p0 short", "append p0 +", "append a0 +"];
+    expect_healing(&requests, "7654321", ["short+", "7654321+"])
+}
+
+/// Only that block had the last version of `p0`, but the log has all of it.
+#[test]
+fn a_key_that_no_peer_can_read_is_known_again_once_it_is_overwritten() -> TestResult {
+    expect_healing(
+        &["append p0 +; set a0 7654321, set p0 short", "append a0 +"],
+        "7654321",
+        ["short", "7654321+"],
+    )
+}
+
+#[test]
+fn a_flush_in_the_backlog_does_not_block_a_patch() -> TestResult {
+    expect_healing(&["flush", "set a0 7654321", "append a0 +"], "7654321", ["", "7654321+"])?;
+    let requests = format!("set p0 old; flush, {}", set_small_keys());
+    expect_healing(&[&requests, "append a0 +"], "7654321", ["", "7654321+"])
+}
+
+/// The hole is in the expiry index, where any range may have an entry of `p0`. It had one, which is made anew.
+#[test]
+fn a_key_that_no_peer_can_read_does_not_block_the_repair_of_the_expiry_index() -> TestResult {
+    // Only the index has a deadline as plain bytes.
+    let set = format!("set a0 a for {}, set p0 short for 900000", u64::from_be_bytes(*b"\0\0MARK\0\0"));
+    for seed in SCHEDULES {
+        let found = outlast_overlapping_holes(seed, &[&set, "append a0 +"], "MARK", "get p0, get a0")?;
+        ensure(
+            found == Some(["short", "a+"].map(|value| Output::String(value.into())).into()),
+            (seed, found),
+        )?;
+    }
+    Ok(())
+}
+
+/// Only the damaged block of `s0c` says that `p0` is deleted. The logs have that, but a replay reads a key to delete it.
+#[test]
 #[should_panic(expected = "the shard does not serve")]
-fn replicas_repair_each_other_although_a_hole_had_a_key_that_no_peer_can_read() {
-    let play = || {
-        let mut cluster = TestCluster::with_storage(settings(1), 0)?;
-        let set = format!("set p0 {}", wallet(0));
-        let steps: [(_, &[_]); 5] = [
-            (&set[..], &NAMES[..2]),
-            ("append p0 +", &["s0c"]),
-            ("set a0 7654321, set p0 short", &["s0c"]),
-            ("append p0 +", &["s0c"]),
-            ("append a0 +", &[]),
-        ];
-        write_and_checkpoint(&mut cluster, &steps)?;
-        restart_with_damage(&mut cluster, [&wallet(0), &wallet(0), "7654321"])?;
-        read_wallets(&mut cluster, 60)
-    };
-    assert!(play().unwrap().is_some(), "the shard does not serve");
+fn replicas_repair_each_other_although_a_hole_had_the_last_write_of_a_key_that_no_peer_can_read() {
+    let requests = ["set a0 7654321, delete p0", "append a0 +"];
+    let found = outlast_overlapping_holes(0, &requests, "7654321", "get p0, get a0");
+    assert!(found.unwrap().is_some(), "the shard does not serve");
 }
 
 /// If the shard went on without the damaged key, these repairs would raise both horizons past the dead replica, whose sound

@@ -21,6 +21,7 @@ use super::Table;
 use crate::Error;
 use crate::files::{self, BURST_BYTES, Pages};
 use crate::store::encoding::{Bounds, SortKey};
+use crate::store::gaps::Gaps;
 
 pub(super) struct Health {
     /// What was first found wrong.
@@ -39,23 +40,27 @@ pub(in crate::store) struct Diagnosis {
 
 pub(in crate::store) struct Hole {
     pub bounds: Bounds,
-    /// What a peer has sent for it.
-    pub patch: Mutex<Option<Arc<Patch>>>,
+    /// What stands in for it. For each key the first patch counts that has no gap there, and there is always one.
+    pub patches: Mutex<Option<Arc<[Patch]>>>,
     blocks: Range<usize>,
     /// How often one of them has been read again.
     retries: AtomicUsize,
 }
 
 /// A range of keys as of one sequence number.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(in crate::store) struct Patch {
     pub sequence: u64,
     /// It has every key that was written after this, deleted ones too. `None` if it has all records instead.
     pub since: Option<u64>,
     pub rows: BTreeMap<SortKey, Vec<u8>>,
+    pub gaps: Gaps,
     /// The id of the run that it was fetched for.
     #[serde(skip)]
     pub run: u64,
+    /// It comes from this store and not from a peer.
+    #[serde(skip)]
+    pub is_local: bool,
 }
 
 impl Health {
@@ -97,8 +102,8 @@ impl Table {
         let hole = |bounds, blocks| {
             // By now the peers may be unable to send that patch again.
             let same = earlier.iter().flat_map(|earlier| &earlier.holes).find(|hole| hole.blocks == blocks);
-            let patch = same.and_then(|hole| hole.patch.lock().clone()).into();
-            Hole { bounds, patch, blocks, retries: 0.into() }
+            let patches = same.and_then(|hole| hole.patches.lock().clone()).into();
+            Hole { bounds, patches, blocks, retries: 0.into() }
         };
         for block in 0..self.ends.len() {
             let Ok(rows) = self.rows(space, block) else {

@@ -1,5 +1,9 @@
 //! Particular courses of a repair. The faulty disk tries the rest at random.
 
+use std::os::unix::fs::FileExt;
+
+use skein_data::{HashOp, Part, Scratch};
+
 use super::*;
 
 impl Rig {
@@ -18,6 +22,17 @@ impl Rig {
 
     fn repair_from(&self, peer: &Self) -> Repairs {
         self.reader.repair(1, |_, request| Some(peer.reader.answer_repair(request))).unwrap()
+    }
+
+    /// The peer's replay of one more write has these results.
+    fn repair_from_replay(&self, peer: &Self, written: &[Write], unknown: &[Key]) -> Repairs {
+        let replay = |wanted| {
+            let mut scratch = Scratch::default();
+            scratch.written.extend(written.iter().cloned());
+            unknown.iter().for_each(|key| scratch.lose(key));
+            (wanted == (0..1)).then_some(scratch)
+        };
+        self.reader.repair(1, |_, request| Some(peer.reader.answer_repair_ahead(request, replay))).unwrap()
     }
 
     /// Compacts one run and all older ones.
@@ -332,16 +347,200 @@ fn a_patch_from_a_replay_in_memory_leaves_out_no_key() {
     rig.checkpoint(0);
     rig.settle();
     rig.damage_newest();
-    let repair = |known: usize| {
-        let replay = |wanted| {
-            let mut scratch = skein_data::Scratch::default();
-            scratch.written.extend(writes[..known].iter().cloned());
-            scratch.unknown.extend(writes[known..].iter().map(|(key, _)| key.clone()));
-            (wanted == (0..1)).then_some(scratch)
-        };
-        rig.reader.repair(1, |_, request| Some(peer.reader.answer_repair_ahead(request, replay))).unwrap()
-    };
-    assert_eq!(repair(1).missing_ranges, 1);
-    assert_eq!(repair(2).finished.len(), 1);
+    assert_eq!(rig.repair_from_replay(&peer, &writes[..1], &[key(3)]).missing_ranges, 1);
+    assert_eq!(rig.repair_from_replay(&peer, &writes, &[]).finished.len(), 1);
     rig.check();
+}
+
+/// Damages every block of a run, which makes one hole.
+fn damage_all_of(rig: &Rig, run_at: usize) {
+    let table = rig.reader.store.versions.manifest().runs(Space::Data)[run_at].tables[0].clone();
+    let mut bytes = fs::read(&table.file.path).unwrap();
+    let end = &bytes[table.bytes() as usize + 4 * table.block_at(1.0)..][..4];
+    let end = u32::from_le_bytes(end.try_into().unwrap()) as usize;
+    bytes[..end].fill(0xee);
+    fs::write(&table.file.path, bytes).unwrap();
+    assert!(table.verify(|_| ()).is_err());
+}
+
+#[test]
+fn a_hole_is_filled_from_peers_that_each_have_a_part_of_it() {
+    for forgets_deletes in [[false, false], [false, true], [true, false]] {
+        let (mut rig, peers) = (replica(), [replica(), replica()]);
+        rig.checkpoint(0);
+        rig.settle();
+        damage_all_of(&rig, 1);
+        for (peer, is_last) in peers.iter().zip([false, true]) {
+            flip(peer, is_last);
+            peer.reader.repair(0, |_, _| None).unwrap();
+            let forget = |manifest: &mut Manifest| {
+                manifest.forget_deletes(Space::Data, manifest.sequence);
+                true
+            };
+            if forgets_deletes[usize::from(is_last)] {
+                peer.reader.store.versions.commit_edit(forget).unwrap();
+            }
+            assert_eq!(rig.repair_from(peer).missing_ranges, 1);
+        }
+        let repair = |from: [usize; 2]| {
+            rig.reader.repair(2, |at, request| Some(peers[from[at]].reader.answer_repair(request))).unwrap()
+        };
+        assert_eq!(repair([0, 0]).missing_ranges, 1);
+        assert!(matches!(rig.try_check(), Err(Error::Damaged { .. })));
+        assert_eq!(repair([0, 1]).finished.len(), 1);
+        rig.check();
+    }
+}
+
+/// A replica that has saved each of these in a run of its own, and a peer that has not begun to apply them.
+fn ahead_and_behind(runs: &[&[Write]]) -> [Rig; 2] {
+    let [mut rig, peer] = [(); 2].map(|()| Rig::new(0)).map(|mut rig| {
+        rig.fill(1);
+        rig
+    });
+    for writes in runs {
+        rig.write_all(writes.to_vec());
+        rig.checkpoint(0);
+    }
+    rig.settle();
+    [rig, peer]
+}
+
+#[test]
+fn a_key_that_no_peer_knows_is_left_out_only_if_the_hole_is_not_needed_for_it() {
+    let writes = Vec::from_iter((1..30).step_by(2).map(|number| (key(number), Some(record(2, 4)))));
+    let [rig, peer] = ahead_and_behind(&[&writes, &[(key(1), None), (key(3), Some(record(3, 4)))]]);
+    rig.damage(Space::Data, 1);
+    assert_eq!(rig.repair_from_replay(&peer, &writes[3..], &[1, 3, 5].map(key)).missing_ranges, 1);
+    // The run never had the others.
+    let unknown = Vec::from_iter([1, 3].into_iter().chain((31..41).step_by(2)).map(key));
+    assert_eq!(rig.repair_from_replay(&peer, &writes[2..], &unknown).finished.len(), 1);
+    rig.check();
+}
+
+#[test]
+fn a_patch_from_a_replay_with_a_flush_has_nothing_from_before_that() {
+    let [mut rig, mut peer] = ahead_and_behind(&[]);
+    let before = Vec::from_iter((1..KEYS).step_by(2).map(|number| (key(number), Some(record(2, 4)))));
+    [&mut rig, &mut peer].into_iter().for_each(|rig| rig.write_all(before.clone()));
+    let writes = Vec::from_iter([(Key::all(), None)].into_iter().chain(before[..10].iter().cloned()));
+    rig.write_all(writes.clone());
+    rig.checkpoint(0);
+    rig.settle();
+    rig.damage_newest();
+    assert_eq!(rig.repair_from_replay(&peer, &writes, &[]).finished.len(), 1);
+    rig.check();
+}
+
+/// Otherwise a sound peer that is away could no longer fill the other hole.
+#[test]
+fn such_a_table_is_not_rewritten_while_another_hole_waits() {
+    let writes = [(key(1), Some(record(2, 4))), (key(3), Some(record(2, 4)))];
+    let [rig, peer] = ahead_and_behind(&[&writes, &[(key(1), None)]]);
+    rig.damage(Space::Data, 1);
+    assert_eq!(rig.reader.store.versions.manifest().runs(Space::Data).len(), 3);
+    rig.damage(Space::Data, 2);
+    peer.damage(Space::Data, 0);
+    let repairs = rig.repair_from_replay(&peer, &writes[1..], &[key(1)]);
+    assert_eq!((repairs.missing_ranges, repairs.finished.len()), (1, 0));
+    let [sound, _] = ahead_and_behind(&[]);
+    assert_eq!(rig.repair_from(&sound).finished.len(), 2);
+    rig.check();
+}
+
+#[test]
+fn a_lost_entry_of_the_expiry_index_is_made_anew_from_its_key() {
+    let entry = |number, deadline_ms| Due { deadline_ms, name: key(number).name }.entry();
+    let writes = [(key(1), Some(record(7, 4))), (entry(1, 7), Some(record(0, 8))), (entry(1, 6), None)];
+    let [rig, peer] = ahead_and_behind(&[&writes]);
+    rig.damage(Space::Deadline, 0);
+    assert_eq!(rig.repair_from_replay(&peer, &[], &[key(1)]).finished.len(), 1);
+    assert_eq!(rig.reader.get(&entry(1, 7)).unwrap(), Some(Due::undated_record()));
+}
+
+#[test]
+fn the_pages_of_a_key_that_no_peer_knows_are_needed_only_while_it_uses_them() {
+    let field = |number: u8| {
+        let op = HashOp::Set(vec![number; 300].into(), "x".into()).into();
+        skein_data::Step { position: number.into(), key: key(301), op }
+    };
+    let part = Part { steps: (0..20).map(field).collect(), ..Part::default() };
+    let hash = skein_data::apply_alone(&part, Default::default(), Default::default(), &Model::new()).writes;
+    let [mut rig, peer] = ahead_and_behind(&[&hash]);
+    rig.damage(Space::Page, 0);
+    assert_eq!(rig.repair_from_replay(&peer, &[], &[key(301)]).missing_ranges, 1);
+    rig.write(key(301), None);
+    rig.checkpoint(0);
+    rig.settle();
+    assert_eq!(rig.repair_from_replay(&peer, &[], &[key(301)]).finished.len(), 1);
+}
+
+/// Three replicas stand at different places in one history, and are damaged again and again. Those behind replay in memory, and
+/// get some keys wrong, which they name. Whatever a replica reads must be right.
+#[test]
+fn patches_with_gaps_never_add_up_to_a_wrong_value() {
+    for seed in 0..40 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let any_key = |rng: &mut fastrand::Rng| key(2 * rng.u16(..30) + 1);
+        let history = Vec::from_iter((1..150).map(|time| {
+            let write = |_| (any_key(&mut rng), (rng.u8(..4) > 0).then(|| record(time, rng.usize(..500))));
+            Vec::from_iter(BTreeMap::from_iter((0..4).map(write)))
+        }));
+        let mut rigs = [0, 0, 1 << 20].map(Rig::new);
+        for _ in 0..40 {
+            let at = rng.usize(..3);
+            let rig = &mut rigs[at];
+            for writes in
+                history.iter().skip(rig.reader.store.memtable.sequence() as usize).take(rng.usize(..9))
+            {
+                rig.write_all(writes.clone());
+            }
+            if rng.bool() {
+                rig.checkpoint(0);
+                rig.settle();
+            }
+            let (store, manifest) = (&rig.reader.store, rig.reader.store.versions.manifest());
+            if let Some(run) = rng.choice(manifest.runs(Space::Data)).filter(|run| !run.is_damaged()) {
+                let table = &run.tables[0];
+                if rng.bool() {
+                    let file = fs::OpenOptions::new().write(true).open(&table.file.path).unwrap();
+                    file.write_all_at(b"damage", rng.u64(..table.bytes() - 6)).unwrap();
+                    drop(table.verify(|_| ()));
+                } else if rng.u8(..4) == 0 {
+                    drop(
+                        purge::Purge::new(&manifest, Space::Data, table.file.number)
+                            .unwrap()
+                            .carry_out(store, u64::MAX),
+                    );
+                }
+            }
+            for (at, rig) in rigs.iter().enumerate() {
+                let ask = |peer: usize, request: &[u8]| {
+                    let peer = &rigs[(at + 1 + peer) % 3].reader;
+                    let backlog = &history[peer.store.memtable.sequence() as usize..];
+                    let replay = |wanted: std::ops::Range<u64>| {
+                        let mut scratch = Scratch::default();
+                        scratch.written.extend(backlog[wanted.start as usize..wanted.end as usize].concat());
+                        for key in (1..60).step_by(2).map(key).filter(|_| rng.u8(..3) == 0) {
+                            scratch.lose(&key);
+                            scratch.written.insert(key, Some(record(0, 1)));
+                        }
+                        Some(scratch)
+                    };
+                    Some(peer.answer_repair_ahead(request, replay))
+                };
+                rig.reader.repair(2, ask).unwrap();
+                for key in (1..60).step_by(2).map(key) {
+                    // Not through the cache of rows.
+                    let manifest = rig.reader.store.versions.manifest();
+                    if let Ok(found) = manifest.record(&key, rig.folder.path()) {
+                        assert_eq!(found.as_ref(), rig.history.last().unwrap().1.get(&key), "seed {seed}");
+                    }
+                    if let Ok(found) = rig.reader.get(&key) {
+                        assert_eq!(found.as_ref(), rig.model.get(&key), "seed {seed}");
+                    }
+                }
+            }
+        }
+    }
 }

@@ -81,6 +81,20 @@ impl World {
         flips
     }
 
+    /// The node's tables that have these bytes.
+    pub(crate) fn tables_with(&mut self, node: NodeId, value: &[u8]) -> Vec<PathBuf> {
+        let files = &self.volume(node).files;
+        let has_it = |path: &PathBuf| {
+            files.contents(path).unwrap_or_default().windows(value.len()).any(|window| window == value)
+        };
+        files
+            .files_in(&data_folder().join("store"))
+            .into_iter()
+            .filter(|path| is_table(path))
+            .filter(has_it)
+            .collect()
+    }
+
     /// Flips one bit in about this share of the node's tables.
     pub(crate) fn flip_bits(&mut self, node: NodeId, percent: u64) -> Vec<Flip> {
         let (files, mut flips) = (self.volume(node).files.clone(), Vec::new());
