@@ -44,6 +44,8 @@ pub(crate) struct Executor<'a, V> {
     pub flushed: bool,
     /// The keys that were found to be past their deadlines. If there are any, the run has no verdict.
     pub due: Vec<Due>,
+    /// See [`Applied::depends_on_time`](crate::Applied::depends_on_time).
+    pub depends_on_time: bool,
     pub given_deadlines: BTreeMap<Key, GivenDeadline>,
     pub guess_check: GuessCheck,
     /// The keys on which a script saw other results.
@@ -116,6 +118,7 @@ impl<'a, V: View> Executor<'a, V> {
             is_exhausted: false,
             flushed: false,
             due: Vec::new(),
+            depends_on_time: false,
             given_deadlines: BTreeMap::new(),
             guess_check: GuessCheck::default(),
             stale: BTreeSet::new(),
@@ -184,8 +187,9 @@ impl<'a, V: View> Executor<'a, V> {
     pub fn get(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
         let mut record = self.stored(key)?;
         // A deadline that the transaction itself has given does not pass while it runs.
-        if !self.given_deadlines.contains_key(key) {
-            self.note_if_due(key, &mut record);
+        match self.given_deadlines.get(key) {
+            None => self.note_if_due(key, &mut record),
+            Some(given) => self.depends_on_time |= matches!(given.deadline, Deadline::At(_)),
         }
         Ok(record)
     }
@@ -200,10 +204,11 @@ impl<'a, V: View> Executor<'a, V> {
 
     #[inline]
     fn note_if_due(&mut self, key: &Key, record: &mut Option<Record>) {
-        if let Some(Record { deadline_ms: Some(deadline_ms), .. }) = *record
-            && deadline_ms <= self.time.now_ms
-        {
-            self.due.push(Due { deadline_ms, name: key.name.clone() });
+        if let Some(Record { deadline_ms: Some(deadline_ms), .. }) = *record {
+            self.depends_on_time = true;
+            if deadline_ms <= self.time.now_ms {
+                self.due.push(Due { deadline_ms, name: key.name.clone() });
+            }
         }
     }
 

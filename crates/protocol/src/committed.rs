@@ -18,11 +18,17 @@ pub struct Proposed {
     pub part: Packed,
     /// The time that the part sees.
     pub window: TokenWindow,
+    /// That time was read while the transaction held all its locks, and is no longer the proposal's.
+    pub is_dated: bool,
     /// The shard's origin at the time.
     pub origin: OriginTag,
 }
 
 impl Proposed {
+    pub(crate) fn date(&mut self, now_ms: u64) {
+        (self.window.now_ms, self.is_dated) = (now_ms, true);
+    }
+
     /// What this shard voted.
     pub fn own_verdict<'a>(&self, decision: &'a Decision) -> &'a Verdict {
         let own = self.destinations.iter().position(|&shard| shard == self.timestamp.shard);

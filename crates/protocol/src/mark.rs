@@ -65,6 +65,10 @@ marks! {
     ScriptRanAtLeader,
     /// It did so after the script had been proposed and had waited.
     ScriptAmended,
+    /// A leader put off its vote until the transaction would hold its locks on all shards.
+    AwaitedLocks,
+    /// A leader logged a later time for a transaction than that of its proposal.
+    Dated,
     /// A follower found a gap in its log.
     GapFetched,
     /// A recovering replica copied blocks from a peer.

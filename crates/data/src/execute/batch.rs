@@ -27,12 +27,22 @@ struct Progress<'a, V> {
     running: u32,
     cost: Cost,
     output_bytes: u64,
+    depends_on_time: bool,
 }
 
 impl<'a, V: View> Progress<'a, V> {
     fn new(base: &'a V) -> Self {
         let (members, written, first_readers, cost) = Default::default();
-        Self { base, members, written, first_readers, running: 0, cost, output_bytes: 0 }
+        Self {
+            base,
+            members,
+            written,
+            first_readers,
+            running: 0,
+            cost,
+            output_bytes: 0,
+            depends_on_time: false,
+        }
     }
 
     /// Has `run` run a member with what is left of the allowance. `None` if that is too little.
@@ -47,6 +57,7 @@ impl<'a, V: View> Progress<'a, V> {
             run(self, allowance_bytes.checked_sub(self.cost.total_bytes().max(self.output_bytes))?)?;
         self.cost += applied.cost;
         self.output_bytes += applied.output_bytes;
+        self.depends_on_time |= applied.depends_on_time;
         Some(applied)
     }
 
@@ -62,7 +73,11 @@ impl<'a, V: View> Progress<'a, V> {
         let (mut members, member_writes): (Vec<_>, _) = self.members.into_iter().unzip();
         members.iter_mut().zip(first_readers).for_each(|(member, reader)| member.first_reader = reader);
         let verdict = Verdict::Batch(Box::new(BatchVerdict { members, end }));
-        Applied { member_writes, ..Applied::without_writes(verdict, self.cost, self.output_bytes) }
+        Applied {
+            member_writes,
+            depends_on_time: self.depends_on_time,
+            ..Applied::without_writes(verdict, self.cost, self.output_bytes)
+        }
     }
 
     fn read_written(&self, key: &Key) -> Option<Option<Record>> {

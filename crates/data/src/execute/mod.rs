@@ -22,6 +22,9 @@ pub struct Applied {
     pub cost: Cost,
     /// The size of the values that its steps have output, whether or not the verdict shows them.
     pub output_bytes: u64,
+    /// It has looked at a key with a deadline and found none due, so at a later time its verdict could be another. Like the
+    /// verdict, this is the same wherever the part is certified.
+    pub depends_on_time: bool,
     /// For a batch, the writes of each member that has run. Settling moves those that count to `writes`.
     member_writes: Vec<Vec<Write>>,
 }
@@ -55,7 +58,14 @@ pub fn apply_alone(part: &Part, window: TokenWindow, timestamp: Timestamp, view:
 impl Applied {
     #[inline]
     fn without_writes(verdict: Verdict, cost: Cost, output_bytes: u64) -> Self {
-        Self { verdict, writes: Vec::new(), cost, output_bytes, member_writes: Vec::new() }
+        Self {
+            verdict,
+            writes: Vec::new(),
+            cost,
+            output_bytes,
+            depends_on_time: false,
+            member_writes: Vec::new(),
+        }
     }
 
     /// Takes the writes of its steps, and adds the records of its deletions. Those do not count toward the cost limit.
@@ -236,11 +246,14 @@ fn execute(
         let (mut records, due, more) = part.snapshot(&executor.stale, window.time(), budget, view)?;
         // A script may be answered from the snapshot, which can reach keys that the validation did not.
         executor.due.extend(due);
+        executor.depends_on_time |=
+            records.records.iter().flat_map(|(_, record)| record).any(|it| it.deadline_ms.is_some());
         records.truncated_at =
             records.truncated_at.or(executor.stale.first().filter(|_| executor.is_exhausted).cloned());
         (snapshot, cost) = (Some(Box::new(records)), cost + more);
     }
-    Some(conclude(part, ran, snapshot, cost, executor))
+    let depends_on_time = executor.depends_on_time && executor.due.is_empty();
+    Some(Applied { depends_on_time, ..conclude(part, ran, snapshot, cost, executor) })
 }
 
 fn conclude(

@@ -9,13 +9,24 @@ use crate::expected::Expected;
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::record::Snapshot;
 use crate::{Budget, Cost, Key, Op, Output, Part, Record, Rejection, Space, StepError, Timestamp};
-use crate::{Due, ExpiryOp, ShardTime, Step, View};
+use crate::{Deadline, Due, ExpiryOp, ShardTime, Step, View};
 
 impl Part {
     /// Whether it holds only if some results are those that a script saw.
     #[inline]
     pub(crate) fn has_expectations(&self) -> bool {
         self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
+    }
+
+    /// Whether a script saw what was left of a lifetime. No expectation checks that, but only the deadline.
+    pub fn has_seen_lifetime(&self) -> bool {
+        self.steps.windows(2).any(|pair| match (&pair[0].op, &pair[1].op) {
+            (Op::Expiry(op), Op::Expect(Expected::StoredDeadline(Some(_))))
+            | (Op::Expiry(op), Op::Expect(Expected::GivenDeadline(Deadline::At(_)))) => {
+                **op == ExpiryOp::Left
+            }
+            _ => false,
+        })
     }
 
     /// Whether a script saw other results than it would on `view`. It runs no more steps than that takes, and says no if it

@@ -86,6 +86,10 @@ impl KeySnapshots {
         self.tell_host(cx);
     }
 
+    pub(super) fn on_dated(&mut self, id: TxnId, now_ms: u64) {
+        self.0.entry(id).and_modify(|snapshot| snapshot.now_ms = now_ms);
+    }
+
     /// Notes that the transaction `id` is delivered in the block `index`.
     pub(super) fn on_delivered(&mut self, id: TxnId, index: Index) {
         if let Some(KeySnapshot { taken, now_ms, earliest_ms, .. }) = self.0.get_mut(&id) {

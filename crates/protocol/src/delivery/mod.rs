@@ -20,13 +20,15 @@
 //! - Other kinds of request: [`reads`] and [`walks`] of one shard bypass the log. See also [`cross_shard_reads`],
 //!   [`key_snapshots`] and [`scripts`].
 //! - Packets: [`publishing`] lets messages share them.
-//! - Time: [`timekeeping`] fixes the time that a transaction sees, for expiry and for tokens.
+//! - Time: [`timekeeping`] fixes the time that a transaction sees, for expiry and for tokens. [`dating`] gives it a
+//!   later one if it meets a key with a deadline.
 //! - Overload and full disks: [`flow`] delays or refuses work. No safety rule depends on it.
 
 mod abandoning;
 mod applying;
 mod conflicts;
 mod cross_shard_reads;
+mod dating;
 mod delivering;
 mod dense_slab;
 mod ended;
@@ -96,6 +98,8 @@ pub(crate) struct Scheduler {
     ending_held: usize,
     /// The nodes to tell when a transaction that was rejected without a proposal has ended.
     queriers: Map<TxnId, BTreeSet<NodeId>>,
+    /// The transactions that wait for their dates to commit, in the order of the log.
+    dated: VecDeque<(Index, TxnId)>,
     reads: Reads,
     chunks: Vec<WaitingChunk>,
     pub key_snapshots: KeySnapshots,
@@ -138,6 +142,11 @@ struct Open {
     is_final: bool,
     /// Another destination has a small disk.
     meets_small_disk: bool,
+    /// The timestamp for which it has got its lock and no vote, because it must be dated first.
+    locked_at: Option<Timestamp>,
+    is_locked_everywhere: bool,
+    /// The log up to this index contains its date, if it has one.
+    date_index: Index,
     vote: Option<Vote>,
     /// The verdict with its outputs, if the vote has only their sizes.
     withheld: Option<Verdict>,
@@ -166,6 +175,7 @@ impl Scheduler {
             ending_in_order: VecDeque::new(),
             ending_held: 0,
             queriers: Map::default(),
+            dated: VecDeque::new(),
             reads: Reads::default(),
             chunks: Vec::new(),
             key_snapshots: KeySnapshots::default(),
@@ -289,6 +299,7 @@ impl Scheduler {
                 self.announce(id, outcome, env);
             }
         }
+        self.wake_dated(env);
         self.throttle.on_applied(applied);
         self.timekeeper.on_committed(absorbed);
         self.answer_confirmed_reads(env);

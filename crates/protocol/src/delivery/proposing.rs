@@ -32,6 +32,9 @@ impl Open {
             timestamp: None,
             is_final: false,
             meets_small_disk: false,
+            locked_at: None,
+            is_locked_everywhere: false,
+            date_index: 0,
             vote: None,
             withheld: None,
             outcome: None,
@@ -41,6 +44,10 @@ impl Open {
             progress_us: cx.now_us,
             next_query: Backoff::new(cx.now_us, cx.timing.retry_us),
         }
+    }
+
+    pub(super) fn note_progress(&mut self, cx: &Context) {
+        (self.progress_us, self.next_query) = (cx.now_us, Backoff::new(cx.now_us, cx.timing.retry_us));
     }
 
     pub(super) fn proposal(&self, id: TxnId, ballot: Ballot, env: &Env) -> Evidence {
@@ -133,6 +140,7 @@ impl Scheduler {
             destinations,
             part: part.packed().clone(),
             window,
+            is_dated: false,
             origin: env.cx.origin(),
         };
         let index = env.log(Entry::Propose(id, proposed.clone()));

@@ -103,15 +103,16 @@ impl Scheduler {
         {
             return Refreshed::Predicted(fresh);
         }
-        self.refresh(part, program, (window, timestamp), store, env)
+        self.refresh(part, program, (window, timestamp), false, store, env)
     }
 
-    /// Runs a script's part, and if that is stale, the script.
+    /// Runs a script's part, and if that is stale or `is_outdated` by the time, the script.
     fn refresh(
         &mut self,
         part: &Arc<PreparedPart>,
         program: &Transaction,
         (window, timestamp): (TokenWindow, Timestamp),
+        is_outdated: bool,
         store: &impl View,
         env: &mut Env,
     ) -> Refreshed {
@@ -119,13 +120,15 @@ impl Scheduler {
         let Some(old) = self.run_alone(part, window, timestamp, allowance, store, env) else {
             return Refreshed::Throttled;
         };
-        if !matches!(old.verdict, Verdict::Stale(_)) {
+        let is_stale = matches!(old.verdict, Verdict::Stale(_));
+        if !is_stale && !is_outdated {
             return Refreshed::Fresh(part.clone(), old);
         }
         self.throttle.charge(old.cost.total_bytes(), env.cx);
         match self.rerun_alone(part, program, window.time(), false, store, env) {
             Err(NoRerun::Throttled) => Refreshed::Throttled,
-            Err(NoRerun::Impossible) => Refreshed::Stale(old),
+            Err(NoRerun::Impossible) if is_stale => Refreshed::Stale(old),
+            Err(NoRerun::Impossible) => Refreshed::Fresh(part.clone(), old),
             Ok(fresh) => {
                 let applied = self.run_alone(&fresh, window, timestamp, allowance, store, env);
                 applied.map_or(Refreshed::Throttled, |applied| Refreshed::Fresh(fresh, applied))
@@ -218,10 +221,11 @@ impl Scheduler {
         }
         let &Open { ref proposed, ref part, ref program, lock, .. } = &self.open[&id];
         let (part, program) = (part.clone(), program.clone().expect("only a script is run in its turn"));
-        let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
-        let (timestamp, token_delay_ms) =
-            (proposed.timestamp, window.token_clock_ms - proposed.window.token_clock_ms);
-        let refreshed = self.refresh(&part, &program, (window, timestamp), store, env);
+        let TokenWindow { now_ms, token_clock_ms, .. } = self.timekeeper.window(env.cx);
+        let (window, timestamp) =
+            (TokenWindow { now_ms, token_clock_ms, ..proposed.window }, proposed.timestamp);
+        let is_outdated = now_ms != proposed.window.now_ms && part.has_seen_lifetime();
+        let refreshed = self.refresh(&part, &program, (window, timestamp), is_outdated, store, env);
         if let Refreshed::Fresh(fresh, applied) = &refreshed
             && self.abandon_for_room(id, fresh.disk_bytes(applied), env)
         {
@@ -248,10 +252,7 @@ impl Scheduler {
             Refreshed::Throttled => None,
         };
         let Some(applied) = ran else { return self.throttle.defer(id, None, false, env.cx) };
-        self.deliver_alone(id, &part, timestamp, applied, token_delay_ms, env);
-        let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
-        open.is_ending = true;
-        open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);
+        self.deliver_in_turn(id, window, applied, env);
     }
 
     /// Whether the transaction's lock covers every claim of `part`, so that it has waited for all that `part` conflicts

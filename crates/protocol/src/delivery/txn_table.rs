@@ -50,6 +50,8 @@ pub enum Entry {
     /// The transaction is decided, but by a vote from the other side of an unsafe recovery, which this shard's data
     /// contradicts. It changes nothing here.
     Skip(TxnId, Arc<Decision>),
+    /// A transaction that has had no vote which can count gets this time of the shard, in milliseconds; see `dating`.
+    Date(TxnId, u64),
 }
 
 impl Entry {
@@ -153,6 +155,10 @@ impl TxnTable {
                 }
                 Entry::Amend(id, part) => {
                     self.open.get_mut(&id).expect("only what is open is amended").part = part;
+                }
+                Entry::Date(id, now_ms) => {
+                    self.open.get_mut(&id).expect("only what is open is dated").date(now_ms);
+                    (self.window.now_ms, self.window_ballot) = (now_ms, Some(position.ballot));
                 }
                 Entry::Skip(id, decision) => {
                     let proposed = self.open.remove(&id).expect("only what was proposed is skipped");

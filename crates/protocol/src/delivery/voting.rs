@@ -21,7 +21,6 @@ use skein_data::{Timestamp, View};
 use super::cross_shard_reads::withhold;
 use super::{Ending, Entry, Env, Scheduler};
 use crate::multicast::Learned;
-use crate::time::Backoff;
 use crate::{Evidence, Mark, Outcome, QuorumAck, TxnId, Vote};
 
 impl Scheduler {
@@ -39,6 +38,7 @@ impl Scheduler {
                 self.on_timestamp(id, timestamp, false, env);
             }
             Learned::Final(timestamp) => self.on_timestamp(id, *timestamp, true, env),
+            Learned::LockedEverywhere => open.is_locked_everywhere = true,
             Learned::Outcome(outcome) => {
                 open.outcome = Some(outcome.clone());
                 let Outcome::Decided(decision) = outcome else { return };
@@ -94,13 +94,15 @@ impl Scheduler {
             return;
         }
         // Rule 2. After a vote for the same timestamp it holds already, and rule 1 keeps it true.
-        let had_turn = open.vote.as_ref().is_some_and(|vote| vote.timestamp == timestamp);
+        let has_voted = open.vote.as_ref().is_some_and(|vote| vote.timestamp == timestamp);
+        let had_turn = has_voted || open.locked_at == Some(timestamp);
         if !had_turn && !self.conflicts.may_pass(open.lock, timestamp, &self.overlay.over(store), env.cx) {
-            return;
+            return self.pass_delivered(id, timestamp, store, env);
         }
         match open.outcome.clone() {
             Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, env),
-            _ if had_turn => {}
+            _ if has_voted => {}
+            _ if had_turn => self.date_and_vote(id, timestamp, store, env),
             _ if open.program.is_some() => self.run_in_turn(id, store, env),
             _ => self.vote(id, timestamp, store, env),
         }
@@ -109,6 +111,10 @@ impl Scheduler {
     /// Certifies the part at `timestamp`, and publishes the verdict. The transaction keeps its lock (rule 3).
     pub(super) fn vote(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
         let Some(run) = self.run_or_defer(id, timestamp, None, store, env) else { return };
+        if self.open[&id].needs_date(&run) {
+            self.throttle.charge(run.cost.total_bytes(), env.cx);
+            return self.put_off_vote(id, timestamp, store, env);
+        }
         if self.abandon_for_room(id, self.open[&id].part.disk_bytes(&run), env)
             || self.abandon_for_replies(id, &run.verdict, env)
         {
@@ -132,8 +138,7 @@ impl Scheduler {
             assert_ne!(old.timestamp, timestamp, "{id:?} is voted on twice for one timestamp");
             env.cx.mark(Mark::Revoted);
         }
-        (open.progress_us, open.next_query) =
-            (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
+        open.note_progress(env.cx);
         // From here on it can commit without another message from this leader, so reads of its keys must wait.
         self.conflicts.mark_voted(open.lock, timestamp.counter);
         env.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);

@@ -23,6 +23,8 @@ pub enum Evidence {
     QuorumAck(QuorumAck),
     /// The outcome, from any node that knows it.
     Outcome(TxnId, Outcome),
+    /// The leader of this ballot has granted the transaction its lock for this timestamp. It votes once all shards have.
+    Locked(TxnId, Ballot, Timestamp),
 }
 
 impl Evidence {
@@ -30,7 +32,7 @@ impl Evidence {
     pub(crate) fn ballot(&self) -> Option<Ballot> {
         match self {
             Self::Proposal(Proposal { ballot, .. }) | Self::Vote(Vote { ballot, .. }) => Some(*ballot),
-            Self::QuorumAck(QuorumAck { ballot, .. }) => Some(*ballot),
+            Self::QuorumAck(QuorumAck { ballot, .. }) | Self::Locked(_, ballot, _) => Some(*ballot),
             Self::Outcome(..) => None,
         }
     }

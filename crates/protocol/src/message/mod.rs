@@ -132,7 +132,7 @@ impl Message {
             Self::Group(..) => "group",
             Self::Ack(_) => "ack",
             Self::Evidence(Evidence::Proposal(_)) => "proposal",
-            Self::Evidence(Evidence::Vote(_)) => "vote",
+            Self::Evidence(Evidence::Vote(_) | Evidence::Locked(..)) => "vote",
             Self::Evidence(Evidence::QuorumAck(_)) => "held",
             Self::Evidence(Evidence::Outcome(..)) => "outcome",
             Self::Request(Request::Part { .. }) => "part",

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::quorum::Quorum;
 use super::regression::LogWatch;
 use crate::context::Context;
-use crate::{Ack, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
+use crate::{Ack, Ballot, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
 
 /// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
 /// query.
@@ -27,6 +27,8 @@ pub(crate) enum Learned {
     },
     /// The timestamp can no longer change.
     Final(Timestamp),
+    /// It holds its locks on all shards for its final timestamp, and some have yet to vote.
+    LockedEverywhere,
     Outcome(Outcome),
 }
 
@@ -66,12 +68,14 @@ struct ShardEvidence {
     /// later.
     proposal: Option<(Timestamp, QuorumAck)>,
     vote: Option<Vote>,
+    /// From [`Evidence::Locked`].
+    locked: Option<(Ballot, Timestamp)>,
 }
 
 impl TxnEvidence {
     fn side(&mut self, shard: ShardId) -> &mut ShardEvidence {
         let at = self.sides.binary_search_by_key(&shard, |side| side.shard).unwrap_or_else(|at| {
-            self.sides.insert(at, ShardEvidence { shard, proposal: None, vote: None });
+            self.sides.insert(at, ShardEvidence { shard, proposal: None, vote: None, locked: None });
             at
         });
         &mut self.sides[at]
@@ -87,6 +91,14 @@ impl TxnEvidence {
         self.sides.iter().all(|side| match (&side.vote, side.proposal) {
             (Some(vote), Some((_, needed))) => vote.ballot == needed.ballot && vote.timestamp == timestamp,
             _ => false,
+        })
+    }
+
+    /// A lock counts by the same rule as a vote, and a vote shows a lock.
+    fn all_locks_count(&self, timestamp: Timestamp) -> bool {
+        self.sides.iter().all(|side| {
+            let needed = side.proposal.map(|(_, needed)| (needed.ballot, timestamp));
+            side.locked == needed || side.vote.as_ref().map(|vote| (vote.ballot, vote.timestamp)) == needed
         })
     }
 }
@@ -114,6 +126,7 @@ impl Learner {
         match evidence {
             Evidence::Proposal(proposal) => self.hear_proposal(&proposal, cx),
             Evidence::Vote(vote) => self.hear_vote(from, vote, cx),
+            Evidence::Locked(id, ballot, timestamp) => self.hear_locked(from, id, (ballot, timestamp), cx),
             Evidence::Outcome(id, outcome) => self.close(id, outcome, cx),
             Evidence::QuorumAck(held) => {
                 self.logs.check(from, held.ballot, cx);
@@ -159,6 +172,18 @@ impl Learner {
         let rank = |vote: &Vote| (vote.ballot, Some(vote.timestamp) == timestamp);
         if side.vote.as_ref().is_none_or(|old| rank(&vote) >= rank(old)) {
             side.vote = Some(vote);
+            self.conclude(id, cx);
+        }
+    }
+
+    fn hear_locked(&mut self, from: ShardId, id: TxnId, locked: (Ballot, Timestamp), cx: &mut Context) {
+        let txn = self.transactions.entry(id).or_default();
+        txn.touched_us = cx.now_us;
+        let latest = txn.timestamp();
+        let rank = |(ballot, timestamp)| (ballot, Some(timestamp) == latest);
+        let side = txn.side(from);
+        if side.locked.is_none_or(|old| rank(locked) >= rank(old)) {
+            side.locked = Some(locked);
             self.conclude(id, cx);
         }
     }
@@ -209,6 +234,8 @@ impl Learner {
             let verdicts =
                 txn.sides.iter_mut().filter_map(|side| side.vote.take()).map(|vote| vote.verdict).collect();
             self.close(id, Outcome::Decided(Arc::new(Decision { timestamp, verdicts, spans_origins })), cx);
+        } else if txn.all_locks_count(timestamp) {
+            self.learned.push_back((id, Learned::LockedEverywhere));
         }
     }
 

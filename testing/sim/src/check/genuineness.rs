@@ -103,7 +103,7 @@ fn named_in(message: &Message) -> &[TxnId] {
     std::slice::from_ref(match message {
         Message::Evidence(Evidence::Proposal(proposal)) => &proposal.id,
         Message::Evidence(Evidence::Vote(vote)) => &vote.id,
-        Message::Evidence(Evidence::Outcome(id, _))
+        Message::Evidence(Evidence::Outcome(id, _) | Evidence::Locked(id, ..))
         | Message::ReadReply(id, _)
         | Message::AskRelease(id)
         | Message::ExceedsMargin(id)

@@ -230,6 +230,7 @@ fn blocks(blocks: &[Block]) -> String {
             Entry::Propose(id, proposed) => format!("propose {id:?} at {:?}", proposed.timestamp),
             Entry::Deliver { id, .. } => format!("deliver {id:?}"),
             Entry::Amend(id, _) => format!("amend {id:?}"),
+            Entry::Date(id, _) => format!("date {id:?}"),
             Entry::Abandon(id) => format!("abandon {id:?}"),
             Entry::Skip(id, _) => format!("skip {id:?}"),
             _ => "forget".into(),
@@ -284,6 +285,9 @@ pub(super) fn message(message: &Message) -> String {
                 vote.ballot,
                 verdict(&vote.verdict)
             )
+        }
+        Message::Evidence(Evidence::Locked(id, ballot, timestamp)) => {
+            format!("lock of {id:?} at {timestamp:?} under {ballot:?}")
         }
         Message::Evidence(Evidence::QuorumAck(held)) => {
             format!("majority holds {:?} up to {}, clock {}", held.ballot, held.index, held.clock)

@@ -169,6 +169,20 @@ impl Conflicts {
         !self.locks[id].is_script
     }
 
+    /// The owner of the lock that this one waits for, if that is delivered already.
+    pub fn delivered_blocker(&self, id: LockId) -> Option<Owner> {
+        let blocker = &self.locks[self.waits_for(id)?];
+        blocker.is_delivered.then_some(blocker.owner)
+    }
+
+    /// Whether an ordinary lock would be granted if it were a script's. If not, it is woken when that may have changed.
+    pub fn may_pass_as_script(&mut self, id: LockId, data: &Layered<impl View>, cx: &mut Context) -> bool {
+        self.locks[id].is_script = true;
+        let passes = self.may_pass(id, self.locks[id].floor, data, cx);
+        self.locks[id].is_script = false;
+        passes
+    }
+
     /// Replaces a delivered script's lock with one that only other scripts may pass. Adds may not, because the value
     /// that their escrow check would use already includes the script's add.
     pub fn keep_for_delivered_script(&mut self, id: LockId, overlay: &mut Overlay) -> LockId {

@@ -1,0 +1,146 @@
+//! Giving a transaction a time that agrees with its place in the order.
+//!
+//! A transaction takes effect at a moment when it holds all its locks, which can be long after its proposal. If its verdict
+//! [depends on the time](Applied::depends_on_time), the proposal's time will not do: it could find a key alive, or with more
+//! of its lifetime left, after it has seen the writes of one that knew better. So it is **dated**: the leader reads the shard's time
+//! while the transaction holds its locks on all shards, and logs that. A later leader must give the same verdict, so nobody
+//! learns a verdict at that time before the date has committed.
+//!
+//! - A transaction of one shard is dated when its turn comes, and delivered at once without a vote, like an amended
+//!   [script](super::scripts). It keeps its keys until a majority holds the delivery. Others of this shard alone may pass it, and
+//!   are then delivered in the same way, behind it in the log.
+//! - For one of several shards, the leader says that it has granted the lock instead of voting. Once every shard has said so or
+//!   has voted, it logs the date, and votes when that has committed. No shard releases its lock before it has that vote.
+//!
+//! Whether a part needs a date is as certain as its verdict. So if a new leader finds that one does and has none, no vote
+//! on it can count. Any other part keeps the time of its proposal, as does one that is delivered right then.
+
+use skein_data::{Applied, Timestamp, TokenWindow, View};
+
+use super::{Entry, Env, Open, Owner, Scheduler};
+use crate::{Evidence, Index, Mark, TxnId};
+
+impl Open {
+    /// A snapshot of keys has a time that its verdict does not show. None is taken for an inherited transaction.
+    pub(super) fn needs_date(&self, run: &Applied) -> bool {
+        !self.proposed.is_dated
+            && (run.depends_on_time || (self.part.takes_snapshot().is_some() && !self.inherited))
+    }
+
+    fn can_do_without_vote(&self) -> bool {
+        self.proposed.destinations.len() == 1 && !self.part.is_cross_shard_read && self.outcome.is_none()
+    }
+}
+
+impl Scheduler {
+    /// Takes the place of the vote on a transaction whose turn has come, and which needs a date.
+    pub(super) fn put_off_vote(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
+        let open = self.open.get_mut(&id).expect("only an open transaction has a turn");
+        if open.can_do_without_vote() {
+            return self.run_without_vote(id, true, store, env);
+        }
+        env.cx.mark(Mark::AwaitedLocks);
+        open.locked_at = Some(timestamp);
+        open.note_progress(env.cx);
+        // Another shard may date it from here on, so reads of its keys must wait.
+        self.conflicts.mark_voted(open.lock, timestamp.counter);
+        let audience = env.audience(id, &open.proposed.destinations);
+        env.publish_with_summary(&audience, Evidence::Locked(id, self.ballot, timestamp), open.index, |_| {
+            true
+        });
+    }
+
+    /// Takes the next step of a transaction whose vote was put off, if it is ready for one.
+    pub(super) fn date_and_vote(
+        &mut self,
+        id: TxnId,
+        timestamp: Timestamp,
+        store: &impl View,
+        env: &mut Env,
+    ) {
+        let open = &self.open[&id];
+        if !open.proposed.is_dated && open.is_locked_everywhere {
+            let now_ms = self.time_ms(env.cx);
+            let index = self.date(id, now_ms, env);
+            self.dated.push_back((index, id));
+            env.group.hurry();
+        } else if open.proposed.is_dated && open.date_index <= env.group.commit() {
+            self.vote(id, timestamp, store, env);
+        }
+    }
+
+    /// Returns the entry's block.
+    pub(super) fn date(&mut self, id: TxnId, now_ms: u64, env: &mut Env) -> Index {
+        env.cx.mark(Mark::Dated);
+        self.key_snapshots.on_dated(id, now_ms);
+        let open = self.open.get_mut(&id).expect("only an open transaction is dated");
+        open.proposed.date(now_ms);
+        open.date_index = env.log(Entry::Date(id, now_ms));
+        open.date_index
+    }
+
+    pub(super) fn wake_dated(&mut self, env: &Env) {
+        while let Some((_, id)) = self.dated.pop_front_if(|(index, _)| *index <= env.group.commit()) {
+            self.open.get(&id).into_iter().for_each(|open| self.conflicts.wake(open.lock));
+        }
+    }
+
+    /// Delivers a waiting transaction if it may pass all that are ahead of it. Otherwise a key with a deadline could
+    /// have only one write for each round of replication.
+    pub(super) fn pass_delivered(
+        &mut self,
+        id: TxnId,
+        timestamp: Timestamp,
+        store: &impl View,
+        env: &mut Env,
+    ) {
+        let open = &self.open[&id];
+        let Some(Owner::Transaction(ahead)) = self.conflicts.delivered_blocker(open.lock) else { return };
+        if open.can_do_without_vote()
+            && open.program.is_none()
+            && self.open[&ahead].program.is_none()
+            && !self.throttle.holds(id)
+            && self.conflicts.may_pass_as_script(open.lock, &self.overlay.over(store), env.cx)
+            && let Some(run) = self.run_or_defer(id, timestamp, None, store, env)
+        {
+            self.throttle.charge(run.cost.total_bytes(), env.cx);
+            self.run_without_vote(id, self.open[&id].needs_date(&run), store, env);
+        }
+    }
+
+    fn run_without_vote(&mut self, id: TxnId, needs_date: bool, store: &impl View, env: &mut Env) {
+        let Open { proposed, part, .. } = &self.open[&id];
+        let (part, timestamp) = (part.clone(), proposed.timestamp);
+        let mut window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
+        if needs_date {
+            window.now_ms = self.time_ms(env.cx);
+        }
+        let Some(applied) = self.run_alone(&part, window, timestamp, self.allowance(env), store, env) else {
+            self.throttle.charge_attempt(env.cx);
+            return self.throttle.defer(id, None, false, env.cx);
+        };
+        if self.abandon_for_room(id, part.disk_bytes(&applied), env) {
+            return self.throttle.charge(applied.cost.total_bytes(), env.cx);
+        }
+        self.deliver_in_turn(id, window, applied, env);
+    }
+
+    /// Delivers a transaction of this shard alone that has run at `window`. It keeps its keys until that has committed.
+    pub(super) fn deliver_in_turn(
+        &mut self,
+        id: TxnId,
+        window: TokenWindow,
+        applied: Applied,
+        env: &mut Env,
+    ) {
+        let Open { proposed, part, .. } = &self.open[&id];
+        let (part, timestamp, logged) = (part.clone(), proposed.timestamp, proposed.window);
+        if window.now_ms != logged.now_ms {
+            self.date(id, window.now_ms, env);
+        }
+        self.deliver_alone(id, &part, timestamp, applied, window.token_clock_ms - logged.token_clock_ms, env);
+        let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
+        open.is_ending = true;
+        open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);
+    }
+}
