@@ -22,7 +22,7 @@ impl<V: View> Executor<'_, V> {
             let failed = |error| Rejection::Failed { position: *position, error };
             let output = match self.skips(op, outputs.len()) {
                 true => Some(Output::Nil),
-                false => self.client_step(key, op, outputs.len()).map_err(failed)?,
+                false => self.step(key, op).map_err(failed)?,
             };
             self.afford(0).map_err(failed)?;
             if let Some(output) = output {
@@ -62,20 +62,6 @@ impl<V: View> Executor<'_, V> {
                 Some(voted) => matches!(voted.get(earlier), Some((_, Output::Nil))),
                 None => self.cost().total_bytes() >= self.limit_bytes / 2,
             }
-    }
-
-    /// Runs a step whose output goes to the client, after `earlier` outputs. It shows no more of a lifetime than was given.
-    #[inline]
-    pub fn client_step(&mut self, key: &Key, op: &Op, earlier: usize) -> Result<Option<Output>, StepError> {
-        match (self.step(key, op)?, op) {
-            // A transaction of one shard comes after none with a later time.
-            (Some(Output::Integer(left_ms @ 1..)), Op::Expiry(op))
-                if **op == ExpiryOp::Left && !self.guess_check.is_whole =>
-            {
-                Ok(Some(Output::Integer(left_ms.min(self.lifetime_ms(key, left_ms, earlier)?))))
-            }
-            (output, _) => Ok(output),
-        }
     }
 
     /// Runs a step whose output goes to a script, and so is under no limit on outputs. A record is paid for only once, but

@@ -152,23 +152,16 @@ impl<'a, V: View> Executor<'a, V> {
         if let Some(record) = self.read.get(key) {
             return Ok(record.clone());
         }
-        let record = self.read_free(key)?;
+        let Some(record) = look(self.view, key, self.allowance_bytes) else {
+            self.is_exhausted = true;
+            return Err(StepError::TooExpensive);
+        };
         let cost = Cost::of(key, record.as_ref());
         self.spent += cost;
         self.afford(0)?;
         if cost.bytes > REREAD_BYTES {
             self.read.insert(key.clone(), record.clone());
         }
-        Ok(record)
-    }
-
-    /// Reads the view, and adds nothing to the cost.
-    #[inline]
-    pub fn read_free(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
-        let Some(record) = look(self.view, key, self.allowance_bytes) else {
-            self.is_exhausted = true;
-            return Err(StepError::TooExpensive);
-        };
         Ok(record)
     }
 

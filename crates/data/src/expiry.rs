@@ -8,9 +8,6 @@
 //! For the keys that nobody touches, every deadline also has an entry in the shard's **expiry index**, the records of
 //! [`Space::Deadline`]. An entry is only a reminder. A plain `SET` does not read the old record and so leaves its
 //! entry behind, which in its time expires nothing and is removed. A store may drop such a *stale* entry sooner.
-//!
-//! An entry's value is the time at which its deadline was given. A transaction of several shards can be ordered after
-//! one with a later time, and then counts what is left of the lifetime from there.
 
 use serde::{Deserialize, Serialize};
 
@@ -110,7 +107,7 @@ impl<V: View> Executor<'_, V> {
                 if holds {
                     let old_ms = old.and_then(|old| old.deadline_ms);
                     let new_ms = deadline.map(|deadline| self.time_of(deadline)).or(old_ms);
-                    self.limit(key, Value::String(value.clone()), old_ms, new_ms, deadline.is_some());
+                    self.limit(key, Value::String(value.clone()), old_ms, new_ms);
                     deadline.into_iter().for_each(|deadline| self.give(key, deadline, None, None));
                 }
                 holds
@@ -122,35 +119,17 @@ impl<V: View> Executor<'_, V> {
                     let replaced_ms = |later| old.deadline_ms.filter(|_| only.later == Some(later));
                     self.give(key, deadline, replaced_ms(true), replaced_ms(false));
                 }
-                old.map(|old| self.limit(key, old.value, old.deadline_ms, Some(new_ms), true)).is_some()
+                old.map(|old| self.limit(key, old.value, old.deadline_ms, Some(new_ms))).is_some()
             }
             ExpiryOp::Persist => {
                 let old = self.get(key)?.filter(|old| old.deadline_ms.is_some());
-                old.map(|old| self.limit(key, old.value, old.deadline_ms, None, true)).is_some()
+                old.map(|old| self.limit(key, old.value, old.deadline_ms, None)).is_some()
             }
             ExpiryOp::Expire(deadline_ms) => {
                 deadline_ms <= self.time.now_ms && self.expire(key, deadline_ms)?
             }
         };
         Ok(Output::Integer(done.into()))
-    }
-
-    /// The lifetime that the key was given, of which `left_ms` is left at the transaction's time.
-    ///
-    /// A replay takes the vote's word, so that it does not depend on the expiry index, which a store repairs and thins out on
-    /// its own. Hence the lookup must have no cost.
-    #[cold]
-    pub(crate) fn lifetime_ms(&mut self, key: &Key, left_ms: i64, earlier: usize) -> Result<i64, StepError> {
-        if let Some(&(_, Output::Integer(voted_ms))) = self.voted.and_then(|voted| voted.get(earlier)) {
-            return Ok(voted_ms);
-        } else if self.given_deadlines.contains_key(key) {
-            return Ok(left_ms);
-        }
-        let deadline_ms = self.time.now_ms + left_ms as u64;
-        let entry = self.read_free(&Due { deadline_ms, name: key.name.clone() }.entry())?;
-        let given_ms =
-            entry.and_then(|entry| entry.string()?.first_chunk().copied()).map_or(0, u64::from_be_bytes);
-        Ok(deadline_ms.saturating_sub(given_ms) as i64)
     }
 
     pub(crate) fn time_of(&self, deadline: Deadline) -> u64 {
@@ -170,16 +149,14 @@ impl<V: View> Executor<'_, V> {
         self.given_deadlines.insert(key.clone(), GivenDeadline { deadline, outlasted_ms, undercut_ms });
     }
 
-    /// Writes the key with a deadline, which is given now or else kept, or deletes it if that has passed.
-    fn limit(&mut self, key: &Key, value: Value, old_ms: Option<u64>, new_ms: Option<u64>, is_given: bool) {
+    /// Writes the key with a new deadline, or deletes it if that has passed.
+    fn limit(&mut self, key: &Key, value: Value, old_ms: Option<u64>, new_ms: Option<u64>) {
         if new_ms.is_some_and(|new_ms| new_ms <= self.time.now_ms) {
             self.written.insert(key, None);
             self.reschedule(key, old_ms, None);
         } else {
             self.overwrite(key, value, new_ms);
-            if is_given {
-                self.reschedule(key, old_ms, new_ms);
-            }
+            self.reschedule(key, old_ms, new_ms);
         }
     }
 
@@ -192,16 +169,17 @@ impl<V: View> Executor<'_, V> {
         Ok(ends)
     }
 
-    /// Moves the key's entry in the expiry index, and dates it anew even if the deadline is the same. The claim on the key
-    /// covers its entries.
+    /// Moves the key's entry in the expiry index. The claim on the key covers its entries.
     pub(crate) fn reschedule(&mut self, key: &Key, old_ms: Option<u64>, new_ms: Option<u64>) {
+        if old_ms == new_ms {
+            return;
+        }
         let entry = |deadline_ms| Due { deadline_ms, name: key.name.clone() }.entry();
         if let Some(old_ms) = old_ms {
             self.written.insert(&entry(old_ms), None);
         }
         if let Some(new_ms) = new_ms {
-            let given = Value::String(Blob::new(&self.time.now_ms.to_be_bytes()));
-            self.written.insert(&entry(new_ms), Some(given.unversioned()));
+            self.written.insert(&entry(new_ms), Some(Value::String(Blob::default()).unversioned()));
         }
     }
 }

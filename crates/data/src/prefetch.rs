@@ -1,4 +1,4 @@
-//! Finds the pages, deletion records and index entries that a part will read, so that a host can fetch them before the
+//! Finds the pages and the deletion records that a part will read, so that a host can fetch them before the
 //! event loop needs them.
 //!
 //! Which page comes next depends on the pages before it. So the steps on collections are run, and their writes discarded.
@@ -7,8 +7,7 @@ use std::cell::{Cell, RefCell};
 
 use crate::executor::Executor;
 use crate::{
-    Budget, Condition, Due, ExpiryOp, Key, Op, Part, Record, ShardTime, StepError, Timestamp, Value, View,
-    Watched,
+    Budget, Condition, Key, Op, Part, Record, ShardTime, StepError, Timestamp, Value, View, Watched,
 };
 
 /// A view of a store that may change between two lookups.
@@ -41,24 +40,6 @@ impl Part {
         let mut watches = self.steps.iter().filter(|step| may_read_deletions(&step.op)).peekable();
         let flush = watches.peek().map(|_| Key::all());
         watches.map(|step| &step.key).chain(&flush).all(|key| look(&key.deletion()).is_some())
-    }
-
-    /// Calls `look` for the entries of the expiry index that its `PTTL`s may read, and for their keys. Returns false as soon as
-    /// that returns `None`.
-    #[inline]
-    pub fn prefetch_lifetimes(&self, mut look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
-        let is_left = |op: &Op| matches!(op, Op::Expiry(op) if **op == ExpiryOp::Left);
-        let mut look_at_entry = |key: &Key| match look(key)?.and_then(|record| record.deadline_ms) {
-            Some(deadline_ms) => look(&Due { deadline_ms, name: key.name.clone() }.entry()),
-            None => Some(None),
-        };
-        // A transaction of one shard reads none.
-        self.output_quota_bytes.is_none()
-            || self
-                .steps
-                .iter()
-                .filter(|step| is_left(&step.op))
-                .all(|step| look_at_entry(&step.key).is_some())
     }
 
     fn dry_run(&self, limit_bytes: u64, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {

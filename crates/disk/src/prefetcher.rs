@@ -187,8 +187,7 @@ impl Prefetcher {
         };
         let is_done = share.fetch(self.store.applied(), &mut look)
             && share.prefetch_deletions(&mut look)
-            && share.prefetch_pages(CHEAP_COST_BYTES, &mut look)
-            && share.prefetch_lifetimes(&mut look);
+            && share.prefetch_pages(CHEAP_COST_BYTES, &mut look);
         if is_done { Ok(()) } else { Err(reason) }
     }
 }
@@ -231,12 +230,6 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
     };
     if share.lookups().all(|(_, key)| look(key).is_some()) && share.prefetch_deletions(&mut look) {
         share.prefetch_pages(MAX_COST_BYTES, &mut look);
-        // To `look`, a large record is absent. But its deadline names the entry, so it is copied, once.
-        let mut copied = BTreeMap::new();
-        share.prefetch_lifetimes(|key| {
-            let copy = || store.reader.get(key).ok().flatten();
-            Some(look(key)?.or_else(|| copied.entry(key.clone()).or_insert_with(copy).clone()))
-        });
     }
     is_intact
 }

@@ -26,7 +26,7 @@ use skein_protocol::{Origin, Position, Stored};
 use crate::Error;
 
 /// The version of everything in the folder, and of snapshots.
-pub(crate) const FORMAT: u32 = 9;
+pub(crate) const FORMAT: u32 = 10;
 
 /// The node that a folder belongs to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

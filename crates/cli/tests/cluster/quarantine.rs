@@ -13,7 +13,7 @@ use crate::disks::{archive_value, check_archive, fill_archive};
 use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
 
 /// The tables in a data folder or a quarantined copy, by name.
-pub fn tables(copy: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+fn tables(copy: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let files = disk::files(&copy.join("store")).unwrap_or_default().into_iter();
     let files = files.filter(|file| file.extension().is_some_and(|extension| extension == "table"));
     files.filter_map(|file| Some((file.strip_prefix(copy).ok()?.into(), fs::read(&file).ok()?))).collect()

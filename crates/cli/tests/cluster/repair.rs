@@ -9,8 +9,8 @@ use skein_check::disk;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use crate::disks::{archive_value, check_archive, snapshots_installed};
-use crate::harness::{Cluster, SKEIN, eventually, ok, script, skein, succeeds, text};
-use crate::quarantine::{Damage, archive, archive_on, tables, wait_for_compactions};
+use crate::harness::{Cluster, SKEIN, eventually, script, skein, succeeds, text};
+use crate::quarantine::{Damage, archive, wait_for_compactions};
 
 const IDS: [&str; 3] = ["s0a", "s0b", "s0c"];
 
@@ -102,30 +102,6 @@ fn a_key_that_is_damaged_on_every_live_replica_is_refused_until_a_sound_one_is_b
     sound.undo();
     cluster.fault(Fault::Restart, "s0c");
     check_archive(&cluster, "s0a");
-}
-
-#[test]
-fn a_damaged_entry_of_the_expiry_index_holds_up_only_the_block_that_reads_it_also_if_the_value_is_large() {
-    let cluster = Cluster::start(2);
-    let (seat, value) = (cluster.key(0, "reserved-seat"), archive_value(u64::MAX));
-    assert_eq!(cluster.ask("s0a", &[format!("SET {seat} {value} EX 100000")]), ok());
-    let cluster = archive_on(cluster);
-    IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
-    let find = |table: &[u8], text: &str| table.windows(text.len()).position(|some| some == text.as_bytes());
-    for data in IDS.map(|id| cluster.local.data_dir(id)) {
-        let others = tables(&data).into_iter().filter(|(_, table)| find(table, &value[..32]).is_none());
-        let entries = Vec::from_iter(others.filter_map(|(name, table)| Some((name, find(&table, &seat)?))));
-        assert!(!entries.is_empty(), "the entry is in no table");
-        entries.iter().for_each(|(name, at)| disk::flip_bit_at(&data.join(name), *at, 0).unwrap());
-    }
-    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
-    cluster.wait_until(ClusterStatus::is_healthy);
-    cluster.make_leader("s0a");
-    let write = [format!("SET {} free", cluster.key(0, "other"))];
-    assert_eq!(cluster.ask("s1a", &write), ok());
-    let block = ["MULTI", &format!("PTTL {seat}"), &format!("GET {}", cluster.key(1, "other")), "EXEC"];
-    assert!(cluster.connect("s1a").pipeline(&block).unwrap()[3].is_error("REFUSED"));
-    assert_eq!(cluster.ask("s0a", &write), ok());
 }
 
 #[test]

@@ -134,7 +134,7 @@ impl<V: View> Executor<'_, V> {
                 Some(Op::Expect(_)) => self.observed_step(key, op),
                 // The limit on outputs no longer ends the run, so they must count toward its cost.
                 _ if failure.is_some() => self.observed_step(key, op),
-                _ => self.client_step(key, op, outputs.len()),
+                _ => self.step(key, op),
             };
             let result = self.afford(0).and(result);
             let error = match (result, next) {

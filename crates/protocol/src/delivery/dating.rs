@@ -109,7 +109,11 @@ impl Scheduler {
     }
 
     fn run_without_vote(&mut self, id: TxnId, needs_date: bool, store: &impl View, env: &mut Env) {
-        let Open { proposed, part, .. } = &self.open[&id];
+        let Open { proposed, part, inherited, .. } = &self.open[&id];
+        // The script is not in the log, so only its delegate can have it run at a later time. It has had no vote.
+        if needs_date && *inherited && part.has_seen_lifetime() {
+            return self.abandon(id, Mark::AbandonedOverdue, env);
+        }
         let (part, timestamp) = (part.clone(), proposed.timestamp);
         let mut window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         if needs_date {

@@ -9,6 +9,9 @@
 //! - when the turn of such a script comes, if it had to wait. It is then **amended**: the log gets its new steps and its
 //!   delivery together.
 //!
+//! A script that has seen what is left of a lifetime is run again in the last two cases even if it is not stale, so that it
+//! counts from its [date](super::dating).
+//!
 //! An amended script has no vote, which a successor could not repeat. Its outcome is told only once a majority holds the
 //! delivery, and until then it keeps its keys. Otherwise a transaction whose proposal is committed already could be decided
 //! on a write that is then lost. Other scripts may pass it if they are delivered in the same way, behind it in the log.
@@ -103,7 +106,7 @@ impl Scheduler {
         {
             return Refreshed::Predicted(fresh);
         }
-        self.refresh(part, program, (window, timestamp), false, store, env)
+        self.refresh(part, program, (window, timestamp), part.has_seen_lifetime(), store, env)
     }
 
     /// Runs a script's part, and if that is stale or `is_outdated` by the time, the script.

@@ -5,7 +5,7 @@
 
 use skein_data::limits::MAX_COST_BYTES;
 use skein_data::{
-    Budget, Part, Rejection, SlotMap, StepError, Timestamp, TokenWindow, Transaction, View, Write,
+    Applied, Budget, Part, Rejection, SlotMap, StepError, Timestamp, TokenWindow, Transaction, View, Write,
 };
 use skein_protocol::{Delivery, NodeId, Settings};
 
@@ -22,22 +22,17 @@ impl Verdicts {
     }
 
     /// `timestamp` goes into the versions that a batch's members write, which its later members may compare.
-    fn certify(
-        &self,
-        part: &Part,
-        window: TokenWindow,
-        timestamp: Timestamp,
-        store: &impl View,
-    ) -> skein_data::Verdict {
+    fn certify(&self, part: &Part, window: TokenWindow, timestamp: Timestamp, store: &impl View) -> Applied {
         let applied = skein_data::run_within(self.budget, part, window, timestamp, store);
-        applied.expect("a part with the full allowance has a verdict").verdict
+        applied.expect("a part with the full allowance has a verdict")
     }
 
     /// The writes that `node` makes for a delivery.
     pub fn apply(&self, node: NodeId, delivery: &Delivery, store: &impl View) -> CheckResult<Vec<Write>> {
         let Delivery { id, proposed, decision, .. } = delivery;
         let (part, voted) = (proposed.part.unpack(), proposed.own_verdict(decision));
-        let found = self.certify(&part, proposed.window, decision.timestamp, store);
+        let Applied { verdict: found, depends_on_time, .. } =
+            self.certify(&part, proposed.window, decision.timestamp, store);
         // A vote on a read of several shards may give only the sizes of its outputs.
         let withheld = match &found {
             skein_data::Verdict::Yes(outputs) if part.is_cross_shard_read => {
@@ -49,6 +44,11 @@ impl Verdicts {
             found == *voted || withheld.as_ref() == Some(voted),
             Invariant::StableVerdicts,
             "{id:?} was voted {voted:?}, but {node:?} finds {found:?}"
+        );
+        ensure!(
+            proposed.is_dated || proposed.destinations.len() == 1 || !depends_on_time,
+            Invariant::StableVerdicts,
+            "{id:?} depends on the time, but has no date"
         );
         delivery.apply(store).map_err(|mismatch| Violation {
             invariant: Invariant::StableVerdicts,
@@ -66,7 +66,7 @@ impl Verdicts {
             (self.budget.limit_bytes < MAX_COST_BYTES).then(|| transaction.clone().split(&self.slots))?;
         let verdicts: Vec<_> = parts
             .iter()
-            .map(|(_, part)| self.certify(part, deletions::window(), Timestamp::default(), data))
+            .map(|(_, part)| self.certify(part, deletions::window(), Timestamp::default(), data).verdict)
             .collect();
         let is_too_expensive = |verdict: &_| {
             matches!(

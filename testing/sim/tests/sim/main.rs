@@ -8,6 +8,7 @@ mod clock_skew;
 mod cluster;
 mod complaints;
 mod damage;
+mod dating;
 mod delays;
 mod detection;
 mod duplicate_nodes;

@@ -357,7 +357,7 @@ fn left_after_waiting(
 fn a_transaction_that_has_waited_sees_no_more_of_a_lifetime_than_was_given() -> TestResult {
     for steps in ["pttl seat0, get x1", "pttl seat0, set x1 a", "pttl seat0, append seat0 e, set x1 a"] {
         let left_ms = left_after_waiting(steps, 10 * DELAY_US, |_| Ok(()))?;
-        ensure(left_ms == 1_000, (steps, left_ms))?;
+        ensure(left_ms == 997, (steps, left_ms))?;
     }
     Ok(())
 }
@@ -369,7 +369,7 @@ fn an_inherited_transaction_sees_no_more_of_a_lifetime_than_was_given() -> TestR
         cluster.world.crash(node("s0a")?, 0);
         Ok(())
     })?;
-    ensure(left_ms == 1_000, left_ms)
+    ensure(left_ms == 839, left_ms)
 }
 
 /// The outputs of a block that has waited, and of one that it comes after, which has read the lifetime of `key` and set `mark0`.
@@ -391,16 +391,12 @@ fn outputs_of_overlapping_blocks(key: &str) -> TestResult<[Vec<Output>; 2]> {
     Ok([outputs(later)?, outputs(earlier)?])
 }
 
-/// An open bug: `journal/bugs/ttl-rises-between-overlapping-blocks.md`.
 #[test]
-#[should_panic(expected = "more is left later")]
 fn a_block_sees_no_more_of_a_lifetime_than_one_that_it_comes_after() {
     assert_no_more_is_left_later(outputs_of_overlapping_blocks("seat0").unwrap());
 }
 
-/// The same bug, which nothing that is kept for each key can end.
 #[test]
-#[should_panic(expected = "more is left later")]
 fn a_block_sees_no_more_of_a_lifetime_than_an_earlier_one_saw_of_another_key_with_that_deadline() {
     assert_no_more_is_left_later(outputs_of_overlapping_blocks("berth0").unwrap());
 }

@@ -1,0 +1,301 @@
+//! The time that a transaction sees agrees with its place in the order, whoever leads.
+
+use skein_data::{Answer, Key, Output, Rejection, Token, TokenUse};
+use skein_protocol::{NodeId, Ticket};
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+const SECOND_US: u64 = 1_000_000;
+
+/// Appends to its second key, and returns what is left of the first one's lifetime, times 1,000, plus the new length.
+const SCRIPT: &str = "return redis.call('PTTL', KEYS[1]) * 1000 + redis.call('APPEND', KEYS[2], 'a')";
+
+impl TestCluster {
+    fn outputs(&self, ticket: Ticket) -> Option<Vec<Output>> {
+        let Ok(Answer::Committed(outputs)) = self.world.reply(ticket)? else { return None };
+        Some(outputs.iter().map(|(_, output)| output.clone()).collect())
+    }
+
+    /// The first output, which is a number or a script's reply with one.
+    fn number(&self, ticket: Ticket) -> Option<i64> {
+        match self.outputs(ticket)?.first()? {
+            Output::Integer(number) => Some(*number),
+            Output::String(reply) => str::from_utf8(reply).ok()?.strip_prefix(':')?.trim().parse().ok(),
+            _ => None,
+        }
+    }
+
+    fn wait_for(&mut self, ticket: Ticket) -> TestResult<Vec<Output>> {
+        for _ in 0..3_000 {
+            if self.world.reply(ticket).is_some() {
+                break;
+            }
+            self.run(DELAY_US)?;
+        }
+        Ok(self.outputs(ticket).ok_or_else(|| format!("#{ticket} has got {:?}", self.world.reply(ticket)))?)
+    }
+
+    fn call(&mut self, delegate: &str, text: &str) -> TestResult<Vec<Output>> {
+        let ticket = self.ask(delegate, text)?;
+        self.wait_for(ticket)
+    }
+}
+
+/// The mark is set only once `late0` has been seen gone, and `early0` ends before that.
+#[test]
+fn a_block_that_has_waited_does_not_find_a_key_alive_after_a_later_one_was_seen_gone() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.ask("s0a", "set early0 ann for 30, set late0 bob for 32")?;
+    cluster.run(28 * DELAY_US)?;
+    cluster.world.hold(node("s0b")?, node("s1a")?, 16 * DELAY_US);
+    let block = cluster.ask("s0b", "require early0 = ann, require mark0 = a, set sold1 1")?;
+    cluster.run(5 * DELAY_US)?;
+    assert_eq!(cluster.call("s0a", "get late0")?, [Output::Nil]);
+    cluster.ask("s0a", "set mark0 a")?;
+    cluster.run(SECOND_US)?;
+    let reply = cluster.world.reply(block);
+    ensure(reply == Some(&Ok(Answer::Rejected(Rejection::Declined { position: 0 }))), reply)
+}
+
+/// Shard 0 has the block's timestamp, and nothing in its way. Shard 1 does not know yet how late that is, and lets the mark pass.
+#[test]
+fn a_block_is_dated_only_when_it_holds_its_keys_on_the_other_shards_too() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.world.set_clock(node("s0a")?, 50 * DELAY_US as i64);
+    cluster.call("s0a", "set seat0 ann for 1000")?;
+    cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
+    let block = cluster.ask("s0b", "pttl seat0, get mark1")?;
+    cluster.run(6 * DELAY_US)?;
+    let earlier = cluster.ask("s0a", "pttl seat0")?;
+    cluster.wait_for(earlier)?;
+    cluster.ask("s1a", "set mark1 a")?;
+    let outputs = cluster.wait_for(block)?;
+    ensure(outputs[1] != Output::Nil, "another order")?;
+    ensure(cluster.number(block) <= cluster.number(earlier), (outputs, cluster.number(earlier)))
+}
+
+/// The same for a request of one shard, which waits for a block that writes its mark.
+#[test]
+fn a_block_or_script_of_one_shard_counts_from_its_turn() -> TestResult {
+    for is_script in [false, true] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set seat0 ann for 1000")?;
+        cluster.world.hold(node("s0b")?, node("s1a")?, 12 * DELAY_US);
+        // It only reads, so the script's run stays valid.
+        cluster.ask("s0b", "get log0, set x1 a")?;
+        cluster.run(2 * DELAY_US)?;
+        let waiting = match is_script {
+            true => cluster.eval("s0c", SCRIPT, &["seat0".into(), "log0".into()])?,
+            false => cluster.ask("s0c", "pttl seat0, append log0 a")?,
+        };
+        cluster.run(6 * DELAY_US)?;
+        let earlier = cluster.ask("s0a", "pttl seat0")?;
+        cluster.wait_for(earlier)?;
+        cluster.wait_for(waiting)?;
+        let left_ms = cluster.number(waiting).map(|number| if is_script { number / 1_000 } else { number });
+        ensure(left_ms < cluster.number(earlier), (is_script, left_ms, cluster.number(earlier)))?;
+    }
+    Ok(())
+}
+
+/// The simulator checks that all who learn an outcome learn the same, and that every replica finds the voted verdict.
+#[test]
+fn a_leader_may_fail_at_any_step_and_a_resend_gets_the_same_answer() -> TestResult {
+    let faults: [fn(&mut TestCluster, NodeId); 3] = [
+        |cluster, leader| cluster.world.crash(leader, 0),
+        |cluster, leader| cluster.world.pause(leader, SECOND_US / 2),
+        |cluster, leader| {
+            [1, 2]
+                .into_iter()
+                .for_each(|replica| cluster.world.cut(leader, NodeId { replica, ..leader }, SECOND_US))
+        },
+    ];
+    let cases = [
+        ("pttl seat0, append x0 a", "s0a"),
+        ("pttl seat0, append x0 a, append x1 a", "s0a"),
+        ("pttl seat0, append x0 a, append x1 a", "s1a"),
+        ("pttl seat0, append x0 a, get seat1", "s0a"),
+    ];
+    for ((steps, leader), fault) in cases.into_iter().flat_map(|case| faults.map(|fault| (case, fault))) {
+        for delays in 0..12 {
+            let mut cluster = TestCluster::new(settings(3))?;
+            cluster.call("s0a", "set seat0 ann for 9000, set seat1 ann for 9000")?;
+            let key = Key::token(cluster.key("order0")?.name);
+            let token = Token { key, sent_ms: None, purpose: TokenUse::Once { fingerprint: 1 } };
+            cluster.ask("s2b", "get x0, set x2 a")?;
+            let first = cluster.ask_under(Some(token.clone()), "s2b", steps)?;
+            cluster.run(delays * DELAY_US)?;
+            fault(&mut cluster, node(leader)?);
+            cluster.run(2 * SECOND_US)?;
+            let resent = cluster.ask_under(Some(token), "s2c", steps)?;
+            let outputs = (cluster.wait_for(first)?, cluster.wait_for(resent)?);
+            ensure(outputs.0 == outputs.1 && outputs.0[1] == Output::Integer(1), (steps, delays, outputs))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_date_costs_a_block_of_two_shards_three_delays_and_a_queue_at_one_key_none() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s0a", "set seat0 ann for 1000")?;
+    for (steps, count, delays) in [
+        ("append x0 a, set x1 a", 1, 3),
+        ("append seat0 a, set x1 a", 1, 6),
+        ("append x0 a", 50, 4),
+        ("append seat0 a", 50, 4),
+    ] {
+        cluster.run(20 * DELAY_US)?;
+        let tickets = (0..count).map(|_| cluster.ask("s2b", steps)).collect::<TestResult<Vec<_>>>()?;
+        cluster.run(20 * DELAY_US)?;
+        let took_us = cluster.committed_after_us(tickets[count - 1])?;
+        ensure(took_us == delays * DELAY_US, (steps, took_us))?;
+    }
+    Ok(())
+}
+
+/// What a committed request shows of its place in the order.
+#[derive(Debug)]
+struct Seen {
+    asked_us: u64,
+    answered_us: u64,
+    /// For a shard, twice the length of its log after an append, and one more for a read.
+    places: Vec<(u8, i64)>,
+    /// For a shard, the earliest and the latest time that fit, in milliseconds since its keys were set.
+    times: Vec<(u8, i64, i64)>,
+}
+
+impl Seen {
+    fn precedes(&self, other: &Self) -> bool {
+        self.answered_us <= other.asked_us
+            || self.places.iter().any(|a| other.places.iter().any(|b| a.0 == b.0 && a.1 < b.1))
+            || self.times.iter().any(|a| other.times.iter().any(|b| a.0 == b.0 && a.2 < b.1))
+    }
+
+    fn add(&mut self, step: &str, output: &Output) -> TestResult {
+        let name = step.split(' ').nth(1).ok_or("no key")?;
+        let shard = name[name.len() - 1..].parse()?;
+        let lifetime_ms =
+            name.strip_prefix("hold").and_then(|rest| rest.split('-').next()?.parse::<i64>().ok());
+        match (lifetime_ms, output) {
+            (Some(ms), Output::Integer(left_ms @ 0..)) => {
+                self.times.push((shard, ms - left_ms, ms - left_ms))
+            }
+            (Some(ms), Output::String(_)) => self.times.push((shard, 0, ms - 1)),
+            (Some(ms), _) => self.times.push((shard, ms, i64::MAX)),
+            (None, Output::Integer(length)) => self.places.push((shard, 2 * length)),
+            (None, Output::String(log)) => self.places.push((shard, 2 * log.len() as i64 + 1)),
+            (None, _) => self.places.push((shard, 1)),
+        }
+        Ok(())
+    }
+}
+
+/// Random requests on keys that end one after another, beside late messages, pauses, wrong clocks and a leader's death.
+fn race(seed: u64) -> TestResult<Vec<Seen>> {
+    const LIFETIMES_MS: [u64; 8] = [30, 34, 38, 42, 50, 60, 70, 9_000];
+    let (mut cluster, mut rng) = (TestCluster::new(settings(3))?, fastrand::Rng::with_seed(seed));
+    let holds = (0..3).flat_map(|shard| LIFETIMES_MS.map(|ms| format!("set hold{ms}-{shard} a for {ms}")));
+    cluster.call("s0a", &Vec::from_iter(holds).join(", "))?;
+    let leader = |shard| NodeId { shard, replica: 0 };
+    (0..3).for_each(|shard| cluster.world.set_clock(leader(shard), rng.i64(0..30_000)));
+    let (death_ms, mut waiting, mut seen) = (rng.u64(10..200), Vec::new(), Vec::new());
+    let (doomed, percent) = (leader(rng.u16(..3)), rng.u8(20..100));
+    for ms in 0..1_500 {
+        let is_busy = ms < 70 || (death_ms < 70 && (100..250).contains(&ms) && ms % 3 == 0);
+        if ms == death_ms && is_busy {
+            cluster.world.crash(doomed, 0);
+        }
+        let any = NodeId { shard: rng.u16(..3), replica: rng.u8(..3) };
+        match rng.u8(..20) {
+            0..4 if is_busy => cluster.world.hold(any, leader(rng.u16(..3)), rng.u64(..15) * DELAY_US),
+            4 if is_busy => cluster.world.pause(any, rng.u64(..10) * DELAY_US),
+            _ => {}
+        }
+        for _ in 0..2 {
+            let delegate = NodeId { shard: rng.u16(..3), replica: rng.u8(..3) };
+            if !is_busy || rng.u8(..100) >= percent || delegate == doomed {
+                continue;
+            }
+            let (delegate, shard) = (format!("{delegate:?}"), rng.u8(..3));
+            let mut hold = |shard| format!("hold{}-{shard}", LIFETIMES_MS[rng.usize(..8)]);
+            let [one, other, far] = [shard, shard, (shard + 1) % 3].map(&mut hold);
+            // What is left of a lifetime is read only beside keys of the same shard, whose time is one clock's.
+            let mut steps = match rng.u8(..6) {
+                0 => vec![],
+                1 => vec![format!("pttl hold9000-{shard}")],
+                2 => vec![format!("pttl {one}"), format!("get {other}")],
+                3 => vec![format!("get {one}"), format!("get {far}")],
+                4 => vec![format!("get {one}")],
+                _ => {
+                    let keys = [format!("hold9000-{shard}"), format!("log{shard}")];
+                    let steps = vec![format!("pttl {}", keys[0]), format!("append {}", keys[1])];
+                    waiting.push((cluster.eval(&delegate, SCRIPT, &keys)?, cluster.world.now_us(), steps));
+                    continue;
+                }
+            };
+            for shard in 0..3 {
+                match rng.u8(..7) {
+                    0 => steps.push(format!("append log{shard} a")),
+                    1 => steps.push(format!("get log{shard}")),
+                    _ => {}
+                }
+            }
+            if !steps.is_empty() {
+                waiting.push((cluster.ask(&delegate, &steps.join(", "))?, cluster.world.now_us(), steps));
+            }
+        }
+        cluster.world.run_until(cluster.world.now_us() + DELAY_US)?;
+        for (ticket, asked_us, steps) in waiting.extract_if(.., |it| cluster.world.reply(it.0).is_some()) {
+            let Some(mut outputs) = cluster.outputs(ticket) else { continue };
+            if let Some(number) = cluster.number(ticket).filter(|_| outputs.len() < steps.len()) {
+                outputs = [number / 1_000, number % 1_000].map(Output::Integer).into();
+            }
+            let (places, times) = Default::default();
+            let mut request = Seen { asked_us, answered_us: cluster.world.now_us(), places, times };
+            steps.iter().zip(&outputs).try_for_each(|(step, output)| request.add(step, output))?;
+            seen.push(request);
+        }
+    }
+    ensure(waiting.is_empty(), (seed, waiting))?;
+    Ok(seen)
+}
+
+/// The environment variable `RACES` asks for more.
+#[test]
+fn one_order_explains_the_values_and_the_times_that_random_requests_see() -> TestResult {
+    for seed in 0..std::env::var("RACES").map_or(Ok(200), |races| races.parse())? {
+        let mut seen = race(seed).map_err(|error| format!("seed {seed}: {error}"))?;
+        ensure(seen.len() >= 5, (seed, &seen))?;
+        while let Some(first) = seen.iter().position(|it| !seen.iter().any(|other| other.precedes(it))) {
+            seen.remove(first);
+        }
+        while let Some(last) = seen.iter().position(|it| !seen.iter().any(|other| it.precedes(other))) {
+            seen.remove(last);
+        }
+        ensure(seen.is_empty(), ("a cycle", seed, seen))?;
+    }
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/script-of-several-shards-sees-an-old-ttl.md`.
+#[test]
+#[should_panic(expected = "more is left later")]
+fn a_script_of_several_shards_sees_no_more_of_a_lifetime_than_a_read_before_its_write() {
+    let race = || -> TestResult<_> {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set seat0 ann for 1000")?;
+        let source = "redis.call('SET', KEYS[2], 'a') return redis.call('PTTL', KEYS[1])";
+        let script = cluster.eval("s0b", source, &["seat0".into(), "mark1".into()])?;
+        cluster.run(3 * DELAY_US)?;
+        cluster.world.hold(node("s0b")?, node("s1a")?, 12 * DELAY_US);
+        cluster.run(4 * DELAY_US)?;
+        let earlier = cluster.ask("s0a", "pttl seat0")?;
+        cluster.wait_for(earlier)?;
+        assert_eq!(cluster.call("s1a", "get mark1")?, [Output::Nil]);
+        cluster.wait_for(script)?;
+        Ok((cluster.number(earlier), cluster.number(script)))
+    };
+    let (earlier_ms, later_ms) = race().unwrap();
+    assert!(later_ms <= earlier_ms, "more is left later: {earlier_ms:?}, then {later_ms:?}");
+}
