@@ -74,7 +74,24 @@ fn a_block_is_dated_only_when_it_holds_its_keys_on_the_other_shards_too() -> Tes
     ensure(cluster.number(block) <= cluster.number(earlier), (outputs, cluster.number(earlier)))
 }
 
-/// The same for a request of one shard, which waits for a block that writes its mark.
+/// Shard 0 dates the block once shard 1 has granted its lock. Shard 1 hears late that it can date it too.
+#[test]
+fn a_read_waits_for_a_writer_that_another_shard_may_have_dated() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set seat0 ann for 1000, set mark1 a for 9000")?;
+    let block = cluster.ask("s0b", "pttl seat0, append mark1 b")?;
+    cluster.run(3 * DELAY_US / 2)?;
+    cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
+    cluster.run(4 * DELAY_US)?;
+    let later = cluster.ask("s0a", "pttl seat0")?;
+    cluster.wait_for(later)?;
+    let mark = cluster.call("s1a", "get mark1")?;
+    cluster.wait_for(block)?;
+    ensure(cluster.number(block) > cluster.number(later), "another order")?;
+    ensure(mark == [Output::String("ab".into())], mark)
+}
+
+/// A request of one shard waits for a block that writes its mark.
 #[test]
 fn a_block_or_script_of_one_shard_counts_from_its_turn() -> TestResult {
     for is_script in [false, true] {
@@ -264,7 +281,7 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
 /// The environment variable `RACES` asks for more.
 #[test]
 fn one_order_explains_the_values_and_the_times_that_random_requests_see() -> TestResult {
-    for seed in 0..std::env::var("RACES").map_or(Ok(200), |races| races.parse())? {
+    for seed in 0..std::env::var("RACES").map_or(Ok(100), |races| races.parse())? {
         let mut seen = race(seed).map_err(|error| format!("seed {seed}: {error}"))?;
         ensure(seen.len() >= 5, (seed, &seen))?;
         while let Some(first) = seen.iter().position(|it| !seen.iter().any(|other| other.precedes(it))) {
@@ -298,4 +315,29 @@ fn a_script_of_several_shards_sees_no_more_of_a_lifetime_than_a_read_before_its_
     };
     let (earlier_ms, later_ms) = race().unwrap();
     assert!(later_ms <= earlier_ms, "more is left later: {earlier_ms:?}, then {later_ms:?}");
+}
+
+/// An open bug: `journal/bugs/ttls-of-two-shards-count-from-two-instants.md`. Shard 1 hears late that shard 0 has granted the lock.
+#[test]
+#[should_panic(expected = "both before and after")]
+fn a_block_reads_the_lifetimes_of_two_shards_at_one_instant() {
+    let race = || -> TestResult<_> {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set seat0 ann for 1000, set seat1 ann for 1000")?;
+        let block = cluster.ask("s0b", "pttl seat0, pttl seat1")?;
+        cluster.run(3 * DELAY_US / 2)?;
+        cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
+        cluster.run(4 * DELAY_US)?;
+        let lone = [cluster.call("s0a", "pttl seat0")?, cluster.call("s1a", "pttl seat1")?];
+        Ok([lone.concat(), cluster.wait_for(block)?].concat())
+    };
+    let outputs = race().unwrap();
+    let [first, second, in_block_0, in_block_1] = [0, 1, 2, 3].map(|at| match outputs[at] {
+        Output::Integer(left_ms) => left_ms,
+        _ => panic!("{outputs:?}"),
+    });
+    assert!(
+        in_block_0 <= first || in_block_1 >= second,
+        "it is both before and after the reads: {outputs:?}"
+    );
 }

@@ -1,6 +1,6 @@
 //! Walks over all keys beside transactions and failures, and flushes beside failures.
 
-use skein_data::{Answer, Output, SLOTS, Walk, cursor_at, slot_of};
+use skein_data::{Answer, Output, Rejection, SLOTS, Walk, cursor_at, slot_of};
 use skein_protocol::Ticket;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -24,6 +24,14 @@ impl TestCluster {
             }
             Some(Err(_)) => Ok(None),
             other => Err(format!("#{ticket} has got {other:?}").into()),
+        }
+    }
+
+    /// Whether a write was declined, unless it has neither been that nor committed.
+    fn is_declined(&self, ticket: Ticket) -> TestResult<bool> {
+        match self.world.reply(ticket) {
+            Some(Ok(Answer::Rejected(Rejection::Declined { .. }))) => Ok(true),
+            _ => self.committed_after_us(ticket).map(|_| false),
         }
     }
 
@@ -89,10 +97,11 @@ fn writers_wait_until_their_shard_has_taken_its_snapshot() -> TestResult {
     ensure(cluster.found(walk)? == Some(1), cluster.found(walk))
 }
 
-/// The move is proposed before the key's deadline and the snapshot after it, but the snapshot is ordered first.
+/// The move is proposed before the key's deadline and the snapshot after it, but the snapshot is ordered first. So the move
+/// must not find the key either.
 #[test]
 fn a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive() -> TestResult {
-    for (touched, moves) in [("require x0 = 1, delete x0", true), ("delete y0", false)] {
+    for (touched, needs_key) in [("require x0 = 1, delete x0", true), ("delete y0", false)] {
         let mut cluster = TestCluster::new(settings(2))?;
         cluster.ask("s0a", "set x0 1 for 30")?;
         cluster.run(20 * DELAY_US)?;
@@ -101,10 +110,41 @@ fn a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive() -> 
         cluster.run(13 * DELAY_US)?;
         let walk = cluster.walk("s1b", Walk::all(None).at_one_instant())?;
         cluster.run(SECOND_US)?;
-        cluster.committed_after_us(write)?;
-        ensure(cluster.found(walk)? == Some(moves.into()), (touched, cluster.found(walk)))?;
+        ensure(cluster.is_declined(write)? == needs_key, cluster.world.reply(write))?;
+        ensure(cluster.found(walk)? == Some(0), (touched, cluster.found(walk)))?;
     }
     Ok(())
+}
+
+/// The move finds the key alive, and shard 1 learns that only after the deadline.
+#[test]
+fn a_snapshot_does_not_miss_a_key_that_was_moved_just_before_its_deadline() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.ask("s0a", "set x0 1 for 30")?;
+    cluster.run(24 * DELAY_US)?;
+    let write = cluster.ask("s0b", "require x0 = 1, delete x0, set x1 1")?;
+    cluster.run_until("s0a", "(Dated)")?;
+    cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
+    cluster.run(5 * DELAY_US)?;
+    let walk = cluster.walk("s1b", Walk::all(None).at_one_instant())?;
+    cluster.run(SECOND_US)?;
+    cluster.committed_after_us(write)?;
+    ensure(cluster.found(walk)? == Some(1), cluster.found(walk))
+}
+
+/// The snapshot is proposed before both deadlines, and ordered after the expiry of the later key.
+#[test]
+fn a_snapshot_that_has_waited_does_not_show_a_key_after_a_later_one_was_seen_gone() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.ask("s0a", "set early0 1 for 30, set late0 1 for 32")?;
+    cluster.run(28 * DELAY_US)?;
+    cluster.world.set_clock(node("s1a")?, 50 * DELAY_US as i64);
+    cluster.world.hold(node("s0b")?, node("s1a")?, 8 * DELAY_US);
+    let walk = cluster.walk("s0b", Walk::all(None).at_one_instant())?;
+    cluster.run(5 * DELAY_US)?;
+    cluster.ask("s0a", "delete late0")?;
+    cluster.run(SECOND_US)?;
+    ensure(cluster.found(walk)? == Some(0), cluster.found(walk))
 }
 
 /// One snapshot is proposed before the key's deadline and another after it. That one is ordered first, and then a write.
@@ -148,7 +188,7 @@ fn a_snapshot_does_not_lack_a_due_key_that_one_with_a_vote_out_will_show() -> Te
     ensure(found == (Some(0), Some(1)), found)
 }
 
-/// The write finds the key alive and follows the snapshot. Shard 0 gets shard 2's vote late, so it delivers the write first.
+/// The write is proposed while the key is alive, and follows the snapshot. Shard 0 gets shard 2's vote late, so it delivers the write first.
 #[test]
 fn a_snapshot_does_not_miss_a_due_key_that_a_later_reader_has_already_found_alive() -> TestResult {
     let mut cluster = TestCluster::new(settings(3))?;
@@ -161,8 +201,8 @@ fn a_snapshot_does_not_miss_a_due_key_that_a_later_reader_has_already_found_aliv
     cluster.run(2 * DELAY_US)?;
     cluster.world.hold(node("s2a")?, node("s0a")?, 12 * DELAY_US);
     cluster.run(SECOND_US)?;
-    cluster.committed_after_us(write)?;
-    ensure(cluster.found(walk)? == Some(1), cluster.found(walk))
+    ensure(cluster.is_declined(write)?, cluster.world.reply(write))?;
+    ensure(cluster.found(walk)? == Some(0), cluster.found(walk))
 }
 
 #[test]
