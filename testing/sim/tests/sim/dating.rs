@@ -80,7 +80,7 @@ fn a_read_waits_for_a_writer_that_another_shard_may_have_dated() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     cluster.call("s0a", "set seat0 ann for 1000, set mark1 a for 9000")?;
     let block = cluster.ask("s0b", "pttl seat0, append mark1 b")?;
-    cluster.run(3 * DELAY_US / 2)?;
+    cluster.run(5 * DELAY_US / 2)?;
     cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
     cluster.run(4 * DELAY_US)?;
     let later = cluster.ask("s0a", "pttl seat0")?;
@@ -325,7 +325,7 @@ fn a_block_reads_the_lifetimes_of_two_shards_at_one_instant() {
         let mut cluster = TestCluster::new(settings(2))?;
         cluster.call("s0a", "set seat0 ann for 1000, set seat1 ann for 1000")?;
         let block = cluster.ask("s0b", "pttl seat0, pttl seat1")?;
-        cluster.run(3 * DELAY_US / 2)?;
+        cluster.run(5 * DELAY_US / 2)?;
         cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
         cluster.run(4 * DELAY_US)?;
         let lone = [cluster.call("s0a", "pttl seat0")?, cluster.call("s1a", "pttl seat1")?];
