@@ -99,6 +99,7 @@ A few words come up everywhere:
 - [Lists, sets and sorted sets](collections.md)
 - [Expiry](expiry.md)
 - [A shard's time without the wall clock](shard-time.md)
+- [A time that agrees with the order](dating.md)
 - [Commands on all keys](all-keys.md)
 - [How the client follows a failover](client-failover.md)
 - [Proving that stock clients book exactly once](stock-clients.md)

@@ -93,7 +93,10 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A script that only reads sees a key past its deadline](read-only-script-sees-an-expired-key.md)
 - [A script sees a time to live that its block did not give](script-sees-ttl-that-never-was.md)
 - [A `PTTL` in a transaction of several shards could exceed the lifetime that was given](ttl-exceeds-the-lifetime.md)
-- [A `PTTL` in a transaction of several shards can be higher than in one that is ordered before it](ttl-rises-between-overlapping-blocks.md)
+- [A `PTTL` in a transaction of several shards could be higher than in one that is ordered before it](ttl-rises-between-overlapping-blocks.md)
+- [A block found a key alive after a key with a later deadline had been seen gone](key-is-seen-alive-after-a-later-one-expired.md)
+- [A script that writes can see more of a lifetime than a read that is ordered before it](script-sees-the-ttl-of-its-run.md)
+- [The lifetimes that a block reads on two shards count from two instants](ttls-of-two-shards-count-from-two-instants.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
 - [A script gets "reads too much" for a path that only a guess led it to](script-error-rests-on-a-guess.md)
 - [A set that a scan had drained refused ordinary members](drained-set-refuses-ordinary-members.md)

@@ -17,11 +17,14 @@ A transaction's time is fixed with its proposal, and its place in the order by t
 
 ## Fix
 
+The transaction is now [dated](../dating.md) when it holds its locks, which is after the write. The first fix was then needless, and its code and its prefetch were removed. The rest of this page describes that one.
+The two tests in `time.rs` remain, and expect what is really left. The mutant is now `NeverDated`.
+
 A deadline's entry in the expiry index now holds the time at which it was given, also if it is the same deadline as before. In a transaction of several shards, a `PTTL` that goes to the client counts from that time if it is later than the transaction's own. Both times lie between the request and its reply.
 
 The answer depends only on the data, so a new leader votes the same, and nothing is abandoned. Only the vote looks the entry up. A replay takes the voted number, so neither the applier nor a repair depends on the expiry index.
 
-A transaction still has one time for each shard, fixed with its proposal. So a `PTTL` can be as old as its request, as a [lifetime](../../docs/commands.md) counts from then: two lifetimes in one block may be counted from different instants, and one that overlaps another client's may be the higher although it is ordered later. That is [still open](ttl-rises-between-overlapping-blocks.md).
+A transaction still has one time for each shard, fixed with its proposal. So a `PTTL` can be as old as its request, as a [lifetime](../../docs/commands.md) counts from then: two lifetimes in one block may be counted from different instants, and one that overlaps another client's may be the higher although it is ordered later. That was [another bug](ttl-rises-between-overlapping-blocks.md).
 
 ## Test
 
@@ -56,6 +59,6 @@ A third reader found that this missed a value of more than 16 KiB. The prefetche
 It now copies the record, once for each request. The test is `a_damaged_entry_of_the_expiry_index_holds_up_only_the_block_that_reads_it_also_if_the_value_is_large` in `crates/cli/tests/cluster/repair.rs`.
 The prefetch changes no verdict. As with any record, the loop still reads the entry itself for a part that it has inherited, or that the prefetcher has passed on under overload.
 
-What is left is a breach of promise 2 that no document had allowed, so it is listed as [an open bug](ttl-rises-between-overlapping-blocks.md).
+What is left is a breach of promise 2 that no document had allowed, so it was listed as [another bug](ttl-rises-between-overlapping-blocks.md).
 
 The copy of a large record in `fetch_expensive` was read by somebody else. It only warms the cache, changes no verdict, and stops at the request's limit on cost.

@@ -1,6 +1,6 @@
-# A `PTTL` in a transaction of several shards can be higher than in one that is ordered before it
+# A `PTTL` in a transaction of several shards could be higher than in one that is ordered before it
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ It is what is left of [a wider bug](ttl-exceeds-the-lifetime.md), and was staged
 Meanwhile another client sent a block with `PTTL seat` and `SET mark a`. The first block saw the mark, so it came second, and yet its `PTTL` was the higher.
 No single instant explains both of its answers, so it breaks [promise 2](../../docs/promises.md#2-committed-history-is-strictly-serializable). Likewise, two `PTTL`s in one block can count from different instants.
 
-The excess is at most the time that the transaction has waited. The answer was true when the leader took the request in, or when the lifetime was given if that is later. The key ends on time.
+The excess was at most the time that the transaction has waited. The answer was true when the leader took the request in, or when the lifetime was given if that is later. The key ends on time.
 A request that is sent after another's reply is not affected.
 
 ## Cause
@@ -18,15 +18,17 @@ The fix of the wider bug makes up for that only if the other transaction has giv
 
 ## Fix
 
-None. Use `PEXPIRETIME` to compare deadlines, or count a `PTTL` from when you sent it.
+A transaction that looks at a key with a deadline is [dated](../dating.md) while it holds its locks on all its shards, and the date is logged before the vote. That also ends
+[the same flaw in expiry](key-is-seen-alive-after-a-later-one-expired.md). Two narrower cases remain: [a script's `PTTL`](script-sees-the-ttl-of-its-run.md), and [lifetimes on two shards](ttls-of-two-shards-count-from-two-instants.md).
 
 ## Test
 
-`testing/sim/tests/sim/time.rs`: `a_block_sees_no_more_of_a_lifetime_than_one_that_it_comes_after`, and `a_block_sees_no_more_of_a_lifetime_than_an_earlier_one_saw_of_another_key_with_that_deadline`. Both are expected to fail.
+`testing/sim/tests/sim/time.rs`: `a_block_sees_no_more_of_a_lifetime_than_one_that_it_comes_after`, and `a_block_sees_no_more_of_a_lifetime_than_an_earlier_one_saw_of_another_key_with_that_deadline`.
+`dating.rs` has the other orders, a leader's failure at each step, and random races. The mutants are `NeverDated` and those after it in `time.toml`.
 
 ## Cost
 
-None.
+Disk format 10 and peer protocol 16, and [up to three message delays and a sync](../dating.md#cost) for a transaction that meets a deadline.
 
 ## Attempts that failed
 
@@ -37,9 +39,9 @@ Two were built, and run in the simulator. Each made the first test pass, and nei
 2. So every `PTTL` was also made a write, which goes through the log and dates the entry. That ended the case above, and the lone `PTTL` took 10 message delays instead of 2, as it waited for the block.
    But the entry belongs to one key. With two keys that had one deadline, a block read 974 of one and set the mark, and the held block saw the mark and read 979 of the other. That is the second test.
 
-So the time must rise with the order across keys, and across shards too. That takes one time for each transaction, agreed along with its final timestamp, which is a change to the protocol and was not built.
+So the time must rise with the order across keys, and across shards too. That took a change to the protocol.
 
 These were rejected by reasoning, and not built:
 
-- Counting from the leader's time at the vote. A new leader would vote another number, unless that time were logged before the vote is sent, which costs a round of replication.
+- The other designs in [the journal](../dating.md#options).
 - Running such a block as a procedure, like `RENAME`. It would count from its fetch, and its vote checks the deadline but not the time, so it too could come after a later reader.

@@ -1,9 +1,10 @@
 //! Key expiry.
 //!
-//! Each transaction has its own time, fixed when it was proposed, and transactions do not take effect in the order of
+//! Each transaction is first certified at the time of its proposal, and transactions do not take effect in the order of
 //! those times. If one took a key past its deadline to be absent, the next might find it alive. So a key is absent
 //! only once it has been deleted. A part that meets a key which is [`Due`] has no verdict and no effect: its
-//! transaction is postponed until [`ExpiryOp::Expire`], an ordinary conditional delete, has run.
+//! transaction is postponed until [`ExpiryOp::Expire`], an ordinary conditional delete, has run. A part that finds a key
+//! alive [depends on the time](crate::Applied::depends_on_time), and is certified again when its transaction takes effect.
 //!
 //! For the keys that nobody touches, every deadline also has an entry in the shard's **expiry index**, the records of
 //! [`Space::Deadline`]. An entry is only a reminder. A plain `SET` does not read the old record and so leaves its

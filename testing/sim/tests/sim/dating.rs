@@ -295,7 +295,7 @@ fn one_order_explains_the_values_and_the_times_that_random_requests_see() -> Tes
     Ok(())
 }
 
-/// An open bug: `journal/bugs/script-of-several-shards-sees-an-old-ttl.md`.
+/// An open bug: `journal/bugs/script-sees-the-ttl-of-its-run.md`.
 #[test]
 #[should_panic(expected = "more is left later")]
 fn a_script_of_several_shards_sees_no_more_of_a_lifetime_than_a_read_before_its_write() {

@@ -53,7 +53,7 @@ struct Lock {
     is_cross_shard: bool,
     is_sparse: bool,
     /// Whether it is a script that is delivered without a vote, and whether it has been; see
-    /// [`scripts`](super::scripts).
+    /// [`scripts`](super::scripts). A [dated](super::dating) transaction of one shard is delivered in the same way.
     is_script: bool,
     is_delivered: bool,
     /// When it last made progress, if it is [in doubt](super::flow).

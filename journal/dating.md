@@ -1,0 +1,62 @@
+# A time that agrees with the order
+
+This replaces what [expiry](expiry.md) says of a transaction's time.
+
+## The problem
+
+A transaction's time was fixed with its proposal, but it takes effect when it holds all its locks, which can be much later. So it could see another client's write, and yet
+[more of a lifetime](bugs/ttl-rises-between-overlapping-blocks.md) than that client, or [a key that should have ended](bugs/key-is-seen-alive-after-a-later-one-expired.md).
+
+**The invariant:** whatever a verdict shows of a shard's time was true at a moment when the transaction held its locks on all its shards. The transaction can be placed at any such moment, so
+time then rises with the order, across keys and across shards. A verdict shows the time in three ways.
+
+| It finds | Which says | So it needs |
+| --- | --- | --- |
+| A key gone | The time is at least its deadline | Nothing: the key was deleted through the log, earlier |
+| A key alive | The time is before its deadline | A time that is read after the last lock is granted. That holds for any number of shards at once |
+| What is left of a lifetime | The exact time | The same, and before the first lock is released. For two shards those are [two moments](bugs/ttls-of-two-shards-count-from-two-instants.md) |
+
+A lifetime that is given shows nothing until somebody reads it. It may count from the proposal, as the manual says.
+
+## Options
+
+Only the last was built.
+
+| Design | Verdict |
+| --- | --- |
+| A time that rises with the final timestamp | Timestamps are not in the order of real time. A client sees the time on one shard, and then writes to another, which does not know yet how late the block is. |
+| The leader's time at its vote, logged first | The same case: the block does not hold its keys on the other shard yet. This is the mutant `DatedBeforeLockedEverywhere`. |
+| Vote only the deadline, and subtract at the delegate | The locks may be released by then, a resend gets another answer, and it does not help with expiry. |
+| The time as a key that is locked | A transaction in doubt would stop all expiry and every `TTL` on a healthy shard. |
+| **Read the time once all shards have granted their locks, and log it before the vote** | Chosen. Other transactions are ordered as before. |
+
+Certifying notes whether it has looked at a key with a deadline. If so, the leader announces the lock instead of voting. When all shards have announced theirs or voted, it logs the **date**,
+and votes once that has committed ([`dating.rs`](../crates/protocol/src/delivery/dating.rs)). Until then the transaction can still be abandoned. A new leader that finds a date votes the same; one that finds none knows that there was no vote.
+
+For a transaction of one shard that would hold a hot key for a round of replication each time. So it is dated in its turn and delivered without a vote, as an amended script is, and others may follow it in the log.
+
+A snapshot of keys is always dated. Its check for open transactions that may find its due keys alive was kept, though dates should make it needless.
+
+## Scripts
+
+A leader runs a script of its shard alone again if that has read a `PTTL`, so that it counts from its date. The random races found that a new leader cannot, since scripts are not logged. It abandons such a part, and the delegate sends it again.
+[Other scripts that write](bugs/script-sees-the-ttl-of-its-run.md) still count from their run. Every script's keys are alive at its date.
+
+## Cost
+
+Disk format 10 and peer protocol 16. In message delays, from the simulator:
+
+| Transaction | Before | Now |
+| --- | --- | --- |
+| Looks at no key with a deadline, as a plain `SET … EX` | | The same |
+| A read of one shard, or a write of one from the leader's client without conflicts | | The same |
+| Any other write of one shard that meets a deadline | 3 | 4 |
+| Several shards, and meets a deadline | 3 | 6, with two syncs in a row. It holds its keys for that long, so a hot key with a lifetime takes fewer such transactions |
+| The snapshot of `KEYS` and `DBSIZE`, which writers wait for | 3 | 6 |
+
+The expiry index no longer holds the time at which a deadline was given, and no vote reads it.
+
+## Tests
+
+`testing/sim/tests/sim/dating.rs` fails a leader in three ways at each step. Its random races mix lifetimes, logs that show the order, scripts, late messages, pauses, wrong clocks and a leader's death, and look for a cycle
+among the values, the times and the order of replies. CI runs 100, and 10,000 passed. They leave out the two open bugs.
