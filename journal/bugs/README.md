@@ -95,7 +95,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A `PTTL` in a transaction of several shards could exceed the lifetime that was given](ttl-exceeds-the-lifetime.md)
 - [A `PTTL` in a transaction of several shards could be higher than in one that is ordered before it](ttl-rises-between-overlapping-blocks.md)
 - [A block found a key alive after a key with a later deadline had been seen gone](key-is-seen-alive-after-a-later-one-expired.md)
-- [A script that writes can see more of a lifetime than a read that is ordered before it](script-sees-the-ttl-of-its-run.md)
+- [A script can see more of a lifetime than a read that is ordered before it](script-sees-the-ttl-of-its-run.md)
 - [The lifetimes that a block reads on two shards count from two instants](ttls-of-two-shards-count-from-two-instants.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
 - [A script gets "reads too much" for a path that only a guess led it to](script-error-rests-on-a-guess.md)

@@ -1,4 +1,4 @@
-# A script that writes can see more of a lifetime than a read that is ordered before it
+# A script can see more of a lifetime than a read that is ordered before it
 
 Status: open.
 
@@ -7,7 +7,7 @@ Status: open.
 In a directed test, and [on real processes](../promise-check.md#time-against-order-on-3b40752). A script reads `PTTL hold` and sets `sold`. Before it commits, another client sees less of the lifetime, and then `sold` absent.
 No single instant explains the script's `PTTL` and its write, so it breaks [promise 2](../../docs/promises.md#2-committed-history-is-strictly-serializable).
 
-It takes a script that the leader cannot run again: one of several shards, or one that needs more work or other keys than a leader has at hand. The excess is the time between its run and its commit.
+It takes a script that is certified after its run, and that the leader cannot run again: one of several shards, even if it only reads, or one that needs more work or other keys than a leader has at hand. The excess is the time between its run and its commit.
 The key is alive at the commit, or the script runs again. `PEXPIRETIME` is not affected.
 
 ## Cause
