@@ -89,8 +89,9 @@ fn writers_wait_until_their_shard_has_taken_its_snapshot() -> TestResult {
     cluster.ask("s0a", "set x0 1")?;
     cluster.run(20 * DELAY_US)?;
     let walk = cluster.walk("s2a", Walk::all(None).at_one_instant())?;
+    cluster.run_until("s0a", "(Dated)")?;
+    cluster.world.hold(node("s2a")?, node("s0a")?, 9 * DELAY_US);
     cluster.run(2 * DELAY_US)?;
-    cluster.world.hold(node("s2a")?, node("s0a")?, 6 * DELAY_US);
     let write = cluster.ask("s0a", "delete x0, set x1 1")?;
     cluster.run(SECOND_US)?;
     cluster.committed_after_us(write)?;
