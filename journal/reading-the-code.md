@@ -75,7 +75,7 @@ walks, the frontend, the Lua sandbox and its libraries, and the Rust client. Tha
 ## A reading of what is forgotten
 
 Another reader followed a token to its end (its date, the floors, batches, changes of leader, checkpoints), and a transaction's record to its own (horizons, `TooOld`, `AskEnded`, late parts and status queries).
-That found [one bug](bugs/block-commits-after-expired.md): `EXPIRED` is not final. It found no way for a late or repeated message to apply a transaction twice, or on one shard only. Only the bug was staged.
+That found [one bug](bugs/block-commits-after-expired.md): `EXPIRED` was not final. It found no way for a late or repeated message to apply a transaction twice, or on one shard only. Only the bug was staged.
 Restores, unsafe recovery and the discarding of stores were not examined.
 
 ## A reading for lost data

@@ -1,17 +1,17 @@
 # A block commits after a resend or OUTCOME has said EXPIRED
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
 By reading, and then on real processes, four times in four. A block under a token waited at a paused follower. The wall clocks went two hours ahead, `OUTCOME` said `EXPIRED`, and `GET` showed that nothing
 had been applied. Then the clocks were corrected, the follower woke, and the block committed. An application that had read the data, as the error tells it to, and booked again under a new token would pay twice.
 
-The token's own block still runs at most once, and no other answer changes.
+The token's own block still ran at most once, and no other answer changed.
 
 ## Cause
 
-`EXPIRED` is not saved under the token. It is final only if every later copy meets as high a bound on `SENT`, and there are two ways not to:
+`EXPIRED` was not saved under the token. It was final only if every later copy met as high a bound on `SENT`, and there are two ways not to:
 
 - One of the two bounds is the leader's wall clock less `keep_tokens`. It goes back with that clock, under a leader with a slower one, or if `keep_tokens` is raised.
 - The bounds are fixed when a copy is proposed. A copy of several shards that was proposed just in time can be ordered after one that was proposed too late. This needs no wrong clock, but a copy
@@ -19,17 +19,18 @@ The token's own block still runs at most once, and no other answer changes.
 
 ## Fix
 
-None yet. `EXPIRED` should be saved like any other answer, with the `SENT` that it closes, so that the name stays free for a later one. That changes what a logged delivery writes, and so the disk format and the peer protocol.
-
-Until then, after `EXPIRED` for a token of which a copy went unanswered: correct the clocks, have the node that took the copy running or stopped for good, and let its shards finish what is pending. Then ask `OUTCOME` again, and read the data only if it still says `EXPIRED`.
+`EXPIRED` is saved like any other answer. Its record holds the latest `SENT` that it closes, so the name stays free for a later one. That is never below the floor, since it may replace a forgotten record
+that a copy with a lower floor would still have seen. As for all tokens, every attempt must give the same `SENT`.
 
 ## Test
 
-`testing/known-bugs/block-commits-after-expired.py`, which is expected to fail.
+`crates/data/tests/parts/tokens.rs`: `no_copy_runs_after_its_token_has_expired`, for both ways, and `an_expiry_with_another_sent_does_not_let_a_forgotten_token_run_again`.
+The first fails without the fix; the second guards the fix itself. On real processes the late block of the first case now gets `EXPIRED`.
 
 ## Cost
 
-None yet.
+A token that a wrong clock has turned away stays closed after the clock is corrected, so the application must take a new one. Each `EXPIRED` writes a small record.
+A logged delivery now writes more than it did, so the disk format went from 9 to 10, and the peer protocol from 15 to 16.
 
 ## Attempts that failed
 

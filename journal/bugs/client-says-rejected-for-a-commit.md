@@ -56,4 +56,4 @@ A third reader read the second fix, ran nothing against it, and found no false `
 - `ABORTED` is saved under the token, so it holds for the copies of other calls too. If that reply is lost, the next resend gets a null, and the call ends as `Conflict`, which is as true.
 - After `COMMITTED` the client only resends, so a success is always the block's own saved reply. `EVAL` and `EVALSHA` have one fingerprint, so a change between them is not taken for other commands.
 - The new waits are those under Cost. A `NOSCRIPT` that persists is repeated without a pause only once.
-- `Error::Expired` rightly claims no outcome. But the data may not tell yet: [a copy can commit after `EXPIRED`](block-commits-after-expired.md).
+- `Error::Expired` rightly claims no outcome. But the data could not tell either, as [a copy could commit after `EXPIRED`](block-commits-after-expired.md).

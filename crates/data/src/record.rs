@@ -61,7 +61,8 @@ pub struct Record {
 /// What is stored under a token.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TokenRecord {
-    /// The commands that it was used for; `None` if it was closed unused.
+    /// The commands that it was used for; `None` if it was closed unused. With [`Answer::TokenExpired`], the latest `SENT`
+    /// that gets this answer.
     pub fingerprint: Option<u128>,
     /// The answer that every resend gets.
     pub answer: Answer,

@@ -61,7 +61,9 @@ impl Token {
     /// The verdict, if the token leaves nothing for the steps to decide. `stored` is the record under its key.
     pub(crate) fn verdict(&self, window: TokenWindow, stored: Option<Record>) -> Option<Verdict> {
         let kept = stored.filter(|record| record.deadline_ms >= Some(window.floor_ms));
-        let answer = match (kept.map(|record| record.value), self.purpose) {
+        let kept = kept.map(|record| record.value).filter(|value| !self.is_newer_than(value));
+        let answer = match (kept, self.purpose) {
+            (Some(Value::Token(saved)), _) if saved.answer == Answer::TokenExpired => saved.answer,
             (Some(Value::Token(saved)), TokenUse::Once { fingerprint })
                 if saved.fingerprint.is_some_and(|saved| saved != fingerprint) =>
             {
@@ -78,9 +80,19 @@ impl Token {
         Some(Verdict::DecidedByToken(Box::new(answer)))
     }
 
+    /// Whether `value` only says that an earlier `SENT` has expired, which leaves the name free.
+    fn is_newer_than(&self, value: &Value) -> bool {
+        matches!(value, Value::Token(saved) if saved.answer == Answer::TokenExpired
+            && self.sent_ms.is_none_or(|sent| Some(sent.into()) > saved.fingerprint))
+    }
+
     /// The record that saves `answer` under this token.
     pub(crate) fn record(&self, answer: Answer, window: TokenWindow) -> Record {
         let fingerprint = match self.purpose {
+            // It may replace a forgotten record, which a copy with a lower floor would still have seen.
+            _ if answer == Answer::TokenExpired => {
+                Some(self.sent_ms.unwrap_or(0).max(window.floor_ms.saturating_sub(1)).into())
+            }
             TokenUse::Once { fingerprint } => Some(fingerprint),
             TokenUse::Outcome => None,
         };

@@ -61,6 +61,35 @@ fn a_token_is_kept_until_the_floor_passes_it() {
     assert_eq!(database.integer("a"), Some(2));
 }
 
+#[test]
+fn no_copy_runs_after_its_token_has_expired() {
+    let in_time = window(100, 0);
+    // The leader's clock was ahead, or the copy was proposed before the floor rose.
+    for late in [TokenWindow { wall_floor_ms: 5_000, ..in_time }, window(100, 91)] {
+        for first in [outcome(Some(90)), add_once(1, Some(90))] {
+            let mut database = Database { window: late, ..Database::default() };
+            assert_eq!(database.run(first), Answer::TokenExpired);
+            database.window = in_time;
+            for copy in [add_once(1, Some(90)), outcome(Some(90)), add_once(1, Some(90))] {
+                assert_eq!(database.run(copy), Answer::TokenExpired);
+            }
+            assert_eq!(database.record("a"), None);
+            assert_eq!(database.run(add_once(2, Some(91))), COMMITTED, "the name is free for a later SENT");
+        }
+    }
+}
+
+#[test]
+fn an_expiry_with_another_sent_does_not_let_a_forgotten_token_run_again() {
+    let mut database = Database { window: window(100, 0), ..Database::default() };
+    assert_eq!(database.run(add_once(1, Some(100))), COMMITTED);
+    database.window = window(200, 101);
+    assert_eq!(database.run(outcome(Some(1))), Answer::TokenExpired);
+    database.window = window(200, 100);
+    database.run(add_once(1, Some(100)));
+    assert_eq!(database.integer("a"), Some(1));
+}
+
 proptest! {
     #[test]
     fn a_resend_gets_the_first_answer_and_changes_nothing(
