@@ -46,6 +46,8 @@ pub(crate) struct Context {
     pub is_draining: bool,
     /// It does not hold its place yet, and talks only to its predecessor. See `group/handover.rs`.
     pub is_learner: bool,
+    /// It leads, but must not show it, or it would be sent more writes. See `group/slow_disks.rs`.
+    pub is_muted: bool,
     /// The store is far behind the log. If this replica were elected, the shard would wait for the store to catch up.
     pub store_lags: bool,
     /// The end of the cooldown after a complaint: until then this replica is not offered the leadership.
@@ -73,6 +75,7 @@ impl Context {
             measurements,
             is_learner: settings.starts_as_learner,
             is_draining: false,
+            is_muted: false,
             peers_keep_tokens_ms: std::array::from_fn(|replica| {
                 if replica < settings.replicas.into() { settings.keep_tokens_ms } else { 0 }
             }),
@@ -120,6 +123,12 @@ impl Context {
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         let mut message = message.into();
+        // These would verify a muted leader. The receiver asks for them again once it has found a leader.
+        if self.is_muted
+            && matches!(message, Message::Leading(..) | Message::ReadReply(..) | Message::Evidence(_))
+        {
+            message = Message::NotLeader(None);
+        }
         if let Message::Group(header, _) = &mut message {
             let (time, keep_tokens_ms) =
                 (self.shard_clock.read(self.monotonic_us), self.settings.keep_tokens_ms);
@@ -177,6 +186,9 @@ impl Context {
 
     /// Holds `message` until the next one for `to` is sent, but for no longer than `linger_us`.
     pub fn send_with_next(&mut self, to: NodeId, message: impl Into<Message>) {
+        if self.is_muted {
+            return self.send(to, message);
+        }
         self.outbox.put(to, message.into(), self.now_us + self.timing.linger_us);
     }
 

@@ -29,6 +29,8 @@ marks! {
     Elected,
     /// A leader gave up because no majority answered.
     QuorumLost,
+    /// A leader stayed without answers from a majority, because that was waiting for its disks.
+    AwaitedSlowDisks,
     /// A leader transferred its leadership to a follower.
     LeadershipTransferred,
     /// A leader transferred its leadership because a follower's machine is much faster.

@@ -154,7 +154,10 @@ impl Group {
         // A leader that is backlogged is silent on purpose, or because of a load that its successor would get too.
         // And a node whose large message is arriving does reach it. The probes are only slowed by that message.
         let is_answering = self.start().is_some() && !self.is_backlogged(cx) && !cx.is_arriving(complaint.by);
-        if is_answering && complaint.ballot == self.hard.promised && self.complaints.is_upheld(complaint, cx)
+        if is_answering
+            && !cx.is_muted
+            && complaint.ballot == self.hard.promised
+            && self.complaints.is_upheld(complaint, cx)
         {
             self.complaints.start_cooldown(complaint.by, cx);
             // The transferee needs all that any follower has been sent, or it cannot be elected.

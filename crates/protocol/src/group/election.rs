@@ -8,6 +8,7 @@
 //! No random timeouts are needed. If two campaign at once their ballots differ, and the lower promises the higher.
 
 use super::promises::Promises;
+use super::slow_disks::{SlowPeers, is_hung};
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise};
@@ -15,7 +16,7 @@ use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise};
 /// A promise waits for the save in progress and for the next, and a disk that does not count as hung may take
 /// `quorum_us` for each. A candidate that gave up sooner would only ask again under a new ballot, and wait as long.
 /// One that gets no answer at all does give up sooner: its peers may hear it although it cannot hear them, and would
-/// keep waiting for it.
+/// keep waiting for it. Peers that say that their [disks are slow](super::slow_disks) get longer.
 pub(super) const SAVES_PER_PROMISE: u64 = 2;
 
 #[derive(Clone, Debug)]
@@ -26,6 +27,7 @@ pub(super) struct Candidate {
     /// Some peer has promised its ballot, whether that counts or not.
     is_answered: bool,
     promises: Promises,
+    pub slow_peers: SlowPeers,
 }
 
 /// Whether these peers and the replica itself are a majority.
@@ -52,8 +54,11 @@ impl Group {
     fn should_stand(&self, cx: &Context) -> bool {
         let Phase::Follower(follower) = &self.phase else { return false };
         let has_waited = |since_us| cx.now_us - since_us > cx.timing.quorum_us;
-        self.is_fit_to_lead(cx)
-            || (self.can_campaign(cx) && follower.leaderless_since_us.is_some_and(has_waited))
+        // While it saves another's ballot, that one's owner may be silent for the same reason. On slow disks the two would
+        // outbid each other for ever.
+        self.saved().promised >= self.hard.promised
+            && (self.is_fit_to_lead(cx)
+                || (self.can_campaign(cx) && follower.leaderless_since_us.is_some_and(has_waited)))
     }
 
     pub(super) fn tick_follower(&mut self, cx: &mut Context) {
@@ -114,29 +119,41 @@ impl Group {
             self.busy_leaders.on_giving_up(follower.watch);
         }
         self.hard.promised = self.hard.promised.next_for(cx.me.replica, self.boot_id);
-        let promises = Promises::new(self.boot_id);
-        self.phase =
-            Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, is_answered: false, promises });
+        self.phase = Phase::Candidate(Candidate {
+            since_us: cx.now_us,
+            prepare_us: 0,
+            is_answered: false,
+            promises: Promises::new(self.boot_id),
+            slow_peers: SlowPeers::default(),
+        });
         self.tick_candidate(cx);
     }
 
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
-        let (is_saved, log_hangs) = (self.saving.saved().promised >= self.hard.promised, self.log_hangs(cx));
+        let is_saved = self.saving.saved().promised >= self.hard.promised;
+        let save_began_us = cx.now_us - self.saving.wait_us(cx);
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         if !is_saved {
             candidate.since_us = cx.now_us;
         }
         let patience_us = cx.timing.quorum_us * if candidate.is_answered { SAVES_PER_PROMISE } else { 1 };
+        let is_overdue =
+            cx.now_us - candidate.since_us > patience_us && !candidate.slow_peers.make_a_majority(cx);
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
         if candidate.promises.is_complete(cx) && is_saved {
             self.lead(cx);
-        } else if log_hangs || cx.now_us - candidate.since_us > patience_us {
+        } else if is_overdue || is_hung(candidate.since_us.min(save_began_us), cx) {
             self.step_down(cx);
         } else if cx.now_us >= candidate.prepare_us {
             candidate.prepare_us = cx.now_us + cx.timing.heartbeat_us;
             let call = candidate.promises.call();
             let prepare = GroupMessage::Prepare { ballot: self.hard.promised, tail: self.log.tail(), call };
-            cx.peers().for_each(|peer| self.saving.send_after(peer, prepare.clone()));
+            if is_saved {
+                // Behind a slow probe of its disk it would fall silent, and its peers would campaign.
+                cx.peers().for_each(|peer| cx.send(peer, prepare.clone()));
+            } else {
+                cx.peers().for_each(|peer| self.saving.send_after(peer, prepare.clone()));
+            }
         }
     }
 
@@ -155,6 +172,7 @@ impl Group {
         let promise =
             Promise { ballot, clock: self.hard.clock, tail: self.log.tail(), call, boot_id: self.boot_id };
         self.saving.send_after(from, GroupMessage::Promise(promise));
+        self.report_slow_save(from, cx);
         let Phase::Follower(follower) = &mut self.phase else {
             unreachable!("two candidates share a ballot")
         };

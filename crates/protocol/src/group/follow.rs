@@ -17,6 +17,8 @@ pub(super) struct Follower {
     is_idle: bool,
     /// False while the leader says that this replica's answers do not reach it.
     pub is_heard: bool,
+    /// The leader says that it is [muted](super::slow_disks).
+    pub is_leader_muted: bool,
     /// If an ack is due, the listeners that get it besides the leader.
     ack_due: Option<Vec<NodeId>>,
     /// Missing blocks are not fetched again before this time.
@@ -44,6 +46,7 @@ impl Follower {
             round: 0,
             is_idle: false,
             is_heard: false,
+            is_leader_muted: false,
             ack_due: None,
             fetch_us: 0,
             shuns_leader: false,
@@ -184,11 +187,13 @@ impl Group {
         self.everyone_holds = append.everyone_holds;
         // A replica that takes no blocks may have nothing to answer.
         follower.is_heard = append.is_heard || congested;
+        follower.is_leader_muted = append.is_muted;
 
         if follower.matched < append.tail && !congested && follower.is_fetch_due(cx) {
             let shared = self.log.position(follower.matched.max(self.commit));
             cx.mark(Mark::GapFetched);
             self.fetch(from, shared, cx);
         }
+        self.report_slow_save(from, cx);
     }
 }

@@ -12,7 +12,7 @@
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
 //! An [`idle`] shard sends fewer heartbeats.
-//! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
+//! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has. [`slow_disks`] cost no leader.
 //! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
 //! [`origin`] starts a shard, and [`epochs`] shuts out its former processes. An operator's [`confirmation`] ends a recovery's wait.
 //! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
@@ -39,6 +39,7 @@ mod recovery;
 mod rollback;
 mod save_time;
 mod saving;
+mod slow_disks;
 
 use std::collections::VecDeque;
 
@@ -254,6 +255,7 @@ impl Group {
             GroupMessage::Promise(promise) => self.on_promise(from, promise, cx),
             GroupMessage::ReadIndex { ballot, number } => self.on_read_index(from, ballot, number, cx),
             GroupMessage::ReadIndexAck { ballot, number } => self.on_read_index_ack(from, ballot, number, cx),
+            GroupMessage::Saving { ballot, wait_us } => self.on_slow_save(from, ballot, wait_us, cx),
             GroupMessage::WakeUp => self.on_leader_needed(cx),
             GroupMessage::Stale(ballot) => self.observe(ballot, cx),
             GroupMessage::TimeoutNow(ballot) => self.on_timeout_now(ballot, cx),
@@ -270,6 +272,7 @@ impl Group {
             Phase::Candidate(_) => self.tick_candidate(cx),
             Phase::Leader(_) => self.tick_leader(cx),
         }
+        cx.is_muted = matches!(&self.phase, Phase::Leader(leader) if leader.is_muted);
         let is_unheard = matches!(&self.phase, Phase::Follower(follower) if !follower.is_heard);
         if self.known_leader().is_some() && !is_unheard {
             self.had_leader_us = Some(cx.now_us);

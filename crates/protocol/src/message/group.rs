@@ -125,6 +125,13 @@ pub enum GroupMessage {
         /// The sender's log as far as it knows it to be committed.
         history: History,
     },
+    /// The sender's ack or promise waits for its disk.
+    Saving {
+        /// What the sender has promised, which may not be saved yet.
+        ballot: Ballot,
+        /// How long its save has taken so far.
+        wait_us: u64,
+    },
 }
 
 impl GroupMessage {
@@ -218,6 +225,8 @@ pub struct Append {
     pub everyone_holds: Index,
     /// Whether the leader has lately had an answer from the receiver.
     pub is_heard: bool,
+    /// The leader has long waited for the disks of its majority, so it should be sent no more writes.
+    pub is_muted: bool,
     /// How many leaders in a row have lately been replaced while they were busy. This one gets longer for each.
     pub busy_leaders: u8,
     /// The follower raises its clock to this.

@@ -157,17 +157,19 @@ impl Directory {
         is_verified
     }
 
-    /// Records that `node` has just done something that only a leader does.
+    /// Records that `node` has just done something that only a leader does. Its own shard has [`Self::set_own_leader`].
     pub fn saw_leading(&mut self, node: NodeId, cx: &Context) {
-        if node == self.leader(node.shard) {
+        if node == self.leader(node.shard) && node.shard != cx.me.shard {
             self.shards[usize::from(node.shard)].verified_us = Some(cx.monotonic_us);
         }
     }
 
-    /// Takes note of the leader that this replica is or follows, if any.
-    pub fn set_own_leader(&mut self, ballot: Option<Ballot>, cx: &Context) {
+    /// Takes note of the leader that this replica is or follows, if any. One that is muted is not verified anew.
+    pub fn set_own_leader(&mut self, ballot: Option<Ballot>, is_muted: bool, cx: &Context) {
         self.learn(cx.me.shard, ballot.unwrap_or_default());
-        self.shards[usize::from(cx.me.shard)].verified_us = ballot.map(|_| cx.monotonic_us);
+        if !is_muted {
+            self.shards[usize::from(cx.me.shard)].verified_us = ballot.map(|_| cx.monotonic_us);
+        }
     }
 
     /// Records that a shard has rejected a part for lack of disk space.

@@ -416,6 +416,7 @@ impl Replica {
             waiting,
             stall: self.group.stall(&self.cx),
             is_cut_off: self.group.is_cut_off(&self.cx),
+            awaits_slow_disks: self.group.awaits_slow_disks(),
             has_successor: self.group.has_successor(),
             is_draining: self.cx.is_draining,
             ballot: self.group.promised(),

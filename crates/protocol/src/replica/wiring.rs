@@ -103,7 +103,8 @@ impl Replica {
                 self.delegate.on_contended(id, from.shard, contention, cx);
             }
             Message::AskRelease(id) => {
-                self.delegate.on_ask_release(from, id, self.group.known_leader().is_some(), cx)
+                let has_leader = self.group.known_leader().is_some() && !self.group.awaits_slow_disks();
+                self.delegate.on_ask_release(from, id, has_leader, cx)
             }
             Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
             Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
@@ -303,7 +304,7 @@ impl Replica {
         if directory.is_waiting_for(cx.me.shard) && group.follows() {
             group.on_leader_needed(cx);
         }
-        directory.set_own_leader(group.known_leader(), cx);
+        directory.set_own_leader(group.known_leader(), group.awaits_slow_disks(), cx);
         self.gossip.set_own_leader(group.known_leader(), cx);
         if group.follows() {
             cx.shard_clock.follow(group.known_leader());

@@ -35,6 +35,7 @@ mod rolling;
 mod script;
 mod seeds;
 mod shard;
+mod slow_disks;
 mod slow_leaders;
 mod slow_links;
 mod stalls;

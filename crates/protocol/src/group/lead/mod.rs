@@ -16,6 +16,7 @@ use self::read_index::ReadIndex;
 use self::rounds::FULL_ROUND;
 use super::election::SAVES_PER_PROMISE;
 use super::preferred_leader::Probation;
+use super::slow_disks::SlowPeers;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ack, Block, Event, Fitness, HardState, Index, MAX_REPLICAS, Mark, Message, QuorumAck};
@@ -50,6 +51,12 @@ pub(super) struct Leader {
     /// If the leader's own ack is due, the listeners that get it.
     ack_due: Option<Vec<NodeId>>,
     replicas: [Progress; MAX_REPLICAS],
+    pub slow_peers: SlowPeers,
+    /// The time up to which a majority has answered, and when that last moved.
+    answered_us: u64,
+    progressed_us: u64,
+    /// See [`slow_disks`](super::slow_disks).
+    pub is_muted: bool,
     /// Since when a follower has been far quicker.
     starved_since_us: Option<u64>,
     /// Since when its wall clock has disagreed with its followers'.
@@ -98,8 +105,14 @@ impl Leader {
 
     /// Whether a peer's answers arrive. An ack waits for the peer's disk, as a promise does.
     fn hears(&self, peer: NodeId, cx: &Context) -> bool {
-        self.progress(peer).has_answered
-            && self.silent_us(peer, cx) <= SAVES_PER_PROMISE * cx.timing.quorum_us
+        let is_awaited = self.is_majority_late(cx) && self.slow_peers.is_saving(peer, cx);
+        is_awaited
+            || self.progress(peer).has_answered
+                && self.silent_us(peer, cx) <= SAVES_PER_PROMISE * cx.timing.quorum_us
+    }
+
+    fn is_majority_late(&self, cx: &Context) -> bool {
+        cx.now_us - self.answered_us > cx.timing.quorum_us
     }
 
     /// The leader's own ack, which like any other waits for the disk.
@@ -141,6 +154,10 @@ impl Group {
             urgent_round: 0,
             ack_due: None,
             replicas: [Progress { sent, ..Progress::default() }; MAX_REPLICAS],
+            slow_peers: SlowPeers::default(),
+            answered_us: cx.now_us,
+            progressed_us: cx.now_us,
+            is_muted: false,
             read_index: ReadIndex::default(),
             starved_since_us: None,
             skewed_since_us: None,

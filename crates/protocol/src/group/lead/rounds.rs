@@ -147,6 +147,7 @@ impl Group {
         let leader = self.leader();
         let (tail, round, is_idle, is_heard) =
             (leader.sent, leader.round, leader.heartbeats.is_idle, leader.hears(peer, cx));
+        let is_muted = leader.is_muted;
         let mut blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
         // A block must not get ahead of the round that carries its clock.
         blocks.truncate(tail.saturating_sub(after.index) as usize);
@@ -159,6 +160,7 @@ impl Group {
             is_idle,
             everyone_holds: self.everyone_holds,
             is_heard,
+            is_muted,
             busy_leaders: self.busy_leaders.count,
             clock: self.hard.clock,
             round,

@@ -6,6 +6,7 @@
 
 use super::{Leader, Progress};
 use crate::context::Context;
+use crate::group::slow_disks::is_hung;
 use crate::group::{Group, Phase};
 use crate::{Fitness, GroupMessage, Index, Mark, NodeId};
 
@@ -13,6 +14,29 @@ use crate::{Fitness, GroupMessage, Index, Mark, NodeId};
 const BLOCKS_ON_THEIR_WAY: u64 = 16;
 
 impl Leader {
+    /// Finds out how long the majority has owed its answers. Its own save has taken `own_wait_us` so far.
+    fn watch_majority(&mut self, own_wait_us: u64, cx: &Context) {
+        let mut heard_us = self.replicas.map(|replica| replica.unanswered_since_us.unwrap_or(cx.now_us));
+        // A follower answers only through its disk, and the leader counts itself by the same rule.
+        heard_us[usize::from(cx.me.replica)] = cx.now_us - own_wait_us;
+        let answered_us = cx.majority_of(heard_us);
+        if std::mem::replace(&mut self.answered_us, answered_us) != answered_us {
+            self.progressed_us = cx.now_us;
+        }
+        // Slow disks need not finish together, so a majority that makes progress may yet be late all the time.
+        self.is_muted = self.is_majority_late(cx) && cx.now_us - self.progressed_us > cx.timing.quorum_us;
+    }
+
+    /// Whether it is a majority together with the followers that are late only because of their disks, and, if
+    /// `counts_timely`, with those that are not late.
+    fn is_in_touch(&self, counts_timely: bool, cx: &Context) -> bool {
+        let counts = |&peer: &NodeId| match self.silent_us(peer, cx) > cx.timing.quorum_us {
+            true => self.slow_peers.is_saving(peer, cx),
+            false => counts_timely,
+        };
+        1 + cx.peers().filter(counts).count() >= cx.settings.majority() && !is_hung(self.answered_us, cx)
+    }
+
     /// The followers that are alive, at least this fit, and keep up.
     fn transferees(&self, least: Fitness, commit: Index, cx: &Context) -> impl Iterator<Item = NodeId> {
         cx.peers().filter(move |&peer| {
@@ -38,11 +62,12 @@ impl Leader {
 impl Group {
     pub(in crate::group) fn tick_leader(&mut self, cx: &mut Context) {
         self.busy_leaders.on_leading(self.is_taking_over(), cx);
-        let mut heard_us =
-            self.leader().replicas.map(|replica| replica.unanswered_since_us.unwrap_or(cx.now_us));
-        // A follower answers only through its disk, and the leader counts itself by the same rule.
-        heard_us[usize::from(cx.me.replica)] = cx.now_us - self.saving.wait_us(cx);
-        if cx.now_us - cx.majority_of(heard_us) > cx.timing.quorum_us {
+        let (own_wait_us, log_hangs) = (self.saving.wait_us(cx), self.log_hangs(cx));
+        let leader = self.leader();
+        leader.watch_majority(own_wait_us, cx);
+        if leader.is_majority_late(cx) && leader.is_in_touch(false, cx) {
+            cx.mark(Mark::AwaitedSlowDisks);
+        } else if leader.is_majority_late(cx) && !(log_hangs && leader.is_in_touch(true, cx)) {
             cx.mark(Mark::QuorumLost);
             self.had_leader_us = None;
             self.step_down(cx);
@@ -119,8 +144,11 @@ impl Group {
 
     fn transfer_leadership_to_any(&mut self, least: Fitness, cx: &mut Context) -> bool {
         let Phase::Leader(leader) = &self.phase else { return false };
+        let is_no_better =
+            |peer| self.log_hangs(cx) && leader.slow_peers.is_no_quicker(peer, self.saving.wait_us(cx), cx);
         leader
             .transferee(least, self.commit, cx)
+            .filter(|&peer| !is_no_better(peer))
             .inspect(|&transferee| self.transfer_leadership_to(transferee, cx))
             .is_some()
     }

@@ -1,0 +1,91 @@
+//! Telling a peer whose disk is slow from one that is gone.
+//!
+//! Acks and promises wait for the disk, so both look alike to a leader or a candidate. A follower whose save takes long
+//! therefore [says so](GroupMessage::Saving) at once. If such followers and their leader are a majority, then every other
+//! majority needs one of those disks too, and an election would only add saves. So the leader stays, and a candidate waits.
+//! A leader whose own disk keeps its majority waiting stays too, unless it can transfer its leadership to a quicker one.
+//!
+//! A slow disk may turn out to hang, and a write that has been sent cannot be refused. So a leader that has waited `quorum_us`
+//! for its majority is **muted**. It goes on replicating, but tells whoever asks that it does not lead, so nodes hold and
+//! refuse requests as if it had stepped down. The next acks end that, without an election. After [`HUNG_QUORUMS`] it does step down.
+//!
+//! None of this counts towards a commit, a read or an election.
+
+use super::{Group, Phase};
+use crate::context::Context;
+use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId};
+
+/// A leader or candidate waits for slow disks for at most this many `quorum_us`. An answer may take two saves.
+const HUNG_QUORUMS: u64 = 10;
+
+/// A follower reports a save that has taken `quorum_us` divided by this. The report counts for twice as long, which
+/// bridges the start of the next save.
+const REPORT_PARTS: u64 = 4;
+
+/// A slow save is held against a transferee for this many `quorum_us`. By then it has probed its disk again.
+const MEMORY_QUORUMS: u64 = 2;
+
+/// Whether a wait that began at `since_us` is too long even for a slow disk.
+pub(super) fn is_hung(since_us: u64, cx: &Context) -> bool {
+    cx.now_us - since_us > HUNG_QUORUMS * cx.timing.quorum_us
+}
+
+/// The last report of each peer under one ballot.
+#[derive(Clone, Debug, Default)]
+pub(super) struct SlowPeers([Option<Report>; MAX_REPLICAS]);
+
+#[derive(Clone, Copy, Debug)]
+struct Report {
+    heard_us: u64,
+    wait_us: u64,
+}
+
+impl SlowPeers {
+    fn report(&self, peer: NodeId, within_us: u64, cx: &Context) -> Option<Report> {
+        self.0[usize::from(peer.replica)].filter(|report| cx.now_us - report.heard_us <= within_us)
+    }
+
+    pub fn is_saving(&self, peer: NodeId, cx: &Context) -> bool {
+        self.report(peer, 2 * cx.timing.quorum_us / REPORT_PARTS, cx).is_some()
+    }
+
+    /// Whether this replica is a majority together with the peers that are saving.
+    pub fn make_a_majority(&self, cx: &Context) -> bool {
+        1 + cx.peers().filter(|&peer| self.is_saving(peer, cx)).count() >= cx.settings.majority()
+    }
+
+    /// Whether a peer's disk has lately been about as slow as one whose save has taken `wait_us` so far.
+    pub fn is_no_quicker(&self, peer: NodeId, wait_us: u64, cx: &Context) -> bool {
+        self.report(peer, MEMORY_QUORUMS * cx.timing.quorum_us, cx).is_some_and(|it| 2 * it.wait_us > wait_us)
+    }
+}
+
+impl Group {
+    /// Tells the owner of the promised ballot if the answer that it waits for is held up by the disk.
+    pub(super) fn report_slow_save(&self, to: NodeId, cx: &mut Context) {
+        let wait_us = self.saving.wait_us(cx);
+        if wait_us > cx.timing.quorum_us / REPORT_PARTS {
+            cx.send(to, GroupMessage::Saving { ballot: self.hard.promised, wait_us });
+        }
+    }
+
+    pub(super) fn on_slow_save(&mut self, from: NodeId, ballot: Ballot, wait_us: u64, cx: &Context) {
+        let slow_peers = match &mut self.phase {
+            Phase::Leader(leader) => &mut leader.slow_peers,
+            Phase::Candidate(candidate) => &mut candidate.slow_peers,
+            Phase::Follower(_) | Phase::Recovering(_) => return,
+        };
+        if ballot == self.hard.promised {
+            slow_peers.0[usize::from(from.replica)] = Some(Report { heard_us: cx.now_us, wait_us });
+        }
+    }
+
+    /// Whether the leader that it is or follows is muted.
+    pub fn awaits_slow_disks(&self) -> bool {
+        match &self.phase {
+            Phase::Leader(leader) => leader.is_muted,
+            Phase::Follower(follower) => follower.has_leader() && follower.is_leader_muted,
+            Phase::Candidate(_) | Phase::Recovering(_) => false,
+        }
+    }
+}

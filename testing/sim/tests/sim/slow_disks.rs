@@ -1,0 +1,170 @@
+//! Shards in which no majority saves within a second.
+
+use skein_data::Answer;
+use skein_protocol::{Settings, Ticket};
+use skein_sim::world::Device;
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+const SECOND_US: u64 = 1_000_000;
+const FOR_EVER_US: u64 = 1_000 * SECOND_US;
+const ALL: [&str; 3] = ["s0a", "s0b", "s0c"];
+
+fn elections(cluster: &TestCluster) -> usize {
+    cluster.lines.iter().filter(|line| line.text.contains("elected")).count()
+}
+
+fn has_committed(cluster: &TestCluster, ticket: Ticket) -> bool {
+    matches!(cluster.world.reply(ticket), Some(Ok(Answer::Committed(_))))
+}
+
+fn stall(cluster: &mut TestCluster, names: &[&str], for_us: u64) -> TestResult {
+    names.iter().try_for_each(|name| node(name).map(|node| cluster.world.stall(node, Device::Log, for_us)))
+}
+
+/// The disks become slow one after another, so that their saves do not end together.
+fn slow_down(cluster: &mut TestCluster, names: &[&str], save_ms: u64, apart_ms: u64) -> TestResult {
+    names.iter().try_for_each(|name| {
+        cluster.world.slow_down(node(name)?, save_ms * 1_000);
+        cluster.ask("s0b", "set y0 a")?;
+        cluster.run(apart_ms * 1_000)
+    })
+}
+
+/// One client sends `steps` for a minute, each time when it has its last answer. Returns how often they committed.
+fn commits_in_a_minute(cluster: &mut TestCluster, delegate: &str, steps: &str) -> TestResult<u64> {
+    let (until_us, mut commits) = (cluster.world.now_us() + 60 * SECOND_US, 0);
+    while cluster.world.now_us() < until_us {
+        let ticket = cluster.ask(delegate, steps)?;
+        cluster.run(SECOND_US / 10)?;
+        while cluster.world.reply(ticket).is_none() && cluster.world.now_us() < until_us {
+            cluster.run(SECOND_US / 10)?;
+        }
+        commits += u64::from(has_committed(cluster, ticket));
+    }
+    Ok(commits)
+}
+
+#[test]
+fn table() -> TestResult {
+    for (slow, dead) in [
+        (&ALL[..2], None),
+        (&ALL[1..], None),
+        (&ALL, None),
+        (&ALL, Some("s0a")),
+        (&ALL[2..], Some("s0a")),
+        (&ALL[..1], Some("s0c")),
+    ] {
+        for save_ms in [1_100, 1_300, 2_000, 3_000, 4_500] {
+            let mut row = format!("{slow:?} dead {dead:?} {save_ms}:");
+            for apart_ms in [0, 370, 1_450] {
+                let mut cluster = TestCluster::new(settings(2))?;
+                slow_down(&mut cluster, slow, save_ms, apart_ms)?;
+                if let Some(dead) = dead {
+                    cluster.world.crash(node(dead)?, 0);
+                }
+                let mut r = vec![];
+                for (d, s) in [
+                    ("s0b", "set x0 a"),
+                    ("s1b", "set x0 a"),
+                    ("s1b", "set x0 a, set x1 a"),
+                    ("s1b", "get x0"),
+                ] {
+                    r.push(commits_in_a_minute(&mut cluster, d, s)?);
+                }
+                row += &format!("  {r:?} e{}", elections(&cluster));
+                cluster.world.check_history()?;
+            }
+            println!("{row}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stall_of_every_disk_delays_a_write_and_cuts_nobody_off() -> TestResult {
+    for (replicas, names) in [(1, &ALL[..1]), (3, &ALL), (3, &ALL[1..]), (5, &["s0a", "s0c", "s0e"])] {
+        for stall_s in [2, 5, 9] {
+            let mut cluster = TestCluster::new(Settings { replicas, ..settings(2) })?;
+            stall(&mut cluster, names, stall_s * SECOND_US)?;
+            let tickets = [cluster.ask("s0a", "set x0 a")?, cluster.ask("s1a", "set y0 a, set y1 a")?];
+            for _ in 0..10 * stall_s + 12 {
+                cluster.run(SECOND_US / 10)?;
+                let world = &cluster.world;
+                let cut_off = world.nodes().find(|&node| world.status(node).is_some_and(|it| it.is_cut_off));
+                ensure(cut_off.is_none(), (names, stall_s, cut_off))?;
+            }
+            cluster.committed_after_us(tickets[0])?;
+            ensure(cluster.world.reply(tickets[1]).is_some(), "no answer")?;
+            ensure(elections(&cluster) == 0, (names, stall_s, elections(&cluster)))?;
+        }
+    }
+    Ok(())
+}
+
+/// Reads, resends and open transactions would all keep a leader verified, if it answered them.
+#[test]
+fn requests_are_refused_three_seconds_after_a_majority_of_disks_has_hung() -> TestResult {
+    for hung in [&ALL[..2], &ALL[1..], &ALL] {
+        for asked_ms in [3_100, 5_000, 9_000, 15_000] {
+            for is_busy in [false, true] {
+                let mut cluster = TestCluster::new(settings(2))?;
+                let delegates = ["s0a", "s0b", "s0c", "s1a", "s1b"];
+                stall(&mut cluster, hung, FOR_EVER_US)?;
+                cluster.ask("s1a", "set y0 a, set y1 a")?;
+                for _ in 0..asked_ms / 100 {
+                    for delegate in delegates.into_iter().filter(|_| is_busy) {
+                        cluster.ask(delegate, "get x0")?;
+                        cluster.ask(delegate, "set z0 a")?;
+                    }
+                    cluster.run(SECOND_US / 10)?;
+                }
+                let tickets = delegates.map(|delegate| cluster.ask(delegate, "set x0 a"));
+                cluster.run(SECOND_US / 2)?;
+                for (ticket, delegate) in tickets.into_iter().zip(delegates) {
+                    let reply = cluster.world.reply(ticket?);
+                    ensure(matches!(reply, Some(Err(_))), (hung, asked_ms, is_busy, delegate, reply))?;
+                }
+                ensure(cluster.world.leader(0).is_some() == (asked_ms < 10_000), (hung, asked_ms))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_steps_down_within_a_second_if_its_slow_followers_die() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    slow_down(&mut cluster, &ALL, 3_000, 0)?;
+    cluster.run(2 * SECOND_US)?;
+    ensure(cluster.world.leader(0).is_some(), "no leader")?;
+    ALL[1..].iter().try_for_each(|name| node(name).map(|node| cluster.world.crash(node, 0)))?;
+    cluster.run(SECOND_US)?;
+    ensure(cluster.world.leader(0).is_none(), cluster.world.leader(0))
+}
+
+/// The leader's heartbeats keep `s0c` from voting for the two that it cannot reach.
+#[test]
+fn a_leader_does_not_wait_for_a_hung_disk_if_a_sound_majority_could_serve() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+    stall(&mut cluster, &["s0b"], FOR_EVER_US)?;
+    for name in ["s0d", "s0e"] {
+        cluster.world.cut(node("s0a")?, node(name)?, FOR_EVER_US);
+        cluster.world.cut(node(name)?, node("s0a")?, FOR_EVER_US);
+    }
+    cluster.ask("s0a", "set x0 a")?;
+    cluster.run(4 * SECOND_US)?;
+    let ticket = cluster.ask("s0c", "set x0 b")?;
+    cluster.run(100 * DELAY_US)?;
+    cluster.committed_after_us(ticket).map(drop)
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_way_although_it_reaches_only_one_follower() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    stall(&mut cluster, &["s0a"], FOR_EVER_US)?;
+    cluster.world.cut(node("s0a")?, node("s0c")?, FOR_EVER_US);
+    cluster.ask("s0a", "set x0 a")?;
+    cluster.run(SECOND_US + 100 * DELAY_US)?;
+    ensure(cluster.world.leader(0) == Some(node("s0b")?), cluster.world.leader(0))
+}
