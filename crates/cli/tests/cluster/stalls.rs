@@ -10,7 +10,7 @@ use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, Spec};
 
 use crate::disks::{ARCHIVE_KEYS, archive_value, check_archive};
-use crate::harness::{Cluster, eventually, fails_saying, ok, preloading, skein, succeeds, text};
+use crate::harness::{Cluster, dated, eventually, fails_saying, ok, preloading, skein, succeeds, text};
 use crate::quarantine::{Damage, archive, archive_on};
 
 /// One shard whose disks can be made to hang.
@@ -61,6 +61,26 @@ fn a_hung_disk_is_noticed_on_a_shard_that_is_only_read() {
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
     drop(hang);
     cluster.wait_until(ClusterStatus::is_healthy);
+}
+
+/// A write with a token is one that a node which is not ready hangs up on.
+#[test]
+fn a_stall_of_all_disks_delays_a_write_and_closes_no_connection() {
+    let cluster = start();
+    assert_eq!(cluster.ask("s0a", &["SET seat free"]), ok());
+    let mut clients = Vec::from_iter(cluster.ids().into_iter().map(|id| cluster.connect(id)));
+    let hangs = Vec::from_iter(cluster.ids().into_iter().map(|id| Hang::new(&cluster, id, "")));
+    for (at, client) in clients.iter_mut().enumerate() {
+        let once = format!("ONCE {}", dated(format!("order-{at}")));
+        client.send(&["MULTI", &once, &format!("SET seat:{at} ada"), "EXEC"]).unwrap();
+    }
+    // Each node has reported the stall by then.
+    sleep(Duration::from_secs(4));
+    drop(hangs);
+    for client in &mut clients {
+        let reply = (0..4).map(|_| client.receive().unwrap()).last().unwrap();
+        assert!(matches!(reply, Reply::Array(_)) || reply.is_error("REFUSED"), "{reply:?}");
+    }
 }
 
 #[test]

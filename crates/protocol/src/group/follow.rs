@@ -19,6 +19,8 @@ pub(super) struct Follower {
     pub is_heard: bool,
     /// The leader says that it is [muted](super::slow_disks).
     pub is_leader_muted: bool,
+    /// The leader says that its own save is overdue.
+    pub leaders_log_hangs: bool,
     /// If an ack is due, the listeners that get it besides the leader.
     ack_due: Option<Vec<NodeId>>,
     /// Missing blocks are not fetched again before this time.
@@ -47,6 +49,7 @@ impl Follower {
             is_idle: false,
             is_heard: false,
             is_leader_muted: false,
+            leaders_log_hangs: false,
             ack_due: None,
             fetch_us: 0,
             shuns_leader: false,
@@ -187,7 +190,7 @@ impl Group {
         self.everyone_holds = append.everyone_holds;
         // A replica that takes no blocks may have nothing to answer.
         follower.is_heard = append.is_heard || congested;
-        follower.is_leader_muted = append.is_muted;
+        (follower.is_leader_muted, follower.leaders_log_hangs) = (append.is_muted, append.log_hangs);
 
         if follower.matched < append.tail && !congested && follower.is_fetch_due(cx) {
             let shared = self.log.position(follower.matched.max(self.commit));

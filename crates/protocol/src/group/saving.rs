@@ -23,6 +23,8 @@ pub(super) struct Saving {
     busy_since_us: Option<u64>,
     /// When the last save ended.
     idle_since_us: u64,
+    /// How long that save took, if it was longer than `quorum_us`.
+    pub slow_save_us: Option<u64>,
     /// To be sent once the present state is saved.
     deferred: Vec<(NodeId, Message)>,
 }
@@ -37,6 +39,7 @@ impl Saving {
             reset: false,
             busy_since_us: None,
             idle_since_us: 0,
+            slow_save_us: None,
             deferred: Vec::new(),
         }
     }
@@ -112,6 +115,7 @@ impl Group {
         self.note_acked(cx.me.replica, self.log.tail().index);
         self.hard.commit = self.committed().index;
         let hard = self.hard_to_save();
+        let must_prove_disk = self.must_prove_disk();
         let saving = &mut self.saving;
         let changed = saving.is_behind(hard, &self.log);
         if !changed {
@@ -119,7 +123,8 @@ impl Group {
         }
         // A full disk is known to be in trouble, and needs what room it has for deletes.
         let may_probe = !self.full_disks.own || owes_epoch;
-        let needs_probe = cx.now_us - saving.idle_since_us >= cx.timing.quorum_us && may_probe;
+        let is_due = must_prove_disk || cx.now_us - saving.idle_since_us >= cx.timing.quorum_us;
+        let needs_probe = is_due && may_probe;
         if changed || needs_probe {
             assert!(self.hard.promised >= saving.hard.promised, "the promised ballot has gone back");
             assert!(self.hard.clock >= saving.hard.clock, "the clock has gone back");
@@ -139,6 +144,7 @@ impl Group {
     pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
         let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
         cx.measure_sync(took_us);
+        self.saving.slow_save_us = Some(took_us).filter(|&took_us| took_us > cx.timing.quorum_us);
         self.save_time.on_saved(took_us, self.start().is_some(), cx);
         (self.saving.saved, self.saving.idle_since_us) = (self.saving.hard, cx.now_us);
         receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));

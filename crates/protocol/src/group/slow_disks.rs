@@ -22,9 +22,6 @@ const HUNG_QUORUMS: u64 = 10;
 /// bridges the start of the next save.
 const REPORT_PARTS: u64 = 4;
 
-/// A slow save is held against a transferee for this many `quorum_us`. By then it has probed its disk again.
-const MEMORY_QUORUMS: u64 = 2;
-
 /// Whether a wait that began at `since_us` is too long even for a slow disk.
 pub(super) fn is_hung(since_us: u64, cx: &Context) -> bool {
     cx.now_us - since_us > HUNG_QUORUMS * cx.timing.quorum_us
@@ -38,15 +35,15 @@ pub(super) struct SlowPeers([Option<Report>; MAX_REPLICAS]);
 struct Report {
     heard_us: u64,
     wait_us: u64,
+    /// The leader's last round at that time.
+    round: u64,
 }
 
 impl SlowPeers {
-    fn report(&self, peer: NodeId, within_us: u64, cx: &Context) -> Option<Report> {
-        self.0[usize::from(peer.replica)].filter(|report| cx.now_us - report.heard_us <= within_us)
-    }
-
     pub fn is_saving(&self, peer: NodeId, cx: &Context) -> bool {
-        self.report(peer, 2 * cx.timing.quorum_us / REPORT_PARTS, cx).is_some()
+        let is_recent =
+            |report: Report| cx.now_us - report.heard_us <= 2 * cx.timing.quorum_us / REPORT_PARTS;
+        self.0[usize::from(peer.replica)].is_some_and(is_recent)
     }
 
     /// Whether this replica is a majority together with the peers that are saving.
@@ -54,29 +51,36 @@ impl SlowPeers {
         1 + cx.peers().filter(|&peer| self.is_saving(peer, cx)).count() >= cx.settings.majority()
     }
 
-    /// Whether a peer's disk has lately been about as slow as one whose save has taken `wait_us` so far.
-    pub fn is_no_quicker(&self, peer: NodeId, wait_us: u64, cx: &Context) -> bool {
-        self.report(peer, MEMORY_QUORUMS * cx.timing.quorum_us, cx).is_some_and(|it| 2 * it.wait_us > wait_us)
+    /// How long the save has taken that held up a peer's ack of `round`, if it has reported one.
+    pub fn wait_us(&self, peer: NodeId, round: u64) -> u64 {
+        self.0[usize::from(peer.replica)].filter(|report| round <= report.round).map_or(0, |it| it.wait_us)
     }
 }
 
 impl Group {
-    /// Tells the owner of the promised ballot if the answer that it waits for is held up by the disk.
+    /// Tells the owner of the promised ballot if the answer that it waits for is held up by the disk. That counts as slow
+    /// until a save shows otherwise, for between two probes its acks come at once.
     pub(super) fn report_slow_save(&self, to: NodeId, cx: &mut Context) {
-        let wait_us = self.saving.wait_us(cx);
+        let wait_us = self.saving.wait_us(cx).max(self.saving.slow_save_us.unwrap_or(0));
         if wait_us > cx.timing.quorum_us / REPORT_PARTS {
             cx.send(to, GroupMessage::Saving { ballot: self.hard.promised, wait_us });
         }
     }
 
+    /// Whether its leader is looking for a transferee, and only its last save speaks against this replica.
+    pub(super) fn must_prove_disk(&self) -> bool {
+        let is_needed = matches!(&self.phase, Phase::Follower(it) if it.has_leader() && it.leaders_log_hangs);
+        is_needed && self.saving.slow_save_us.is_some()
+    }
+
     pub(super) fn on_slow_save(&mut self, from: NodeId, ballot: Ballot, wait_us: u64, cx: &Context) {
-        let slow_peers = match &mut self.phase {
-            Phase::Leader(leader) => &mut leader.slow_peers,
-            Phase::Candidate(candidate) => &mut candidate.slow_peers,
+        let (slow_peers, round) = match &mut self.phase {
+            Phase::Leader(leader) => (&mut leader.slow_peers, leader.round),
+            Phase::Candidate(candidate) => (&mut candidate.slow_peers, 0),
             Phase::Follower(_) | Phase::Recovering(_) => return,
         };
         if ballot == self.hard.promised {
-            slow_peers.0[usize::from(from.replica)] = Some(Report { heard_us: cx.now_us, wait_us });
+            slow_peers.0[usize::from(from.replica)] = Some(Report { heard_us: cx.now_us, wait_us, round });
         }
     }
 

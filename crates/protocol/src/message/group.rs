@@ -125,11 +125,11 @@ pub enum GroupMessage {
         /// The sender's log as far as it knows it to be committed.
         history: History,
     },
-    /// The sender's ack or promise waits for its disk.
+    /// The sender's acks or promises wait for a slow disk.
     Saving {
         /// What the sender has promised, which may not be saved yet.
         ballot: Ballot,
-        /// How long its save has taken so far.
+        /// How long its save has taken so far, or its last one if that was slower.
         wait_us: u64,
     },
 }
@@ -227,6 +227,8 @@ pub struct Append {
     pub is_heard: bool,
     /// The leader has long waited for the disks of its majority, so it should be sent no more writes.
     pub is_muted: bool,
+    /// The leader's own save is overdue, so it looks for a follower with a quicker disk.
+    pub log_hangs: bool,
     /// How many leaders in a row have lately been replaced while they were busy. This one gets longer for each.
     pub busy_leaders: u8,
     /// The follower raises its clock to this.

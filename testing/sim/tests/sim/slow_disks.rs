@@ -45,38 +45,58 @@ fn commits_in_a_minute(cluster: &mut TestCluster, delegate: &str, steps: &str) -
     Ok(commits)
 }
 
-#[test]
-fn table() -> TestResult {
-    for (slow, dead) in [
-        (&ALL[..2], None),
-        (&ALL[1..], None),
-        (&ALL, None),
-        (&ALL, Some("s0a")),
-        (&ALL[2..], Some("s0a")),
-        (&ALL[..1], Some("s0c")),
-    ] {
-        for save_ms in [1_100, 1_300, 2_000, 3_000, 4_500] {
-            let mut row = format!("{slow:?} dead {dead:?} {save_ms}:");
-            for apart_ms in [0, 370, 1_450] {
-                let mut cluster = TestCluster::new(settings(2))?;
-                slow_down(&mut cluster, slow, save_ms, apart_ms)?;
-                if let Some(dead) = dead {
-                    cluster.world.crash(node(dead)?, 0);
-                }
-                let mut r = vec![];
-                for (d, s) in [
-                    ("s0b", "set x0 a"),
-                    ("s1b", "set x0 a"),
-                    ("s1b", "set x0 a, set x1 a"),
-                    ("s1b", "get x0"),
-                ] {
-                    r.push(commits_in_a_minute(&mut cluster, d, s)?);
-                }
-                row += &format!("  {r:?} e{}", elections(&cluster));
-                cluster.world.check_history()?;
-            }
-            println!("{row}");
+/// A write waits for the save that is under way and for its own, and may be refused a few times before.
+fn ensure_serves(slow: &[&str], dead: Option<&str>) -> TestResult {
+    for (save_ms, apart_ms) in
+        [(1_100, 0), (1_100, 1_450), (1_300, 370), (2_000, 0), (3_000, 1_450), (4_500, 370)]
+    {
+        let mut cluster = TestCluster::new(settings(2))?;
+        slow_down(&mut cluster, slow, save_ms, apart_ms)?;
+        if let Some(dead) = dead {
+            cluster.world.crash(node(dead)?, 0);
         }
+        cluster.run(8 * save_ms * 1_000)?;
+        for (delegate, steps) in [("s0b", "set x0 a"), ("s1b", "set x0 a, set x1 a"), ("s1b", "get x0")] {
+            let commits = commits_in_a_minute(&mut cluster, delegate, steps)?;
+            ensure(commits >= 60_000 / (4 * save_ms), (slow, save_ms, apart_ms, steps, commits))?;
+        }
+        // A disk that is slow before the others are may cost one election.
+        ensure(elections(&cluster) <= 2, (slow, save_ms, apart_ms, elections(&cluster)))?;
+        slow_down(&mut cluster, slow, 0, 0)?;
+        cluster.run(3 * save_ms * 1_000)?;
+        let ticket = cluster.ask("s1b", "set x0 b")?;
+        cluster.run(10 * DELAY_US)?;
+        cluster.committed_after_us(ticket)?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_shard_serves_although_most_of_its_disks_take_seconds_to_save() -> TestResult {
+    [&ALL[..2], &ALL[1..], &ALL].into_iter().try_for_each(|slow| ensure_serves(slow, None))
+}
+
+#[test]
+fn a_shard_on_slow_disks_replaces_a_dead_leader() -> TestResult {
+    [&ALL[1..2], &ALL[2..], &ALL].into_iter().try_for_each(|slow| ensure_serves(slow, Some("s0a")))
+}
+
+#[test]
+fn a_shard_serves_with_one_slow_disk_and_a_dead_follower() -> TestResult {
+    [&ALL[..1], &ALL[1..2]].into_iter().try_for_each(|slow| ensure_serves(slow, Some("s0c")))
+}
+
+#[test]
+fn a_replica_restarts_among_slow_disks() -> TestResult {
+    for (restarted, save_ms) in [("s0a", 1_100), ("s0a", 3_000), ("s0c", 1_300), ("s0c", 2_000)] {
+        let mut cluster = TestCluster::new(settings(1))?;
+        slow_down(&mut cluster, &ALL, save_ms, 370)?;
+        cluster.world.crash(node(restarted)?, 0);
+        cluster.world.start(node(restarted)?);
+        cluster.run(30 * save_ms * 1_000)?;
+        let commits = commits_in_a_minute(&mut cluster, restarted, "set x0 a")?;
+        ensure(commits >= 60_000 / (4 * save_ms), (restarted, save_ms, commits))?;
     }
     Ok(())
 }
@@ -102,7 +122,7 @@ fn a_stall_of_every_disk_delays_a_write_and_cuts_nobody_off() -> TestResult {
     Ok(())
 }
 
-/// Reads, resends and open transactions would all keep a leader verified, if it answered them.
+/// It guards the promise that a leader which stays could break. Reads, resends and open transactions would all keep a leader verified, if it answered them.
 #[test]
 fn requests_are_refused_three_seconds_after_a_majority_of_disks_has_hung() -> TestResult {
     for hung in [&ALL[..2], &ALL[1..], &ALL] {

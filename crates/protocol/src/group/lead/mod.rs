@@ -39,7 +39,7 @@ pub(super) struct Leader {
     /// Whether the last round was a busy one.
     busy: bool,
     /// The last round sent, when it was sent, and the end of the log at the time.
-    round: u64,
+    pub round: u64,
     sent_us: u64,
     sent: Index,
     /// A round that is not full waits until then, to limit the rate of syncs.

@@ -161,6 +161,7 @@ impl Group {
             everyone_holds: self.everyone_holds,
             is_heard,
             is_muted,
+            log_hangs: self.log_hangs(cx),
             busy_leaders: self.busy_leaders.count,
             clock: self.hard.clock,
             round,

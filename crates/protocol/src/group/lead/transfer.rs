@@ -144,8 +144,11 @@ impl Group {
 
     fn transfer_leadership_to_any(&mut self, least: Fitness, cx: &mut Context) -> bool {
         let Phase::Leader(leader) = &self.phase else { return false };
-        let is_no_better =
-            |peer| self.log_hangs(cx) && leader.slow_peers.is_no_quicker(peer, self.saving.wait_us(cx), cx);
+        // Where all disks are slow, one that has just finished a save is no better than this one.
+        let is_no_better = |peer| {
+            let its_wait_us = leader.slow_peers.wait_us(peer, leader.progress(peer).round);
+            self.log_hangs(cx) && 2 * its_wait_us > self.saving.wait_us(cx)
+        };
         leader
             .transferee(least, self.commit, cx)
             .filter(|&peer| !is_no_better(peer))
