@@ -88,7 +88,7 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 
 ## What failed at 5d8bf20
 
-- **[A shard whose disks all take over a second to save has no leader](bugs/slow-disks-leave-a-shard-without-a-leader.md).** It was new, and is open. Three rounds missed a limit of 15 s in the same minute, in which the machine's disk was overloaded. Their data was right.
+- **[A shard whose disks all take over a second to save has no leader](bugs/slow-disks-leave-a-shard-without-a-leader.md).** It was new, and has since been fixed. Three rounds missed a limit of 15 s in the same minute, in which the machine's disk was overloaded. Their data was right.
 - Two rounds with a single shard failed by a fault of the recorder, which asked a node that it had paused or killed for a refusal.
 - Two forced recoveries each lost an acknowledged transaction on a sound shard as well as on the recovered one. The check had expected the sound shard to keep its part. But the outcome needs the vote that was lost, and the command warns of lost commits.
   Transactions that did not touch the recovered shard were all whole.

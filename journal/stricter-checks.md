@@ -107,10 +107,15 @@ At 4f25de92 the seed met the same bug earlier, beside an empty `s1a`. It then br
 ## A stall of the machine's disk
 
 At c30df36 one run of CI failed 11 cluster tests. They took 170 s in place of 61, and the kernel reported all tasks waiting for I/O for a fifth of the last minute. In ten of them a node closed a client's connection, and in one it did not answer.
-That is what nodes do whose [disks take over a second to save](bugs/slow-disks-leave-a-shard-without-a-leader.md), which is an open bug. No check of data failed. The syncs were not timed in that run, so the cause is inferred.
+That is what nodes did whose [disks take over a second to save](bugs/slow-disks-leave-a-shard-without-a-leader.md). No check of data failed. The syncs were not timed in that run, so the cause is inferred.
 The tests write about 11 GB in that minute. The next run of the same commit passed them, with syncs of at most 0.2 s.
 
-**This is not fixed:** such a stall can fail CI again. The tests were left as they are, since on a disk in memory they would no longer meet real syncs.
+The failure was then made on purpose, with a library that holds up every node's writes and syncs at the same instants. That bug's file has the results before and after its fix.
+**A long stall can still fail CI,** since a shard must refuse new requests once its disks have hung for a second or two, and many tests expect an answer. The tests were left as they are, since on a disk in memory they would no longer meet real syncs.
+
+The same library counted about 6 GB that nodes write to the disk. The tests of full disks write 14 GB more, but to file systems in memory. No test stands out: the largest two write 0.4 to 0.5 GB, and some thirty write 0.1 to 0.2 GB, most of them for
+an archive of 16 MB in each replica's log and tables. Of the bytes, a third are tables, two fifths are frames of the log, and a fifth are blank segments. Those start at 256 KiB and grow only with the log, so half of the tests write
+under 2 MB. Nothing was changed.
 
 ## Nodes that start slowly
 

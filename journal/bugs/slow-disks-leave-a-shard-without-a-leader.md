@@ -1,32 +1,58 @@
 # A shard whose disks all take over a second to save has no leader
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
 In [the check of the promises](../promise-check.md), the machine's one disk was overloaded, and every node's syncs took about 1.3 s. The shards kept no leader until that passed, and refused reads and writes.
 All replicas were up and in touch, and every save ended. `skein status` showed the time of the syncs, but its advice was to check the network.
 
-With a delay on each of a shard's three disks, it serves at 0.9 s for a save, and not at 1.05 s. About a second after the disks are fast again, it serves. Nothing is lost. 499dc03 behaves alike.
+With a delay on each of a shard's three disks, it served at 0.9 s for a save, and not at 1.05 s. About a second after the disks were fast again, it served. Nothing was lost. 499dc03 behaves alike.
 
 A stall of the machine's disk [probably failed a run of CI](../stricter-checks.md#a-stall-of-the-machines-disk) in this way.
 
 ## Cause
 
-A save that has taken a second counts as hung (`log_hangs` in `crates/protocol/src/group/health.rs`). A leader steps down once a majority has not answered through its disks for that long (`tick_leader`),
-even if nobody could take over. A candidate gives up once its own save has taken that long (`tick_candidate`). So the same follows if only a majority of the disks are that slow.
+Acks and promises wait for the disk, so a slow peer looked like a dead one. A leader stepped down once a majority had not answered for a second, even if nobody could take over, and a candidate gave up once its own save had taken that long.
+
+A node without a leader takes itself for cut off, and hangs up on clients that it has refused or kept for a second, so that they try another. So does one whose disk has stalled for 3 s. No promise needs that where all replicas wait alike.
 
 ## Fix
 
-None. The limit would have to grow with the saves that do end, as the time for a round of recovery does. But the same second bounds how soon a shard without a majority refuses requests.
+See `crates/protocol/src/group/slow_disks.rs`. No commit, read or election counts anything new, and there are no leases. The one other rule that rests on a leader's stepping down, the release of a former origin's transactions, takes a muted leader for none.
+
+- A follower whose save has taken 250 ms says so in answer to each heartbeat or `Prepare`, without waiting for its disk.
+- A leader that is a majority together with such followers stays, and a candidate waits, for up to 10 s. So does a leader whose own disk is the late one, unless a follower's is clearly quicker. If the peers fall silent, it steps down within a second as before.
+- After a second without progress the leader is *muted*. It goes on replicating, but answers as one that does not lead. So nodes still stop sending it writes within 3 s, and refuse them. The next acks end that.
+- A replica does not campaign while it is saving a rival's ballot, and a candidate's `Prepare` does not wait for a probe of its disk. Either kept elections on slow disks from ending.
+- While its leader is muted, a node does not hang up on clients because of its own stalled disk.
+
+In the simulator, with one client that asks ten times a second or when it has its answer, and three slow disks:
+
+| Save | Writes in a minute | Reads in a minute | Elections |
+| --- | --- | --- | --- |
+| 1.1 s | 26 to 29 | 570 to 580 | 0 or 1 |
+| 2 s | 13 to 16 | 370 | 0 or 1 |
+| 3 s | 8 to 10 | 240 to 260 | 0 or 1 |
+| 4.5 s | 5 to 7 | 140 to 160 | 0 or 1 |
+
+Two slow disks, or a dead replica beside one or two slow ones, give about the same.
+
+187 cluster tests were run while all nodes' writes and syncs stalled together for 2.5 s in every 9. Before the fix eight failed with a closed connection, and one did not end. RESULTS
 
 ## Test
 
-`testing/known-bugs/slow-disks-leave-a-shard-without-a-leader.py`, which is expected to fail.
+`testing/sim/tests/sim/slow_disks.rs`, whose tests catch a mutant for each rule. `a_stall_that_no_other_replica_is_spared_delays_a_write_and_closes_no_connection`, in the cluster tests.
+The script that showed the bug on real processes, with 1.3 s for each write, now gets its commit.
 
 ## Cost
 
-None.
+Peer protocol 16: one more message, and two bytes in each `Append`.
+
+Where a majority's disks hang, the shard's own nodes send writes that then wait for about 2 s, where it was 1.2 s. They count as cut off after 10 s, not after 1 or 2 s, and hold their clients for that long.
+A leader whose disk hangs transfers its leadership to a follower whose saves take over half a second only after twice that time, not after 1 s.
+
+A muted leader refuses reads too, since a reply would verify it. Among five replicas, two that are down and one slow disk still leave no leader: it cannot tell that from two that are cut off from it alone, and could serve with the third.
 
 ## Attempts that failed
 
@@ -42,9 +68,8 @@ It also counted as unfit, so that a leader with a hung disk still gave way to a 
 | Two | 1.1 to 2 s | 0 | 0 | 0 | |
 
 Refusals are not counted as answers. Without the change, all rows but the first have no leader. So it brought back reads, but few writes at 1.1 and 1.3 s, which was not traced. And it did nothing where one disk is fast, for that replica keeps the short limit.
-It also kept a leader without a majority for up to five times as long, and [the promises](../../docs/promises.md) about refusals rest on that time. It was dropped. A whole fix would have to tell peers of each other's save times, and lengthen those promised times with them.
+It also kept a leader without a majority for up to five times as long, and [the promises](../../docs/promises.md) about refusals rest on that time. It was dropped. A whole fix would have to tell peers of each other's save times, and lengthen those promised times with them, or else mute the leader.
 
-## Review
+**A muted leader that is silent.** Its other messages kept nodes from suspecting it, so they refused after 0.7 s, and not within half a second.
 
-A second reader ran the script with a debug build on a busy machine. It showed the bug in 15 runs of 15, nine of them with three clusters on one core. With saves of 0.5 s it reports that the bug is gone, which fails CI.
-It needs `cc`, as the build does, and a binary that is linked dynamically with glibc. If the library is not loaded, it also reports that the bug is gone.
+**A probe at once after each slow save,** so that a slow follower never passes for a quick one. It made a restart beside that follower slower. Now it probes at once only while its leader's own disk is late.

@@ -65,22 +65,19 @@ fn a_hung_disk_is_noticed_on_a_shard_that_is_only_read() {
 
 /// A write with a token is one that a node which is not ready hangs up on.
 #[test]
-fn a_stall_of_all_disks_delays_a_write_and_closes_no_connection() {
-    let cluster = start();
+fn a_stall_that_no_other_replica_is_spared_delays_a_write_and_closes_no_connection() {
+    let cluster = Cluster::start_after(Spec { replicas: Some(1), ..Spec::default() }, 1, |local, scratch| {
+        local.with_program(preloading("hung_disk.c", "HUNG_DISKS", scratch, scratch))
+    });
     assert_eq!(cluster.ask("s0a", &["SET seat free"]), ok());
-    let mut clients = Vec::from_iter(cluster.ids().into_iter().map(|id| cluster.connect(id)));
-    let hangs = Vec::from_iter(cluster.ids().into_iter().map(|id| Hang::new(&cluster, id, "")));
-    for (at, client) in clients.iter_mut().enumerate() {
-        let once = format!("ONCE {}", dated(format!("order-{at}")));
-        client.send(&["MULTI", &once, &format!("SET seat:{at} ada"), "EXEC"]).unwrap();
-    }
-    // Each node has reported the stall by then.
-    sleep(Duration::from_secs(4));
-    drop(hangs);
-    for client in &mut clients {
-        let reply = (0..4).map(|_| client.receive().unwrap()).last().unwrap();
-        assert!(matches!(reply, Reply::Array(_)) || reply.is_error("REFUSED"), "{reply:?}");
-    }
+    let (mut client, once) = (cluster.connect("s0a"), format!("ONCE {}", dated("order")));
+    let hang = Hang::new(&cluster, "s0a", "log-writer");
+    client.send(&["MULTI", &once, "SET seat ada", "EXEC"]).unwrap();
+    eventually("the stall", || cluster.metric("s0a", "skein_disk_stalled", |_| true) == 1);
+    sleep(Duration::from_millis(500));
+    drop(hang);
+    let reply = (0..4).map(|_| client.receive().unwrap()).last().unwrap();
+    assert!(matches!(reply, Reply::Array(_)) || reply.is_error("REFUSED"), "{reply:?}");
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub(crate) struct Directory {
     /// again.
     found: Vec<ShardId>,
     missing: MissingLeaders,
+    /// Its own shard's leader waits for slow disks.
+    is_own_muted: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,7 +72,13 @@ impl LeaderEntry {
 impl Directory {
     pub fn new(shards: u16) -> Self {
         let (watched, found, missing) = Default::default();
-        Self { shards: vec![LeaderEntry::default(); shards.into()], watched, found, missing }
+        Self {
+            shards: vec![LeaderEntry::default(); shards.into()],
+            watched,
+            found,
+            missing,
+            is_own_muted: false,
+        }
     }
 
     /// The best guess at a shard's leader.
@@ -148,7 +156,9 @@ impl Directory {
     /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it.
     pub fn verify(&mut self, shard: ShardId, cx: &mut Context) -> bool {
         let LeaderEntry { state, verified_us, .. } = self.shards[usize::from(shard)];
-        let valid_us = VERIFIED_QUORUMS * cx.timing.quorum_us;
+        // An idle shard's disks may have hung for a `quorum_us` before they were probed.
+        let quorums = if shard == cx.me.shard && self.is_own_muted { 1 } else { VERIFIED_QUORUMS };
+        let valid_us = quorums * cx.timing.quorum_us;
         let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us);
         if !is_verified && matches!(state, State::Trusted) {
             cx.replicas_of(shard).for_each(|node| cx.send(node, Message::WhoLeads));
@@ -167,6 +177,7 @@ impl Directory {
     /// Takes note of the leader that this replica is or follows, if any. One that is muted is not verified anew.
     pub fn set_own_leader(&mut self, ballot: Option<Ballot>, is_muted: bool, cx: &Context) {
         self.learn(cx.me.shard, ballot.unwrap_or_default());
+        self.is_own_muted = is_muted;
         if !is_muted {
             self.shards[usize::from(cx.me.shard)].verified_us = ballot.map(|_| cx.monotonic_us);
         }

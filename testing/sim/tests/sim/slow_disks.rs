@@ -122,16 +122,18 @@ fn a_stall_of_every_disk_delays_a_write_and_cuts_nobody_off() -> TestResult {
     Ok(())
 }
 
-/// It guards the promise that a leader which stays could break. Reads, resends and open transactions would all keep a leader verified, if it answered them.
+/// Reads, resends and open transactions would all keep a leader verified, if it answered them.
 #[test]
 fn requests_are_refused_three_seconds_after_a_majority_of_disks_has_hung() -> TestResult {
     for hung in [&ALL[..2], &ALL[1..], &ALL] {
-        for asked_ms in [3_100, 5_000, 9_000, 15_000] {
+        for asked_ms in [3_100, 3_500, 5_000, 9_000, 15_000] {
             for is_busy in [false, true] {
                 let mut cluster = TestCluster::new(settings(2))?;
                 let delegates = ["s0a", "s0b", "s0c", "s1a", "s1b"];
                 stall(&mut cluster, hung, FOR_EVER_US)?;
-                cluster.ask("s1a", "set y0 a, set y1 a")?;
+                if is_busy {
+                    cluster.ask("s1a", "set y0 a, set y1 a")?;
+                }
                 for _ in 0..asked_ms / 100 {
                     for delegate in delegates.into_iter().filter(|_| is_busy) {
                         cluster.ask(delegate, "get x0")?;
