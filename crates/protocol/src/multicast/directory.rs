@@ -167,9 +167,9 @@ impl Directory {
         is_verified
     }
 
-    /// Records that `node` has just done something that only a leader does. Its own shard has [`Self::set_own_leader`].
+    /// Records that `node` has just done something that only a leader does.
     pub fn saw_leading(&mut self, node: NodeId, cx: &Context) {
-        if node == self.leader(node.shard) && node.shard != cx.me.shard {
+        if node == self.leader(node.shard) {
             self.shards[usize::from(node.shard)].verified_us = Some(cx.monotonic_us);
         }
     }

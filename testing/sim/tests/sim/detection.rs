@@ -186,6 +186,24 @@ fn a_leader_that_has_settled_gets_the_usual_wait_again() -> TestResult {
     ensure(elections(&cluster) > 0, "no election")
 }
 
+/// Its log hangs, and it does not hear its followers for a while. Its process goes on answering.
+#[test]
+fn a_leader_that_has_heard_nobody_and_cannot_campaign_is_not_waited_for() -> TestResult {
+    let mut cluster = quiet()?;
+    busy_leaders(&mut cluster, 2_000 * MS)?;
+    let leader = cluster.world.leader(0).ok_or("shard 0 has no leader")?;
+    cluster.world.keep_busy(leader, 6_000 * MS);
+    cluster.run(7_000 * MS)?;
+    let leader = cluster.world.leader(0).ok_or("shard 0 has no leader")?;
+    cluster.world.stall(leader, Device::Log, 1_000_000 * MS);
+    for follower in cluster.world.nodes().filter(|&node| node.shard == 0 && node != leader) {
+        cluster.world.cut(follower, leader, 1_010 * MS);
+    }
+    cluster.ask("s1b", "set x0 a")?;
+    cluster.run(2_000 * MS)?;
+    ensure(cluster.world.leader(0).is_some_and(|new| new != leader), cluster.world.leader(0))
+}
+
 /// All logs stall, so that the leader loses its majority, and only its own stays so. Its process goes on answering.
 #[test]
 fn a_leader_that_has_stepped_down_and_cannot_campaign_is_not_waited_for() -> TestResult {
