@@ -18,7 +18,8 @@ A former leader sends its pre-vote even if it cannot stand. A follower that gets
 
 ## Test
 
-`a_leader_that_has_stepped_down_and_cannot_campaign_is_not_waited_for`, in `testing/sim/tests/sim/detection.rs`. The mutant `FormerLeaderPassesForBusy` fails it.
+`a_leader_that_has_stepped_down_and_cannot_campaign_is_not_waited_for`, in `testing/sim/tests/sim/detection.rs`. Its leader [no longer steps down](slow-disks-leave-a-shard-without-a-leader.md), so the mutant `FormerLeaderPassesForBusy` is now caught by
+`a_leader_that_has_heard_nobody_and_cannot_campaign_is_not_waited_for`.
 
 ## Cost
 

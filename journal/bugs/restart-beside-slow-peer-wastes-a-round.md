@@ -18,6 +18,7 @@ The first attempt at a round has 4 s. Those recoveries now take 3.3 s and 4.8 s,
 ## Test
 
 `testing/sim/tests/sim/stalls.rs`: `a_restart_beside_a_peer_whose_log_is_slow_ends_by_itself`. The doubling has its own, `and_so_does_one_beside_saves_that_outlast_a_round`.
+Since [slow disks keep their leader](slow-disks-leave-a-shard-without-a-leader.md), the first passes with the former time too, and `and_it_wastes_no_round_beside_saves_of_three_seconds` does not.
 
 ## Cost
 

@@ -204,6 +204,25 @@ fn a_restart_beside_a_peer_whose_log_is_slow_ends_by_itself() -> TestResult {
     Ok(())
 }
 
+/// The recovery takes three saves. Starting over would take seven.
+#[test]
+fn and_it_wastes_no_round_beside_saves_of_three_seconds() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.world.slow_down(node("s0c")?, 3 * SECOND_US);
+    cluster.ask("s0b", "set x0 a")?;
+    cluster.run(3 * SECOND_US + SECOND_US / 2)?;
+    restart(&mut cluster, "s0b")?;
+    let (began_us, restarted) = (cluster.world.now_us(), node("s0b")?);
+    for _ in 0..300 {
+        cluster.run(SECOND_US / 10)?;
+        if cluster.world.status(restarted).is_some_and(|status| status.waiting.is_none()) {
+            break;
+        }
+    }
+    let took_us = cluster.world.now_us() - began_us;
+    ensure(took_us < 10 * SECOND_US, took_us)
+}
+
 /// If two saves outlast a round, the three rounds are made again with more time.
 #[test]
 fn and_so_does_one_beside_saves_that_outlast_a_round() -> TestResult {
