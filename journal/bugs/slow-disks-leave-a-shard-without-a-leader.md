@@ -53,6 +53,7 @@ Peer protocol 16: one more message, and two bytes in each `Append`.
 Where a majority's disks hang, the shard's own nodes send writes that then wait for about 2 s, where it was 1.2 s. They count as cut off after 10 s, not after 1 or 2 s, and hold their clients for that long.
 A leader whose disk hangs transfers its leadership to a follower whose saves take over half a second only after twice that time, not after 1 s.
 
+If a leader's disk stalls just before one follower's, it may still transfer its leadership to the other, whose election then waits for those disks.
 A muted leader refuses reads too, since a reply would verify it. Among five replicas, two that are down and one slow disk still leave no leader: it cannot tell that from two that are cut off from it alone, and could serve with the third.
 
 ## Attempts that failed

@@ -27,7 +27,7 @@ pub(super) struct Candidate {
     /// Some peer has promised its ballot, whether that counts or not.
     is_answered: bool,
     promises: Promises,
-    pub slow_peers: SlowPeers,
+    pub slow_peers: Box<SlowPeers>,
 }
 
 /// Whether these peers and the replica itself are a majority.
@@ -124,7 +124,7 @@ impl Group {
             prepare_us: 0,
             is_answered: false,
             promises: Promises::new(self.boot_id),
-            slow_peers: SlowPeers::default(),
+            slow_peers: Box::default(),
         });
         self.tick_candidate(cx);
     }

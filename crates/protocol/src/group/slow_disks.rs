@@ -76,7 +76,7 @@ impl Group {
     pub(super) fn on_slow_save(&mut self, from: NodeId, ballot: Ballot, wait_us: u64, cx: &Context) {
         let (slow_peers, round) = match &mut self.phase {
             Phase::Leader(leader) => (&mut leader.slow_peers, leader.round),
-            Phase::Candidate(candidate) => (&mut candidate.slow_peers, 0),
+            Phase::Candidate(candidate) => (&mut *candidate.slow_peers, 0),
             Phase::Follower(_) | Phase::Recovering(_) => return,
         };
         if ballot == self.hard.promised {

@@ -147,7 +147,9 @@ fn requests_are_refused_three_seconds_after_a_majority_of_disks_has_hung() -> Te
                     let reply = cluster.world.reply(ticket?);
                     ensure(matches!(reply, Some(Err(_))), (hung, asked_ms, is_busy, delegate, reply))?;
                 }
-                ensure(cluster.world.leader(0).is_some() == (asked_ms < 10_000), (hung, asked_ms))?;
+                // An idle leader may notice its own disk first, and transfer its leadership in vain.
+                let has_leader = cluster.world.leader(0).is_some();
+                ensure(has_leader == (asked_ms < 10_000) || !is_busy && !has_leader, (hung, asked_ms))?;
             }
         }
     }
