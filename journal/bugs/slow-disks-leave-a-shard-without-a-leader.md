@@ -38,7 +38,7 @@ In the simulator, with one client that asks ten times a second or when it has it
 
 Two slow disks, or a dead replica beside one or two slow ones, give about the same.
 
-187 cluster tests were run while all nodes' writes and syncs stalled together for 2.5 s in every 9. Before the fix eight failed with a closed connection, and one did not end. After it, all passed.
+187 cluster tests were run while all nodes' writes and syncs stalled together for 2.5 s in every 9. Before the fix eight failed with a closed connection, and one did not end. After it, all passed in one run. In another, one test found a warning about its idle connections in the log.
 With stalls of 6 s in every 15, four failed, none with a closed connection: `skein replace` twice refused because a disk could not save, one shard waited for a confirmation that its test did not expect, which was not traced, and one test did not end in 150 s.
 
 ## Test
