@@ -71,6 +71,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A long `WATCH` could miss a key that came and went after an unsafe recovery](long-watch-passes-after-a-restore.md)
 - [A script runs in place of another with the same SHA-1](script-runs-in-place-of-another.md)
 - [A steady leader could miss a follower's longer keep_tokens](steady-leader-misses-a-longer-keep-tokens.md)
+- [A deposed leader delivered a transaction without its date, and voted on the wrong writes](deposed-leader-delivers-without-date.md)
 
 ## Wrong answers
 
@@ -95,6 +96,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A `PTTL` in a transaction of several shards could exceed the lifetime that was given](ttl-exceeds-the-lifetime.md)
 - [A `PTTL` in a transaction of several shards could be higher than in one that is ordered before it](ttl-rises-between-overlapping-blocks.md)
 - [A block found a key alive after a key with a later deadline had been seen gone](key-is-seen-alive-after-a-later-one-expired.md)
+- [A write was acknowledged on a flush that then did not happen](dated-flush-releases-keys-early.md)
 - [A script can see more of a lifetime than a read that is ordered before it](script-sees-the-ttl-of-its-run.md)
 - [The lifetimes that a block reads on two shards count from two instants](ttls-of-two-shards-count-from-two-instants.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)

@@ -14,6 +14,9 @@
 //!
 //! Whether a part needs a date is as certain as its verdict. So if a new leader finds that one does and has none, no vote
 //! on it can count. Any other part keeps the time of its proposal, as does one that is delivered right then.
+//!
+//! A deposed leader can learn an outcome without the date that its successor gave. Its writes would be other ones, and its votes
+//! on them could still count. So it delivers only what it has voted on, has a committed date for, or knows to have no date.
 
 use skein_data::{Applied, Timestamp, TokenWindow, View};
 
@@ -25,6 +28,15 @@ impl Open {
     pub(super) fn needs_date(&self, run: &Applied) -> bool {
         !self.proposed.is_dated
             && (run.depends_on_time || (self.part.takes_snapshot().is_some() && !self.inherited))
+    }
+
+    /// Whether a decided transaction may have a date that only a successor knows. A batch's `replay` skips its rejected
+    /// members, and so does not show whether it needs one.
+    pub(super) fn may_lack_date(&self, timestamp: Timestamp, replay: &Applied) -> bool {
+        (replay.depends_on_time || self.part.is_batch())
+            && !self.proposed.is_dated
+            && self.date_index == 0
+            && self.vote.as_ref().is_none_or(|vote| vote.timestamp != timestamp)
     }
 
     fn can_do_without_vote(&self) -> bool {
@@ -77,6 +89,15 @@ impl Scheduler {
         open.proposed.date(now_ms);
         open.date_index = env.log(Entry::Date(id, now_ms));
         open.date_index
+    }
+
+    /// Has a decided transaction wait for an entry that changes nothing. If that commits, no successor has dated it.
+    pub(super) fn confirm_undated(&mut self, id: TxnId, env: &mut Env) {
+        let window = self.timekeeper.window(env.cx);
+        let index = env.log(Entry::Forget { horizons: Vec::new(), ended_everywhere: Vec::new(), window });
+        self.open.get_mut(&id).expect("only an open transaction is delivered").date_index = index;
+        self.dated.push_back((index, id));
+        env.group.hurry();
     }
 
     pub(super) fn wake_dated(&mut self, env: &Env) {

@@ -16,9 +16,17 @@ impl Scheduler {
     /// Delivers a decided transaction. Nobody waits for the entry, because the committed proposals determine the
     /// outcome.
     pub(super) fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, env: &mut Env) {
+        // Only a successor's vote can have come before this leader's date has committed.
+        if self.open[&id].date_index > env.group.commit() {
+            return;
+        }
         let Some(mut applied) = self.run_or_defer(id, decision.timestamp, Some(&decision), store, env) else {
             return;
         };
+        if self.open[&id].may_lack_date(decision.timestamp, &applied) {
+            self.throttle.charge(applied.cost.total_bytes(), env.cx);
+            return self.confirm_undated(id, env);
+        }
         let Open { ref proposed, ref part, lock, timestamp, is_final, .. } = self.open[&id];
         assert!(is_final && timestamp == Some(decision.timestamp), "{id:?} is delivered out of its turn");
         assert!(decision.timestamp.counter <= self.clock, "{id:?} is delivered above the clock");

@@ -152,6 +152,46 @@ fn a_leader_may_fail_at_any_step_and_a_resend_gets_the_same_answer() -> TestResu
     Ok(())
 }
 
+/// `s0a` is cut off and replaced, and then hears from shard 1 how the renewal has ended. It does not know its successor's date,
+/// and by the time of the proposal the new lifetime would be over for the sale. The sale's delegate hears only `s0a`.
+#[test]
+fn a_deposed_leader_does_not_vote_on_writes_whose_date_it_lacks() -> TestResult {
+    let (mut cluster, old) = (TestCluster::new(settings(3))?, node("s0a")?);
+    cluster.call("s0a", "set seat0 ann for 9000")?;
+    cluster.world.hold(old, node("s1a")?, 200 * DELAY_US);
+    let renewal = cluster.ask("s1b", "require seat0 = ann, set seat0 bob for 8, set x1 a")?;
+    cluster.run(9 * DELAY_US)?;
+    cluster.world.hold(node("s2a")?, old, 220 * DELAY_US);
+    let sale = cluster.ask("s2b", "get seat0, append sold2 a")?;
+    cluster.run(4 * DELAY_US)?;
+    for follower in [node("s0b")?, node("s0c")?] {
+        cluster.world.cut(old, follower, SECOND_US);
+        cluster.world.cut(follower, old, SECOND_US);
+        cluster.world.cut(follower, node("s2b")?, SECOND_US);
+    }
+    cluster.run(2 * SECOND_US)?;
+    cluster.wait_for(renewal)?;
+    let outputs = (cluster.wait_for(sale)?, cluster.call("s2a", "get sold2")?);
+    ensure(outputs.1 == [Output::String("a".into())], outputs)
+}
+
+/// The flush is dated and delivered, but that never commits. By its successor's date the key has ended.
+#[test]
+fn a_dated_flush_keeps_all_keys_until_its_delivery_has_committed() -> TestResult {
+    let (mut cluster, old) = (TestCluster::new(settings(1))?, node("s0a")?);
+    cluster.call("s0a", "set seat0 ann for 50, set log0 a")?;
+    let flush = cluster.ask("s0b", "require seat0 = ann, flush")?;
+    cluster.run(3 * DELAY_US / 2)?;
+    let append = cluster.ask("s0a", "append log0 b")?;
+    cluster.run(DELAY_US)?;
+    [node("s0b")?, node("s0c")?].into_iter().for_each(|to| cluster.world.cut(old, to, SECOND_US));
+    cluster.run(2 * SECOND_US)?;
+    let reply = cluster.world.reply(flush);
+    ensure(reply == Some(&Ok(Answer::Rejected(Rejection::Declined { position: 0 }))), reply)?;
+    let outputs = cluster.wait_for(append)?;
+    ensure(outputs == [Output::Integer(2)], outputs)
+}
+
 #[test]
 fn a_date_costs_a_block_of_two_shards_three_delays_and_a_queue_at_one_key_none() -> TestResult {
     let mut cluster = TestCluster::new(settings(3))?;

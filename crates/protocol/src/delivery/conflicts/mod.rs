@@ -186,7 +186,7 @@ impl Conflicts {
     /// Replaces a delivered script's lock with one that only other scripts may pass. Adds may not, because the value
     /// that their escrow check would use already includes the script's add.
     pub fn keep_for_delivered_script(&mut self, id: LockId, overlay: &mut Overlay) -> LockId {
-        let Lock { owner, ref claims, floor, is_sparse, .. } = self.locks[id];
+        let Lock { owner, ref claims, floor, is_sparse, flushes, .. } = self.locks[id];
         let exclusive = |claim: &Claim| match claim {
             Claim::Count(_) => Claim::Write,
             other => other.clone(),
@@ -194,6 +194,9 @@ impl Conflicts {
         let claims = claims.iter().map(|(row, claim)| (*row, exclusive(claim))).collect();
         let kept = self.enter(owner, claims, floor, is_sparse, overlay);
         self.locks[kept].is_delivered = true;
+        if flushes {
+            self.claim_everything(kept);
+        }
         self.leave(id, overlay);
         kept
     }
