@@ -126,29 +126,35 @@ const LONE_REQUESTS: [(&str, Action<Ticket>); 6] = [
 fn no_lone_request_waits_for_a_timeout(prepare: Action, change: Action) -> TestResult {
     let mut late = BTreeSet::new();
     for (kind, request) in LONE_REQUESTS {
-        for (others, asked_at) in [0, 4].into_iter().flat_map(|others| (-5..6).map(move |at| (others, at))) {
-            let timing = Timing::default();
-            let mut cluster = TestCluster::new(Settings { timing, ..settings(SHARDS) })?;
-            prepare(&mut cluster)?;
-            cluster.ask("s1b", "set x0 a, set x1 a")?;
-            cluster.run(40 * DELAY_US)?;
-            let mut ticket = 0;
-            for at in -8..8 {
-                for n in 0..others {
-                    cluster.ask("s2a", &format!("set k{at}n{n}x0 a, set k{at}n{n}x1 a"))?;
+        for (replicas, others) in [(3, 0), (3, 4), (5, 0), (5, 4)] {
+            // A candidate among five asks twice.
+            let limit = if replicas == 5 { 22 } else { 20 };
+            for asked_at in -5..16 {
+                let timing = Timing::default();
+                let settings =
+                    Settings { timing, replicas, rollback_tolerance: replicas / 2, ..settings(SHARDS) };
+                let mut cluster = TestCluster::new(settings)?;
+                prepare(&mut cluster)?;
+                cluster.ask("s1b", "set x0 a, set x1 a")?;
+                cluster.run(40 * DELAY_US)?;
+                let mut ticket = 0;
+                for at in -8..18 {
+                    for n in 0..others {
+                        cluster.ask("s2a", &format!("set k{at}n{n}x0 a, set k{at}n{n}x1 a"))?;
+                    }
+                    if at == 0 {
+                        change(&mut cluster)?;
+                    }
+                    if at == asked_at {
+                        ticket = request(&mut cluster)?;
+                    }
+                    cluster.run(DELAY_US)?;
                 }
-                if at == 0 {
-                    change(&mut cluster)?;
+                cluster.run(100 * DELAY_US)?;
+                ensure(cluster.lines.iter().any(|line| line.text.starts_with("is elected")), "no election")?;
+                if cluster.committed_after_us(ticket)? > limit * DELAY_US {
+                    late.insert((kind, replicas));
                 }
-                if at == asked_at {
-                    ticket = request(&mut cluster)?;
-                }
-                cluster.run(DELAY_US)?;
-            }
-            cluster.run(100 * DELAY_US)?;
-            ensure(cluster.lines.iter().any(|line| line.text.starts_with("is elected")), "no election")?;
-            if cluster.committed_after_us(ticket)? > 20 * DELAY_US {
-                late.insert(kind);
             }
         }
     }
