@@ -29,3 +29,12 @@ Each start makes four more syncs, and one for each table. For 2,000 files with n
 ## Attempts that failed
 
 None. One `syncfs` would also wait for what other programs have written. Nothing in a file's metadata tells a copy from the original.
+
+## Review
+
+A second reader found no fault.
+
+- A start was traced on a plain copy, on hard links, with read-only tables, with a symbolic link for the folder or the store, and with a `restore` folder. It synced every file of the log and the store.
+- It does not sync `reserve` or the notes. No commit depends on them, and a damaged note counts as missing. Nor does it sync `cluster.toml` or the certificates, without which a node does not start.
+- A table is opened before it is synced, and a sync reads nothing. So a damaged table was still handed to repair, and a missing one still led to a rebuild. A sync that does fail stops the node, as any other does.
+- The 11 mutants of `disk.toml` are caught, and `--storage --seeds 0..3000 --reach-all` passes.

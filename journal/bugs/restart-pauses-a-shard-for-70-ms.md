@@ -46,3 +46,25 @@ One or two messages to each such delegate, and a pass over the leader's unanswer
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader found no fault in the fix.
+
+- `NotLeader` and `Leading` change only the directory. A delegate refuses a write by itself only if its host gives back every copy, and it resends under the same id, as after a timeout. Over 150 restarts, 12,114 `INCR`s returned each number once.
+- A step-down costs each delegate a fixed number of messages. The probes and resends that follow are those of any change of leader.
+
+The removed script, with 80 to 120 runnable threads on 32 cores, failed 4 runs of 4 at 3b40752, within 3 restarts, at 71 to 81 ms. With the fix it still failed 6 runs of 6, after 3 to 70 restarts, at 52 to 68 ms.
+To see whether those waits are timeouts, eight timers were raised to between 100 and 900 ms: `probe_us`, `patience_us`, `check_us`, `heartbeat_us`, `linger_us`, `suspicion_us`, `retry_us` and `election_us`.
+
+| Longest wait in a period | Stops: median, most | Starts: median, most | Starts with 50 ms or more |
+| --- | --- | --- | --- |
+| 3b40752, 40 restarts | 19, 78 ms | 36, 78 ms | 15 |
+| With the fix, 400 restarts | 20, 46 ms | 29, 79 ms | 18 |
+| With the fix and long timers, 1,150 restarts | 20, 44 ms | 29, 74 ms | 25 |
+
+With no restart the median was 17 ms and the most 42 ms. No wait reached the shortest of the long timers, and the tail stayed, so it is not a timeout. In it all four clients are slow together, where before only the lone `GET` was.
+So the script's limit measured the machine. It has still not been run on an idle one.
+
+The sweeps have the tighter limit, but had only three replicas where the script had five. They now have both, over a longer span. The longest wait is 18 message delays with three and 21 with five, whose limit is 22 because a candidate asks twice.
+In 750 simulated restarts with the long timers and uneven links, no request waited for a timer either. With links that reorder messages, which TCP does not, some did, and a few writes took a second even with no restart. That was not pursued.
