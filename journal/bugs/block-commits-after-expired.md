@@ -20,7 +20,7 @@ The token's own block still ran at most once, and no other answer changed.
 ## Fix
 
 `EXPIRED` is saved like any other answer. Its record holds the latest `SENT` that it closes, so the name stays free for a later one. That is never below the floor, since it may replace a forgotten record
-that a copy with a lower floor would still have seen. As for all tokens, every attempt must give the same `SENT`.
+that a copy with a lower floor would still have seen. A copy that this record answers writes nothing, so the bound never falls.
 
 ## Test
 

@@ -30,6 +30,9 @@ pub enum Verdict {
     ScriptFailed(Box<ScriptFailure>),
     /// The part belongs to a batch.
     Batch(Box<BatchVerdict>),
+    /// The token is too old, whatever the other shards say, and has no record that tells so. No step runs. The answer is
+    /// saved, because a copy that is ordered later may have been given lower floors.
+    TokenTooOld,
 }
 
 /// The result of certifying one shard's part of a batch.
@@ -99,7 +102,7 @@ impl Verdict {
             Self::SizesOnly(sizes) => OUTPUT_BYTES * sizes.len(),
             Self::WrongGuess(guesses) => OUTPUT_BYTES * guesses.len(),
             Self::Batch(batch) => batch.members.iter().map(|it| OUTPUT_BYTES + it.verdict.size_bytes()).sum(),
-            Self::No(_) => 0,
+            Self::No(_) | Self::TokenTooOld => 0,
         }
     }
 
@@ -145,6 +148,7 @@ impl Answer {
         for verdict in verdicts {
             match verdict {
                 Verdict::DecidedByToken(answer) => return (**answer).clone(),
+                Verdict::TokenTooOld => return Self::TokenExpired,
                 Verdict::No(reason) => {
                     rejection = Some(rejection.map_or(*reason, |least| (*reason).min(least)))
                 }

@@ -71,7 +71,7 @@ impl Token {
             }
             (Some(Value::Token(saved)), _) => saved.answer,
             _ if self.sent_ms.is_some_and(|sent| sent < window.floor_ms.max(window.wall_floor_ms)) => {
-                Answer::TokenExpired
+                return Some(Verdict::TokenTooOld);
             }
             _ if window.is_sent_in_future => Answer::SentInFuture,
             (_, TokenUse::Outcome) => return Some(Verdict::No(Rejection::Conflict)),

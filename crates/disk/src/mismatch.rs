@@ -65,6 +65,7 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
         Verdict::Yes(_) | Verdict::SizesOnly(_) => "other replies".into(),
         Verdict::No(rejection) => format!("a rejection ({rejection:?})"),
         Verdict::DecidedByToken(_) => "a token that is used already".into(),
+        Verdict::TokenTooOld => "a token that is too old".into(),
         Verdict::Due(_) => "a key that has expired".into(),
         Verdict::Stale(_) => "other results than its script saw".into(),
         Verdict::ScriptFailed(_) => "a script's error".into(),

@@ -114,10 +114,7 @@ fn settle(
 
 /// Keeps the steps' writes if the transaction commits, and saves its answer under its token. Returns the cost of that.
 fn settle_one(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &[Verdict]) -> Cost {
-    // An expiry is saved, because a copy that is ordered later may have been given lower floors.
-    let saves_nothing =
-        |verdict: &_| matches!(verdict, Verdict::DecidedByToken(answer) if **answer != Answer::TokenExpired);
-    if verdicts.iter().any(saves_nothing) {
+    if verdicts.iter().any(|verdict| matches!(verdict, Verdict::DecidedByToken(_))) {
         writes.clear();
         return Cost::default();
     }

@@ -90,7 +90,56 @@ fn an_expiry_with_another_sent_does_not_let_a_forgotten_token_run_again() {
     assert_eq!(database.integer("a"), Some(1));
 }
 
+#[test]
+fn a_copy_with_an_earlier_sent_does_not_reopen_an_expired_token() {
+    let in_time = window(100, 0);
+    let mut database =
+        Database { window: TokenWindow { wall_floor_ms: 5_000, ..in_time }, ..Database::default() };
+    for sent_ms in [80, 90, 80] {
+        assert_eq!(database.run(add_once(1, Some(sent_ms))), Answer::TokenExpired);
+    }
+    database.window = in_time;
+    assert_eq!(database.run(add_once(1, Some(90))), Answer::TokenExpired);
+}
+
+#[test]
+fn two_expiries_do_not_let_a_forgotten_token_run_again() {
+    let mut database = Database { window: window(100, 0), ..Database::default() };
+    assert_eq!(database.run(add_once(1, Some(100))), COMMITTED);
+    for floor_ms in [101, 100] {
+        database.window = window(200, floor_ms);
+        assert_eq!(database.run(outcome(Some(1))), Answer::TokenExpired);
+    }
+    database.run(add_once(1, Some(100)));
+    assert_eq!(database.integer("a"), Some(1));
+}
+
 proptest! {
+    /// Copies take effect in another order than they were proposed in, so their floors go up and down.
+    #[test]
+    fn a_sent_that_has_had_an_answer_never_runs(
+        attempts in prop::collection::vec((0..8_u64, 0..3_u64, 0..10_u64, 0..10_u64, any::<[bool; 2]>()), 1..16),
+    ) {
+        let (mut database, mut clock_ms, mut answered) = (Database::default(), 0, Vec::new());
+        for (at, &(sent_ms, tick_ms, floor_ms, wall_floor_ms, [sweep, ask])) in attempts.iter().enumerate() {
+            clock_ms = sent_ms.max(clock_ms + tick_ms);
+            database.window = TokenWindow { wall_floor_ms, ..window(clock_ms, floor_ms.min(clock_ms)) };
+            if sweep {
+                let oldest_ms = attempts[at..].iter().map(|later| later.2).fold(clock_ms, u64::min);
+                database.records.retain(|_, record| record.deadline_ms.is_none_or(|kept| kept >= oldest_ms));
+            }
+            let before = database.integer("a");
+            let answer = database.run(if ask { outcome(Some(sent_ms)) } else { add_once(1, Some(sent_ms)) });
+            if database.integer("a") != before {
+                prop_assert!(!answered.contains(&sent_ms), "{sent_ms} ran late");
+            }
+            // The answer may be that of an earlier `SENT`, whose record does not cover this one.
+            if database.integer("a") != before || answer == Answer::TokenExpired {
+                answered.push(sent_ms);
+            }
+        }
+    }
+
     #[test]
     fn a_resend_gets_the_first_answer_and_changes_nothing(
         mut database in any_database(),

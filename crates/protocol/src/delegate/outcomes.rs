@@ -51,8 +51,7 @@ impl Delegate {
     pub fn on_read_reply(&mut self, id: TxnId, shard: ShardId, verdict: Verdict, cx: &mut Context) {
         let Some(Attempt { job, replies, .. }) = self.attempt_mut(id, cx) else { return };
         // A token's saved answer never changes, so a read may return it. Any other result for a token must be logged.
-        let is_saved =
-            matches!(&verdict, Verdict::DecidedByToken(answer) if **answer != Answer::TokenExpired);
+        let is_saved = matches!(verdict, Verdict::DecidedByToken(_));
         let is_unknown_token = job.parts[0].1.token.is_some() && !is_saved;
         let answer = if job.is_read() {
             Answer::of(&[verdict])

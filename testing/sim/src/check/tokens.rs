@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::Verdict::DecidedByToken;
+use skein_data::Verdict::{DecidedByToken, TokenTooOld};
 use skein_data::script::Cause;
 use skein_data::{Answer, Key, Map, Part, Transaction, Verdict};
 use skein_protocol::{Delivery, Effect, Ticket, TxnId};
@@ -59,7 +59,9 @@ impl Tokens {
         let answer = Answer::of(verdicts);
         if answer == Answer::TokenExpired && !self.committed_us.contains_key(&token.key) {
             self.expired_unused.insert((id, token.key));
-        } else if answer.is_final() && !verdicts.iter().any(|one| matches!(one, DecidedByToken(_))) {
+        } else if answer.is_final()
+            && !verdicts.iter().any(|one| matches!(one, DecidedByToken(_) | TokenTooOld))
+        {
             self.committed_us.entry(token.key).or_insert(true_us);
         }
     }

@@ -171,7 +171,7 @@ fn verdict(verdict: &Verdict) -> String {
     match verdict {
         Verdict::Yes(found) => format!("yes{}", outputs(found)),
         Verdict::No(rejection) => format!("no ({rejection:?})"),
-        Verdict::DecidedByToken(_) => "overruled by the token".into(),
+        Verdict::DecidedByToken(_) | Verdict::TokenTooOld => "overruled by the token".into(),
         Verdict::Due(_) | Verdict::SizesOnly(_) | Verdict::WrongGuess(_) => format!("{verdict:?}"),
         Verdict::Batch(batch) => {
             let members = list(&batch.members, |member| {
