@@ -38,3 +38,17 @@ Two changes to the leader alone were thought through, and not built. Neither clo
 
 - A bound that never falls below a `SENT` that it has turned away. One request with a `SENT` a day ahead, at a leader two days ahead, would then block all new tokens for a day.
 - No bound by the wall clock. A new or restored shard would then run a resend of any age.
+
+## Review
+
+A second reader broke the first fix. Every `EXPIRED` wrote the record anew, from its own `SENT` and floor, so a copy with an earlier `SENT` lowered the bound. On real processes, 70 blocks of 70 then committed
+after their `EXPIRED`. Where the record had replaced that of a forgotten commit, a delayed copy could even run a second time. Both need one name with two values of `SENT`.
+
+Now only a token that no record answers gets the verdict `TokenTooOld`, which is saved. A saved `EXPIRED` is repeated like any other answer, without a write. The tests, which fail without this, are
+`a_copy_with_an_earlier_sent_does_not_reopen_an_expired_token`, `two_expiries_do_not_let_a_forgotten_token_run_again` and the random `a_sent_that_has_had_an_answer_never_runs`.
+
+- On real processes, 70 tokens stayed closed through corrected clocks, `FLUSHALL`, an earlier `SENT` and a kill of all nodes, and took a later `SENT`. They covered pipelines, two shards, scripts,
+  a key with a lifetime, and another shard's rejection. 4,000 seeds, 300 storage seeds and the data mutants passed.
+- By reading: the record's date is at least its bound, so the floor takes over when it is dropped. It replaces a commit's record only once that has been kept for its time, and never says `ABORTED`.
+  It follows from the verdicts and the logged window, so a replay in memory writes the same. A [date](../dating.md) changes no floor.
+- Also by reading: a full disk refuses a token that has no record, as before. A flood of old tokens takes room for `keep_tokens`, like one of new tokens.
