@@ -177,7 +177,7 @@ pub struct Recover {
 /// What a replica tells a peer that is recovering, once all of it is on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PeerState {
-    /// Its hard state. The epochs are those that it had saved when it was asked.
+    /// Its hard state. The epochs are those that it had saved when it was asked, or none if its disk could pass for another.
     pub hard: HardState,
     /// The end of its log.
     pub tail: Position,

@@ -567,6 +567,41 @@ fn nor_a_twin_that_only_a_replica_knew_which_is_being_rebuilt() -> TestResult {
     heal_and_read_nothing_stale(&mut shard)
 }
 
+/// `a` begins to fill a folder, but no peer hears its fence. So it fills the next under the same one. It answers the first process from the former.
+fn answer_from_an_abandoned_folder(left_out: Option<u8>) -> TestResult {
+    let mut shard = Shard::new(5)?;
+    let [_, b, d] = recover_five_without_hearing_c(&mut shard, left_out)?;
+    shard.confirm()?;
+    shard.restart("s0a", true)?;
+    shard.run(3)?;
+    shard.cut("a", "bde")?;
+    shard.run(10)?;
+    let folder = shard.back_up("s0a")?;
+    shard.restart("s0a", true)?;
+    shard.connect(&["abde"])?;
+    shard.0.run_until("s0a", "has recovered")?;
+    let_a_twin_of_five_fill(&mut shard)?;
+    shard.connect(&["bcd"])?;
+    shard.run(1_550)?;
+    write_and_roll_back(&mut shard, b, d)?;
+    let latest = shard.back_up("s0a")?;
+    shard.restart_from("s0a", folder)?;
+    shard.connect(&["abcde"])?;
+    shard.run(3_000)?;
+    shard.restart_from("s0a", latest)?;
+    heal_and_read_nothing_stale(&mut shard)
+}
+
+#[test]
+fn nor_a_twin_that_only_a_disk_remembers_whose_fence_an_abandoned_folder_has_too() -> TestResult {
+    answer_from_an_abandoned_folder(None)
+}
+
+#[test]
+fn nor_such_a_twin_if_that_replica_was_left_out() -> TestResult {
+    answer_from_an_abandoned_folder(Some(0))
+}
+
 /// The peer has saved the new origin before it hears of this process, and is not probed.
 #[test]
 fn an_unsafe_recovery_ends_beside_a_peer_whose_disk_is_full() -> TestResult {

@@ -82,11 +82,12 @@ impl Answers {
         std::array::from_fn(|at| known(at).fold(own.filled[at], u32::max))
     }
 
-    /// Whether some peer has begun to fill a disk, and has not answered from that.
+    /// Whether some peer has begun to fill a disk, and has not answered from that with this process's epoch saved.
     pub fn miss_a_filled_disk(&self, own: &HardState, cx: &Context) -> bool {
         let filled = self.filled(own);
         cx.peers().map(|peer| usize::from(peer.replica)).any(|at| {
             let answer = self.latest[at].filter(|peer| peer.hard.origin == own.origin);
+            let answer = answer.filter(|peer| peer.hard.epochs.of(cx.me) == own.epochs.of(cx.me));
             answer.map_or(0, |peer| peer.hard.filled[at]) < filled[at]
         })
     }

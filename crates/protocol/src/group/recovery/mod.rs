@@ -33,8 +33,8 @@ use super::origin::UnsafeRecovery;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{
-    Ballot, BootId, GroupMessage, HardState, History, Index, MAX_REPLICAS, NodeId, PeerState, Position,
-    Recover, Replicas,
+    Ballot, BootId, Epochs, GroupMessage, HardState, History, Index, MAX_REPLICAS, NodeId, PeerState,
+    Position, Recover, Replicas,
 };
 
 /// The wall clock raises a fence no higher than this round, which leaves enough for years of elections.
@@ -310,6 +310,16 @@ impl Group {
         self.set_origin(origin.unwrap_or_default(), cx);
     }
 
+    /// Whether it has begun to fill this disk under a fence that its peers may never have saved. Its replica may then have filled
+    /// another under the same fence, and this one would pass for that. So it reports no saved epoch, and counts in no unsafe recovery.
+    ///
+    /// A fence is its own once the rounds are over, or if every replica that is kept had saved this process's epoch before it.
+    fn may_share_its_fence(&self, cx: &Context) -> bool {
+        let is_copying = matches!(&self.phase, Phase::Recovering(it) if matches!(it.stage, Stage::Copy(_)));
+        let own_round = self.unsafe_recovery.map_or(0, |it| it.fence_round);
+        !self.hard.complete && !is_copying && self.hard.filled[usize::from(cx.me.replica)] > own_round
+    }
+
     pub(super) fn on_recover(&mut self, from: NodeId, question: Recover, cx: &mut Context) {
         let Recover { nonce, fence, fills, .. } = question;
         self.observe(fence.unwrap_or_default(), cx);
@@ -318,7 +328,8 @@ impl Group {
             *filled = fence.round.max(*filled);
         }
         // An epoch gets no save of its own, so the answer does not wait for that.
-        let hard = HardState { epochs: self.saved().epochs, ..self.hard };
+        let epochs = if self.may_share_its_fence(cx) { Epochs::default() } else { self.saved().epochs };
+        let hard = HardState { epochs, ..self.hard };
         let (tail, boot_id, trust) = (self.log.tail(), self.boot_id, self.trust());
         let displaced_epoch = self.handover.displaced_epochs[usize::from(from.replica)];
         let committed = self.committed();
