@@ -145,3 +145,11 @@ and stop when a twin starts, so a true statement stays true. No checker or asser
 `a_fill_outdates_a_volume_that_has_recovered_during_its_first_round` and `a_clock_is_acked_and_then_lost_with_its_disk` had confirmed nodes that nobody had heard. They now run at tolerance 0.
 A second reader found both as strict as before. At that tolerance the census counts every complete disk as if it were confirmed, so the replicas recover at least as readily, and the faults and assertions are the same.
 Each still catches its mutant (`OnlyUnverifiedAnswersAreRechecked`, `RestartIgnoresClocks`), and so do the other tests whose operator now asks again.
+
+## Confirmations that need a second request
+
+A node now [asks its peers again](bugs/confirmation-rests-on-a-lost-witness.md) before it takes a confirmation. Some tests in `duplicate_nodes.rs` cut the links first, so their statement was no longer taken. They now make it one round trip before the cut, and again after it.
+`a_former_process_cannot_complete_a_recovery` runs as before, and at tolerance 0 too. `UnsafeRecoveryOutlastsATwin` got a new test, and its former one stays.
+A second reader found them all as strict as before. No assertion or limit has changed, and each catches its mutant.
+
+That reader's [own fix](bugs/unsafe-recovery-overlooks-a-later-disk.md#review) hid `UnsafeRecoveryOutlastsATwin` again. So `nor_a_clone_whose_write_is_on_no_disk_that_answers` keeps its schedule, and adds one in which the empty disk is already copying.

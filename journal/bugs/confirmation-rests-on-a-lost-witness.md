@@ -44,3 +44,13 @@ No format changes.
 ## Attempts that failed
 
 None was built. Dropping a witness when its epoch rises is not enough: its next process may take a lower one, on another disk.
+
+## Review
+
+A second reader could not break it. The invariant is that no other process of a confirmed replica can recover without meeting its epoch.
+
+- **Losses, by reading.** It tried witnesses that are outdated volumes, twins or former processes, that are rolled back or rebuilt afterwards, or that an unsafe recovery leaves out. In each, a disk that the clone needs still has the epoch.
+- **Waits, in the simulator.** 718 random shards of three and five asked for a confirmation after restarts, late volumes, cuts and wrong clocks, and had a majority of complete disks. One statement was enough for each. The search was not kept.
+- **On real processes.** The command ended the wait with one of three down or empty, after a late volume, and with two of five down, empty or paused. It refused where most disks were lost, and for an empty sole replica.
+
+A node keeps the first answer of a peer that has since died, so it may go on asking for a confirmation when no majority is left. The command then refuses, as it did before, and says why.

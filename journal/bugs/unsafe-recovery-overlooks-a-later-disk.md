@@ -38,3 +38,23 @@ The command may have to be repeated if an empty node crashes during the save of 
 ## Attempts that failed
 
 None was built. Ending the exception at a fill that this process has not seen itself fails beside a link that works one way. Ending it at any fill would stop the empty disks that the command keeps.
+
+## Review
+
+A second reader broke the fix in the simulator. It takes a fence to name one disk, which holds only once the peers have saved that fence.
+
+1. `a` starts on an empty folder, and raises a fence that no peer hears. The folder notes that as its own fill.
+2. `a` starts on another empty folder, and fills it under the same fence. The twin recovers and commits as above, and `b` and `d` are rolled back.
+3. `a` answers the first process from the abandoned folder, which passes for the later one. That process recovers.
+4. `a` gets its later disk back, which still counts. The shard serves without the write.
+
+**Fix.** An incomplete disk that has noted a fill now counts for the exception only while its process is copying, or has raised that fence under the exception. Otherwise it reports no saved epoch, and a replica that was left out must report one too.
+`nor_a_twin_that_only_a_disk_remembers_whose_fence_an_abandoned_folder_has_too` and `nor_such_a_twin_if_that_replica_was_left_out` lose the write without that.
+The mutants are `AbandonedFolderPassesForALaterOne` and `LeftOutFolderPassesForALaterOne`.
+
+**Cost.** The command may have to be repeated if an empty node restarts after it has raised its fence, and before the others have recovered. The manual already says so. No format changes.
+
+- **Waits, in the simulator.** 1,850 random unsafe recoveries of three and five all ended. Beside cuts and wrong clocks one command was enough, and after restarts two were. The search was not kept.
+- **On real processes.** One command was enough with one or two of three empty, and with two or four of five.
+- **By reading alone.** A promoted successor has the origin before it has the records of fills, so it can still let the first process recover too early. But the twin's witnesses are then all lost or old, and stay so, so the shard waits.
+  Records that an empty disk takes over early can only make another disk count as lost.

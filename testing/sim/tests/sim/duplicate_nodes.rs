@@ -369,8 +369,7 @@ fn an_unsafe_recovery_does_not_cover_a_twin_that_runs_later() -> TestResult {
 }
 
 /// Nobody is left out. A clone of `c` commits a write with `b`, which then loses its disk, and has only begun to fill another.
-#[test]
-fn nor_a_clone_whose_write_is_on_no_disk_that_answers() -> TestResult {
+fn write_to_no_disk_that_answers(is_copying: bool) -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.connect(&["ab"])?;
     shard.restart("s0c", false)?;
@@ -388,14 +387,24 @@ fn nor_a_clone_whose_write_is_on_no_disk_that_answers() -> TestResult {
     shard.run(1_000)?;
     shard.write("s0b")?;
 
+    // The first process must wake before `b` gives up the copy.
+    shard.run(if is_copying { 1_500 } else { 0 })?;
     shard.connect(&["ab", "bc"])?;
     shard.restart("s0b", true)?;
-    shard.run(3)?;
+    shard.run(if is_copying { 6 } else { 3 })?;
+    let waiting = shard.status("s0b")?.waiting;
+    ensure((waiting == Some(Waiting::Log(node("s0c")?))) == is_copying, waiting)?;
     shard.kill("s0c")?;
     shard.connect(&["abc"])?;
     shard.0.world.reroute(0, [100, 100]);
     shard.run(8_000)?;
     shard.read_nothing_stale("s0a")
+}
+
+/// The clone dies after the first round of that fill, or after the last.
+#[test]
+fn nor_a_clone_whose_write_is_on_no_disk_that_answers() -> TestResult {
+    [false, true].into_iter().try_for_each(write_to_no_disk_that_answers)
 }
 
 /// No peer has heard `c`, whose clock is ahead, when an unsafe recovery begins. A second `c` commits a write with `a`, whose disk is then rolled back.
