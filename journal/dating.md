@@ -40,7 +40,7 @@ A snapshot of keys is always dated. Its check for open transactions that may fin
 ## Scripts
 
 A leader runs a script of its shard alone again if that has read a `PTTL`, so that it counts from its date. The random races found that a new leader cannot, since scripts are not logged. It abandons such a part, and the delegate sends it again.
-[Other scripts](bugs/script-sees-the-ttl-of-its-run.md) still count from their run. Every script's keys are alive at its date.
+That is now needed only for `RENAME` and `COPY`. A `PTTL` that a script is shown is certified exactly, and [a script that no leader can run waits for the time that it expects](bugs/script-sees-the-ttl-of-its-run.md).
 
 ## Cost
 
@@ -59,7 +59,7 @@ The expiry index no longer holds the time at which a deadline was given, and no 
 ## Tests
 
 `testing/sim/tests/sim/dating.rs` fails a leader in three ways at each step. Its random races mix lifetimes, logs that show the order, scripts, late messages, pauses, wrong clocks and a leader's death, and look for a cycle
-among the values, the times and the order of replies. CI runs 100, and 10,000 passed. They leave out the two open bugs.
+among the values, the times and the order of replies. CI runs 100, and 10,000 passed. They leave out [the open bug](bugs/ttls-of-two-shards-count-from-two-instants.md).
 
 On real processes, the [random check of time against order](promise-check.md#time-against-order-on-3b40752) ran 79,809 transactions with 15 changes of leader. No key was alive or gone out of order, and no `PTTL` outside a script was wrong.
-37 `PTTL`s in scripts of several shards were too high, by up to 35 ms. `KEYS` and `DBSIZE` beside up to 1,000 lifetimes a second were never refused, and took about 49 ms in the median instead of 39, on a busy machine.
+37 `PTTL`s in scripts of several shards were too high, by up to 35 ms, which was fixed afterwards. `KEYS` and `DBSIZE` beside up to 1,000 lifetimes a second were never refused, and took about 49 ms in the median instead of 39, on a busy machine.

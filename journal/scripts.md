@@ -13,7 +13,7 @@ script reads and commits. [The sandbox](lua-sandbox.md) and [the tests](testing-
 | **The result of each command that it saw** | Chosen. The steps run again at certification, each followed by the expected result, or by its hash if that is long. |
 
 With the third it does not matter where a run's data came from. So the first run uses the node's own store, however far that lags, and takes any other key to be absent. A lock that is free is then
-taken without any read. A time to live changes between the run and its certification, so its deadline is compared instead.
+taken without any read. A time to live changes between the run and its certification, so its deadline was compared instead. That was [a bug](bugs/script-sees-the-ttl-of-its-run.md).
 
 Writes whose results the script does not see (`SET`, `ADD`, `REQUIRE`) are only recorded. That keeps adds commutative, and the wallet on another shard costs no round trip. The price is that `pcall` cannot catch
 their failure.

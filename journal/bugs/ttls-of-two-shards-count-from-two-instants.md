@@ -8,7 +8,7 @@ In a directed test. A block had a `PTTL` on each of two shards, and one message 
 It saw less of the first than the block did, and more of the second. So the block was both before and after it, which breaks [promise 2](../../docs/promises.md#2-committed-history-is-strictly-serializable).
 
 Each answer is true at an instant when the block held all its keys. The two are normally within a message delay. By the code, the same goes for a `PTTL` on one shard beside a key with a deadline on
-another, and for `KEYS` and `DBSIZE`. A block that only needs keys to be alive or gone is not affected, on however many shards.
+another, and for `KEYS` and `DBSIZE`. For a script that [waits for its time](script-sees-the-ttl-of-its-run.md) the instants may be up to 50 ms further apart. A block that only needs keys to be alive or gone is not affected, on however many shards.
 
 ## Cause
 

@@ -21,6 +21,8 @@ pub(crate) struct GivenDeadline {
     pub outlasted_ms: Option<u64>,
     /// The same for one that it has replaced only because it is earlier (`LT`).
     pub undercut_ms: Option<u64>,
+    /// A later step has fixed it, so that it does not follow the transaction's time.
+    pub is_pinned: bool,
 }
 
 pub(crate) struct Executor<'a, V> {
@@ -46,6 +48,8 @@ pub(crate) struct Executor<'a, V> {
     pub due: Vec<Due>,
     /// See [`Applied::depends_on_time`](crate::Applied::depends_on_time).
     pub depends_on_time: bool,
+    /// A key is stale for another reason than the time.
+    pub has_stale_data: bool,
     pub given_deadlines: BTreeMap<Key, GivenDeadline>,
     pub guess_check: GuessCheck,
     /// The keys on which a script saw other results.
@@ -119,6 +123,7 @@ impl<'a, V: View> Executor<'a, V> {
             flushed: false,
             due: Vec::new(),
             depends_on_time: false,
+            has_stale_data: false,
             given_deadlines: BTreeMap::new(),
             guess_check: GuessCheck::default(),
             stale: BTreeSet::new(),

@@ -19,11 +19,18 @@ pub enum Expected {
     Digest([u8; 32]),
     /// The step failed, and changed nothing.
     StepError(StepError),
-    /// A time to live. That shrinks between the run and its certification, so the deadline is compared instead. This is the
-    /// one from before the transaction, which no step has replaced.
+    /// A deadline, or a time to live that is only copied to another key. The deadline is compared in the shard's time. This is
+    /// the one from before the transaction, which no step has replaced.
     StoredDeadline(Option<u64>),
     /// A time to live that follows from an earlier step of the transaction, which gave the key this deadline.
     GivenDeadline(Deadline),
+    /// A time to live that was shown to a script. It is right only if the transaction gets that very time.
+    Left {
+        /// The shard's time.
+        at_ms: u64,
+        /// What is left then.
+        left_ms: u64,
+    },
 }
 
 impl Expected {

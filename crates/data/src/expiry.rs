@@ -97,6 +97,7 @@ impl<V: View> Executor<'_, V> {
                 if let Some(old) = self.get(key)?.filter(|old| old.deadline_ms.is_some()) {
                     self.overwrite(key, old.value, Some(deadline_ms));
                     self.reschedule(key, old.deadline_ms, Some(deadline_ms));
+                    self.given_deadlines.get_mut(key).into_iter().for_each(|given| given.is_pinned = true);
                 }
                 return self.expiry_step(key, &ExpiryOp::UnixTime);
             }
@@ -147,7 +148,8 @@ impl<V: View> Executor<'_, V> {
             Some(&GivenDeadline { deadline: Deadline::In(_), outlasted_ms, .. }) => outlasted_ms,
             _ => Some(old_ms),
         });
-        self.given_deadlines.insert(key.clone(), GivenDeadline { deadline, outlasted_ms, undercut_ms });
+        self.given_deadlines
+            .insert(key.clone(), GivenDeadline { deadline, outlasted_ms, undercut_ms, is_pinned: false });
     }
 
     /// Writes the key with a new deadline, or deletes it if that has passed.

@@ -100,6 +100,8 @@ pub struct Snapshot {
     pub records: Vec<(Key, Option<Record>)>,
     /// The first key whose records are incomplete, because of the shard's output quota or the cost limit.
     pub truncated_at: Option<Key>,
+    /// The run was wrong only about the time.
+    pub is_mistimed: bool,
 }
 
 impl Collection {

@@ -40,8 +40,11 @@ impl Prepared {
         let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
         let writes_without_token = transaction.writes_without_token();
         let parts = transaction.split(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
+        let parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]> = parts.collect();
+        // Only a transaction in the log can wait for its time.
+        let writes = writes || matches!(&parts[..], [(_, part)] if part.expected_time_ms().is_some());
         Self {
-            parts: parts.collect(),
+            parts,
             program: None,
             script_run: None,
             writes,

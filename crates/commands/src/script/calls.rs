@@ -113,7 +113,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         let position = call_position(self.position, self.count);
         for step in plan.transaction.steps.drain(..).map(|step| Step { position, ..step }) {
             match step.op.is_observed() {
-                true => outputs.extend(recorder.observe(step)?.map(|output| (position, output))),
+                true => outputs.extend(recorder.show(step)?.map(|output| (position, output))),
                 false => recorder.keep(step)?,
             }
         }

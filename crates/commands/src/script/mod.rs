@@ -4,6 +4,7 @@
 //! validate those. An [`Execution`] repeats the two, and learns from each stale run. It has no I/O and no clock.
 
 mod calls;
+mod forecast;
 mod position;
 mod read_cache;
 mod run;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use skein_data::script::{Cause, ScriptFailure, ScriptRun};
 use skein_data::{Answer, Key, Op, Rejection, SlotMap, Step, Transaction};
 
+use self::forecast::Forecast;
 use self::position::{PROCEDURE_CALL, split_position};
 use self::read_cache::ReadCache;
 use self::run::{Limits, Run};
@@ -31,6 +33,9 @@ const MIN_CONFLICTS: u32 = 3;
 pub struct Execution {
     program: Arc<Transaction>,
     read_cache: ReadCache,
+    forecast: Forecast,
+    /// Lifetimes count from the forecast, because the last run needed a commit. A read can be answered at the time of its records.
+    looks_ahead: bool,
     runs: u32,
     /// The number of stale runs that were caused by a changed key, and not by a key that had to be fetched.
     conflicts: u32,
@@ -99,6 +104,8 @@ impl Execution {
         Self {
             program: Arc::new(program),
             read_cache: ReadCache::default(),
+            forecast: Forecast::default(),
+            looks_ahead: false,
             runs: 0,
             conflicts: 0,
             furthest_guess: 0,
@@ -162,6 +169,7 @@ impl Execution {
     /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
         let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
+        self.forecast.on_stale(&snapshots);
         let progress = self.read_cache.insert(snapshots);
         // A key that keeps changing can lead each run to new records, without any run getting further.
         self.is_fetching = progress.has_new_records && (self.has_advanced || !progress.has_changed_records);
@@ -188,7 +196,12 @@ impl Execution {
         if self.runs > 0 && !self.is_fetching {
             self.time_us = host.reserve_unix_us(times_needed(&self.program));
         }
-        let source = self.read_cache.over(host, self.began_monotonic_us);
+        let began_us = host.monotonic_us();
+        self.forecast.update(&host.slot_map(), began_us);
+        let mut source = self.read_cache.over(host, self.began_monotonic_us);
+        if self.looks_ahead {
+            source.expected_times_ms = self.forecast.times_ms(began_us);
+        }
         let Some(run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
         else {
             self.is_slow = true;
@@ -200,7 +213,14 @@ impl Execution {
             self.read_cache.ignores_store = true;
             return self.run_within(limits, host, work);
         }
-        let is_confirmed = source.is_confirmed() && !run.has_missed;
+        self.forecast.on_run(began_us, host.monotonic_us());
+        let only_reads = self.only_reads(&run);
+        let has_looked_ahead = std::mem::replace(&mut self.looks_ahead, !only_reads);
+        if run.expects_time() && !has_looked_ahead && !only_reads {
+            return self.run_within(limits, host, work);
+        }
+        let is_confirmed =
+            source.is_confirmed() && !run.has_missed && !(has_looked_ahead && run.expects_time());
         let unknown_keys = source.into_unknown_keys();
         (self.runs, self.asks_too_much) = (self.runs + 1, false);
         let is_over_limit =
@@ -208,7 +228,7 @@ impl Execution {
         let is_late =
             self.conflicts >= MIN_CONFLICTS && self.time_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
         let is_stuck = self.was_narrowed && self.stuck_at.is_some();
-        if self.only_reads(&run) && is_confirmed {
+        if only_reads && is_confirmed {
             Next::Answer(in_programs_terms(run.into_answer()))
         } else if is_stuck || (is_over_limit && !self.read_cache.has_changed) {
             let run = Run::failed(&self.program, Error::ScriptReadsTooMuch);

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use skein_data::script::{Snapshot, Source};
-use skein_data::{Cost, Key, Record, ShardTime, Space, Value, ValueType};
+use skein_data::{Cost, Key, Record, ShardId, ShardTime, Space, Value, ValueType};
 
 use crate::node::ScriptHost;
 
@@ -100,6 +100,7 @@ impl ReadCache {
             read_cache: self,
             host,
             began_us,
+            expected_times_ms: BTreeMap::new(),
             is_confirmed: true.into(),
             unknown_keys: RefCell::default(),
             has_used_store: false.into(),
@@ -111,6 +112,8 @@ pub(super) struct LayeredSource<'a> {
     read_cache: &'a ReadCache,
     host: &'a dyn ScriptHost,
     began_us: u64,
+    /// If a shard is not here, lifetimes count from the time at which their keys were read.
+    pub expected_times_ms: BTreeMap<ShardId, u64>,
     is_confirmed: Cell<bool>,
     unknown_keys: RefCell<BTreeSet<Key>>,
     has_used_store: Cell<bool>,
@@ -159,6 +162,11 @@ impl Source for LayeredSource<'_> {
 
     fn time(&self, key: &Key) -> Option<ShardTime> {
         self.read_cache.keys.get(key).map(|known| known.time)
+    }
+
+    fn expected_time_ms(&self, key: &Key) -> Option<u64> {
+        let expected_ms = self.expected_times_ms.get(&self.host.slot_map().shard_of(&key.name));
+        self.time(key).map(|time| expected_ms.copied().unwrap_or(time.now_ms))
     }
 
     fn time_spread_ms(&self) -> u64 {

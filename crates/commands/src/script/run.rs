@@ -232,6 +232,11 @@ impl Run {
         self.steps.iter().any(|step| step.op.writes())
     }
 
+    /// Whether a script was shown a time to live that depends on the transaction's time.
+    pub fn expects_time(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.op, Op::Expect(Expected::Left { .. })))
+    }
+
     pub fn has_failed(&self) -> bool {
         matches!(self.steps.last(), Some(Step { op: Op::Fail(_), .. }))
     }

@@ -250,6 +250,7 @@ fn execute(
             records.records.iter().flat_map(|(_, record)| record).any(|it| it.deadline_ms.is_some());
         records.truncated_at =
             records.truncated_at.or(executor.stale.first().filter(|_| executor.is_exhausted).cloned());
+        records.is_mistimed = !executor.has_stale_data;
         (snapshot, cost) = (Some(Box::new(records)), cost + more);
     }
     let depends_on_time = executor.depends_on_time && executor.due.is_empty();

@@ -19,6 +19,11 @@ pub trait Source {
     /// The time on the key's shard, at some instant since the request came.
     fn time(&self, key: &Key) -> Option<ShardTime>;
 
+    /// The time that the key's shard is expected to give the transaction. It is the same for all keys of a shard.
+    fn expected_time_ms(&self, key: &Key) -> Option<u64> {
+        self.time(key).map(|time| time.now_ms)
+    }
+
     /// At most this long has passed between the instants of any two of its times.
     fn time_spread_ms(&self) -> u64 {
         0
@@ -165,6 +170,29 @@ impl<'a> Recorder<'a> {
         self.push(expectation);
         self.indexed = self.steps.len();
         result
+    }
+
+    /// As [`observe`](Self::observe), for a result that is shown to a script. It may do anything with a time to live, so
+    /// that counts from the time which the transaction is expected to get, and is certified exactly.
+    pub fn show(&mut self, step: Step) -> Result<Option<Output>, StepError> {
+        let is_lifetime = matches!(&step.op, Op::Expiry(op) if **op == ExpiryOp::Left);
+        let output = self.observe(step)?;
+        if is_lifetime
+            && let Some(Output::Integer(found_ms @ 0..)) = output
+            && let Some(Step { key, op: Op::Expect(expected), .. }) = self.steps.last_mut()
+            && let Some(at_ms) = self.source.expected_time_ms(key)
+            && match *expected {
+                // All of a lifetime that the transaction has given is left at any time, unless its deadline is pinned.
+                Expected::GivenDeadline(Deadline::In(_)) => self.executor.given_deadlines[key].is_pinned,
+                _ => *expected != Expected::Unknown,
+            }
+        {
+            let deadline_ms = self.executor.time.now_ms.saturating_add(found_ms as u64);
+            let left_ms = deadline_ms.saturating_sub(at_ms).min(i64::MAX as u64);
+            *expected = Expected::Left { at_ms, left_ms };
+            return Ok(Some(Output::Integer(left_ms as i64)));
+        }
+        Ok(output)
     }
 
     /// The number of elements that `key` seems to have, just after a step on it was observed. No expectation is kept, so this

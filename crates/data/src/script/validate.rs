@@ -18,7 +18,7 @@ impl Part {
         self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
     }
 
-    /// Whether a script saw what was left of a lifetime. No expectation checks that, but only the deadline.
+    /// Whether it copies what was left of a lifetime. No expectation checks that, but only the deadline.
     pub fn has_seen_lifetime(&self) -> bool {
         self.steps.windows(2).any(|pair| match (&pair[0].op, &pair[1].op) {
             (Op::Expiry(op), Op::Expect(Expected::StoredDeadline(Some(_))))
@@ -26,6 +26,14 @@ impl Part {
                 **op == ExpiryOp::Left
             }
             _ => false,
+        })
+    }
+
+    /// The time from which a script has counted what is left of a lifetime. At any other the part is stale.
+    pub fn expected_time_ms(&self) -> Option<u64> {
+        self.steps.iter().find_map(|step| match step.op {
+            Op::Expect(Expected::Left { at_ms, .. }) => Some(at_ms),
+            _ => None,
         })
     }
 
@@ -81,7 +89,7 @@ impl Part {
         let records = std::iter::from_fn(|| seen.next_if(&mut fits)).collect();
         let omitted = seen.next().map(|(key, _)| Key::data(key.owner()));
         let truncated_at = omitted.or_else(|| last_key.filter(|_| is_exhausted).cloned());
-        Some((Snapshot { time, records, truncated_at }, due, cost))
+        Some((Snapshot { time, records, truncated_at, is_mistimed: false }, due, cost))
     }
 }
 
@@ -138,11 +146,25 @@ impl<V: View> Executor<'_, V> {
             };
             let result = self.afford(0).and(result);
             let error = match (result, next) {
+                (
+                    Ok(Some(Output::Integer(found_ms @ 0..))),
+                    Some(&Op::Expect(Expected::Left { at_ms, left_ms })),
+                ) => {
+                    let deadline_ms = self.time.now_ms.saturating_add(found_ms as u64);
+                    let has_other_deadline = deadline_ms.saturating_sub(at_ms) != left_ms;
+                    if has_other_deadline || at_ms != self.time.now_ms {
+                        self.stale.insert(key.clone());
+                    }
+                    self.has_stale_data |= has_other_deadline;
+                    self.depends_on_time = true;
+                    None
+                }
                 (result, Some(Op::Expect(expected))) => {
                     let found =
                         self.expectation(key, op, &result.map(|output| output.unwrap_or(Output::Nil)));
                     if self.is_exhausted || found != *expected {
                         self.stale.insert(key.clone());
+                        self.has_stale_data = true;
                     }
                     None
                 }

@@ -12,16 +12,23 @@
 //! - For one of several shards, the leader says that it has granted the lock instead of voting. Once every shard has said so or
 //!   has voted, it logs the date, and votes when that has committed. No shard releases its lock before it has that vote.
 //!
+//! A script that was shown what is left of a lifetime is stale at any time but the one that it
+//! [expects](skein_data::Part::expected_time_ms). If that is yet to come when it holds all its locks, it keeps them until then, and
+//! gets that date. Such a script takes the second way even if it has one shard.
+//!
 //! Whether a part needs a date is as certain as its verdict. So if a new leader finds that one does and has none, no vote
 //! on it can count. Any other part keeps the time of its proposal, as does one that is delivered right then.
 //!
 //! A deposed leader can learn an outcome without the date that its successor gave. Its writes would be other ones, and its votes
 //! on them could still count. So it delivers only what it has voted on, has a committed date for, or knows to have no date.
 
-use skein_data::{Applied, Timestamp, TokenWindow, View};
+use skein_data::{Applied, ShardTime, Timestamp, TokenWindow, View};
 
 use super::{Entry, Env, Open, Owner, Scheduler};
 use crate::{Evidence, Index, Mark, TxnId};
+
+/// The longest that a script keeps its locks to wait for its time.
+const MAX_WAIT_MS: u64 = 50;
 
 impl Open {
     /// A snapshot of keys has a time that its verdict does not show. None is taken for an inherited transaction.
@@ -47,10 +54,10 @@ impl Open {
 impl Scheduler {
     /// Takes the place of the vote on a transaction whose turn has come, and which needs a date.
     pub(super) fn put_off_vote(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
-        let open = self.open.get_mut(&id).expect("only an open transaction has a turn");
-        if open.can_do_without_vote() {
+        if self.open[&id].can_do_without_vote() && !self.is_early(id, store, env) {
             return self.run_without_vote(id, true, store, env);
         }
+        let open = self.open.get_mut(&id).expect("only an open transaction has a turn");
         env.cx.mark(Mark::AwaitedLocks);
         open.locked_at = Some(timestamp);
         open.note_progress(env.cx);
@@ -72,13 +79,33 @@ impl Scheduler {
     ) {
         let open = &self.open[&id];
         if !open.proposed.is_dated && open.is_locked_everywhere {
+            if open.awaited_ms.is_none() && self.is_early(id, store, env) {
+                let open = self.open.get_mut(&id).expect("it was just seen");
+                open.awaited_ms = open.part.expected_time_ms();
+                self.early.extend(open.awaited_ms.map(|at_ms| (at_ms, id)));
+            }
             let now_ms = self.time_ms(env.cx);
-            let index = self.date(id, now_ms, env);
+            let date_ms = self.open[&id].awaited_ms.unwrap_or(now_ms);
+            if date_ms > now_ms {
+                return;
+            }
+            let index = self.date(id, date_ms, env);
             self.dated.push_back((index, id));
             env.group.hurry();
         } else if open.proposed.is_dated && open.date_index <= env.group.commit() {
             self.vote(id, timestamp, store, env);
         }
+    }
+
+    /// Whether it has a script whose time is soon to come, and which would then not be stale.
+    fn is_early(&mut self, id: TxnId, store: &impl View, env: &Env) -> bool {
+        let Open { part, proposed, .. } = &self.open[&id];
+        let Some(at_ms) = part.expected_time_ms() else { return false };
+        let (now_ms, limits) = (self.timekeeper.window(env.cx).now_ms, &env.cx.settings.limits);
+        let (time, store) =
+            (ShardTime { now_ms: at_ms, ..proposed.window.time() }, self.overlay.shortcut(part, store));
+        (now_ms + 1..=now_ms + MAX_WAIT_MS).contains(&at_ms)
+            && !part.is_stale(time, limits.budget(limits.cheap_bytes), &self.overlay.over(&store))
     }
 
     /// Returns the entry's block.
@@ -100,7 +127,14 @@ impl Scheduler {
         env.group.hurry();
     }
 
+    /// Wakes the transactions whose date has committed, or whose time has come. The sweep's timer sees to it that this is called.
     pub(super) fn wake_dated(&mut self, env: &Env) {
+        while let Some(&(at_ms, id)) = self.early.first()
+            && at_ms <= self.time_ms(env.cx)
+        {
+            self.early.pop_first();
+            self.open.get(&id).into_iter().for_each(|open| self.conflicts.wake(open.lock));
+        }
         while let Some((_, id)) = self.dated.pop_front_if(|(index, _)| *index <= env.group.commit()) {
             self.open.get(&id).into_iter().for_each(|open| self.conflicts.wake(open.lock));
         }
@@ -115,13 +149,14 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) {
-        let open = &self.open[&id];
-        let Some(Owner::Transaction(ahead)) = self.conflicts.delivered_blocker(open.lock) else { return };
+        let open @ &Open { lock, .. } = &self.open[&id];
+        let Some(Owner::Transaction(ahead)) = self.conflicts.delivered_blocker(lock) else { return };
         if open.can_do_without_vote()
             && open.program.is_none()
             && self.open[&ahead].program.is_none()
             && !self.throttle.holds(id)
-            && self.conflicts.may_pass_as_script(open.lock, &self.overlay.over(store), env.cx)
+            && !self.is_early(id, store, env)
+            && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)
             && let Some(run) = self.run_or_defer(id, timestamp, None, store, env)
         {
             self.throttle.charge(run.cost.total_bytes(), env.cx);

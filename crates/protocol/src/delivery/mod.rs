@@ -100,6 +100,8 @@ pub(crate) struct Scheduler {
     queriers: Map<TxnId, BTreeSet<NodeId>>,
     /// The transactions that wait for their dates to commit, in the order of the log.
     dated: VecDeque<(Index, TxnId)>,
+    /// The transactions that wait for the time that their scripts expect.
+    early: BTreeSet<(u64, TxnId)>,
     reads: Reads,
     chunks: Vec<WaitingChunk>,
     pub key_snapshots: KeySnapshots,
@@ -145,6 +147,8 @@ struct Open {
     /// The timestamp for which it has got its lock and no vote, because it must be dated first.
     locked_at: Option<Timestamp>,
     is_locked_everywhere: bool,
+    /// The time that a script expects, if it held its locks on all shards no later. That will be its date.
+    awaited_ms: Option<u64>,
     /// The log up to this index contains its date, if it has one.
     date_index: Index,
     vote: Option<Vote>,
@@ -176,6 +180,7 @@ impl Scheduler {
             ending_held: 0,
             queriers: Map::default(),
             dated: VecDeque::new(),
+            early: BTreeSet::new(),
             reads: Reads::default(),
             chunks: Vec::new(),
             key_snapshots: KeySnapshots::default(),

@@ -34,6 +34,7 @@ impl Open {
             meets_small_disk: false,
             locked_at: None,
             is_locked_everywhere: false,
+            awaited_ms: None,
             date_index: 0,
             vote: None,
             withheld: None,
@@ -146,6 +147,7 @@ impl Scheduler {
         let index = env.log(Entry::Propose(id, proposed.clone()));
         let is_script = program.is_some();
         if (is_script || (proposed.destinations.len() == 1 && id.delegate == env.cx.me))
+            && part.expected_time_ms() <= Some(window.now_ms)
             && self.is_uncontended(id, &part, timestamp, is_script, store, env.cx)
             && let Some(applied) =
                 ran.or_else(|| self.run_alone(&part, window, timestamp, allowance, store, env))

@@ -9,8 +9,8 @@
 //! - when the turn of such a script comes, if it had to wait. It is then **amended**: the log gets its new steps and its
 //!   delivery together.
 //!
-//! A script that has seen what is left of a lifetime is run again in the last two cases even if it is not stale, so that it
-//! counts from its [date](super::dating).
+//! A script that was shown what is left of a lifetime is stale at any other time. One that copies a lifetime, as `RENAME` does, is not,
+//! but is run again all the same. So in the last two cases both count from their [date](super::dating).
 //!
 //! An amended script has no vote, which a successor could not repeat. Its outcome is told only once a majority holds the
 //! delivery, and until then it keeps its keys. Otherwise a transaction whose proposal is committed already could be decided
@@ -80,7 +80,11 @@ impl Scheduler {
     /// Gives a request of several shards, from this node's own client, new steps if they are bound to be stale here.
     pub fn refresh_request(&mut self, request: &mut Prepared, store: &impl View, env: &mut Env) {
         let Some(program) = request.program.take() else { return };
-        let Some(part) = request.part(env.cx.me.shard) else { return };
+        // A run here would not be told the time.
+        let Some(part) = request.part(env.cx.me.shard).filter(|part| part.expected_time_ms().is_none())
+        else {
+            return;
+        };
         let (time, predicts) = (self.timekeeper.window(env.cx).time(), self.awaits_write(part));
         let (shortcut, limits) = (self.overlay.shortcut(part, store), &env.cx.settings.limits);
         if self.takes_requests(env.cx)

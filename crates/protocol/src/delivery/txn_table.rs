@@ -158,7 +158,8 @@ impl TxnTable {
                 }
                 Entry::Date(id, now_ms) => {
                     self.open.get_mut(&id).expect("only what is open is dated").date(now_ms);
-                    (self.window.now_ms, self.window_ballot) = (now_ms, Some(position.ballot));
+                    self.window.now_ms = self.window.now_ms.max(now_ms);
+                    self.window_ballot = Some(position.ballot);
                 }
                 Entry::Skip(id, decision) => {
                     let proposed = self.open.remove(&id).expect("only what was proposed is skipped");

@@ -123,9 +123,22 @@ impl TestCluster {
 
     /// Submits a script with these keys.
     pub fn eval(&mut self, delegate: &str, source: &str, names: &[String]) -> TestResult<Ticket> {
+        self.eval_before(delegate, source, names, "")
+    }
+
+    /// The same in a block, before the steps in `text`.
+    pub fn eval_before(
+        &mut self,
+        delegate: &str,
+        source: &str,
+        names: &[String],
+        text: &str,
+    ) -> TestResult<Ticket> {
         let keys: Vec<_> = names.iter().map(|name| self.key(name)).collect::<TestResult<_>>()?;
         let step = Step { position: 0, key: Key::data(""), op: skein_sim::eval(source, &keys, &[], false) };
-        let transaction = Transaction { steps: vec![step], token: None };
+        let mut transaction = self.transaction(None, text)?;
+        transaction.steps.iter_mut().for_each(|step| step.position += 1);
+        transaction.steps.insert(0, step);
         Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
     }
 

@@ -1,6 +1,6 @@
 //! The time that a transaction sees agrees with its place in the order, whoever leads.
 
-use skein_data::{Answer, Key, Output, Rejection, Token, TokenUse};
+use skein_data::{Answer, Key, Op, Output, Rejection, Step, Token, TokenUse, Transaction};
 use skein_protocol::{NodeId, Ticket};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -9,6 +9,11 @@ const SECOND_US: u64 = 1_000_000;
 
 /// Appends to its second key, and returns what is left of the first one's lifetime, times 1,000, plus the new length.
 const SCRIPT: &str = "return redis.call('PTTL', KEYS[1]) * 1000 + redis.call('APPEND', KEYS[2], 'a')";
+
+/// A script that is too slow for a leader to run.
+fn slow(source: &str) -> String {
+    format!("for i = 1, 200000 do end {source}")
+}
 
 impl TestCluster {
     fn outputs(&self, ticket: Ticket) -> Option<Vec<Output>> {
@@ -111,6 +116,33 @@ fn a_block_or_script_of_one_shard_counts_from_its_turn() -> TestResult {
         cluster.wait_for(waiting)?;
         let left_ms = cluster.number(waiting).map(|number| if is_script { number / 1_000 } else { number });
         ensure(left_ms < cluster.number(earlier), (is_script, left_ms, cluster.number(earlier)))?;
+    }
+    Ok(())
+}
+
+/// It waits for a block that reads its source, and perhaps for a new leader.
+#[test]
+fn a_rename_of_one_shard_that_has_waited_keeps_the_deadline() -> TestResult {
+    for crashes in [false, true] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set old0 ann for 9000, set twin0 ann for 9000")?;
+        cluster.world.hold(node("s0b")?, node("s1a")?, 12 * DELAY_US);
+        cluster.ask("s0b", "get old0, set x1 a")?;
+        cluster.run(2 * DELAY_US)?;
+        let mut op = skein_sim::eval("rename", &[cluster.key("old0")?, cluster.key("new0")?], &[], false);
+        if let Op::Eval(eval) = &mut op {
+            (eval.is_procedure, eval.keys) = (true, 0);
+        }
+        let steps = vec![Step { position: 0, key: Key::data(""), op }];
+        let rename =
+            cluster.world.submit(node("s0c")?, Transaction { steps, token: None }).ok_or("it is down")?;
+        cluster.run(5 * DELAY_US)?;
+        if crashes {
+            cluster.world.crash(node("s0a")?, 0);
+        }
+        cluster.wait_for(rename)?;
+        let left = cluster.call("s0c", "pttl new0, pttl twin0")?;
+        ensure(left[0] == left[1], (crashes, left))?;
     }
     Ok(())
 }
@@ -258,7 +290,7 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
     (0..3).for_each(|shard| cluster.world.set_clock(leader(shard), rng.i64(0..30_000)));
     let (death_ms, mut waiting, mut seen) = (rng.u64(10..200), Vec::new(), Vec::new());
     let (doomed, percent) = (leader(rng.u16(..3)), rng.u8(20..100));
-    for ms in 0..1_500 {
+    for ms in 0..2_000 {
         let is_busy = ms < 70 || (death_ms < 70 && (100..250).contains(&ms) && ms % 3 == 0);
         if ms == death_ms && is_busy {
             cluster.world.crash(doomed, 0);
@@ -285,9 +317,17 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
                 3 => vec![format!("get {one}"), format!("get {far}")],
                 4 => vec![format!("get {one}")],
                 _ => {
-                    let keys = [format!("hold9000-{shard}"), format!("log{shard}")];
-                    let steps = vec![format!("pttl {}", keys[0]), format!("append {}", keys[1])];
-                    waiting.push((cluster.eval(&delegate, SCRIPT, &keys)?, cluster.world.now_us(), steps));
+                    let hold = if rng.bool() { one } else { format!("hold9000-{shard}") };
+                    let keys = [hold, format!("log{}", if rng.bool() { shard } else { rng.u8(..3) })];
+                    let mut steps = vec![format!("pttl {}", keys[0]), format!("append {}", keys[1])];
+                    let (mut source, mut others) = (SCRIPT.to_owned(), String::new());
+                    if rng.u8(..4) == 0 {
+                        steps[1] = format!("get {}", keys[1]);
+                        (source, others) = ("return redis.call('PTTL', KEYS[1])".into(), steps[1].clone());
+                    }
+                    let source = if rng.u8(..4) == 0 { slow(&source) } else { source };
+                    let script = cluster.eval_before(&delegate, &source, &keys, &others)?;
+                    waiting.push((script, cluster.world.now_us(), steps));
                     continue;
                 }
             };
@@ -305,8 +345,12 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
         cluster.world.run_until(cluster.world.now_us() + DELAY_US)?;
         for (ticket, asked_us, steps) in waiting.extract_if(.., |it| cluster.world.reply(it.0).is_some()) {
             let Some(mut outputs) = cluster.outputs(ticket) else { continue };
-            if let Some(number) = cluster.number(ticket).filter(|_| outputs.len() < steps.len()) {
-                outputs = [number / 1_000, number % 1_000].map(Output::Integer).into();
+            match cluster.number(ticket) {
+                Some(number) if outputs.len() < steps.len() => {
+                    outputs = [number.div_euclid(1_000), number.rem_euclid(1_000)].map(Output::Integer).into()
+                }
+                Some(number) => outputs[0] = Output::Integer(number),
+                None => {}
             }
             let (places, times) = Default::default();
             let mut request = Seen { asked_us, answered_us: cluster.world.now_us(), places, times };
@@ -335,26 +379,61 @@ fn one_order_explains_the_values_and_the_times_that_random_requests_see() -> Tes
     Ok(())
 }
 
-/// An open bug: `journal/bugs/script-sees-the-ttl-of-its-run.md`.
+/// One of its messages is late, at any step. A read that comes before its write must not see less of the lifetime.
 #[test]
-#[should_panic(expected = "more is left later")]
-fn a_script_of_several_shards_sees_no_more_of_a_lifetime_than_a_read_before_its_write() {
-    let race = || -> TestResult<_> {
+fn a_script_that_no_leader_can_run_sees_no_more_of_a_lifetime_than_a_read_before_its_write() -> TestResult {
+    let write = "redis.call('SET', KEYS[2], 'a') return redis.call('PTTL', KEYS[1])";
+    for (source, mark, leader) in [(write.to_owned(), "mark1", "s1a"), (slow(write), "mark0", "s0a")] {
+        for delays in 0..12 {
+            let mut cluster = TestCluster::new(settings(2))?;
+            cluster.call("s0a", "set seat0 ann for 1000")?;
+            let script = cluster.eval("s0b", &source, &["seat0".into(), mark.into()])?;
+            cluster.run(delays * DELAY_US)?;
+            cluster.world.hold(node("s0b")?, node(leader)?, 12 * DELAY_US);
+            let mut least_ms = Some(1_000);
+            while cluster.world.reply(script).is_none() {
+                let read = cluster.ask("s0a", "pttl seat0")?;
+                cluster.wait_for(read)?;
+                if cluster.call(leader, &format!("get {mark}"))? == [Output::Nil] {
+                    least_ms = cluster.number(read);
+                }
+            }
+            let seen_ms = cluster.number(script);
+            ensure(seen_ms.is_some() && seen_ms <= least_ms, (mark, delays, least_ms, seen_ms))?;
+        }
+    }
+    Ok(())
+}
+
+/// The commands beside it are certified, so it cannot be answered from the records that it has fetched.
+#[test]
+fn a_script_that_only_reads_sees_the_same_lifetime_as_its_block() -> TestResult {
+    let read = "return redis.call('PTTL', KEYS[1])";
+    for (source, steps) in [(read.to_owned(), "pttl seat0, get x1"), (slow(read), "pttl seat0")] {
         let mut cluster = TestCluster::new(settings(2))?;
         cluster.call("s0a", "set seat0 ann for 1000")?;
-        let source = "redis.call('SET', KEYS[2], 'a') return redis.call('PTTL', KEYS[1])";
-        let script = cluster.eval("s0b", source, &["seat0".into(), "mark1".into()])?;
-        cluster.run(3 * DELAY_US)?;
-        cluster.world.hold(node("s0b")?, node("s1a")?, 12 * DELAY_US);
-        cluster.run(4 * DELAY_US)?;
-        let earlier = cluster.ask("s0a", "pttl seat0")?;
-        cluster.wait_for(earlier)?;
-        assert_eq!(cluster.call("s1a", "get mark1")?, [Output::Nil]);
-        cluster.wait_for(script)?;
-        Ok((cluster.number(earlier), cluster.number(script)))
-    };
-    let (earlier_ms, later_ms) = race().unwrap();
-    assert!(later_ms <= earlier_ms, "more is left later: {earlier_ms:?}, then {later_ms:?}");
+        let block = cluster.eval_before("s0b", &source, &["seat0".into()], steps)?;
+        let outputs = cluster.wait_for(block)?;
+        ensure(cluster.number(block).map(Output::Integer).as_ref() == outputs.get(1), outputs)?;
+    }
+    Ok(())
+}
+
+/// Its time is far from the first guess, and all the while others change the key that it reads and read the one that it writes.
+#[test]
+fn a_script_finds_its_time_on_busy_keys() -> TestResult {
+    for (source, log) in [(SCRIPT.to_owned(), "log1"), (slow(SCRIPT), "log0")] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set seat0 ann for 9000")?;
+        let script = cluster.eval("s0b", &source, &["seat0".into(), log.into()])?;
+        for _ in 0..100 {
+            cluster.ask("s0c", "append seat0 a")?;
+            cluster.ask("s1c", &format!("get {log}"))?;
+            cluster.run(DELAY_US)?;
+        }
+        cluster.committed_after_us(script)?;
+    }
+    Ok(())
 }
 
 /// An open bug: `journal/bugs/ttls-of-two-shards-count-from-two-instants.md`. Shard 1 hears late that shard 0 has granted the lock.
