@@ -29,9 +29,9 @@ A new leader needs nothing but the logged date, and the transaction can be aband
 ## Test
 
 `testing/sim/tests/sim/dating.rs`: `a_script_that_no_leader_can_run_sees_no_more_of_a_lifetime_than_a_read_before_its_write`, `a_script_that_only_reads_sees_the_same_lifetime_as_its_block` and `a_script_finds_its_time_on_busy_keys`.
-Its random races now have scripts of two shards, slow ones, and ones that read beside another command. The first 3,000 seeds of `skein sim` did not reach the wait, so only these tests cover it.
+Its random races now have scripts of two shards, slow ones, and ones that read beside another command, and 2,000 passed. The first 3,000 seeds of `skein sim` did not reach the wait, so only these tests cover it.
 
-On real processes, the case with a slow script showed the bug in 22 tries of 42 before the fix, and in none after it.
+On real processes, the case with a slow script showed the bug in 22 tries of 42 before the fix, and in none after it. The random check of time against order found nothing in 63,850 transactions with 22 changes of leader.
 
 ## Cost
 
