@@ -280,6 +280,26 @@ impl Seen {
     }
 }
 
+/// Submits a script that reads a lifetime and uses a log. Returns also the steps that it stands for.
+fn any_script(
+    cluster: &mut TestCluster,
+    delegate: &str,
+    shard: u8,
+    hold: String,
+    rng: &mut fastrand::Rng,
+) -> TestResult<(Ticket, Vec<String>)> {
+    let hold = if rng.bool() { hold } else { format!("hold9000-{shard}") };
+    let keys = [hold, format!("log{}", if rng.bool() { shard } else { rng.u8(..3) })];
+    let mut steps = vec![format!("pttl {}", keys[0]), format!("append {}", keys[1])];
+    let (mut source, mut others) = (SCRIPT.to_owned(), String::new());
+    if rng.u8(..4) == 0 {
+        steps[1] = format!("get {}", keys[1]);
+        (source, others) = ("return redis.call('PTTL', KEYS[1])".into(), steps[1].clone());
+    }
+    let source = if rng.u8(..4) == 0 { slow(&source) } else { source };
+    Ok((cluster.eval_before(delegate, &source, &keys, &others)?, steps))
+}
+
 /// Random requests on keys that end one after another, beside late messages, pauses, wrong clocks and a leader's death.
 fn race(seed: u64) -> TestResult<Vec<Seen>> {
     const LIFETIMES_MS: [u64; 8] = [30, 34, 38, 42, 50, 60, 70, 9_000];
@@ -317,16 +337,7 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
                 3 => vec![format!("get {one}"), format!("get {far}")],
                 4 => vec![format!("get {one}")],
                 _ => {
-                    let hold = if rng.bool() { one } else { format!("hold9000-{shard}") };
-                    let keys = [hold, format!("log{}", if rng.bool() { shard } else { rng.u8(..3) })];
-                    let mut steps = vec![format!("pttl {}", keys[0]), format!("append {}", keys[1])];
-                    let (mut source, mut others) = (SCRIPT.to_owned(), String::new());
-                    if rng.u8(..4) == 0 {
-                        steps[1] = format!("get {}", keys[1]);
-                        (source, others) = ("return redis.call('PTTL', KEYS[1])".into(), steps[1].clone());
-                    }
-                    let source = if rng.u8(..4) == 0 { slow(&source) } else { source };
-                    let script = cluster.eval_before(&delegate, &source, &keys, &others)?;
+                    let (script, steps) = any_script(&mut cluster, &delegate, shard, one, &mut rng)?;
                     waiting.push((script, cluster.world.now_us(), steps));
                     continue;
                 }
