@@ -14,7 +14,7 @@ time then rises with the order, across keys and across shards. A verdict shows t
 | --- | --- | --- |
 | A key gone | The time is at least its deadline | Nothing: the key was deleted through the log, earlier |
 | A key alive | The time is before its deadline | A time that is read after the last lock is granted. That holds for any number of shards at once |
-| What is left of a lifetime | The exact time | The same, and before the first lock is released. For two shards those are [two moments](bugs/ttls-of-two-shards-count-from-two-instants.md) |
+| What is left of a lifetime | The exact time | The same, and before the first lock is released. For two shards that takes [a hold of their times](bugs/ttls-of-two-shards-count-from-two-instants.md) |
 
 A lifetime that is given shows nothing until somebody reads it. It may count from the proposal, as the manual says.
 
@@ -52,14 +52,15 @@ Disk format 10 and peer protocol 16. In message delays, from the simulator:
 | A read of one shard, or a write of one from the leader's client without conflicts | | The same |
 | Any other write of one shard that meets a deadline | 3 | 4 |
 | Several shards, and meets a deadline | 3 | 6, with two syncs in a row. It holds its keys for that long, so a hot key with a lifetime takes fewer such transactions |
-| The snapshot of `KEYS` and `DBSIZE`, which writers wait for | 3 | 6 |
+| Several shards, shows the time of one and meets a deadline on another | 3 | [7 or 9](bugs/ttls-of-two-shards-count-from-two-instants.md#cost) |
+| The snapshot of `KEYS` and `DBSIZE`, which writers wait for | 3 | 7 |
 
 The expiry index no longer holds the time at which a deadline was given, and no vote reads it.
 
 ## Tests
 
 `testing/sim/tests/sim/dating.rs` fails a leader in three ways at each step. Its random races mix lifetimes, logs that show the order, scripts, late messages, pauses, wrong clocks and a leader's death, and look for a cycle
-among the values, the times and the order of replies. CI runs 100, and 10,000 passed. They leave out [the open bug](bugs/ttls-of-two-shards-count-from-two-instants.md).
+among the values, the times and the order of replies. CI runs 100, and 10,000 passed.
 
 On real processes, the [random check of time against order](promise-check.md#time-against-order-on-3b40752) ran 79,809 transactions with 15 changes of leader. No key was alive or gone out of order, and no `PTTL` outside a script was wrong.
 37 `PTTL`s in scripts of several shards were too high, by up to 35 ms, which was fixed afterwards. `KEYS` and `DBSIZE` beside up to 1,000 lifetimes a second were never refused, and took about 49 ms in the median instead of 39, on a busy machine.

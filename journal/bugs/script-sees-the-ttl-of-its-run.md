@@ -24,7 +24,7 @@ The time is certified too, so the run must count from the time that it will get.
   If it is late, too early, or stale anyway, it gets the present time. The stale answer says whether only the time was wrong, and the delegate corrects its guess.
 
 A new leader needs nothing but the logged date, and the transaction can be abandoned while it waits. A script that only reads, and is answered from the records that it fetched, counts from their time as before.
-`RENAME` and `COPY` show no lifetime and are unchanged. Lifetimes on two shards still [count from two instants](ttls-of-two-shards-count-from-two-instants.md).
+`RENAME` and `COPY` show no lifetime and are unchanged. Lifetimes on two shards [needed a further fix](ttls-of-two-shards-count-from-two-instants.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ The fix of the wider bug makes up for that only if the other transaction has giv
 ## Fix
 
 A transaction that looks at a key with a deadline is [dated](../dating.md) while it holds its locks on all its shards, and the date is logged before the vote. That also ends
-[the same flaw in expiry](key-is-seen-alive-after-a-later-one-expired.md). [A script's `PTTL`](script-sees-the-ttl-of-its-run.md) needed a fix of its own. One narrower case remains: [lifetimes on two shards](ttls-of-two-shards-count-from-two-instants.md).
+[the same flaw in expiry](key-is-seen-alive-after-a-later-one-expired.md). [A script's `PTTL`](script-sees-the-ttl-of-its-run.md) needed a fix of its own, as did [lifetimes on two shards](ttls-of-two-shards-count-from-two-instants.md).
 
 ## Test
 

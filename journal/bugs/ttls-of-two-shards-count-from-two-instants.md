@@ -1,34 +1,61 @@
-# The lifetimes that a block reads on two shards count from two instants
+# The lifetimes that a block read on two shards counted from two instants
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
 In a directed test. A block had a `PTTL` on each of two shards, and one message between their leaders was held back. Meanwhile a client read the first lifetime, and then the second.
 It saw less of the first than the block did, and more of the second. So the block was both before and after it, which breaks [promise 2](../../docs/promises.md#2-committed-history-is-strictly-serializable).
 
-Each answer is true at an instant when the block held all its keys. The two are normally within a message delay. By the code, the same goes for a `PTTL` on one shard beside a key with a deadline on
-another, and for `KEYS` and `DBSIZE`. For a script that [waits for its time](script-sees-the-ttl-of-its-run.md) the instants may be up to 50 ms further apart. A block that only needs keys to be alive or gone is not affected, on however many shards.
+A `PTTL` on one shard beside a key with a deadline on another had the same flaw. By the code, so had `KEYS` and `DBSIZE`, and a script that [waits for its time](script-sees-the-ttl-of-its-run.md) on several shards.
 
 ## Cause
 
-Each shard has its own time, and [reads it](../dating.md) when it learns that the block holds all its locks. Two leaders cannot learn that at the same instant.
+Each shard has its own time, and [read it](../dating.md) when it learned that the block held all its locks. Two leaders cannot learn that at the same instant.
 
 ## Fix
 
-None. Use `PEXPIRETIME` to compare deadlines.
+A part **shows the time** if it can tell that the time has reached some value: `TTL`, `PTTL`, a snapshot of keys, the deletion of a due key, a deadline in Unix time, and `EXPIRE` with `GT` or `LT`. A leader says so with its lock.
+
+- A part that only needs keys to be alive is dated after the votes of those that show the time. What is alive then was alive before.
+- If one part shows the time, the transaction takes effect at its date.
+- If several do, each leader [holds its time](../../crates/protocol/src/delivery/holding.rs) once the transaction is locked everywhere, and says so. It logs the held time as the date when it has heard the same from the others.
+  So the holds overlap, and the transaction takes effect when the last begins. The clock runs on, but whatever shows the time waits. Nothing else does.
+- Only transactions that had their locks before a hold began can join it. So new requests cannot prolong one.
+- A script has the time held that it expects, once that has come. If two expect their times in opposite orders on two shards, one is abandoned and runs again.
+- A script that only reads is answered from the records that it has fetched. If it is shown a lifetime, that fetch must have asked for one, or be a read of one shard. Otherwise it fetches again.
+- A hold is given up after 50 ms, or after 12 ms of a shard's silence if something waits. Both limits grow on a slow network. Its transactions are abandoned, and their delegates try again.
+- A hold is not logged. A new leader abandons a transaction that shows the time of its shard and of another, and lacks the date that it needs. No vote on that can count.
+
+No clocks are compared, so the difference between two shards' answers still varies by a message delay, as does that between the deadlines which one block gives them.
 
 ## Test
 
-`testing/sim/tests/sim/dating.rs`: `a_block_reads_the_lifetimes_of_two_shards_at_one_instant`, which is expected to fail.
+`testing/sim/tests/sim/dating.rs`: `a_block_reads_the_lifetimes_of_two_shards_at_one_instant` and the six tests after it. The random races and the failures of a leader at each step now include such blocks. 3,000 races passed, as did 20,000 seeds and 3,000 with real storage. There are seven mutants.
 
 ## Cost
 
-None.
+The longest that a request took in the simulator, in message delays of 1 ms, beside three blocks with `PTTL`s on two or three shards in each:
+
+| Request | Without those blocks | With them | And another shard's leader pauses |
+| --- | --- | --- | --- |
+| `GET` of a key with a lifetime | 4 | 4 | 4 |
+| `SET … PX` | 2 | 2 | 2 |
+| `APPEND` | 3 | 3 | 3 |
+| `PTTL` of one shard | 4 | 4 | Under 25, once |
+
+A transaction that shows the time of several shards takes one more message delay. That includes `KEYS`, `DBSIZE` and pipelined `TTL`s. One that shows the time of one shard and finds a key with a deadline alive on another
+takes three more. The first kind may be tried again or refused after a change of leader, or beside a leader that is slow.
+
+Scripts that are shown lifetimes on several shards, and are not answered as reads, abandon each other when they overlap. Of 60 that came one in each delay, all committed, but the slowest took 928 delays, so more may be refused.
+A `PTTL` beside them took up to 10.
+
+On real processes (4 × 3, a busy machine, 10 s), nothing was refused. Pipelines of 16 `PTTL`s took 22 ms in the median, and 13 ms before there were dates. `DBSIZE` took 51 ms instead of 38. A lone `PTTL` or `GET` beside them was no slower.
 
 ## Attempts that failed
 
-Dating was built, and does not reach this case. Reading two clocks at one instant takes synchronized clocks, on which no promise may rest.
+Scripts whose times crossed first waited for each other until a hold was given up, and a `PTTL` beside them took 62 delays. That can still happen to blocks that have such a script on one shard and a plain `PTTL` on another.
 
-The gap could be hidden, which was not built: the block would lock the time itself on its shards, against every request that meets a deadline. Such blocks, which include pipelined `TTL`s, would then run one at a time,
-and each would stop all use of keys with lifetimes on its shards. A client could still see the difference of the two answers vary.
+Dating alone does not reach this case. Nor can anything that never delays or retries: each shard must hear that the other has reached its date before it shows a later time than its own, and that takes a message.
+
+Showing the held time to others instead of making them wait was not built. A lifetime that was given during the hold would either end early, or be read as longer than it was given.

@@ -73,9 +73,9 @@ use inspection::Pending;
 pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;
 pub use message::{
-    Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, Fitness, GroupHeader, GroupMessage,
-    Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Recover, Request, Trust,
-    Vote,
+    Ack, Append, Complaint, Contention, Dating, Decision, Destinations, Evidence, Fitness, GroupHeader,
+    GroupMessage, Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Recover,
+    Request, Trust, Vote,
 };
 pub use prepared::{Packed, Prepared, PreparedPart};
 pub use replica::Replica;

@@ -71,6 +71,8 @@ marks! {
     AwaitedLocks,
     /// A leader logged a later time for a transaction than that of its proposal.
     Dated,
+    /// A leader held its time for a transaction that shows the time of several shards.
+    TimeHeld,
     /// A follower found a gap in its log.
     GapFetched,
     /// A recovering replica copied blocks from a peer.

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skein_data::script::{Cause, ScriptFailure, ScriptRun};
-use skein_data::{Answer, Key, Op, Rejection, SlotMap, Step, Transaction};
+use skein_data::{Answer, ExpiryOp, Key, Op, Rejection, ShardId, SlotMap, Step, Transaction};
 
 use self::forecast::Forecast;
 use self::position::{PROCEDURE_CALL, split_position};
@@ -36,6 +36,8 @@ pub struct Execution {
     forecast: Forecast,
     /// Lifetimes count from the forecast, because the last run needed a commit. A read can be answered at the time of its records.
     looks_ahead: bool,
+    /// See [`Attempt::timed_shards`], for the last attempt.
+    timed_shards: BTreeSet<ShardId>,
     runs: u32,
     /// The number of stale runs that were caused by a changed key, and not by a key that had to be fetched.
     conflicts: u32,
@@ -97,6 +99,23 @@ impl From<Transaction> for Attempt {
     }
 }
 
+impl Attempt {
+    /// The shards whose times in a stale answer are exact. A leader sees to that for a step that reads a lifetime, and for
+    /// a read of its shard alone.
+    fn timed_shards(&self, slots: &SlotMap) -> BTreeSet<ShardId> {
+        let steps = || self.transaction.steps.iter();
+        let shard = |step: &Step| slots.shard_of(&step.key.name);
+        let all: BTreeSet<_> = steps().map(shard).collect();
+        if all.len() == 1 && self.program.is_none() && !self.transaction.writes() {
+            return all;
+        }
+        steps()
+            .filter(|step| matches!(&step.op, Op::Expiry(op) if **op == ExpiryOp::Left))
+            .map(shard)
+            .collect()
+    }
+}
+
 impl Execution {
     /// For a transaction that has [scripts](Transaction::scripts).
     pub fn new(program: Transaction, host: &dyn ScriptHost) -> Self {
@@ -106,6 +125,7 @@ impl Execution {
             read_cache: ReadCache::default(),
             forecast: Forecast::default(),
             looks_ahead: false,
+            timed_shards: BTreeSet::new(),
             runs: 0,
             conflicts: 0,
             furthest_guess: 0,
@@ -219,8 +239,10 @@ impl Execution {
         if run.expects_time() && !has_looked_ahead && !only_reads {
             return self.run_within(limits, host, work);
         }
+        let (slots, timed_shards) = (host.slot_map(), std::mem::take(&mut self.timed_shards));
+        let is_timed = run.timed_keys().all(|key| timed_shards.contains(&slots.shard_of(&key.name)));
         let is_confirmed =
-            source.is_confirmed() && !run.has_missed && !(has_looked_ahead && run.expects_time());
+            source.is_confirmed() && !run.has_missed && is_timed && !(has_looked_ahead && run.expects_time());
         let unknown_keys = source.into_unknown_keys();
         (self.runs, self.asks_too_much) = (self.runs + 1, false);
         let is_over_limit =
@@ -236,7 +258,9 @@ impl Execution {
         } else if is_over_limit || is_late {
             Next::GiveUp
         } else {
-            Next::Commit(self.attempt(run, &unknown_keys, &host.slot_map()))
+            let attempt = self.attempt(run, &unknown_keys, &slots);
+            self.timed_shards = attempt.timed_shards(&slots);
+            Next::Commit(attempt)
         }
     }
 

@@ -234,7 +234,15 @@ impl Run {
 
     /// Whether a script was shown a time to live that depends on the transaction's time.
     pub fn expects_time(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step.op, Op::Expect(Expected::Left { .. })))
+        self.timed_keys().next().is_some()
+    }
+
+    /// The keys of those lifetimes.
+    pub fn timed_keys(&self) -> impl Iterator<Item = &Key> {
+        self.steps
+            .iter()
+            .filter(|step| matches!(step.op, Op::Expect(Expected::Left { .. })))
+            .map(|step| &step.key)
     }
 
     pub fn has_failed(&self) -> bool {

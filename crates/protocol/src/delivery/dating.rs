@@ -11,6 +11,8 @@
 //!   are then delivered in the same way, behind it in the log.
 //! - For one of several shards, the leader says that it has granted the lock instead of voting. Once every shard has said so or
 //!   has voted, it logs the date, and votes when that has committed. No shard releases its lock before it has that vote.
+//! - A part that [shows the time](skein_data::Part::shows_time) decides at which moment the transaction takes effect. Keys must be alive
+//!   then, so the other parts are dated after its vote. If several show the time, their leaders [hold](super::holding) it.
 //!
 //! A script that was shown what is left of a lifetime is stale at any time but the one that it
 //! [expects](skein_data::Part::expected_time_ms). If that is yet to come when it holds all its locks, it keeps them until then, and
@@ -25,7 +27,7 @@
 use skein_data::{Applied, ShardTime, Timestamp, TokenWindow, View};
 
 use super::{Entry, Env, Open, Owner, Scheduler};
-use crate::{Evidence, Index, Mark, TxnId};
+use crate::{Dating, Evidence, Index, Mark, TxnId};
 
 /// The longest that a script keeps its locks to wait for its time.
 const MAX_WAIT_MS: u64 = 50;
@@ -60,13 +62,13 @@ impl Scheduler {
         let open = self.open.get_mut(&id).expect("only an open transaction has a turn");
         env.cx.mark(Mark::AwaitedLocks);
         open.locked_at = Some(timestamp);
+        open.dating = if open.part.shows_time() { Dating::Unheld } else { Dating::Last };
         open.note_progress(env.cx);
         // Another shard may date it from here on, so reads of its keys must wait.
         self.conflicts.mark_voted(open.lock, timestamp.counter);
         let audience = env.audience(id, &open.proposed.destinations);
-        env.publish_with_summary(&audience, Evidence::Locked(id, self.ballot, timestamp), open.index, |_| {
-            true
-        });
+        let locked = Evidence::Locked(id, self.ballot, timestamp, open.dating);
+        env.publish_with_summary(&audience, locked, open.index, |_| true);
     }
 
     /// Takes the next step of a transaction whose vote was put off, if it is ready for one.
@@ -78,23 +80,58 @@ impl Scheduler {
         env: &mut Env,
     ) {
         let open = &self.open[&id];
-        if !open.proposed.is_dated && open.is_locked_everywhere {
-            if open.awaited_ms.is_none() && self.is_early(id, store, env) {
-                let open = self.open.get_mut(&id).expect("it was just seen");
-                open.awaited_ms = open.part.expected_time_ms();
-                self.early.extend(open.awaited_ms.map(|at_ms| (at_ms, id)));
-            }
-            let now_ms = self.time_ms(env.cx);
-            let date_ms = self.open[&id].awaited_ms.unwrap_or(now_ms);
-            if date_ms > now_ms {
-                return;
-            }
+        if !open.proposed.is_dated
+            && let Some(others) = open.others_dating
+        {
+            let Some(date_ms) = self.choose_date(id, timestamp, others, store, env) else { return };
             let index = self.date(id, date_ms, env);
             self.dated.push_back((index, id));
             env.group.hurry();
         } else if open.proposed.is_dated && open.date_index <= env.group.commit() {
             self.vote(id, timestamp, store, env);
         }
+    }
+
+    /// The date for a transaction that is locked everywhere, unless it must wait or is abandoned.
+    fn choose_date(
+        &mut self,
+        id: TxnId,
+        timestamp: Timestamp,
+        others: Dating,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Option<u64> {
+        let Open { dating, inherited, awaited_ms, .. } = self.open[&id];
+        if dating == Dating::Last {
+            return (others <= Dating::Voted).then(|| self.time_ms(env.cx));
+        }
+        // Another shard may have been dated during an earlier leader's hold. Without a date, this one has had no vote that counts.
+        if inherited && others != Dating::Last {
+            self.abandon(id, Mark::AbandonedOverdue, env);
+            return None;
+        }
+        let is_early = dating == Dating::Unheld && awaited_ms.is_none() && self.is_early(id, store, env);
+        let shown_ms = self.shown_ms(env.cx);
+        let open = self.open.get_mut(&id).expect("it was just seen");
+        if is_early {
+            open.awaited_ms = open.part.expected_time_ms();
+            self.early.extend(open.awaited_ms.map(|at_ms| (at_ms, id)));
+        }
+        let date_ms = open.awaited_ms.unwrap_or(shown_ms);
+        let must_hold = dating == Dating::Unheld && others != Dating::Last;
+        if must_hold {
+            self.holds.add(id, date_ms);
+        }
+        if date_ms > shown_ms {
+            return None;
+        }
+        if must_hold {
+            env.cx.mark(Mark::TimeHeld);
+            open.dating = Dating::Held;
+            let audience = env.audience(id, &open.proposed.destinations);
+            env.publish(&audience, Evidence::Locked(id, self.ballot, timestamp, Dating::Held));
+        }
+        (others != Dating::Unheld).then_some(date_ms)
     }
 
     /// Whether it has a script whose time is soon to come, and which would then not be stale.
@@ -130,7 +167,7 @@ impl Scheduler {
     /// Wakes the transactions whose date has committed, or whose time has come. The sweep's timer sees to it that this is called.
     pub(super) fn wake_dated(&mut self, env: &Env) {
         while let Some(&(at_ms, id)) = self.early.first()
-            && at_ms <= self.time_ms(env.cx)
+            && at_ms <= self.shown_ms(env.cx)
         {
             self.early.pop_first();
             self.open.get(&id).into_iter().for_each(|open| self.conflicts.wake(open.lock));
@@ -155,6 +192,7 @@ impl Scheduler {
             && open.program.is_none()
             && self.open[&ahead].program.is_none()
             && !self.throttle.holds(id)
+            && !self.is_held_up(&open.part, env.cx)
             && !self.is_early(id, store, env)
             && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)
             && let Some(run) = self.run_or_defer(id, timestamp, None, store, env)

@@ -21,7 +21,7 @@
 //!   [`key_snapshots`] and [`scripts`].
 //! - Packets: [`publishing`] lets messages share them.
 //! - Time: [`timekeeping`] fixes the time that a transaction sees, for expiry and for tokens. [`dating`] gives it a
-//!   later one if it meets a key with a deadline.
+//!   later one if it meets a key with a deadline, and [`holding`] makes those of several shards true at once.
 //! - Overload and full disks: [`flow`] delays or refuses work. No safety rule depends on it.
 
 mod abandoning;
@@ -34,6 +34,7 @@ mod dense_slab;
 mod ended;
 mod flow;
 mod forgetting;
+mod holding;
 mod inspecting;
 mod key_snapshots;
 mod overlay;
@@ -59,6 +60,7 @@ pub(crate) use txn_table::TxnTable;
 use self::conflicts::{Conflicts, LockId, Owner};
 use self::flow::{Room, StallTimeout, Throttle};
 use self::forgetting::Forgetting;
+use self::holding::Holds;
 use self::key_snapshots::KeySnapshots;
 use self::overlay::Overlay;
 use self::reads::Reads;
@@ -68,7 +70,9 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
-use crate::{Ballot, Index, NodeId, Outcome, PreparedPart, Proposed, Request, TimeLimit, TxnId, Vote};
+use crate::{
+    Ballot, Dating, Index, NodeId, Outcome, PreparedPart, Proposed, Request, TimeLimit, TxnId, Vote,
+};
 
 /// A scheduler's environment: the rest of its replica.
 pub(crate) struct Env<'a> {
@@ -102,6 +106,7 @@ pub(crate) struct Scheduler {
     dated: VecDeque<(Index, TxnId)>,
     /// The transactions that wait for the time that their scripts expect.
     early: BTreeSet<(u64, TxnId)>,
+    holds: Holds,
     reads: Reads,
     chunks: Vec<WaitingChunk>,
     pub key_snapshots: KeySnapshots,
@@ -146,9 +151,12 @@ struct Open {
     meets_small_disk: bool,
     /// The timestamp for which it has got its lock and no vote, because it must be dated first.
     locked_at: Option<Timestamp>,
-    is_locked_everywhere: bool,
     /// The time that a script expects, if it held its locks on all shards no later. That will be its date.
     awaited_ms: Option<u64>,
+    /// What this shard has said with that lock.
+    dating: Dating,
+    /// What the others have said, once it is locked everywhere.
+    others_dating: Option<Dating>,
     /// The log up to this index contains its date, if it has one.
     date_index: Index,
     vote: Option<Vote>,
@@ -181,6 +189,7 @@ impl Scheduler {
             queriers: Map::default(),
             dated: VecDeque::new(),
             early: BTreeSet::new(),
+            holds: Holds::default(),
             reads: Reads::default(),
             chunks: Vec::new(),
             key_snapshots: KeySnapshots::default(),
@@ -235,6 +244,7 @@ impl Scheduler {
     /// Whether anything is waiting that [`Scheduler::sweep`] should look at.
     pub fn needs_sweeping(&self) -> bool {
         !self.open.is_empty()
+            || !self.holds.is_empty()
             || !self.reads.is_empty()
             || self.has_waiting_chunks()
             || !self.throttle.is_idle()
@@ -269,7 +279,7 @@ impl Scheduler {
 
     /// Takes every step that has become possible, and returns whether there was any.
     pub fn run(&mut self, store: &impl View, env: &mut Env) -> bool {
-        let mut ran = false;
+        let mut ran = self.end_holds(store, env);
         while self.has_time(env.cx)
             && let Some((lock, owner)) = self.conflicts.poll_woken(&self.overlay, store, env.cx)
         {

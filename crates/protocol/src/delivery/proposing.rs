@@ -14,7 +14,8 @@ use super::{Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
 use crate::{
-    Ballot, Destinations, Evidence, Index, Mark, Message, OriginTag, PreparedPart, Proposal, TimeLimit, TxnId,
+    Ballot, Dating, Destinations, Evidence, Index, Mark, Message, OriginTag, PreparedPart, Proposal,
+    TimeLimit, TxnId,
 };
 
 impl Open {
@@ -33,8 +34,9 @@ impl Open {
             is_final: false,
             meets_small_disk: false,
             locked_at: None,
-            is_locked_everywhere: false,
             awaited_ms: None,
+            dating: Dating::Last,
+            others_dating: None,
             date_index: 0,
             vote: None,
             withheld: None,
@@ -148,6 +150,7 @@ impl Scheduler {
         let is_script = program.is_some();
         if (is_script || (proposed.destinations.len() == 1 && id.delegate == env.cx.me))
             && part.expected_time_ms() <= Some(window.now_ms)
+            && !self.is_held_up(&part, env.cx)
             && self.is_uncontended(id, &part, timestamp, is_script, store, env.cx)
             && let Some(applied) =
                 ran.or_else(|| self.run_alone(&part, window, timestamp, allowance, store, env))

@@ -233,6 +233,9 @@ impl Scheduler {
             (TokenWindow { now_ms, token_clock_ms, ..proposed.window }, proposed.timestamp);
         let is_outdated = now_ms != proposed.window.now_ms && part.has_seen_lifetime();
         let refreshed = self.refresh(&part, &program, (window, timestamp), is_outdated, store, env);
+        if matches!(&refreshed, Refreshed::Fresh(fresh, _) if self.is_held_up(fresh, env.cx)) {
+            return self.wait_for_hold(lock, env);
+        }
         if let Refreshed::Fresh(fresh, applied) = &refreshed
             && self.abandon_for_room(id, fresh.disk_bytes(applied), env)
         {

@@ -158,6 +158,7 @@ impl TxnTable {
                 }
                 Entry::Date(id, now_ms) => {
                     self.open.get_mut(&id).expect("only what is open is dated").date(now_ms);
+                    // A time that was held may be earlier than the last one logged.
                     self.window.now_ms = self.window.now_ms.max(now_ms);
                     self.window_ballot = Some(position.ballot);
                 }

@@ -24,7 +24,20 @@ pub enum Evidence {
     /// The outcome, from any node that knows it.
     Outcome(TxnId, Outcome),
     /// The leader of this ballot has granted the transaction its lock for this timestamp. It votes once all shards have.
-    Locked(TxnId, Ballot, Timestamp),
+    Locked(TxnId, Ballot, Timestamp, Dating),
+}
+
+/// What a part that has its lock means for the dates of the other shards. Of several, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Dating {
+    /// It only needs keys to be alive, so it is dated after all that show the time.
+    Last,
+    /// It has [shown the time](Vote::shows_time) in its vote.
+    Voted,
+    /// It shows the time, which its leader holds.
+    Held,
+    /// It shows the time, which its leader does not hold yet.
+    Unheld,
 }
 
 impl Evidence {
@@ -32,7 +45,7 @@ impl Evidence {
     pub(crate) fn ballot(&self) -> Option<Ballot> {
         match self {
             Self::Proposal(Proposal { ballot, .. }) | Self::Vote(Vote { ballot, .. }) => Some(*ballot),
-            Self::QuorumAck(QuorumAck { ballot, .. }) | Self::Locked(_, ballot, _) => Some(*ballot),
+            Self::QuorumAck(QuorumAck { ballot, .. }) | Self::Locked(_, ballot, ..) => Some(*ballot),
             Self::Outcome(..) => None,
         }
     }
@@ -68,6 +81,8 @@ pub struct Vote {
     pub verdict: Verdict,
     /// The voter's shard has been through an unsafe recovery since it proposed the transaction.
     pub spans_origins: bool,
+    /// The part is dated, and shows the time.
+    pub shows_time: bool,
 }
 
 /// What a majority of a shard has acked under one ballot.

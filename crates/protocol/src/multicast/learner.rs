@@ -10,7 +10,9 @@ use smallvec::SmallVec;
 use super::quorum::Quorum;
 use super::regression::LogWatch;
 use crate::context::Context;
-use crate::{Ack, Ballot, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
+use crate::{
+    Ack, Ballot, Dating, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote,
+};
 
 /// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
 /// query.
@@ -27,8 +29,9 @@ pub(crate) enum Learned {
     },
     /// The timestamp can no longer change.
     Final(Timestamp),
-    /// It holds its locks on all shards for its final timestamp, and some have yet to vote.
-    LockedEverywhere,
+    /// It holds its locks on all shards for its final timestamp, and some have yet to vote. This is the greatest of what the
+    /// other shards have said, or `Last` if they need no dates.
+    LockedEverywhere(Dating),
     Outcome(Outcome),
 }
 
@@ -69,7 +72,7 @@ struct ShardEvidence {
     proposal: Option<(Timestamp, QuorumAck)>,
     vote: Option<Vote>,
     /// From [`Evidence::Locked`].
-    locked: Option<(Ballot, Timestamp)>,
+    locked: Option<(Ballot, Timestamp, Dating)>,
 }
 
 impl TxnEvidence {
@@ -95,10 +98,15 @@ impl TxnEvidence {
     }
 
     /// A lock counts by the same rule as a vote, and a vote shows a lock.
-    fn all_locks_count(&self, timestamp: Timestamp) -> bool {
-        self.sides.iter().all(|side| {
-            let needed = side.proposal.map(|(_, needed)| (needed.ballot, timestamp));
-            side.locked == needed || side.vote.as_ref().map(|vote| (vote.ballot, vote.timestamp)) == needed
+    fn locked_everywhere(&self, timestamp: Timestamp, own: ShardId) -> Option<Dating> {
+        self.sides.iter().try_fold(Dating::Last, |others, side| {
+            let needed = (side.proposal?.1.ballot, timestamp);
+            let dating = match side.vote.as_ref().filter(|vote| (vote.ballot, vote.timestamp) == needed) {
+                Some(vote) if vote.shows_time => Dating::Voted,
+                Some(_) => Dating::Last,
+                None => side.locked.filter(|&(ballot, timestamp, _)| (ballot, timestamp) == needed)?.2,
+            };
+            Some(if side.shard == own { others } else { others.max(dating) })
         })
     }
 }
@@ -126,7 +134,9 @@ impl Learner {
         match evidence {
             Evidence::Proposal(proposal) => self.hear_proposal(&proposal, cx),
             Evidence::Vote(vote) => self.hear_vote(from, vote, cx),
-            Evidence::Locked(id, ballot, timestamp) => self.hear_locked(from, id, (ballot, timestamp), cx),
+            Evidence::Locked(id, ballot, timestamp, dating) => {
+                self.hear_locked(from, id, (ballot, timestamp, dating), cx)
+            }
             Evidence::Outcome(id, outcome) => self.close(id, outcome, cx),
             Evidence::QuorumAck(held) => {
                 self.logs.check(from, held.ballot, cx);
@@ -176,11 +186,17 @@ impl Learner {
         }
     }
 
-    fn hear_locked(&mut self, from: ShardId, id: TxnId, locked: (Ballot, Timestamp), cx: &mut Context) {
+    fn hear_locked(
+        &mut self,
+        from: ShardId,
+        id: TxnId,
+        locked: (Ballot, Timestamp, Dating),
+        cx: &mut Context,
+    ) {
         let txn = self.transactions.entry(id).or_default();
         txn.touched_us = cx.now_us;
         let latest = txn.timestamp();
-        let rank = |(ballot, timestamp)| (ballot, Some(timestamp) == latest);
+        let rank = |(ballot, timestamp, dating)| (ballot, Some(timestamp) == latest, dating == Dating::Held);
         let side = txn.side(from);
         if side.locked.is_none_or(|old| rank(locked) >= rank(old)) {
             side.locked = Some(locked);
@@ -234,8 +250,8 @@ impl Learner {
             let verdicts =
                 txn.sides.iter_mut().filter_map(|side| side.vote.take()).map(|vote| vote.verdict).collect();
             self.close(id, Outcome::Decided(Arc::new(Decision { timestamp, verdicts, spans_origins })), cx);
-        } else if txn.all_locks_count(timestamp) {
-            self.learned.push_back((id, Learned::LockedEverywhere));
+        } else if let Some(others) = txn.locked_everywhere(timestamp, cx.me.shard) {
+            self.learned.push_back((id, Learned::LockedEverywhere(others)));
         }
     }
 

@@ -286,8 +286,8 @@ pub(super) fn message(message: &Message) -> String {
                 verdict(&vote.verdict)
             )
         }
-        Message::Evidence(Evidence::Locked(id, ballot, timestamp)) => {
-            format!("lock of {id:?} at {timestamp:?} under {ballot:?}")
+        Message::Evidence(Evidence::Locked(id, ballot, timestamp, dating)) => {
+            format!("lock of {id:?} at {timestamp:?} under {ballot:?}, {dating:?}")
         }
         Message::Evidence(Evidence::QuorumAck(held)) => {
             format!("majority holds {:?} up to {}, clock {}", held.ballot, held.index, held.clock)

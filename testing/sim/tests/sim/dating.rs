@@ -10,6 +10,9 @@ const SECOND_US: u64 = 1_000_000;
 /// Appends to its second key, and returns what is left of the first one's lifetime, times 1,000, plus the new length.
 const SCRIPT: &str = "return redis.call('PTTL', KEYS[1]) * 1000 + redis.call('APPEND', KEYS[2], 'a')";
 
+/// Returns what is left of its first key's lifetime, times 10,000, plus that of its second.
+const TWO_LIFETIMES: &str = "return redis.call('PTTL', KEYS[1]) * 10000 + redis.call('PTTL', KEYS[2])";
+
 /// A script that is too slow for a leader to run.
 fn slow(source: &str) -> String {
     format!("for i = 1, 200000 do end {source}")
@@ -164,6 +167,9 @@ fn a_leader_may_fail_at_any_step_and_a_resend_gets_the_same_answer() -> TestResu
         ("pttl seat0, append x0 a, append x1 a", "s0a"),
         ("pttl seat0, append x0 a, append x1 a", "s1a"),
         ("pttl seat0, append x0 a, get seat1", "s0a"),
+        ("pttl seat0, append x0 a, get seat1", "s1a"),
+        ("pttl seat0, append x0 a, pttl seat1", "s0a"),
+        ("pttl seat0, append x0 a, pttl seat1", "s1a"),
     ];
     for ((steps, leader), fault) in cases.into_iter().flat_map(|case| faults.map(|fault| (case, fault))) {
         for delays in 0..12 {
@@ -300,6 +306,31 @@ fn any_script(
     Ok((cluster.eval_before(delegate, &source, &keys, &others)?, steps))
 }
 
+/// The steps of a block: one of nine kinds of look at `holds`, and some at the logs.
+fn any_steps(kind: u8, shard: u8, holds: [String; 3], rng: &mut fastrand::Rng) -> Vec<String> {
+    let [one, other, far] = holds;
+    let lifetimes = |count| (shard..shard + count).map(|at| format!("pttl hold9000-{}", at % 3)).collect();
+    let mut steps = match kind {
+        0 => vec![],
+        1 => vec![format!("pttl hold9000-{shard}")],
+        2 => vec![format!("pttl {one}"), format!("get {other}")],
+        3 => vec![format!("get {one}"), format!("get {far}")],
+        4 => vec![format!("get {one}")],
+        5 => lifetimes(2),
+        6 => lifetimes(3),
+        7 => vec![format!("pttl hold9000-{shard}"), format!("get {far}")],
+        _ => vec![format!("pttl {one}"), format!("pttl {far}")],
+    };
+    for shard in 0..3 {
+        match rng.u8(..7) {
+            0 => steps.push(format!("append log{shard} a")),
+            1 => steps.push(format!("get log{shard}")),
+            _ => {}
+        }
+    }
+    steps
+}
+
 /// Random requests on keys that end one after another, beside late messages, pauses, wrong clocks and a leader's death.
 fn race(seed: u64) -> TestResult<Vec<Seen>> {
     const LIFETIMES_MS: [u64; 8] = [30, 34, 38, 42, 50, 60, 70, 9_000];
@@ -329,26 +360,21 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
             let (delegate, shard) = (format!("{delegate:?}"), rng.u8(..3));
             let mut hold = |shard| format!("hold{}-{shard}", LIFETIMES_MS[rng.usize(..8)]);
             let [one, other, far] = [shard, shard, (shard + 1) % 3].map(&mut hold);
-            // What is left of a lifetime is read only beside keys of the same shard, whose time is one clock's.
-            let mut steps = match rng.u8(..6) {
-                0 => vec![],
-                1 => vec![format!("pttl hold9000-{shard}")],
-                2 => vec![format!("pttl {one}"), format!("get {other}")],
-                3 => vec![format!("get {one}"), format!("get {far}")],
-                4 => vec![format!("get {one}")],
+            let steps = match rng.u8(..12) {
+                kind @ 0..9 => any_steps(kind, shard, [one, other, far], &mut rng),
+                9 => {
+                    let keys = [format!("hold9000-{shard}"), format!("hold9000-{}", (shard + 1) % 3)];
+                    let steps = keys.iter().map(|key| format!("pttl {key}")).collect();
+                    let script = cluster.eval(&delegate, TWO_LIFETIMES, &keys)?;
+                    waiting.push((script, cluster.world.now_us(), steps));
+                    continue;
+                }
                 _ => {
                     let (script, steps) = any_script(&mut cluster, &delegate, shard, one, &mut rng)?;
                     waiting.push((script, cluster.world.now_us(), steps));
                     continue;
                 }
             };
-            for shard in 0..3 {
-                match rng.u8(..7) {
-                    0 => steps.push(format!("append log{shard} a")),
-                    1 => steps.push(format!("get log{shard}")),
-                    _ => {}
-                }
-            }
             if !steps.is_empty() {
                 waiting.push((cluster.ask(&delegate, &steps.join(", "))?, cluster.world.now_us(), steps));
             }
@@ -358,7 +384,8 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
             let Some(mut outputs) = cluster.outputs(ticket) else { continue };
             match cluster.number(ticket) {
                 Some(number) if outputs.len() < steps.len() => {
-                    outputs = [number.div_euclid(1_000), number.rem_euclid(1_000)].map(Output::Integer).into()
+                    let base = if steps[1].starts_with("pttl") { 10_000 } else { 1_000 };
+                    outputs = [number.div_euclid(base), number.rem_euclid(base)].map(Output::Integer).into()
                 }
                 Some(number) => outputs[0] = Output::Integer(number),
                 None => {}
@@ -447,9 +474,8 @@ fn a_script_finds_its_time_on_busy_keys() -> TestResult {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/ttls-of-two-shards-count-from-two-instants.md`. Shard 1 hears late that shard 0 has granted the lock.
+/// Shard 1 hears late that shard 0 has granted the lock.
 #[test]
-#[should_panic(expected = "both before and after")]
 fn a_block_reads_the_lifetimes_of_two_shards_at_one_instant() {
     let race = || -> TestResult<_> {
         let mut cluster = TestCluster::new(settings(2))?;
@@ -470,4 +496,129 @@ fn a_block_reads_the_lifetimes_of_two_shards_at_one_instant() {
         in_block_0 <= first || in_block_1 >= second,
         "it is both before and after the reads: {outputs:?}"
     );
+}
+
+/// Shard 0 hears late that shard 1 has granted the lock. By then `early1` has ended, as the end of `late1` shows.
+#[test]
+fn a_key_that_a_block_finds_alive_is_so_at_the_time_that_it_shows_of_another_shard() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set seat0 ann for 1000, set early1 ann for 14, set late1 ann for 15")?;
+    let block = cluster.ask("s0b", "pttl seat0, get early1")?;
+    cluster.run(5 * DELAY_US / 2)?;
+    cluster.world.hold(node("s1a")?, node("s0a")?, 30 * DELAY_US);
+    cluster.run(14 * DELAY_US)?;
+    assert_eq!(cluster.call("s1a", "get late1")?, [Output::Nil]);
+    let after = cluster.ask("s0a", "pttl seat0")?;
+    cluster.wait_for(after)?;
+    let outputs = cluster.wait_for(block)?;
+    ensure(cluster.number(block) < cluster.number(after), "another order")?;
+    ensure(outputs[1] == Output::Nil, outputs)
+}
+
+/// Runs `load` for 80 delays, with a request of each of `bystanders` in every one. Returns the longest that each has taken, and the load.
+fn longest_delays(load: &[&str], bystanders: &[&str], pause: Option<u64>) -> TestResult<Vec<u64>> {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let keys = ["seat0", "seat1", "seat2", "own0"].map(|key| format!("set {key} ann for 9000"));
+    cluster.call("s0a", &keys.join(", "))?;
+    let mut tickets = vec![Vec::new(); bystanders.len() + 1];
+    for delays in 0..80 {
+        if pause == Some(delays) {
+            cluster.world.pause(node("s1a")?, SECOND_US);
+        }
+        for (at, steps) in load.iter().enumerate() {
+            tickets[bystanders.len()].push(cluster.ask(["s0b", "s1b", "s2a"][at % 3], steps)?);
+        }
+        for (tickets, steps) in tickets.iter_mut().zip(bystanders) {
+            tickets.push(cluster.ask("s0c", &steps.replace('#', &delays.to_string()))?);
+        }
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(2 * SECOND_US)?;
+    let longest = |tickets: &Vec<Ticket>| {
+        tickets
+            .iter()
+            .try_fold(0, |most, &it| Ok(most.max(cluster.committed_after_us(it)?.div_ceil(DELAY_US))))
+    };
+    tickets.iter().map(longest).collect()
+}
+
+const BYSTANDERS: [&str; 4] = ["get own0", "set new#-0 a for 9000", "append x0 a", "pttl own0"];
+const LIFETIMES: [&str; 3] =
+    ["pttl seat0, pttl seat1", "pttl seat1, pttl seat2", "pttl seat0, pttl seat1, pttl seat2"];
+
+#[test]
+fn holds_that_overlap_delay_only_what_shows_the_time_and_that_not_for_long() -> TestResult {
+    assert_eq!(longest_delays(&[], &BYSTANDERS, None)?, [4, 2, 3, 4, 0]);
+    assert_eq!(longest_delays(&["pttl seat0, get seat1"], &BYSTANDERS, None)?, [4, 2, 3, 4, 10]);
+    assert_eq!(longest_delays(&LIFETIMES, &BYSTANDERS, None)?, [4, 2, 3, 4, 8]);
+    Ok(())
+}
+
+#[test]
+fn a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly() -> TestResult {
+    let delays = longest_delays(&LIFETIMES, &BYSTANDERS, Some(20))?;
+    ensure(delays[..3] == [4, 2, 3] && delays[3] < 25, delays)
+}
+
+/// Shard 1 hears of shard 0's hold and votes. Shard 0's leader dies before it hears of shard 1's.
+#[test]
+fn a_new_leader_gives_no_date_in_place_of_a_time_that_was_held() -> TestResult {
+    for half_delays in 4..12 {
+        let mut cluster = TestCluster::new(settings(3))?;
+        cluster.call("s0a", "set seat0 ann for 9000, set seat1 ann for 9000")?;
+        let block = cluster.ask("s2b", "pttl seat0, pttl seat1, append x0 a")?;
+        cluster.run(half_delays * DELAY_US / 2)?;
+        cluster.world.crash(node("s0a")?, 0);
+        cluster.run(SECOND_US)?;
+        let outputs = cluster.wait_for(block)?;
+        let [Output::Integer(first), Output::Integer(second), Output::Integer(1)] = outputs[..] else {
+            return ensure(false, outputs);
+        };
+        ensure(first.abs_diff(second) < 10, (half_delays, outputs))?;
+    }
+    Ok(())
+}
+
+/// They come from three nodes, whose guesses cross.
+#[test]
+fn scripts_that_expect_the_times_of_two_shards_do_not_wait_for_each_other() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s0a", "set seat0 ann for 9000, set seat1 ann for 9000")?;
+    let source = format!("redis.call('SET', KEYS[3], 'a') {TWO_LIFETIMES}");
+    let (mut scripts, mut reads) = (Vec::new(), Vec::new());
+    for at in 0..60 {
+        let keys = ["seat0".into(), "seat1".into(), format!("mark{at}-0")];
+        scripts.push(cluster.eval(["s0a", "s1a", "s2b"][at % 3], &source, &keys)?);
+        reads.push(cluster.ask("s0c", "pttl seat0")?);
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(2 * SECOND_US)?;
+    let committed = scripts.iter().filter(|&&script| cluster.outputs(script).is_some()).count();
+    let reads_us =
+        reads.iter().map(|&read| cluster.committed_after_us(read)).collect::<TestResult<Vec<_>>>()?;
+    ensure(committed >= 50 && reads_us.iter().all(|&us| us < 15 * DELAY_US), (committed, reads_us))
+}
+
+/// Its first run guesses that the keys are absent, and so reads no lifetime. Shard 1 hears late of shard 0's lock, at any step.
+#[test]
+fn a_script_is_answered_only_from_times_that_were_held() -> TestResult {
+    let source = format!("if redis.call('EXISTS', KEYS[1], KEYS[2]) == 2 then {TWO_LIFETIMES} end");
+    for half_delays in 0..8 {
+        let mut cluster = TestCluster::new(settings(3))?;
+        cluster.call("s0a", "set seat0 ann for 9000, set seat1 ann for 9000")?;
+        let script = cluster.eval("s2b", &source, &["seat0".into(), "seat1".into()])?;
+        cluster.run(half_delays * DELAY_US / 2)?;
+        cluster.world.hold(node("s0a")?, node("s1a")?, 20 * DELAY_US);
+        cluster.run(5 * DELAY_US)?;
+        let mut lone = Vec::new();
+        for (leader, steps) in [("s0a", "pttl seat0"), ("s1a", "pttl seat1")] {
+            let read = cluster.ask(leader, steps)?;
+            cluster.wait_for(read)?;
+            lone.push(cluster.number(read));
+        }
+        cluster.wait_for(script)?;
+        let seen = cluster.number(script).ok_or("no lifetimes")?;
+        ensure(Some(seen / 10_000) <= lone[0] || Some(seen % 10_000) >= lone[1], (half_delays, seen, lone))?;
+    }
+    Ok(())
 }

@@ -86,7 +86,7 @@ impl Open {
             && (is_overdue || self.misses_a_shard(patience_us, env))
     }
 
-    fn misses_a_shard(&self, patience_us: u64, env: &Env) -> bool {
+    pub(in crate::delivery) fn misses_a_shard(&self, patience_us: u64, env: &Env) -> bool {
         self.others().any(|shard| env.directory.silent_us(shard, env.cx) > patience_us)
     }
 }

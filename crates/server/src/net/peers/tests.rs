@@ -54,8 +54,14 @@ fn part(sequence: u64, bytes: usize) -> Message {
 
 fn vote(sequence: u64, counter: u64, bytes: usize) -> Message {
     let (id, timestamp) = (id(sequence), skein_data::Timestamp { counter, shard: 0 });
-    let vote =
-        Vote { id, ballot: Default::default(), timestamp, verdict: verdict(bytes), spans_origins: false };
+    let vote = Vote {
+        id,
+        ballot: Default::default(),
+        timestamp,
+        verdict: verdict(bytes),
+        spans_origins: false,
+        shows_time: false,
+    };
     Evidence::Vote(vote).into()
 }
 
