@@ -8,6 +8,8 @@
 //! - Shard 1's leader is replaced. Either it dies, or it is cut off from its followers and goes on with the rest.
 //! - Up to `STALLS` times, a link stalls. With `RESUME_ANYWHERE`, it may resume at any later point.
 //!
+//! A second search, `no_dated_course`, gives both keys lifetimes, which the transactions read. So each shard must date them.
+//!
 //! Timers fire when nothing else can happen. All that is held up comes through after [`STORMY_TICKS`] of them, and by
 //! [`MAX_TICKS`] both clients must have their answers. Disks take no time, and nobody restarts.
 //!
@@ -20,7 +22,9 @@
 mod facts;
 mod node;
 
-use skein_data::{Key, Op, SlotMap, Step, Transaction};
+use std::collections::BTreeMap;
+
+use skein_data::{Blob, ExpiryOp, Key, Op, Record, SlotMap, Step, Transaction, Value, Version};
 use skein_protocol::{Mark, Message, NodeId, Settings, Timing};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -35,6 +39,9 @@ const MAX_TICKS: u8 = 30;
 const DOOMED: usize = 3;
 const DELEGATES: [usize; 2] = [1, 0];
 
+/// One on each shard.
+const KEYS: [&str; 2] = ["b", "a"];
+
 /// The doomed leader proposes the largest timestamps, and its successors the smallest.
 const WALLS_US: [u64; 6] = [500_000, 500_000, 500_000, 900_000, 100_000, 100_000];
 
@@ -42,6 +49,7 @@ struct Case {
     nodes: Nodes,
     stalls: u8,
     resumes_anywhere: bool,
+    has_lifetimes: bool,
     requests: [Kept<Input>; 2],
     tick: Kept<Input>,
     leader_lost: Kept<Input>,
@@ -126,28 +134,32 @@ impl State {
     }
 
     fn has_marked(&self, mark: Mark) -> bool {
-        self.nodes.iter().any(|node| node.replica().marks().any(|(other, count)| other == mark && count > 0))
+        self.nodes.iter().any(|node| has_marked(node, mark))
     }
 }
 
+fn has_marked(node: &Node, mark: Mark) -> bool {
+    node.replica().marks().any(|(other, count)| other == mark && count > 0)
+}
+
 impl Case {
-    fn new(stalls: u8, resumes_anywhere: bool) -> Self {
+    fn new(has_lifetimes: bool) -> Self {
+        let stalls =
+            std::env::var("STALLS").map_or(0, |stalls| stalls.parse().expect("STALLS is a small number"));
+        let resumes_anywhere = std::env::var_os("RESUME_ANYWHERE").is_some();
         let request = |ticket| {
-            let step = |position, name: &str| Step {
-                position,
-                key: Key::data(name.to_owned()),
-                op: Op::Append("x".to_owned().into()),
-            };
-            Kept::new(Input::Request(
-                ticket,
-                Transaction { steps: vec![step(0, "b"), step(1, "a")], token: None },
-            ))
+            let ops = [Some(Op::Append("x".to_owned().into())), has_lifetimes.then(|| ExpiryOp::Left.into())];
+            let steps =
+                ops.into_iter().flatten().flat_map(|op| KEYS.map(|name| (Key::data(name), op.clone())));
+            let steps = steps.zip(0..).map(|((key, op), position)| Step { position, key, op }).collect();
+            Kept::new(Input::Request(ticket, Transaction { steps, token: None }))
         };
         let (tick, leader_lost) = (Kept::new(Input::Wait(TICK_US)), Kept::new(Input::PeerLost(id(DOOMED))));
         Self {
             nodes: Nodes::default(),
             stalls,
             resumes_anywhere,
+            has_lifetimes,
             requests: [request(0), request(1)],
             tick,
             leader_lost,
@@ -168,8 +180,17 @@ impl Case {
 
     /// A cluster in which all know the leaders, and the first transaction has just been submitted.
     fn boot(&self, reservation_us: u64) -> State {
+        let held = Record {
+            value: Value::String(Blob::default()),
+            version: Version::default(),
+            deadline_ms: Some(60_000),
+        };
+        let keys = KEYS.into_iter().filter(|_| self.has_lifetimes);
+        let store = BTreeMap::from_iter(keys.map(|name| (Key::data(name), held.clone())));
         let mut state = State {
-            nodes: std::array::from_fn(|n| self.nodes.start(id(n), settings(reservation_us), WALLS_US[n])),
+            nodes: std::array::from_fn(|n| {
+                self.nodes.start(id(n), settings(reservation_us), WALLS_US[n], store.clone())
+            }),
             in_flight: Vec::new(),
             stalled: Vec::new(),
             stalls_left: self.stalls,
@@ -277,23 +298,36 @@ impl Model for Case {
             Property::<Self>::sometimes("a proposal is inherited", |_, state| {
                 state.has_marked(Mark::Inherited)
             }),
-            Property::<Self>::sometimes("a timestamp changes", |_, state| state.has_marked(Mark::Revoted)),
+            // With dates, there is no vote before the timestamp is final.
+            Property::<Self>::sometimes(
+                "a timestamp changes, or a new leader dates",
+                |case, state| match case.has_lifetimes {
+                    false => state.has_marked(Mark::Revoted),
+                    true => state.nodes[DOOMED + 1..].iter().any(|node| has_marked(node, Mark::Dated)),
+                },
+            ),
         ]
     }
 }
 
-fn search(case: Case) -> impl Checker<Case> {
+fn search(case: Case) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    case.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
+    let search = case.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    let (states, depth, Case { nodes, stalls, .. }) =
+        (search.unique_state_count(), search.max_depth(), search.model());
+    println!(
+        "{stalls} stalls: {states} states of the cluster, {} of single nodes, up to {depth} steps",
+        nodes.count()
+    );
+    search.assert_properties();
 }
 
 #[test]
 fn no_course_within_the_bounds_breaks_an_invariant() {
-    let stalls =
-        std::env::var("STALLS").map_or(0, |stalls| stalls.parse().expect("STALLS is a small number"));
-    let search = search(Case::new(stalls, std::env::var_os("RESUME_ANYWHERE").is_some()));
-    let (states, depth, local) =
-        (search.unique_state_count(), search.max_depth(), search.model().nodes.count());
-    println!("{stalls} stalls: {states} states of the cluster, {local} of single nodes, up to {depth} steps");
-    search.assert_properties();
+    search(Case::new(false));
+}
+
+#[test]
+fn no_dated_course_breaks_an_invariant() {
+    search(Case::new(true));
 }

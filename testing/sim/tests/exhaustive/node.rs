@@ -106,11 +106,17 @@ impl Nodes {
         self.known.lock().expect("no thread has panicked").len()
     }
 
-    pub fn start(&self, id: NodeId, settings: Settings, wall_us: u64) -> Kept<Node> {
+    pub fn start(
+        &self,
+        id: NodeId,
+        settings: Settings,
+        wall_us: u64,
+        store: BTreeMap<Key, Record>,
+    ) -> Kept<Node> {
         let now = Now { monotonic_us: 0, wall_us };
         let mut replica = Replica::new(id, settings, Stored::default(), None, 0, now);
         replica.initialize(1);
-        self.keep(id, replica, BTreeMap::new(), now)
+        self.keep(id, replica, store, now)
     }
 
     /// Two replicas are taken to be the same if they print the same, which is with all their fields.
