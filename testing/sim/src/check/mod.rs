@@ -221,6 +221,8 @@ impl Checkers {
             Event::Final(id, timestamp) | Event::Delivered(id, timestamp) => {
                 if matches!(event, Event::Final(..)) {
                     self.history.on_final(*id, *timestamp);
+                } else {
+                    self.history.on_delivered(node, *id, *timestamp);
                 }
                 self.genuineness
                     .destinations(*id)
@@ -229,7 +231,7 @@ impl Checkers {
             }
             Event::Learned(id, outcome) => self.on_outcome(node, *id, outcome),
             Event::RanAhead(id, timestamp) => {
-                self.history.on_ran_ahead(*id, *timestamp);
+                self.history.on_ran_ahead(node, *id, *timestamp);
                 Ok(())
             }
             // No simulated fault makes an unsafe recovery lose a commit, so nothing may be skipped.
