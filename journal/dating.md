@@ -64,3 +64,17 @@ among the values, the times and the order of replies. CI runs 100, and 10,000 pa
 
 On real processes, the [random check of time against order](promise-check.md#time-against-order-on-3b40752) ran 79,809 transactions with 15 changes of leader. No key was alive or gone out of order, and no `PTTL` outside a script was wrong.
 37 `PTTL`s in scripts of several shards were too high, by up to 35 ms, which was fixed afterwards. `KEYS` and `DBSIZE` beside up to 1,000 lifetimes a second were never refused, and took about 49 ms in the median instead of 39, on a busy machine.
+
+## Review
+
+A second reader found two bugs by reading, each of which gave a transaction two outcomes. Both are fixed:
+[a deposed leader delivered without the date](bugs/deposed-leader-delivers-without-date.md), and [a dated flush released its keys early](bugs/dated-flush-releases-keys-early.md).
+It found nothing wrong with stale or lost announcements, abandoning, passing a delivered transaction, adds, tokens, replays or full disks.
+
+The exhaustive search had no lifetimes, and now has a second case with them. That runs without stalls: with one it needs more than 14 GB, and was not finished.
+
+After the fixes, the seeds were run with a workload of many more lifetimes, which was not kept: 65,000 plain ones, 15,000 with small disks and 2,500 with real storage, with about 75,000 dates.
+In eleven the checker gave up its search, because it took a dated transaction to have run when its outcome was known. With the right hint they pass. One more ended in a recovery that waits, after a late volume, a power cut and a wipe. That has nothing to do with dates, and was not pursued.
+These seeds are a weak test of a deposed leader, which must learn an outcome before it abandons the transaction.
+
+On real processes, 70,975 transactions with 57 changes of leader showed nothing wrong but `PTTL`s in scripts, before those were fixed, and `skein check` was clean.

@@ -153,3 +153,15 @@ A node now [asks its peers again](bugs/confirmation-rests-on-a-lost-witness.md) 
 A second reader found them all as strict as before. No assertion or limit has changed, and each catches its mutant.
 
 That reader's [own fix](bugs/unsafe-recovery-overlooks-a-later-disk.md#review) hid `UnsafeRecoveryOutlastsATwin` again. So `nor_a_clone_whose_write_is_on_no_disk_that_answers` keeps its schedule, and adds one in which the empty disk is already copying.
+
+## Tests that changed with the dates
+
+A second reader checked the tests that [dating](dating.md) changed, and found them as strict as before.
+
+- Two in `time.rs` demand exactly 997 and 839 ms in place of exactly 1,000. Each is what is left at the date, and more than was given still fails. The first catches the mutant `NeverDated`.
+- Two in `walks.rs` demand a decline and an empty snapshot. Their old commit was itself the bug. A new test has the block that commits. They no longer need the snapshot's check of open transactions, which dates should make needless.
+- `writers_wait_until_their_shard_has_taken_its_snapshot` holds back the same vote, which now comes later. Its assertions are the same, and it still catches `KeySnapshotTakesNoLock`.
+- The transcript `scripts_in_turn` only gained dates. No answer or time changed, and it still catches its three mutants.
+- The cluster test of a damaged entry of the expiry index tested a read that no vote makes any more.
+
+The checker of strict serializability now tries a dated transaction first where its leader ran it. That changes the order of its guesses, and not what it accepts.

@@ -32,3 +32,7 @@ See [the journal](../dating.md#cost). A block whose hold ends while it waits is 
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader could not bring this bug back, but found two new ones in the fix. Both are [fixed](../dating.md#review).

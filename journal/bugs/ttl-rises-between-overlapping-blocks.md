@@ -45,3 +45,7 @@ These were rejected by reasoning, and not built:
 
 - The other designs in [the journal](../dating.md#options).
 - Running such a block as a procedure, like `RENAME`. It would count from its fetch, and its vote checks the deadline but not the time, so it too could come after a later reader.
+
+## Review
+
+A second reader could not bring this bug back, but found two new ones in the fix. Both are [fixed](../dating.md#review).
