@@ -178,6 +178,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [One block of the expiry index that hung stopped active expiry and all walks, with no report](hung-expiry-index-stops-expiry.md)
 - [A recovering replica never copied a large block over a slow link](slow-block-is-never-copied.md)
 - [A shard whose disks all take over a second to save has no leader](slow-disks-leave-a-shard-without-a-leader.md)
+- [Five replicas have no leader if three are down or slow, and only one or two of those are slow](five-replicas-with-a-slow-minority-have-no-leader.md)
 
 ## A failed shard held up healthy ones
 

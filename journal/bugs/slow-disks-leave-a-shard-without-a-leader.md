@@ -22,7 +22,7 @@ A node without a leader takes itself for cut off, and hangs up on clients that i
 See `crates/protocol/src/group/slow_disks.rs`. No commit, read or election counts anything new, and there are no leases. The one other rule that rests on a leader's stepping down, the release of a former origin's transactions, takes a muted leader for none.
 
 - A follower whose save has taken 250 ms says so in answer to each heartbeat or `Prepare`, without waiting for its disk.
-- A leader that is a majority together with such followers stays, and a candidate waits, for up to 10 s. So does a leader whose own disk is the late one, unless a follower's is clearly quicker. If the peers fall silent, it steps down within a second as before.
+- A leader that is a majority together with such followers stays, and a candidate waits, for up to 10 s, unless another leader might do without them. So does a leader whose own disk is the late one, unless a follower's is clearly quicker. If the peers fall silent, it steps down within a second as before.
 - After a second without progress the leader is *muted*. It goes on replicating, but answers as one that does not lead. So nodes still stop sending it writes within 3 s, and refuse them. The next acks end that.
 - A replica does not campaign while it is saving a rival's ballot, and a candidate's `Prepare` does not wait for a probe of its disk. Either kept elections on slow disks from ending.
 - While its leader is muted, a node does not hang up on clients because of its own stalled disk.
@@ -39,7 +39,7 @@ In the simulator, with one client that asks ten times a second or when it has it
 Two slow disks, or a dead replica beside one or two slow ones, give about the same.
 
 187 cluster tests were run while all nodes' writes and syncs stalled together for 2.5 s in every 9. Before the fix eight failed with a closed connection, and one did not end. After it, all passed in one run. In another, one test found a warning about its idle connections in the log.
-With stalls of 6 s in every 15, four failed, none with a closed connection: `skein replace` twice refused because a disk could not save, one shard waited for a confirmation that its test did not expect, which was not traced, and one test did not end in 150 s.
+With stalls of 6 s in every 15, four failed, none with a closed connection: `skein replace` twice refused because a disk could not save, one shard waited for a confirmation that its test did not expect, which the review below explains, and one test did not end in 150 s.
 
 ## Test
 
@@ -54,7 +54,7 @@ Where a majority's disks hang, the shard's own nodes send writes that then wait 
 A leader whose disk hangs transfers its leadership to a follower whose saves take over half a second only after twice that time, not after 1 s.
 
 If a leader's disk stalls just before one follower's, it may still transfer its leadership to the other, whose election then waits for those disks.
-A muted leader refuses reads too, since a reply would verify it. Among five replicas, two that are down and one slow disk still leave no leader: it cannot tell that from two that are cut off from it alone, and could serve with the third.
+A muted leader refuses reads too, since a reply would verify it. Among five replicas, [a part of the bug is open](five-replicas-with-a-slow-minority-have-no-leader.md).
 
 ## Attempts that failed
 
@@ -75,3 +75,21 @@ It also kept a leader without a majority for up to five times as long, and [the 
 **A muted leader that is silent.** Its other messages kept nodes from suspecting it, so they refused after 0.7 s, and not within half a second.
 
 **A probe at once after each slow save,** so that a slow follower never passes for a quick one. It made a restart beside that follower slower. Now it probes at once only while its leader's own disk is late.
+
+## Review
+
+A second reader found no way to a wrong answer. A report reaches no count of acks, promises or confirmed reads, and `NotLeader` only makes a node look for the leader and send again, so it refuses no write that was sent.
+In the simulator, 783 runs with stalls of most disks, slow disks, restarts, pauses and cuts left no request unanswered and met no loop. The history was checked in the two thirds that had no deadlines.
+The scripts of 18 earlier bugs with hung, slow, lost or full disks, or with long elections, still pass.
+
+**One regression, fixed.** About 2,300 combinations of hung, slow and dead replicas and broken links were run before and after the fix. None of three replicas served less than before. Of five, with two hung disks and a broken link between the leader and
+a sound follower, the shard had served after 3.4 s, and now did not: the leader and the hung followers were a majority, so it waited for them, as leader and then as candidate, again and again.
+Now it does not wait if a quick peer answers and the quick disks may be a majority. The test is `nobody_waits_for_two_hung_disks_of_five_if_another_leader_would_not_need_them`.
+So two slow disks beside a dead replica again leave five without a leader, as before the fix. [That is open](five-replicas-with-a-slow-minority-have-no-leader.md), together with the case that the fix had listed as a limit.
+
+The promises now also name the two costs that only this file had: the later transfer, and the 10 s before a node counts as cut off.
+
+A mutant of an earlier draft looped and took all of the machine's memory. Each run of a mutant now gets at most 8 GiB.
+
+**The wait for a confirmation** did not recur in about 170 cluster tests under stalls of 6 s, but can be made on purpose. If one disk stalls as a whole shard restarts, the other two wait for it, as they must, and name `confirm-not-restored`.
+`skein up` and the tests' own start report that after 5 s, and the shard serves by itself once the stall ends. This fix has no part in that.

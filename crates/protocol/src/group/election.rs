@@ -132,13 +132,15 @@ impl Group {
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
         let is_saved = self.saving.saved().promised >= self.hard.promised;
         let save_began_us = cx.now_us - self.saving.wait_us(cx);
+        let is_slow = self.slow_wait_us(cx).is_some();
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         if !is_saved {
             candidate.since_us = cx.now_us;
         }
         let patience_us = cx.timing.quorum_us * if candidate.is_answered { SAVES_PER_PROMISE } else { 1 };
-        let is_overdue =
-            cx.now_us - candidate.since_us > patience_us && !candidate.slow_peers.make_a_majority(cx);
+        let awaits_disks = candidate.slow_peers.make_a_majority(cx)
+            && !candidate.slow_peers.may_be_bypassed(is_slow, |peer| candidate.promises.has(peer), cx);
+        let is_overdue = cx.now_us - candidate.since_us > patience_us && !awaits_disks;
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
         if candidate.promises.is_complete(cx) && is_saved {
             self.lead(cx);

@@ -47,6 +47,10 @@ impl Promises {
         !was_enough && self.is_majority(|_| true, cx)
     }
 
+    pub fn has(&self, peer: NodeId) -> bool {
+        self.promisers[usize::from(peer.replica)].is_some()
+    }
+
     /// Whether a majority's promises can be relied on.
     pub fn is_complete(&self, cx: &Context) -> bool {
         if cx.settings.majority() <= 2 {

@@ -1,8 +1,8 @@
 //! Telling a peer whose disk is slow from one that is gone.
 //!
 //! Acks and promises wait for the disk, so both look alike to a leader or a candidate. A follower whose save takes long
-//! therefore [says so](GroupMessage::Saving) at once. If such followers and their leader are a majority, then every other
-//! majority needs one of those disks too, and an election would only add saves. So the leader stays, and a candidate waits.
+//! therefore [says so](GroupMessage::Saving) at once. If such followers and their leader are a majority, and no other leader could
+//! [do without them](SlowPeers::may_be_bypassed), an election would only add saves. So the leader stays, and a candidate waits.
 //! A leader whose own disk keeps its majority waiting stays too, unless it can transfer its leadership to a quicker one.
 //!
 //! A slow disk may turn out to hang, and a write that has been sent cannot be refused. So a leader that has waited `quorum_us`
@@ -51,6 +51,13 @@ impl SlowPeers {
         1 + cx.peers().filter(|&peer| self.is_saving(peer, cx)).count() >= cx.settings.majority()
     }
 
+    /// Whether a peer that `answers` has a quick disk, and so may a majority. That peer might lead them all, if the silent ones
+    /// are cut off only from this replica.
+    pub fn may_be_bypassed(&self, is_own_slow: bool, answers: impl Fn(NodeId) -> bool, cx: &Context) -> bool {
+        let quick = || cx.peers().filter(|&peer| !self.is_saving(peer, cx));
+        usize::from(!is_own_slow) + quick().count() >= cx.settings.majority() && quick().any(answers)
+    }
+
     /// How long the save has taken that held up a peer's ack of `round`, if it has reported one.
     pub fn wait_us(&self, peer: NodeId, round: u64) -> u64 {
         self.0[usize::from(peer.replica)].filter(|report| round <= report.round).map_or(0, |it| it.wait_us)
@@ -58,11 +65,16 @@ impl SlowPeers {
 }
 
 impl Group {
-    /// Tells the owner of the promised ballot if the answer that it waits for is held up by the disk. That counts as slow
-    /// until a save shows otherwise, for between two probes its acks come at once.
-    pub(super) fn report_slow_save(&self, to: NodeId, cx: &mut Context) {
+    /// How long a save takes, if the disk is slow. It counts as slow until a save shows otherwise, for between two probes its
+    /// acks come at once.
+    pub(super) fn slow_wait_us(&self, cx: &Context) -> Option<u64> {
         let wait_us = self.saving.wait_us(cx).max(self.saving.slow_save_us.unwrap_or(0));
-        if wait_us > cx.timing.quorum_us / REPORT_PARTS {
+        (wait_us > cx.timing.quorum_us / REPORT_PARTS).then_some(wait_us)
+    }
+
+    /// Tells the owner of the promised ballot if the answer that it waits for is held up by the disk.
+    pub(super) fn report_slow_save(&self, to: NodeId, cx: &mut Context) {
+        if let Some(wait_us) = self.slow_wait_us(cx) {
             cx.send(to, GroupMessage::Saving { ballot: self.hard.promised, wait_us });
         }
     }

@@ -192,3 +192,50 @@ fn a_leader_whose_disk_hangs_gives_way_although_it_reaches_only_one_follower() -
     cluster.run(SECOND_US + 100 * DELAY_US)?;
     ensure(cluster.world.leader(0) == Some(node("s0b")?), cluster.world.leader(0))
 }
+
+/// The three sound replicas include `s0a`, but need a leader that reaches both others.
+#[test]
+fn nobody_waits_for_two_hung_disks_of_five_if_another_leader_would_not_need_them() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+    stall(&mut cluster, &["s0b", "s0d"], FOR_EVER_US)?;
+    cluster.world.cut(node("s0a")?, node("s0e")?, FOR_EVER_US);
+    cluster.world.cut(node("s0e")?, node("s0a")?, FOR_EVER_US);
+    cluster.ask("s0a", "set x0 a")?;
+    cluster.run(4 * SECOND_US)?;
+    let ticket = cluster.ask("s0c", "set x0 b")?;
+    cluster.run(100 * DELAY_US)?;
+    cluster.committed_after_us(ticket).map(drop)
+}
+
+/// The writes that five replicas commit in a minute, if some take 2 s for each save and others are dead.
+fn commits_among_five(slow: &[&str], dead: &[&str]) -> TestResult<u64> {
+    let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+    slow_down(&mut cluster, slow, 2_000, 370)?;
+    dead.iter().try_for_each(|name| node(name).map(|node| cluster.world.crash(node, 0)))?;
+    cluster.run(30 * SECOND_US)?;
+    commits_in_a_minute(&mut cluster, "s0b", "set x0 a")
+}
+
+#[test]
+fn five_replicas_serve_although_three_or_more_disks_are_slow() -> TestResult {
+    let all = ["s0a", "s0b", "s0c", "s0d", "s0e"];
+    for (slow, dead) in [(&all[..], &all[..0]), (&all, &all[..1]), (&all, &all[3..]), (&all[1..4], &all[4..])]
+    {
+        let commits = commits_among_five(slow, dead)?;
+        ensure(commits >= 7, (slow, dead, commits))?;
+    }
+    Ok(())
+}
+
+/// See `journal/bugs/five-replicas-with-a-slow-minority-have-no-leader.md`, for this and the next.
+#[test]
+#[should_panic(expected = "too few commits")]
+fn five_replicas_serve_with_one_slow_disk_and_two_dead() {
+    assert!(commits_among_five(&["s0c"], &["s0d", "s0e"]).unwrap() >= 7, "too few commits");
+}
+
+#[test]
+#[should_panic(expected = "too few commits")]
+fn five_replicas_serve_with_two_slow_disks_and_one_dead() {
+    assert!(commits_among_five(&["s0c", "s0d"], &["s0e"]).unwrap() >= 7, "too few commits");
+}
