@@ -18,8 +18,11 @@ use crate::patch::SWITCH;
 /// Ten times what the most elusive mutant needs on average, so that a change which only reshuffles the seeds does not lose it.
 const SEEDS: Range<u64> = 0..50_000;
 
-/// Each costs a minute.
+/// Each costs up to a minute.
 const MOST_UNFINISHED_SEEDS: usize = 5;
+
+/// Runs its arguments with at most 8 GiB of memory. A mutant that loops may otherwise take all that the machine has.
+const LIMITED: &str = r#"ulimit -c 0; ulimit -d 8388608; exec "$0" "$@""#;
 
 struct Hunter<'a> {
     tests: &'a Tests,
@@ -90,17 +93,16 @@ impl Hunter<'_> {
         }
     }
 
-    /// A seed that does not finish is passed over, so a busy machine changes only which seed is found.
+    /// A seed that runs out of time or memory is passed over, so a busy machine changes only which seed is found.
     fn first_failing_seed(&self, mutant: &str) -> Result<(u64, String)> {
         let mut seeds = SEEDS;
         for _ in 0..MOST_UNFINISHED_SEEDS {
             let output = self.run(mutant, &Check::Seeds, seeds.clone())?.context("survives the seeds")?;
-            let after = |prefix| output.lines().find_map(|line| line.strip_prefix(prefix));
+            let after = |prefix| output.lines().rev().find_map(|line| line.strip_prefix(prefix));
             if let Some((seed, finding)) = after("first failure: seed ").and_then(|it| it.split_once(": ")) {
                 return Ok((seed.parse()?, finding.into()));
             }
-            let unfinished =
-                after("unfinished: seed ").with_context(|| format!("has no verdict:\n{output}"))?;
+            let unfinished = after("begins: seed ").with_context(|| format!("has no verdict:\n{output}"))?;
             seeds.start = unfinished.parse::<u64>()? + 1;
         }
         bail!("keeps seeds from finishing, which is no verdict")
@@ -120,7 +122,9 @@ impl Hunter<'_> {
                 (exhaustive, "no_course_within_the_bounds_breaks_an_invariant", Some(("STALLS", "1")))
             }
         };
-        let output = Command::new(program)
+        let output = Command::new("sh")
+            .args(["-c", LIMITED])
+            .arg(program)
             .args(["--exact", "--include-ignored", test])
             .envs([(SWITCH, mutant), ("RUST_BACKTRACE", "0")].into_iter().chain(variable))
             .current_dir(folder)

@@ -1,6 +1,7 @@
 //! Entry points for `testing/mutants`, which runs them in a copy of the workspace with a bug switched on.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::io::Write;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use skein_sim::{Invariant, Violation};
@@ -22,13 +23,11 @@ fn seeds_pass() -> TestResult {
     let mut to_run = seeds.clone();
     std::thread::spawn(move || to_run.try_for_each(|seed| sender.send(skein_sim::run(seed).violation).ok()));
     for seed in seeds {
+        // Unlike `println!`, this is not held back until the test ends, so it outlasts a process that runs out of memory.
+        write!(std::io::stdout(), "\nbegins: seed {seed}\n")?;
         let failure = match runs.recv_timeout(ENDLESS) {
             Ok(None | Some(Violation { invariant: Invariant::NoPanic, .. })) => continue,
             Ok(Some(violation)) => format!("{:?}", violation.invariant),
-            Err(RecvTimeoutError::Timeout) => {
-                println!("unfinished: seed {seed}");
-                return Err("no verdict".into());
-            }
             Err(error) => return Err(error.into()),
         };
         println!("first failure: seed {seed}: {failure}");
