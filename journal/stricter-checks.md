@@ -114,7 +114,7 @@ The failure was then made on purpose, with a library that holds up every node's 
 **A long stall can still fail CI,** since a shard must refuse new requests once its disks have hung for a second or two, and many tests expect an answer. The tests were left as they are, since on a disk in memory they would no longer meet real syncs.
 
 A review ran about 170 of them under stalls of 6 s in every 15. Three failed, each because of what a node must say while its disk hangs: `confirm-not-restored` was refused twice, and once a status named the stall in place of that command.
-One more, `a_wiped_replica_and_a_sleeper_wait_for_the_leader`, did not end in 150 s. That was not traced, and did not recur. A stall of one disk for over 5 s during a restart also makes a start report a wait for a confirmation, which ends with the stall.
+One more did not end in 150 s. When that recurred, a stall had outlasted the 5 s for which that command asks, so the shard [waited for it to be repeated](bugs/slow-disks-leave-a-shard-without-a-leader.md#review). No check of data failed.
 
 The same library counted about 6 GB that nodes write to the disk. The tests of full disks write 14 GB more, but to file systems in memory. No test stands out: the largest two write 0.4 to 0.5 GB, and some thirty write 0.1 to 0.2 GB, most of them for
 an archive of 16 MB in each replica's log and tables. Of the bytes, a third are tables, two fifths are frames of the log, and a fifth are blank segments. Those start at 256 KiB and grow only with the log, so half of the tests write

@@ -89,7 +89,10 @@ So two slow disks beside a dead replica again leave five without a leader, as be
 
 The promises now also name the two costs that only this file had: the later transfer, and the 10 s before a node counts as cut off.
 
-A mutant of an earlier draft looped and took all of the machine's memory. Each run of a mutant now gets at most 8 GiB.
+A mutant of an earlier draft looped and took all of the machine's memory. Each run of a mutant now gets at most 8 GiB, and a seed that exceeds it is passed over. Sampled five times a second, none of the catalogue took more than 0.7 GiB.
 
-**The wait for a confirmation** did not recur in about 170 cluster tests under stalls of 6 s, but can be made on purpose. If one disk stalls as a whole shard restarts, the other two wait for it, as they must, and name `confirm-not-restored`.
-`skein up` and the tests' own start report that after 5 s, and the shard serves by itself once the stall ends. This fix has no part in that.
+**The wait for a confirmation.** The first run's log was not kept. The review found two ways to such a wait under stalls of 6 s. Both are as the manual says, and this fix has no part in either.
+
+- `confirm-not-restored` asks for 5 s, and a recovering node takes it only once its peers' disks have answered. Within a stall, only a node that had already recovered took it. The command named the others but succeeded, and the shard went on waiting.
+  That hung `a_wiped_replica_and_a_sleeper_wait_for_the_leader`. When the command was repeated by hand, the shard served at once and the test passed.
+- If one disk stalls as a whole shard restarts, the other two wait for it, and name that command. `skein up` and the tests' own start report that after 5 s. The shard serves by itself once the stall ends.
