@@ -32,18 +32,21 @@ The shard still waits in these cases:
 
 - The hole had the last write of a record, and every peer's replay needs a damaged record to work that out. After an `APPEND` the value is on no disk. After a `DEL`, or for one page of a collection whose other page the peers lack, it could be worked out, but is not.
 - Some range lies in a hole on every replica, in runs whose times overlap. Nobody can then list the keys that it had, even if each has a sound version somewhere.
-- A peer is stuck on a damaged token just after it has applied a `FLUSHALL`, and the damaged run began before that. This was read, and not staged.
+- A peer is stuck on a damaged token just after it has applied a `FLUSHALL`, and the damaged run began before that.
 
 ## Test
 
 - `testing/sim/tests/sim/damage.rs`: `replicas_repair_each_other_although_their_holes_overlap`, `replicas_repair_each_other_although_a_hole_had_a_key_that_no_peer_can_read`,
   `a_key_that_no_peer_can_read_is_known_again_once_it_is_overwritten`, `a_flush_in_the_backlog_does_not_block_a_patch` and `a_key_that_no_peer_can_read_does_not_block_the_repair_of_the_expiry_index` catch nine mutants.
-  `replicas_repair_each_other_although_a_hole_had_the_last_write_of_a_key_that_no_peer_can_read` shows the first case above, and is expected to fail.
+  `replicas_repair_each_other_although_a_hole_had_the_last_write_of_a_key_that_no_peer_can_read` shows the first case above, and
+  `replicas_repair_each_other_although_one_range_is_in_a_hole_on_all_of_them` the second. Both are expected to fail.
 - `crates/storage/src/store/tests/repair.rs`: `a_hole_is_filled_from_peers_that_each_have_a_part_of_it` and the tests after it.
   `patches_with_gaps_never_add_up_to_a_wrong_value` damages three stores at random, and held for 3,000 seeds.
+  `a_peer_that_has_applied_a_flush_and_not_saved_it_sends_a_patch` shows the third case, and is expected to fail.
+- `crates/storage/src/store/tests/stuck_replicas.rs` has three damaged stores replay real transactions and repair each other.
 - `crates/data/tests/parts/scratch.rs`: `after_a_mark_every_change_is_told_or_its_key_is_unknown`, over random backlogs with flushes.
 - One storage run in five ends with damage that is placed to overlap (`testing/sim/src/power_cut.rs`). Where the damage lies as planned, the shard must heal by itself. 15,000 seeds had 453 such healings, and no wrong value.
-  Two seeds waited because a replica had also lost its whole disk at that restart, which the check now allows. Without local patches 6 seeds of 2,000 fail, and without the replay of a flush 1.
+  It may wait only if the replica ahead has also lost its whole disk at that restart. Without local patches 6 seeds of 2,000 fail, and without the replay of a flush 1.
 - Real processes, where two replicas cannot read one key and the third is damaged in its expiry index and its deletion records: without gaps the shard waited in 3 runs of 3.
   With them 7 of 7 healed within 11 s and gave every value, also after the third was killed. With a random block of its newest table of keys damaged as well, 6 runs of 11 healed.
   In the others that block probably overlapped the peers' holes, which is the second case above, but that was not checked. The script was not kept.
@@ -51,9 +54,6 @@ The shard still waits in these cases:
 ## Cost
 
 Peer protocol 16. While a repair is stalled, peers read and send their part of the range for each request, where they used to refuse at the first hole.
-
-An entry of the expiry index that is made anew lacks the time at which its deadline was given. So [the cap on its `PTTL`](ttl-exceeds-the-lifetime.md) is gone. That matters only to a transaction of several shards that was
-proposed before the deadline was given, and is still not ordered after the repair.
 
 ## Attempts that failed
 
@@ -63,7 +63,9 @@ Nor was counting the hash index's entries for a damaged block, to prove that all
 
 ## Review
 
-This was before patches had gaps. A second reader tried to make the first part of the fix lose or change a value, and failed.
+### Before patches had gaps
+
+A second reader tried to make the first part of the fix lose or change a value, and failed.
 
 - No run holds a row older than its `since`. A flush takes it from the last checkpoint, a compaction takes the least of its inputs, and a repair lowers it to the patch's.
   A purge only removes rows, and a snapshot copies it. A sound peer whose checkpoint is at `since` has always sent just such a patch.
@@ -80,3 +82,23 @@ These experiments were not kept:
 - Real processes, where two replicas cannot read one key and the third has damage in all its newer tables. Without the fix the shard waited in 3 runs of 3.
   With it, 13 runs of 18 healed and gave every value under each leader that was tried. In the other 5 one table stayed damaged and the shard waited.
   That was a small table written last, probably by a compaction of the expiry index. No answer was wrong.
+
+### With gaps
+
+Another reader tried to make gaps, local patches and the longer replay lose, change or bring back a value, and failed.
+
+- A key that is in the gaps of all answers always lies in a shared range or belongs to a shared owner, so a local patch sees it.
+- A local patch trusts the hash index only as far as any lookup does. A bucket that fails its checksum counts as "may have had it".
+- What a local patch leaves out is a page that is not in use or a stale entry of the expiry index, as after a compaction, and it raises the same horizon.
+  No test showed that it does. `a_version_that_was_taken_from_a_newer_run_does_not_reach_a_peer_that_is_behind` now does.
+- A blind write of a collection writes every page that it uses. A deletion record is read only for a missing key, and whatever deleted that wrote the record.
+- Entries of the expiry index no longer hold a time, so one that is made anew equals the lost one.
+
+The experiment of `stuck_replicas.rs` has strings, hashes, lists, deadlines, deletions and flushes, and damage in blocks and hash indexes of four spaces. Stores go on, save, compact and are damaged
+between two answers, and restart or install snapshots between repairs. 15,000 seeds filled 144,000 holes, 12,800 of them with a local patch. Every read and every replay was right.
+It found 8 of 10 planted bugs, and directed tests find the other two. The test keeps 12 seeds.
+
+The simulator's check had allowed a wait whenever any replica had lost its disk. That was too wide. The wait in the seed that was traced had nothing to do with holes: after a power cut beside an empty disk the shard
+asks for `confirm-not-restored`. The phase now makes that statement, as the liveness phase does, and the shard must then heal. 16,000 seeds pass so, with 485 healings. No older check was weakened.
+
+A reply is trusted once its checksum holds. A peer that made up rows or gaps on purpose could still stop the node that asks, or give it wrong values.

@@ -66,8 +66,8 @@ impl ExpiryOp {
 }
 
 impl Due {
-    /// The record for an [entry](Self::entry) of which it is no longer known when its deadline was given.
-    pub fn undated_record() -> Record {
+    /// The record of every [entry](Self::entry).
+    pub fn entry_record() -> Record {
         Value::String(Blob::default()).unversioned()
     }
 }
@@ -182,7 +182,7 @@ impl<V: View> Executor<'_, V> {
             self.written.insert(&entry(old_ms), None);
         }
         if let Some(new_ms) = new_ms {
-            self.written.insert(&entry(new_ms), Some(Value::String(Blob::default()).unversioned()));
+            self.written.insert(&entry(new_ms), Some(Due::entry_record()));
         }
     }
 }

@@ -9,6 +9,7 @@ use skein_protocol::NodeId;
 
 use crate::check::{CheckResult, Invariant, ensure};
 use crate::coverage::StorageOutcome;
+use crate::liveness::confirm_beside_lost_disks;
 use crate::nemesis::{Nemesis, transaction};
 use crate::rng::Rng;
 use crate::world::{Topic, World};
@@ -140,7 +141,7 @@ fn overlap_holes(world: &mut World, nemesis: &Nemesis, shard: ShardId, mut rng: 
     flips.extend(replicas.iter().flat_map(damage));
     replicas.iter().for_each(|&node| world.start(node));
     let request = || (rng.pick(&replicas), transaction([append("w0"), any_write(&mut rng)]));
-    serve_with_holes(world, nemesis, shard, is_as_planned, request)?;
+    serve_with_holes(world, nemesis, ahead, is_as_planned, request)?;
     flips.into_iter().for_each(|flip| world.undo_flip(flip));
     Ok(())
 }
@@ -149,25 +150,27 @@ fn overlap_holes(world: &mut World, nemesis: &Nemesis, shard: ShardId, mut rng: 
 fn serve_with_holes(
     world: &mut World,
     nemesis: &Nemesis,
-    shard: ShardId,
+    ahead: NodeId,
     must_heal: bool,
     mut request: impl FnMut() -> (NodeId, Transaction),
 ) -> CheckResult {
+    let shard = ahead.shard;
     let replicas = Vec::from_iter(world.replicas_of(shard));
     let mut has_healed = false;
     for round in 0..HEALING_ROUNDS {
         if round >= 4 && (has_healed || !must_heal) {
             break;
         }
+        confirm_beside_lost_disks(world);
         let (delegate, request) = request();
         let ticket = world.submit(delegate, request);
         world.run_until(world.now_us() + 2_000_000 + 20 * nemesis.tick_us)?;
         has_healed |= matches!(ticket.and_then(|ticket| world.reply(ticket)), Some(Ok(_)))
             && replicas.iter().all(|&node| world.has_sound_tables(node));
     }
-    // Older damage to a log shows only at a start, and costs the replica all its data.
-    let is_empty = |&node: &_| world.inspect_storage(node, |reader, _| reader.checkpointed()) == Some(0);
-    let may_wait = || !must_heal || replicas.iter().any(is_empty);
+    // Older damage to a log shows only at a start, and costs the replica all its data. Only the one ahead had a sound wallet.
+    let may_wait =
+        || !must_heal || world.inspect_storage(ahead, |reader, _| reader.checkpointed()) == Some(0);
     ensure!(has_healed || may_wait(), Invariant::Availability, "overlapping holes stop shard {shard}");
     world.coverage.count(StorageOutcome::OverlappingHolesHealed, (must_heal && has_healed).into());
     Ok(())

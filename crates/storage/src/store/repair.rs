@@ -409,7 +409,7 @@ impl DamagedTable<'_> {
                     let found = manifest.get(&key, manifest.sequence, ReadMode::Wait, <[u8]>::to_vec);
                     value = LookupError::after_waiting(found).ok()?;
                 } else if space == Space::Deadline {
-                    encoding::encode_record(&Due::undated_record(), &mut value);
+                    encoding::encode_record(&Due::entry_record(), &mut value);
                     // Nothing proves that this run is where it was written.
                     since = 0;
                 } else {

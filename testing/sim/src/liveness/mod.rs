@@ -55,6 +55,23 @@ pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     liveness.world.check_history()
 }
 
+/// Makes a true confirmation where a replica waits for one beside a disk that really is lost.
+pub(crate) fn confirm_beside_lost_disks(world: &mut World) {
+    for node in world.nodes() {
+        if world.can_confirm_more(node.shard) && waits_beside_lost_disk(world, node) {
+            world.confirm_truthfully(node.shard);
+        }
+    }
+}
+
+fn waits_beside_lost_disk(world: &World, node: NodeId) -> bool {
+    let Some(Waiting::Confirmation(named)) = world.status(node).and_then(|status| status.waiting) else {
+        return false;
+    };
+    let hard = |node| world.machine(node).disk.log.hard;
+    named.into_iter().all(|lost| !hard(lost).complete || hard(lost).origin != hard(node).origin)
+}
+
 impl LivenessPhase<'_> {
     fn wait_for(&mut self, check: impl Fn(&World) -> CheckResult) -> CheckResult {
         loop {
@@ -62,26 +79,9 @@ impl LivenessPhase<'_> {
                 Err(_) if self.world.now_us() < self.deadline_us => {}
                 verdict => return verdict,
             }
-            self.confirm_beside_lost_disks();
+            confirm_beside_lost_disks(self.world);
             self.world.run_until(self.world.now_us() + 4 * self.nemesis.tick_us)?;
         }
-    }
-
-    fn confirm_beside_lost_disks(&mut self) {
-        for node in self.world.nodes() {
-            if self.world.can_confirm_more(node.shard) && self.waits_beside_lost_disk(node) {
-                self.world.confirm_truthfully(node.shard);
-            }
-        }
-    }
-
-    fn waits_beside_lost_disk(&self, node: NodeId) -> bool {
-        let Some(Waiting::Confirmation(named)) = self.world.status(node).and_then(|status| status.waiting)
-        else {
-            return false;
-        };
-        let hard = |node| self.world.machine(node).disk.log.hard;
-        named.into_iter().all(|lost| !hard(lost).complete || hard(lost).origin != hard(node).origin)
     }
 
     /// One of the requests with a token that got no answer. Sending it again must settle the matter.

@@ -379,6 +379,14 @@ fn replicas_repair_each_other_although_a_hole_had_the_last_write_of_a_key_that_n
     assert!(found.unwrap().is_some(), "the shard does not serve");
 }
 
+/// All three have lost an old version of `p0`, and `s0c` has the present one. But none can tell which other keys those blocks had.
+#[test]
+#[should_panic(expected = "the shard does not serve")]
+fn replicas_repair_each_other_although_one_range_is_in_a_hole_on_all_of_them() {
+    let found = outlast_overlapping_holes(0, &["set p0 short", "append a0 +"], &wallet(0), "get p0, get a0");
+    assert!(found.unwrap().is_some(), "the shard does not serve");
+}
+
 /// If the shard went on without the damaged key, these repairs would raise both horizons past the dead replica, whose sound
 /// copy could then never be used.
 #[test]

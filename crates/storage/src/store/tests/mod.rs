@@ -21,6 +21,7 @@ mod ranges;
 mod repair;
 mod reuse;
 mod space;
+mod stuck_replicas;
 
 const KEYS: u16 = 300;
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -432,6 +432,31 @@ fn a_patch_from_a_replay_with_a_flush_has_nothing_from_before_that() {
     rig.check();
 }
 
+#[test]
+fn a_version_that_was_taken_from_a_newer_run_does_not_reach_a_peer_that_is_behind() {
+    let writes = [(key(1), Some(record(2, 4))), (key(3), Some(record(2, 4)))];
+    let [rig, peer] = ahead_and_behind(&[&writes, &[(key(1), Some(record(3, 4)))]]);
+    rig.damage(Space::Data, 1);
+    assert_eq!(rig.repair_from_replay(&peer, &writes[1..], &[key(1)]).finished.len(), 1);
+    let [between, _] = ahead_and_behind(&[&writes]);
+    between.damage_newest();
+    assert!(between.repair_from(&rig).is_hopeless);
+}
+
+/// A peer that is stuck on a damaged token stays so.
+#[test]
+#[should_panic(expected = "the hole has no patch")]
+fn a_peer_that_has_applied_a_flush_and_not_saved_it_sends_a_patch() {
+    let [mut rig, mut peer] = ahead_and_behind(&[]);
+    [&mut rig, &mut peer].into_iter().for_each(|rig| rig.write(Key::all(), None));
+    let writes = [(key(1), Some(record(2, 40)))];
+    rig.write_all(writes.to_vec());
+    rig.checkpoint(0);
+    rig.settle();
+    rig.damage_newest();
+    assert_eq!(rig.repair_from_replay(&peer, &writes, &[]).missing_ranges, 0, "the hole has no patch");
+}
+
 /// Otherwise a sound peer that is away could no longer fill the other hole.
 #[test]
 fn such_a_table_is_not_rewritten_while_another_hole_waits() {
@@ -455,7 +480,7 @@ fn a_lost_entry_of_the_expiry_index_is_made_anew_from_its_key() {
     let [rig, peer] = ahead_and_behind(&[&writes]);
     rig.damage(Space::Deadline, 0);
     assert_eq!(rig.repair_from_replay(&peer, &[], &[key(1)]).finished.len(), 1);
-    assert_eq!(rig.reader.get(&entry(1, 7)).unwrap(), Some(Due::undated_record()));
+    assert_eq!(rig.reader.get(&entry(1, 7)).unwrap(), Some(Due::entry_record()));
 }
 
 #[test]
