@@ -46,6 +46,8 @@ pub(crate) struct Call {
     pub decided: Option<Decided>,
     /// What the replicas have decided for a batch. Only this says how many members ran if the reply was lost.
     pub batch_answers: Vec<Answer>,
+    /// Under how many ids it has been multicast.
+    pub multicasts: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -133,6 +135,7 @@ impl History {
             hung_up: false,
             decided: None,
             batch_answers: Vec::new(),
+            multicasts: 0,
         }
     }
 
@@ -175,6 +178,7 @@ impl History {
 
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) -> CheckResult {
         self.last_attempts.insert(ticket, id);
+        self.calls[ticket as usize].multicasts += 1;
         if let CallRole::Attempt { request, .. } = self.calls[ticket as usize].role {
             self.last_attempts.insert(request, id);
         }

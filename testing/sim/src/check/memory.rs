@@ -35,7 +35,7 @@ pub(crate) fn check_bounds(
 }
 
 /// A batch, or a request on a collection, can be many times [`REQUEST_BYTES`]. Returns by how much the `count` largest
-/// of those that have really been sent exceed it.
+/// of those that have really been sent exceed it. One that is multicast again under a new id is logged again.
 fn excess_bytes(calls: &[Call], count: usize) -> u64 {
     let may_be_large = |request: &&Transaction| {
         request.is_batch() || request.steps.iter().any(|step| matches!(step.op, Op::Collection(_)))
@@ -43,7 +43,8 @@ fn excess_bytes(calls: &[Call], count: usize) -> u64 {
     let size = |request: &Transaction| {
         request.steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum::<usize>()
     };
-    let mut sizes = Vec::from_iter(calls.iter().map(|call| &call.transaction).filter(may_be_large).map(size));
+    let sent = calls.iter().flat_map(|call| std::iter::repeat_n(&call.transaction, call.multicasts.max(1)));
+    let mut sizes = Vec::from_iter(sent.filter(may_be_large).map(size));
     sizes.sort_unstable();
     sizes.iter().rev().take(count).map(|&bytes| (bytes as u64).saturating_sub(REQUEST_BYTES)).sum()
 }
