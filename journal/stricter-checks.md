@@ -10,14 +10,16 @@ the assertions too, and the checker of order catches it. I first let an entry na
 
 ## The bound on a log
 
-It was widened twice. Both times the bound was wrong, and not the system.
+It was widened three times. Each time the bound was wrong, and not the system.
 
 - **ad0ae9c, from one backlog to three.** Since bb27d30 a leader logs refusals until one backlog more than the usual limit is committed, and two are not. The bound had not followed.
   `refusals_add_at_most_three_backlogs_to_the_log_that_awaits_a_checkpoint` reaches that sum to within 200 bytes, and fails if the log grows further.
 - **8a53207, for batches and collections.** The limits are asked before an entry is added, so a log passes them by the size of the requests that were admitted. The bound took each for 600 bytes, which those exceed.
+- **For a large request that is multicast again.** At 94b5a9f7, storage seed 1299 had a follower keep 8,960 bytes where the bound was 8,690. Its log held two attempts at one batch, and the bound allowed for one.
+  The leader had admitted the second after a checkpoint of the first, and the follower took it before it knew the first to be committed, so both kept their rules. Each attempt now counts, but no more of them than the limit on open transactions allowed before. The bound is the same in every run that repeats no large request.
 
 The checker now names the rule behind each term. It is not tight, because it adds what is kept for a peer to the rest, of which the larger would do. Over 58,000 seeds passed with only the larger,
-and as many without either widening, so the seeds seldom come near it. The directed test does.
+and as many without the first two widenings, so the seeds seldom come near it. The directed test does.
 
 ## The checker of durability
 
@@ -156,6 +158,7 @@ A node now [asks its peers again](bugs/confirmation-rests-on-a-lost-witness.md) 
 A second reader found them all as strict as before. No assertion or limit has changed, and each catches its mutant.
 
 That reader's [own fix](bugs/unsafe-recovery-overlooks-a-later-disk.md#review) hid `UnsafeRecoveryOutlastsATwin` again. So `nor_a_clone_whose_write_is_on_no_disk_that_answers` keeps its schedule, and adds one in which the empty disk is already copying.
+Another reader found that as strict as before. The former schedule has the same steps and one more assertion, and the added one loses the write with the mutant.
 
 ## Tests that changed with the dates
 

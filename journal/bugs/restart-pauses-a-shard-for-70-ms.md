@@ -68,3 +68,5 @@ So the script's limit measured the machine. It has still not been run on an idle
 
 The sweeps have the tighter limit, but had only three replicas where the script had five. They now have both, over a longer span. The longest wait is 18 message delays with three and 21 with five, whose limit is 22 because a candidate asks twice.
 In 750 simulated restarts with the long timers and uneven links, no request waited for a timer either. With links that reorder messages, which TCP does not, some did, and a few writes took a second even with no restart. That was not pursued.
+
+Another reader found the wider sweeps as strict as before. Three replicas keep their limit of 20. If a leader tells no delegate when it steps down, both sweeps fail with three and with five: reads, scripts and walks then take 63 to 67 delays, so the limit of 22 hides no timeout.

@@ -58,3 +58,9 @@ The mutants are `AbandonedFolderPassesForALaterOne` and `LeftOutFolderPassesForA
 - **On real processes.** One command was enough with one or two of three empty, and with two or four of five.
 - **By reading alone.** A promoted successor has the origin before it has the records of fills, so it can still let the first process recover too early. But the twin's witnesses are then all lost or old, and stay so, so the shard waits.
   Records that an empty disk takes over early can only make another disk count as lost.
+
+A third reader could not break that repair. These sweeps in the simulator were not kept.
+
+- **Losses.** It abandoned the folder at each of 12 steps of its fill, with a right and a fast clock, kept and left out, and with a full and an empty disk at the command. None of the 96 runs lost the write. Without the repair 8 did.
+- **The promoted successor.** It does let the first process recover too early, in 12 of 20 schedules. No other replica then recovered, and no read was stale. Its predecessor cannot count, because that needs a third replica which has recovered, and so knows of the fill.
+- **Waits.** With most disks of three or five empty, one node was restarted or wiped at each of 27 steps after the command. All 1,296 shards came back with the write: 1,082 after one command, and the others after two.
