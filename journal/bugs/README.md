@@ -232,3 +232,4 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A shard remembered a transaction of a delegate's former origin for good](former-origins-transaction-is-remembered-for-good.md)
 - [The manual promised cluster-mode clients more than their libraries do](manual-misleads-cluster-mode-clients.md)
 - [The README's first command did not run](first-command-finds-no-binary.md)
+- [The simulator's bound on a log counted a retried batch once](log-bound-counts-a-retried-batch-once.md)

@@ -48,3 +48,27 @@ fn excess_bytes(calls: &[Call], count: usize) -> u64 {
     sizes.sort_unstable();
     sizes.iter().rev().take(count).map(|&bytes| (bytes as u64).saturating_sub(REQUEST_BYTES)).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{Key, Step};
+    use skein_protocol::{OriginTag, TxnId};
+
+    use super::*;
+    use crate::check::history::{CallRole, History};
+
+    #[test]
+    fn a_batch_counts_once_for_each_multicast_up_to_the_number_of_entries_allowed() {
+        let op = Op::Set("v".repeat(REQUEST_BYTES as usize + 999).into());
+        let member = Transaction { steps: vec![Step { position: 0, key: Key::data("x"), op }], token: None };
+        let delegate = NodeId { shard: 0, replica: 0 };
+        let mut history = History::default();
+        let ticket = history.on_request(delegate, Transaction::batch([&member]), CallRole::Plain);
+        assert_eq!(excess_bytes(&history.calls, 3), 1_000);
+        for (sequence, expected) in (0..).zip([1_000, 2_000, 3_000, 3_000]) {
+            let id = TxnId { delegate, origin: OriginTag::default(), incarnation: 1, sequence };
+            history.on_multicast(id, ticket).unwrap();
+            assert_eq!(excess_bytes(&history.calls, 3), expected);
+        }
+    }
+}
