@@ -192,12 +192,12 @@ fn a_leader_may_fail_at_any_step_and_a_resend_gets_the_same_answer() -> TestResu
 
 /// `s0a` is cut off and replaced, and then hears from shard 1 how the renewal has ended. It does not know its successor's date,
 /// and by the time of the proposal the new lifetime would be over for the sale. The sale's delegate hears only `s0a`.
-#[test]
-fn a_deposed_leader_does_not_vote_on_writes_whose_date_it_lacks() -> TestResult {
+fn sell_at_a_deposed_leader(renewal: fn(&mut TestCluster) -> TestResult<Transaction>) -> TestResult {
     let (mut cluster, old) = (TestCluster::new(settings(3))?, node("s0a")?);
     cluster.call("s0a", "set seat0 ann for 9000")?;
+    let renewal = renewal(&mut cluster)?;
     cluster.world.hold(old, node("s1a")?, 200 * DELAY_US);
-    let renewal = cluster.ask("s1b", "require seat0 = ann, set seat0 bob for 8, set x1 a")?;
+    let renewal = cluster.world.submit(node("s1b")?, renewal).ok_or("it is down")?;
     cluster.run(9 * DELAY_US)?;
     cluster.world.hold(node("s2a")?, old, 220 * DELAY_US);
     let sale = cluster.ask("s2b", "get seat0, append sold2 a")?;
@@ -208,9 +208,29 @@ fn a_deposed_leader_does_not_vote_on_writes_whose_date_it_lacks() -> TestResult 
         cluster.world.cut(follower, node("s2b")?, SECOND_US);
     }
     cluster.run(2 * SECOND_US)?;
-    cluster.wait_for(renewal)?;
+    let reply = cluster.world.reply(renewal);
+    ensure(matches!(reply, Some(Ok(Answer::Committed(_) | Answer::Batch(_)))), reply)?;
     let outputs = (cluster.wait_for(sale)?, cluster.call("s2a", "get sold2")?);
     ensure(outputs.1 == [Output::String("a".into())], outputs)
+}
+
+#[test]
+fn a_deposed_leader_does_not_vote_on_writes_whose_date_it_lacks() -> TestResult {
+    sell_at_a_deposed_leader(|cluster| {
+        cluster.transaction(None, "require seat0 = ann, set seat0 bob for 8, set x1 a")
+    })
+}
+
+/// Only the member that is declined looks at a deadline, and a delivery does not run that one.
+#[test]
+fn a_deposed_leader_lacks_the_date_of_a_batch_that_only_a_rejected_member_needs() -> TestResult {
+    sell_at_a_deposed_leader(|cluster| {
+        // The checker of lifetimes does not see those that a batch gives.
+        cluster.call("s0a", "set seat0 ann for 8, set other0 ann for 9000")?;
+        let declined = cluster.transaction(None, "require other0 = bob, set y0 a")?;
+        let renewal = cluster.transaction(None, "set seat0 bob for 8, set x1 a")?;
+        Ok(Transaction::batch([&declined, &renewal]))
+    })
 }
 
 /// The flush is dated and delivered, but that never commits. By its successor's date the key has ended.
