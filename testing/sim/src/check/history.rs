@@ -13,8 +13,8 @@ pub(crate) struct History {
     pub calls: Vec<Call>,
     /// When each transaction that a leader ran at once was run.
     ran_ahead: Map<(TxnId, Timestamp), u64>,
-    /// The same with the leader, also for the runs that seem to have been discarded.
-    runs: Map<(TxnId, Timestamp), (NodeId, u64)>,
+    /// The same, also for the runs that seem to have been discarded.
+    runs: Map<(TxnId, Timestamp), u64>,
     attempts: Map<TxnId, Ticket>,
     last_attempts: Map<Ticket, TxnId>,
     /// The expiries that were sent out, and what those that were decided did.
@@ -191,15 +191,15 @@ impl History {
         Ok(())
     }
 
-    pub fn on_ran_ahead(&mut self, node: NodeId, id: TxnId, timestamp: Timestamp) {
+    pub fn on_ran_ahead(&mut self, id: TxnId, timestamp: Timestamp) {
         let instant = self.tick();
         self.ran_ahead.insert((id, timestamp), instant);
-        self.runs.insert((id, timestamp), (node, instant));
+        self.runs.insert((id, timestamp), instant);
     }
 
-    /// A dated transaction may be run before its timestamp is final. That run stands if its leader announces the delivery.
-    pub fn on_delivered(&mut self, node: NodeId, id: TxnId, timestamp: Timestamp) {
-        if let Some(&(_, instant)) = self.runs.get(&(id, timestamp)).filter(|(leader, _)| *leader == node) {
+    /// A dated transaction may be run before its timestamp is final. That run stands if a delivery is the first news of the outcome.
+    pub fn on_delivered(&mut self, id: TxnId, timestamp: Timestamp) {
+        if let Some(&instant) = self.runs.get(&(id, timestamp)) {
             self.ran_ahead.insert((id, timestamp), instant);
         }
     }

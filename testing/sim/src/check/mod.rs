@@ -222,7 +222,7 @@ impl Checkers {
                 if matches!(event, Event::Final(..)) {
                     self.history.on_final(*id, *timestamp);
                 } else {
-                    self.history.on_delivered(node, *id, *timestamp);
+                    self.history.on_delivered(*id, *timestamp);
                 }
                 self.genuineness
                     .destinations(*id)
@@ -231,7 +231,7 @@ impl Checkers {
             }
             Event::Learned(id, outcome) => self.on_outcome(node, *id, outcome),
             Event::RanAhead(id, timestamp) => {
-                self.history.on_ran_ahead(node, *id, *timestamp);
+                self.history.on_ran_ahead(*id, *timestamp);
                 Ok(())
             }
             // No simulated fault makes an unsafe recovery lose a commit, so nothing may be skipped.
@@ -276,6 +276,7 @@ impl Checkers {
         delivery: &Delivery,
         true_wall_us: u64,
     ) -> CheckResult<bool> {
+        self.history.on_delivered(delivery.id, delivery.decision.timestamp);
         self.on_outcome(node, delivery.id, &Outcome::Decided(delivery.decision.clone()))?;
         let is_first = self.replication.on_applied(node, earlier, delivery.id)?;
         if is_first {
