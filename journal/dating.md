@@ -74,7 +74,7 @@ It found nothing wrong with stale or lost announcements, abandoning, passing a d
 The exhaustive search had no lifetimes, and now has a second case with them. That runs without stalls: with one it needs more than 14 GB, and was not finished.
 
 After the fixes, the seeds were run with a workload of many more lifetimes, which was not kept: 65,000 plain ones, 15,000 with small disks and 2,500 with real storage, with about 75,000 dates.
-In eleven the checker gave up its search, because it took a dated transaction to have run when its outcome was known. With the right hint they pass. One more ended in a recovery that waits, after a late volume, a power cut and a wipe. That has nothing to do with dates, and was not pursued.
+In eleven the checker gave up its search, because it took a dated transaction to have run when its outcome was known. With the right hint they pass. One more ended in a recovery that waits, after a late volume, a power cut and a wipe. That is [an open bug](bugs/unfinished-fill-outdates-a-sound-disk.md), and has nothing to do with dates.
 These seeds are a weak test of a deposed leader, which must learn an outcome before it abandons the transaction.
 
 On real processes, 70,975 transactions with 57 changes of leader showed nothing wrong but `PTTL`s in scripts, before those were fixed, and `skein check` was clean.

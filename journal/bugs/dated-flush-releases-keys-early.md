@@ -28,3 +28,7 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader found nothing wrong. The kept lock also loses the mark of a vote, but reads and scans then wait for the delivery's block instead.

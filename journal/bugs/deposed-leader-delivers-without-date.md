@@ -21,7 +21,7 @@ If that commits, there was no successor, and so no date. It keeps the locks mean
 
 ## Test
 
-`dating.rs`: `a_deposed_leader_does_not_vote_on_writes_whose_date_it_lacks`, and the mutant `DeposedLeaderDeliversWithoutDate`.
+`dating.rs`: `a_deposed_leader_does_not_vote_on_writes_whose_date_it_lacks`, and the mutant `DeposedLeaderDeliversWithoutDate`. The test after it has a batch, and the mutant `DeposedLeaderDeliversBatchWithoutDate`.
 
 ## Cost
 
@@ -30,3 +30,7 @@ A new leader that learns the outcome of an inherited batch before it has voted d
 ## Attempts that failed
 
 None. Never delivering such a transaction was rejected, since an unsafe recovery can lose a date.
+
+## Review
+
+A second reader found nothing wrong. The rule for batches had no test. It is needed: a batch may be dated for a rejected member alone, and give a lifetime in another.

@@ -7,6 +7,7 @@ Status: open.
 `skein sim --storage --seed 704385`, at 6fd1ba18. `s0a` started before its volume was mounted, and only `s0b` saved that it was filling the empty folder. Then `s0a` got its volume, recovered with `s0c`
 while `s0b` was down, and led the shard. Much later it restarted while `s0c` had an empty disk. `s0b` still had the record, so `s0a` gave up a disk that lacked nothing, and the shard waited for
 `skein unsafe-recover`. No commit was lost. Seed 70462436 at eaf7099, one of a million, ends in the same wait.
+So did a seed at 136570c6 with [a workload of many lifetimes](../dating.md#review): only `s0c` had saved the fill's fence, and was down while `s0a` recovered on its volume and `s0b` lost its disk.
 
 ## Cause
 
