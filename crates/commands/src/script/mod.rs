@@ -201,6 +201,8 @@ impl Execution {
     /// Takes the refusal of a [`Next::Commit`]. Returns whether it wants another run, because the request may not need what
     /// was refused. Otherwise the refusal is the request's own.
     pub fn retries_refusal(&mut self) -> bool {
+        // The records are still those of an earlier attempt.
+        self.timed_shards.clear();
         self.was_refused |= self.asks_too_much;
         std::mem::take(&mut self.asks_too_much)
     }

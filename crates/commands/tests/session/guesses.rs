@@ -160,6 +160,30 @@ fn a_read_that_is_refused_as_a_write_is_sent_again_as_a_read() {
     assert_eq!((refusals, session.output()), (1, &b":0\r\n"[..]));
 }
 
+/// The records came with an attempt that read no lifetime, so no leader has seen to their time.
+#[test]
+fn a_refused_attempt_does_not_vouch_for_the_time_of_earlier_records() {
+    let (mut memory, mut session, mut answered) = (Memory::default(), Session::new(1), Vec::new());
+    ask(&mut memory, &["SET", "{a}seat", "ann", "PX", "900"]);
+    let script = "local next = tonumber(redis.call('GET', '{a}next') or 0)
+        redis.call('EXISTS', '{a}seat')
+        if next < 4 then return redis.call('EXISTS', '{a}' .. next) end
+        return redis.call('PTTL', '{a}seat')";
+    session.receive(&encode(&["EVAL", script, "0"]));
+    while let Some((id, request)) = session.poll_request(&memory) {
+        let is_refused =
+            answered.len() == 4 && matches!(request, Request::Run(Attempt { program: Some(_), .. }));
+        answered.push(!is_refused);
+        if is_refused {
+            session.complete(id, Err("the disks are full"));
+        } else {
+            ask(&mut memory, &["INCR", "{a}next"]);
+            memory.answer(&mut session, id, request);
+        }
+    }
+    assert_eq!((&answered[4..], session.output()), (&[false, true][..], &b":900\r\n"[..]));
+}
+
 #[test]
 fn a_long_fetch_that_advances_is_no_conflict_beside_a_hot_key() {
     let mut memory = Memory::default();

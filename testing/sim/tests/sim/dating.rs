@@ -1,5 +1,7 @@
 //! The time that a transaction sees agrees with its place in the order, whoever leads.
 
+use std::collections::BTreeMap;
+
 use skein_data::{Answer, Key, Op, Output, Rejection, Step, Token, TokenUse, Transaction};
 use skein_protocol::{NodeId, Ticket};
 
@@ -639,6 +641,140 @@ fn a_script_is_answered_only_from_times_that_were_held() -> TestResult {
         cluster.wait_for(script)?;
         let seen = cluster.number(script).ok_or("no lifetimes")?;
         ensure(Some(seen / 10_000) <= lone[0] || Some(seen % 10_000) >= lone[1], (half_delays, seen, lone))?;
+    }
+    Ok(())
+}
+
+/// From some step on, the other leaders hear nothing of `s0a`, which then dies. So its vote may count for the delegate alone.
+#[test]
+fn a_new_leader_abandons_no_block_that_its_predecessor_has_voted_on() -> TestResult {
+    // Shard 0 needs a date, or none, or finds a key that ends at about that time.
+    let looks = ["pttl seat0", "pttl none0", "require n0 >= 1, pttl seat0", "pttl brief0", "get seat0"];
+    for (look, other) in looks.into_iter().flat_map(|look| ["pttl", "get"].map(|other| (look, other))) {
+        for (cut, death) in (0..10).flat_map(|cut| (0..5).map(move |death| (cut, death))) {
+            let mut cluster = TestCluster::new(settings(3))?;
+            cluster.call("s0a", "set seat0 a for 9000, set seat1 a for 9000, set brief0 a for 10")?;
+            let block = cluster.ask("s2b", &format!("{look}, {other} seat1, append x0 a, append x1 a"))?;
+            cluster.run(cut * DELAY_US)?;
+            cluster.world.cut(node("s0a")?, node("s1a")?, SECOND_US);
+            cluster.run(death * DELAY_US)?;
+            cluster.world.crash(node("s0a")?, 0);
+            cluster.run(SECOND_US)?;
+            let written = cluster.call("s2b", "get x0, get x1")?;
+            let (reply, is_declined) = (cluster.world.reply(block), look.starts_with("require"));
+            let expected = if is_declined { Output::Nil } else { Output::String("a".into()) };
+            let is_right = written == [expected.clone(), expected]
+                && matches!(reply, Some(Ok(_)))
+                && cluster.outputs(block).is_none() == is_declined;
+            ensure(is_right, (look, other, cut, death, reply, written))?;
+        }
+    }
+    Ok(())
+}
+
+/// Now and then makes `leader` fail, or its link with `other`. Returns whether it has crashed.
+fn trouble(
+    cluster: &mut TestCluster,
+    leader: NodeId,
+    other: NodeId,
+    rng: &mut fastrand::Rng,
+) -> TestResult<bool> {
+    let long_us = rng.u64(20..300) * DELAY_US;
+    match rng.u8(..150) {
+        0 => {
+            cluster.world.crash(leader, rng.u64(..=100));
+            return Ok(true);
+        }
+        1 => cluster.world.pause(leader, long_us),
+        2 => (0..3).for_each(|replica| cluster.world.cut(leader, NodeId { replica, ..leader }, long_us)),
+        3 | 4 => cluster.world.transfer_leadership(leader),
+        5 | 6 => cluster.world.hold(other, leader, long_us),
+        7 | 8 => cluster.world.cut(leader, other, long_us),
+        // Only delegates hear its last votes.
+        9..12 => {
+            let leaders = Vec::from_iter((0..3).filter_map(|shard| cluster.world.leader(shard)));
+            let others = leaders.into_iter().filter(|other| *other != leader);
+            others.for_each(|other| cluster.world.cut(leader, other, 10 * DELAY_US));
+            cluster.world.run_until(cluster.world.now_us() + rng.u64(1..4) * DELAY_US)?;
+            cluster.world.crash(leader, 0);
+            return Ok(true);
+        }
+        12..24 => cluster.world.hold(other, leader, long_us / 20),
+        _ => {}
+    }
+    Ok(false)
+}
+
+/// Blocks that show the times of several shards and write their names to logs, while leaders fail in every way.
+fn abandon_at_random(seed: u64) -> TestResult {
+    let (mut cluster, mut rng) = (TestCluster::new(settings(3))?, fastrand::Rng::with_seed(seed));
+    cluster.call("s0a", "set seat0 a for 90000, set seat1 a for 90000, set seat2 a for 90000")?;
+    let (mut blocks, mut restarts, percent) = (Vec::new(), Vec::new(), rng.u8(10..70));
+    for ms in 0..3_500 {
+        let any = |rng: &mut fastrand::Rng| NodeId { shard: rng.u16(..3), replica: rng.u8(..3) };
+        let (other, is_busy) = (any(&mut rng), ms < 1_000 && ms % 250 < 60);
+        restarts.extract_if(.., |(at_ms, _)| *at_ms == ms).for_each(|(_, node)| cluster.world.start(node));
+        if let Some(leader) = cluster.world.leader(rng.u16(..3)).filter(|_| is_busy) {
+            let has_crashed = trouble(&mut cluster, leader, other, &mut rng)?;
+            restarts.extend(has_crashed.then(|| (ms + rng.u64(1..200), leader)));
+        }
+        if is_busy && rng.u8(..100) < percent {
+            let (name, mut steps, mut logs) = (format!("<{}>", blocks.len()), Vec::new(), Vec::new());
+            for shard in 0..3 {
+                steps.push(match rng.u8(..12) {
+                    0..5 => format!("pttl seat{shard}"),
+                    5 => format!("get seat{shard}"),
+                    6 | 7 => format!("pttl brief{shard}"),
+                    8 => format!("set brief{shard} a for {}", rng.u8(1..30)),
+                    9 => format!("require n{shard} >= 1, add n{shard} -1, pttl seat{shard}"),
+                    10 => format!("add n{shard} 1"),
+                    _ => continue,
+                });
+                if rng.u8(..3) > 0 {
+                    logs.push(format!("log{}-{shard}", rng.u8(..8)));
+                }
+            }
+            steps.extend(logs.iter().map(|log| format!("append {log} {name}")));
+            let key = Key::token(cluster.key(&format!("order{name}{}", rng.u8(..3)))?.name);
+            let token = Token { key, sent_ms: None, purpose: TokenUse::Once { fingerprint: 1 } };
+            let token = rng.bool().then_some(token);
+            let copies = if token.is_some() { rng.u8(1..3) } else { 1 };
+            let transaction = cluster.transaction(token, &steps.join(", "))?;
+            let copies = (0..copies).filter(|_| !steps.is_empty());
+            let tickets = copies.filter_map(|_| cluster.world.submit(any(&mut rng), transaction.clone()));
+            blocks.push((name, logs, Vec::from_iter(tickets)));
+        }
+        cluster.world.run_until(cluster.world.now_us() + DELAY_US)?;
+        cluster.world.take_trace();
+    }
+    let mut contents = BTreeMap::new();
+    for log in blocks.iter().flat_map(|(_, logs, _)| logs) {
+        if !contents.contains_key(log) {
+            let text = match &cluster.call("s0a", &format!("get {log}"))?[0] {
+                Output::String(text) => String::from_utf8_lossy(text).into_owned(),
+                _ => String::new(),
+            };
+            contents.insert(log, text);
+        }
+    }
+    for (name, logs, tickets) in &blocks {
+        let replies = Vec::from_iter(tickets.iter().map(|&ticket| cluster.world.reply(ticket)));
+        let allowed = match tickets.iter().any(|&ticket| cluster.outputs(ticket).is_some()) {
+            true => 1..=1,
+            false => 0..=usize::from(replies.contains(&None)),
+        };
+        let counts = Vec::from_iter(logs.iter().map(|log| contents[log].matches(name).count()));
+        let is_atomic = counts.iter().all(|count| *count == counts[0] && allowed.contains(count));
+        ensure(is_atomic, (name, logs, counts, replies))?;
+    }
+    Ok(())
+}
+
+/// The environment variable `RACES` asks for more.
+#[test]
+fn a_block_that_may_be_abandoned_for_a_hold_takes_effect_everywhere_or_nowhere() -> TestResult {
+    for seed in 0..std::env::var("RACES").map_or(Ok(30), |races| races.parse())? {
+        abandon_at_random(seed).map_err(|error| format!("seed {seed}: {error}"))?;
     }
     Ok(())
 }
