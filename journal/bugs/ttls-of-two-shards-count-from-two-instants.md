@@ -59,3 +59,16 @@ Scripts whose times crossed first waited for each other until a hold was given u
 Dating alone does not reach this case. Nor can anything that never delays or retries: each shard must hear that the other has reached its date before it shows a later time than its own, and that takes a message.
 
 Showing the held time to others instead of making them wait was not built. A lifetime that was given during the hold would either end early, or be read as longer than it was given.
+
+## Review
+
+A second reader looked for a transaction with two outcomes, and found none. Whether a part needs a date follows from its logged time and from data that its lock protects, so it is the same under every leader.
+That includes runs that stop at a token, a rejection or a due key. A vote on a part that needs one waits until the date has committed, and a hold is given up only before a date is logged.
+
+- `a_new_leader_abandons_no_block_that_its_predecessor_has_voted_on` lets only the delegate hear a vote, at each step.
+- `a_block_that_may_be_abandoned_for_a_hold_takes_effect_everywhere_or_nowhere` fails leaders at random. About 4,000 runs passed, in which new leaders abandoned 52,000 parts and 3,800 holds were given up.
+- Both fail if a new leader forgets a date. The ordinary seeds seldom reach these rules. With more lifetimes, and nearly every part taken to show the time, 58,000 of them did so 350 times, and passed.
+
+One flaw was fixed. After a refused attempt, a script that only reads could be answered from earlier records whose time had not been held (`a_refused_attempt_does_not_vouch_for_the_time_of_earlier_records`).
+
+By the code, a lifetime that is given during a hold counts from the clock. So it can count from up to the length of the hold later than the time which a later block shows. No lifetime is cut short by that.
