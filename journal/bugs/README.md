@@ -195,6 +195,9 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 ## Requests never ended, or took too long
 
 - [About one planned restart in four delayed a request for 70 ms, not 20](restart-pauses-a-shard-for-70-ms.md)
+- [A script that reads a lifetime can miss its time until it is refused](script-misses-its-time.md)
+- [Some scripts that read a lifetime could never commit](script-never-finds-its-time.md)
+- [On very slow links, a read of two shards that met a deadline was always refused](dated-read-is-given-up-when-decided.md)
 - [A script that moves a batch of jobs to keys on many shards never commits](batch-script-never-commits-on-many-shards.md)
 - [A script that reads a key picked at random is always refused by the nodes of that key's shard](script-with-a-random-pick-is-always-refused.md)
 - [On a slow link, a large request of two shards was refused however often it was sent](large-cross-shard-request-refused-for-ever.md)

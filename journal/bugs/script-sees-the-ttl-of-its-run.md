@@ -45,8 +45,9 @@ Only scripts that are shown what is left of a lifetime pay, and not if their lea
 | All overwrite one key on another shard | 49 | 36 | 143 | 23, and 17% refused |
 | Reads a key that others keep incrementing, and writes on another shard | 46 | 26 | 481 | 84 |
 
-**A script whose running time varies by more than about 20 ms can miss its time until it is refused.** On that machine, one that loops ten million times was refused in most tries. One that loops a million times was not.
-The refusal says that its keys keep changing. `PEXPIRETIME` has none of these costs.
+**A script whose running time varies by more than about 20 ms can [miss its time until it is refused](script-misses-its-time.md).** `PEXPIRETIME` has none of these costs.
+
+A script of one shard that must wait for its time goes through the log even if it only reads. So a full shard refuses a slow or very large one, as it does a quick one in a block.
 
 ## Attempts that failed
 
@@ -55,3 +56,13 @@ Dating alone did not reach this case. These were not built:
 - Making the run stale if its shard has shown a later time to anybody since. Any `TTL` or expiry shows one, so on a shard in use such a script would always be refused.
 - Placing the script at its run, if nobody has used the keys that it writes since. A client that polls one of them would starve it.
 - Running the script while it holds its locks. Its keys are known only once it has run, and they would stay locked on all its shards for as long as its node takes, or is down.
+
+## Review
+
+A second reader found no wrong answer, by reading:
+
+- A date in the past lies within the holding of all locks. A key that ends after it is deleted only behind the script, and reads of its writes wait from its turn on.
+- A guessed value reaches no client uncertified, not in an error either. Each one leaves an `Expected::Left`, and a run with one is never answered from its records.
+- That expectation always makes the part need a date, so a new leader and a replay use the logged one. The delegate's guess decides only whether the leader waits, once and for 50 ms at most.
+
+Experiments over links of 1 to 250 ms found [two kinds of script that could never commit](script-never-finds-its-time.md), and [a read that was always refused](dated-read-is-given-up-when-decided.md). They are fixed.

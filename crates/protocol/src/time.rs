@@ -107,6 +107,11 @@ impl Backoff {
         Self { due_us: now_us + interval_us, interval_us }
     }
 
+    /// Makes it due no sooner than `due_us`.
+    pub fn put_off(&mut self, due_us: u64) {
+        self.due_us = self.due_us.max(due_us);
+    }
+
     /// Its priority, if it is due; the smallest goes first. Timers that have fired least often have priority, so that
     /// requests which are never answered cannot use up a rate limit.
     pub fn urgency(&self, now_us: u64) -> Option<(u64, u64)> {

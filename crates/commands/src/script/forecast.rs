@@ -11,6 +11,9 @@ use skein_data::{Blob, ShardId, SlotMap};
 /// The most that is added to a measured delay, and the most that a fetch counts for. A leader waits longer than both together.
 const MAX_MARGIN_MS: u64 = 20;
 
+/// This many runs that are wrong only about the time count as no conflict. On slow links it takes up to three to learn the delay.
+const FREE_MISSES: u32 = 6;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Forecast {
     /// When the last run ended, on the monotonic clock.
@@ -21,6 +24,8 @@ pub(super) struct Forecast {
     unread: Vec<(Blob, u64)>,
     /// The last run was stale only for its times.
     was_mistimed: bool,
+    /// How many runs were.
+    misses: u32,
     shards: BTreeMap<ShardId, Reading>,
 }
 
@@ -48,6 +53,12 @@ impl Forecast {
         let time = |it: &Snapshot| Some((it.records.first()?.0.name.clone(), it.time.now_ms));
         self.unread = snapshots.iter().filter_map(time).collect();
         self.was_mistimed = snapshots.iter().all(|snapshot| snapshot.is_mistimed);
+        self.misses += u32::from(self.was_mistimed);
+    }
+
+    /// Whether the last run was stale only for its times, and few have been.
+    pub fn is_still_learning(&self) -> bool {
+        self.was_mistimed && self.misses <= FREE_MISSES
     }
 
     /// Takes in the last answer. The delay of a run that lost a conflict is ignored. It has waited for the winner, so each

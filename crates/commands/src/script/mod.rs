@@ -39,7 +39,7 @@ pub struct Execution {
     /// See [`Attempt::timed_shards`], for the last attempt.
     timed_shards: BTreeSet<ShardId>,
     runs: u32,
-    /// The number of stale runs that were caused by a changed key, and not by a key that had to be fetched.
+    /// The number of stale runs that were caused by a changed key, and not by a key that had to be fetched or by a first guess of the time.
     conflicts: u32,
     /// The most steps that any run has made before its first guess.
     furthest_guess: usize,
@@ -194,7 +194,8 @@ impl Execution {
         // A key that keeps changing can lead each run to new records, without any run getting further.
         self.is_fetching = progress.has_new_records && (self.has_advanced || !progress.has_changed_records);
         self.stuck_at = progress.stuck_at;
-        self.conflicts += u32::from(!self.is_fetching && self.stuck_at.is_none());
+        let is_excused = self.forecast.is_still_learning();
+        self.conflicts += u32::from(!self.is_fetching && self.stuck_at.is_none() && !is_excused);
         self.unknown_script()
     }
 
@@ -237,14 +238,18 @@ impl Execution {
         }
         self.forecast.on_run(began_us, host.monotonic_us());
         let only_reads = self.only_reads(&run);
-        let has_looked_ahead = std::mem::replace(&mut self.looks_ahead, !only_reads);
-        if run.expects_time() && !has_looked_ahead && !only_reads {
+        let slots = host.slot_map();
+        let is_timed = run.timed_keys().all(|key| self.timed_shards.contains(&slots.shard_of(&key.name)));
+        let is_confirmed =
+            source.is_confirmed() && !run.has_missed && is_timed && !(self.looks_ahead && run.expects_time());
+        // A read that no one answer can confirm is certified like a write.
+        let is_too_large = self.read_cache.is_truncated || run.is_too_expensive;
+        if run.expects_time() && !self.looks_ahead && (!only_reads || (is_too_large && !is_confirmed)) {
+            self.looks_ahead = true;
             return self.run_within(limits, host, work);
         }
-        let (slots, timed_shards) = (host.slot_map(), std::mem::take(&mut self.timed_shards));
-        let is_timed = run.timed_keys().all(|key| timed_shards.contains(&slots.shard_of(&key.name)));
-        let is_confirmed =
-            source.is_confirmed() && !run.has_missed && is_timed && !(has_looked_ahead && run.expects_time());
+        self.looks_ahead = !only_reads;
+        self.timed_shards.clear();
         let unknown_keys = source.into_unknown_keys();
         (self.runs, self.asks_too_much) = (self.runs + 1, false);
         let is_over_limit =

@@ -86,7 +86,12 @@ impl Delegate {
     pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
         let Some(attempt) = self.attempt_mut(id, cx) else { return };
         match outcome {
-            Outcome::Decided(_) if !attempt.job.writes => attempt.is_decided = true,
+            Outcome::Decided(_) if !attempt.job.writes => {
+                // The replies are only now on their way. Another attempt would be given up at the same point.
+                if !std::mem::replace(&mut attempt.is_decided, true) {
+                    attempt.resend.put_off(cx.now_us + cx.timing.retry_us);
+                }
+            }
             Outcome::Decided(decision) => {
                 let answer = Answer::of(&decision.verdicts);
                 let Some(job) = self.finish(id, Some(&answer), cx) else { return };

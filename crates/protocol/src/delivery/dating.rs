@@ -56,7 +56,7 @@ impl Open {
 impl Scheduler {
     /// Takes the place of the vote on a transaction whose turn has come, and which needs a date.
     pub(super) fn put_off_vote(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
-        if self.open[&id].can_do_without_vote() && !self.is_early(id, store, env) {
+        if self.open[&id].can_do_without_vote() && !self.is_ahead(id, store, env) {
             return self.run_without_vote(id, true, store, env);
         }
         let open = self.open.get_mut(&id).expect("only an open transaction has a turn");
@@ -136,13 +136,18 @@ impl Scheduler {
 
     /// Whether it has a script whose time is soon to come, and which would then not be stale.
     fn is_early(&mut self, id: TxnId, store: &impl View, env: &Env) -> bool {
+        self.open[&id].part.expected_time_ms() <= Some(self.time_ms(env.cx) + MAX_WAIT_MS)
+            && self.is_ahead(id, store, env)
+    }
+
+    /// The same, however far off its time is. In its turn it is a round of replication from its date, and that may take long.
+    fn is_ahead(&mut self, id: TxnId, store: &impl View, env: &Env) -> bool {
         let Open { part, proposed, .. } = &self.open[&id];
         let Some(at_ms) = part.expected_time_ms() else { return false };
         let (now_ms, limits) = (self.timekeeper.window(env.cx).now_ms, &env.cx.settings.limits);
         let (time, store) =
             (ShardTime { now_ms: at_ms, ..proposed.window.time() }, self.overlay.shortcut(part, store));
-        (now_ms + 1..=now_ms + MAX_WAIT_MS).contains(&at_ms)
-            && !part.is_stale(time, limits.budget(limits.cheap_bytes), &self.overlay.over(&store))
+        at_ms > now_ms && !part.is_stale(time, limits.budget(limits.cheap_bytes), &self.overlay.over(&store))
     }
 
     /// Returns the entry's block.
@@ -193,7 +198,7 @@ impl Scheduler {
             && self.open[&ahead].program.is_none()
             && !self.throttle.holds(id)
             && !self.is_held_up(&open.part, env.cx)
-            && !self.is_early(id, store, env)
+            && !self.is_ahead(id, store, env)
             && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)
             && let Some(run) = self.run_or_defer(id, timestamp, None, store, env)
         {

@@ -271,6 +271,21 @@ fn a_date_costs_a_block_of_two_shards_three_delays_and_a_queue_at_one_key_none()
     Ok(())
 }
 
+/// Each is decided just before its delegate's timer for a resend, and the replies come after that.
+#[test]
+fn a_dated_read_of_two_shards_is_answered_over_very_slow_links() -> TestResult {
+    for (delay_ms, steps) in [(200, "pttl seat0, pttl seat1"), (250, "get seat0, get x1")] {
+        let mut cluster = TestCluster::with_delay(settings(2), delay_ms * DELAY_US)?;
+        cluster.run(5 * SECOND_US)?;
+        cluster.ask("s0a", "set seat0 ann for 900000, set seat1 ann for 900000")?;
+        cluster.run(5 * SECOND_US)?;
+        let read = cluster.ask("s0a", steps)?;
+        cluster.run(10 * SECOND_US)?;
+        cluster.committed_after_us(read)?;
+    }
+    Ok(())
+}
+
 /// What a committed request shows of its place in the order.
 #[derive(Debug)]
 struct Seen {

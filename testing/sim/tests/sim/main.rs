@@ -16,6 +16,7 @@ mod failover;
 mod fairness;
 mod five;
 mod floods;
+mod forecasts;
 mod forks;
 mod full_disks;
 mod handover;

@@ -1,0 +1,28 @@
+# On very slow links, a read of two shards that met a deadline was always refused
+
+Status: fixed.
+
+## How it showed
+
+In the simulator, on an idle cluster with links of 200 or 250 ms: a block that only read, on two shards, and met a key with a lifetime.
+
+## Cause
+
+A read's replies come a little after its outcome. If the timer for a resend fired in between, the delegate took them for lost and began again, with the same result.
+[Dates](../dating.md) made such a read take about as long as that timer, which follows the round trip only up to 175 ms.
+
+## Fix
+
+Once a read is decided, its replies get at least one retry interval.
+
+## Test
+
+`testing/sim/tests/sim/dating.rs`: `a_dated_read_of_two_shards_is_answered_over_very_slow_links`.
+
+## Cost
+
+If a slow read's reply is lost, the next attempt can begin up to one retry interval later, about 50 ms.
+
+## Attempts that failed
+
+None.

@@ -1,0 +1,91 @@
+//! A script that is shown a lifetime, and that no leader can run, finds the time at which it can commit.
+
+use skein_data::Answer;
+use skein_protocol::{Refusal, Ticket};
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+const SECOND_US: u64 = 1_000_000;
+const SCRIPT: &str = "return redis.call('PTTL', KEYS[1]) + redis.call('APPEND', KEYS[2], 'a')";
+
+fn with_seat(delay_ms: u64) -> TestResult<TestCluster> {
+    let mut cluster = TestCluster::with_delay(settings(2), delay_ms * DELAY_US)?;
+    cluster.run(5 * SECOND_US)?;
+    cluster.ask("s0a", "set seat0 ann for 900000")?;
+    cluster.run(5 * SECOND_US)?;
+    Ok(cluster)
+}
+
+/// Runs until `s0b` has answered `ticket`. Each of its attempts is held up for as long as `late_ms` says.
+fn run_late(cluster: &mut TestCluster, ticket: Ticket, late_ms: impl Fn(usize) -> u64) -> TestResult {
+    let (delegate, seen) = (node("s0b")?, cluster.lines.len());
+    while cluster.world.reply(ticket).is_none() {
+        let answers = cluster.lines[seen..].iter().filter(|line| line.text.starts_with("answers #"));
+        cluster.world.hold(delegate, node("s1a")?, late_ms(answers.count()) * DELAY_US);
+        cluster.run_until("s0b", "answers #")?;
+    }
+    Ok(())
+}
+
+/// A round of replication lies between its turn and its date, and takes longer than a leader waits.
+#[test]
+fn a_slow_script_of_one_shard_commits_over_slow_links() -> TestResult {
+    for (delay_ms, delegate) in [(20, "s0a"), (20, "s0b"), (40, "s1b"), (200, "s0a"), (200, "s1b")] {
+        let mut cluster = with_seat(delay_ms)?;
+        let source = format!("for i = 1, 200000 do end {SCRIPT}");
+        let script = cluster.eval(delegate, &source, &["seat0".into(), "log0".into()])?;
+        cluster.run(10 * SECOND_US)?;
+        cluster.committed_after_us(script)?;
+    }
+    Ok(())
+}
+
+/// It needs two runs to learn the delay, and then loses one to a write.
+#[test]
+fn a_script_on_slow_links_survives_a_conflict() -> TestResult {
+    for after_ms in (0..2_000).step_by(250) {
+        let mut cluster = with_seat(60)?;
+        let script = cluster.eval("s0b", SCRIPT, &["seat0".into(), "log1".into()])?;
+        cluster.run(after_ms * DELAY_US)?;
+        cluster.ask("s1a", "append log1 b")?;
+        cluster.run(10 * SECOND_US)?;
+        cluster.committed_after_us(script)?;
+    }
+    Ok(())
+}
+
+/// It cannot be answered from its records, for they come in several answers. Twenty values are too many for any script.
+#[test]
+fn a_script_that_reads_more_than_an_answer_holds_can_read_a_lifetime() -> TestResult {
+    let source = "local left = redis.call('PTTL', KEYS[1])
+        for i = 2, #KEYS do redis.call('STRLEN', KEYS[i]) end return left";
+    for count in [10, 20] {
+        let (mut cluster, mut keys) = (with_seat(1)?, vec!["seat0".to_owned()]);
+        for number in 1..=count {
+            keys.push(format!("large{number}-0"));
+            cluster.ask("s0a", &format!("set {} {}", keys[number], "v".repeat(1_000_000)))?;
+            cluster.run(200 * DELAY_US)?;
+        }
+        let script = cluster.eval("s1b", source, &keys)?;
+        cluster.run(5 * SECOND_US)?;
+        match cluster.world.reply(script) {
+            Some(Ok(Answer::Committed(_))) if count == 10 => {}
+            Some(Ok(Answer::ScriptFailed(_))) if count == 20 => {}
+            other => ensure(false, (count, other))?,
+        }
+    }
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/script-misses-its-time.md`. Nobody else uses its keys, but every other attempt is late.
+#[test]
+#[should_panic(expected = "refused without a conflict")]
+fn a_script_commits_however_its_delay_varies() {
+    let race = || -> TestResult<_> {
+        let mut cluster = with_seat(1)?;
+        let script = cluster.eval("s0b", SCRIPT, &["seat0".into(), "log1".into()])?;
+        run_late(&mut cluster, script, |attempt| attempt as u64 % 2 * 60)?;
+        Ok(cluster.world.reply(script).cloned())
+    };
+    assert!(race().unwrap() != Some(Err(Refusal::Blocked)), "it is refused without a conflict");
+}
