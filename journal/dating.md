@@ -78,3 +78,11 @@ In eleven the checker gave up its search, because it took a dated transaction to
 These seeds are a weak test of a deposed leader, which must learn an outcome before it abandons the transaction.
 
 On real processes, 70,975 transactions with 57 changes of leader showed nothing wrong but `PTTL`s in scripts, before those were fixed, and `skein check` was clean.
+
+Another reader then checked those two fixes, and found no third bug. It read for votes that rest on a write or date that can be lost: adds that pass each other, tokens, deletion records, scans, inherited parts, and a proposal, date and delivery that commit apart.
+
+- **Deposed leaders.** 20,000 random variants of the first bug's case passed, with batches, scripts, tokens and adds. Without the fix, 125 of 3,000 fail.
+- **Seeds.** With holds and scripts' expected times, the same workload ran 160,000 plain seeds, 18,000 with small disks and 1,400 with real storage, with about 190,000 dates. In half of them a batch could give lifetimes, which the usual workload never does.
+- **The checker** is as strict as before: the hint only says which order to try first. It gave up on two more seeds. In the one that was traced, the leader had died before it announced its deliveries. The hint now covers that, and both pass.
+
+The random variants and the workload were not kept.
