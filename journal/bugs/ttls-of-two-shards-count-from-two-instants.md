@@ -24,7 +24,7 @@ A part **shows the time** if it can tell that the time has reached some value: `
 - Only transactions that had their locks before a hold began can join it. So new requests cannot prolong one.
 - A script has the time held that it expects, once that has come. If two expect their times in opposite orders on two shards, one is abandoned and runs again.
 - A script that only reads is answered from the records that it has fetched. If it is shown a lifetime, that fetch must have asked for one, or be a read of one shard. Otherwise it fetches again.
-- A hold is given up after 50 ms, or after 12 ms of a shard's silence if something waits. Both limits grow on a slow network. Its transactions are abandoned, and their delegates try again.
+- A hold is given up after 50 ms, or after 12 ms of a shard's silence if something waits. Both limits grow on a slow network, and with the time that the transaction's timestamp took to become final. Its transactions are abandoned, and their delegates try again.
 - A hold is not logged. A new leader abandons a transaction that shows the time of its shard and of another, and lacks the date that it needs. No vote on that can count.
 
 No clocks are compared, so the difference between two shards' answers still varies by a message delay, as does that between the deadlines which one block gives them.
@@ -47,10 +47,21 @@ The longest that a request took in the simulator, in message delays of 1 ms, bes
 A transaction that shows the time of several shards takes one more message delay. That includes `KEYS`, `DBSIZE` and pipelined `TTL`s. One that shows the time of one shard and finds a key with a deadline alive on another
 takes three more. The first kind may be tried again or refused after a change of leader, or beside a leader that is slow.
 
-Scripts that are shown lifetimes on several shards, and are not answered as reads, abandon each other when they overlap. Of 60 that came one in each delay, all committed, but the slowest took 928 delays, so more may be refused.
+Scripts that are shown lifetimes on several shards, and are not answered as reads, abandon each other when they overlap. Of 60 that came one in each delay, all committed, but the slowest took 928 delays, and [more are refused](scripts-with-ttls-of-two-shards-are-refused.md), which is an open bug.
 A `PTTL` beside them took up to 10.
 
 On real processes (4 × 3, a busy machine, 10 s), nothing was refused. Pipelines of 16 `PTTL`s took 22 ms in the median, and 13 ms before there were dates. `DBSIZE` took 51 ms instead of 38. A lone `PTTL` or `GET` beside them was no slower.
+
+A review compared it with 3b40752, which has no dates either. These are medians in ms, from one run of 4 s each on a busy machine:
+
+| Shards, links and clients | A pipeline with a `PTTL` for each shard | `KEYS` and `DBSIZE` | A lone `PTTL` beside the pipelines |
+| --- | --- | --- | --- |
+| 4, 1 ms, 8 | 26, now 34 | 58, now 35 | 12, now 12 |
+| 4, 40 ms, 8 | 259, now 421 | 590, now 750 | 252, now 245 |
+| 4, 200 ms, 8 | 1,215, now 2,049 | 2,840, now 3,670 with 3 of 16 refused | 1,206, now 1,215 |
+| 16, 1 ms, 32 | 63, now 278 | 40% refused, now 66% | 21, now 60 |
+
+If one shard is far from the others, a `TTL` or an expiry on a near one waits for up to a round trip to it. Eight clients that read lifetimes on all shards then pass their deadlines now and then: in the simulator 2% at 60 ms one way, and 41% at 100 ms.
 
 ## Attempts that failed
 
@@ -72,3 +83,13 @@ That includes runs that stop at a token, a rejection or a due key. A vote on a p
 One flaw was fixed. After a refused attempt, a script that only reads could be answered from earlier records whose time had not been held (`a_refused_attempt_does_not_vouch_for_the_time_of_earlier_records`).
 
 By the code, a lifetime that is given during a hold counts from the clock. So it can count from up to the length of the hold later than the time which a later block shows. No lifetime is cut short by that.
+
+Another reader looked at progress. The simulator had 4 to 60 shards, links of 1 to 200 ms, syncs of up to 100 ms, and paused and cut-off leaders. Real processes had up to 16 shards.
+It found no deadlock, lost wake-up or starved expiry. A lone `PTTL` on a healthy shard took at most 25 ms in the simulator beside a paused leader, and 62 ms beside a link that was cut one way. On real processes it took up to 85 ms instead of 33.
+It found three ways to be refused:
+
+- **A distant shard**, fixed. The limits of a hold followed the nearest node and the average transaction. With a shard 60 ms away and its replicas close together, every read of lifetimes on it and another was refused.
+  They now also follow the transaction's own timestamp, up to two thirds of a request's deadline. The test is `a_hold_lasts_long_enough_for_a_distant_shard`.
+- **A read that was given up just after its decision**, fixed. The delegate took its replies for lost whenever the timer for a resend ran out, and the hold's extra delay made that happen often on links of about 200 ms.
+  The replies now get at least half the time that the decision took. The test is `a_read_is_not_given_up_just_after_its_decision`.
+- [Scripts that overlap](scripts-with-ttls-of-two-shards-are-refused.md), open.

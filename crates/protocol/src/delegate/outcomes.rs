@@ -89,7 +89,9 @@ impl Delegate {
             Outcome::Decided(_) if !attempt.job.writes => {
                 // The replies are only now on their way. Another attempt would be given up at the same point.
                 if !std::mem::replace(&mut attempt.is_decided, true) {
-                    attempt.resend.put_off(cx.now_us + cx.timing.retry_us);
+                    // From a distant shard they may take a round trip, and the decision has taken two.
+                    let wait_us = cx.timing.retry_us.max((cx.now_us - attempt.sent_us) / 2);
+                    attempt.resend.put_off(cx.now_us + wait_us);
                 }
             }
             Outcome::Decided(decision) => {

@@ -95,7 +95,9 @@ impl Scheduler {
 
     fn must_give_up(&self, id: TxnId, at_ms: u64, env: &Env) -> bool {
         let held_us = 1_000 * self.timekeeper.now_ms(env.cx).saturating_sub(at_ms);
-        let patience_us = self.stall_timeout.us(env.cx);
+        // The usual timeout follows the nearest nodes and the average transaction, but this one's shards may be far away.
+        let far_us = (self.open[&id].final_after_us * 3 / 2).min(env.cx.timing.refuse_us / 3);
+        let patience_us = self.stall_timeout.us(env.cx).max(far_us);
         let is_in_the_way = !self.holds.waiting.is_empty() || !self.reads.held.is_empty();
         held_us > env.cx.timing.retry_us.max(2 * patience_us)
             || (is_in_the_way && self.open[&id].misses_a_shard(patience_us, env))

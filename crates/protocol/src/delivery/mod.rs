@@ -147,6 +147,8 @@ struct Open {
     /// The largest proposal, once all are in.
     timestamp: Option<Timestamp>,
     is_final: bool,
+    /// How long its timestamp took to become final, which shows how far away its other shards are.
+    final_after_us: u64,
     /// Another destination has a small disk.
     meets_small_disk: bool,
     /// The timestamp for which it has got its lock and no vote, because it must be dated first.

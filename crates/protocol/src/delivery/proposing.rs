@@ -32,6 +32,7 @@ impl Open {
             inherited: false,
             timestamp: None,
             is_final: false,
+            final_after_us: 0,
             meets_small_disk: false,
             locked_at: None,
             awaited_ms: None,

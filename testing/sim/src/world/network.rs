@@ -21,6 +21,8 @@ pub(super) struct Link {
     held_until_us: u64,
     /// The same for large requests and answers only, which have a connection of their own.
     bulk_held_until_us: u64,
+    /// What each message takes beyond the usual delay.
+    extra_us: u64,
     /// Its speed, if that is limited.
     bytes_per_us: Option<u64>,
     /// When the main and the bulk connection will have sent all that they were given.
@@ -55,6 +57,12 @@ impl World {
     pub fn hold_bulk(&mut self, from: NodeId, to: NodeId, for_us: u64) {
         let link = self.link_number(from, to);
         self.links[link].bulk_held_until_us = self.now_us + for_us;
+    }
+
+    /// Makes all that `from` sends to `to` take this much longer from now on.
+    pub fn lengthen(&mut self, from: NodeId, to: NodeId, by_us: u64) {
+        let link = self.link_number(from, to);
+        self.links[link].extra_us = by_us;
     }
 
     /// Gives the link a speed. Each of its two connections sends in order, and does not slow the other.
@@ -139,7 +147,7 @@ impl World {
         }
         let transit_us = self.conditions.transit_us(link, message.kind(), &mut self.rng);
         let sending_us = self.transmit(from, to, &message);
-        self.dispatch(sending_us + transit_us, from, to, message);
+        self.dispatch(sending_us + transit_us + self.links[link].extra_us, from, to, message);
     }
 
     fn dispatch(&mut self, after_us: u64, from: NodeId, to: NodeId, message: Message) {

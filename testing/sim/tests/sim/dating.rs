@@ -793,3 +793,74 @@ fn a_block_that_may_be_abandoned_for_a_hold_takes_effect_everywhere_or_nowhere()
     }
     Ok(())
 }
+
+/// Reads the lifetimes of two shards, after links have been made longer by what `extra_us` says. Returns how long that took.
+fn read_over_long_links(extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<u64> {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set seat0 ann for 90000, set seat1 ann for 90000")?;
+    let nodes: Vec<_> = cluster.world.nodes().collect();
+    for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
+        cluster.world.lengthen(from, to, extra_us(from, to));
+    }
+    cluster.run(10 * SECOND_US)?;
+    cluster.call("s0b", "set x0 a, set x1 a")?;
+    cluster.run(SECOND_US)?;
+    let block = cluster.ask("s0b", "pttl seat0, pttl seat1")?;
+    cluster.run(4 * SECOND_US)?;
+    cluster.committed_after_us(block)
+}
+
+/// The replicas of each shard are close together, so the measured round trip is short.
+#[test]
+fn a_hold_lasts_long_enough_for_a_distant_shard() -> TestResult {
+    for far_us in [20, 30, 45, 60, 80].map(|delays| delays * DELAY_US) {
+        let took_us = read_over_long_links(|from, to| if from.shard == to.shard { 0 } else { far_us })?;
+        ensure(took_us < 7 * far_us, (far_us, took_us))?;
+    }
+    Ok(())
+}
+
+/// The delegate's timer for a resend runs out between the decision and the leaders' replies.
+#[test]
+fn a_read_is_not_given_up_just_after_its_decision() -> TestResult {
+    for delay_us in [200, 205, 210, 214].map(|delays| delays * DELAY_US) {
+        let took_us = read_over_long_links(|_, _| delay_us - DELAY_US)?;
+        ensure(took_us <= 8 * delay_us, (delay_us, took_us))?;
+    }
+    Ok(())
+}
+
+/// Counts the refusals among scripts that come one in each delay. Each has keys of its own, and writes one.
+fn refused_scripts(reading: &str) -> TestResult<usize> {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let keys = |at| {
+        [format!("seat{at}-{}", at % 3), format!("seat{at}-{}", (at + 1) % 3), format!("mark{at}-{}", at % 3)]
+    };
+    for [one, other, _] in (0..300).map(keys) {
+        cluster.ask("s0a", &format!("set {one} ann for 9000, set {other} ann for 9000"))?;
+    }
+    cluster.run(SECOND_US)?;
+    let nodes: Vec<_> = cluster.world.nodes().collect();
+    let mut rng = fastrand::Rng::with_seed(0);
+    let source = format!("redis.call('SET', KEYS[3], 'a') {reading}");
+    let mut scripts = Vec::new();
+    for at in 0..300 {
+        scripts.push(cluster.eval(["s0a", "s1a", "s1b", "s2b"][at % 4], &source, &keys(at))?);
+        // Messages are now and then late, as on a busy machine.
+        let [from, to] = [(); 2].map(|()| nodes[rng.usize(..nodes.len())]);
+        cluster.world.hold(from, to, 3 * DELAY_US);
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(3 * SECOND_US)?;
+    Ok(scripts.iter().filter(|&&script| cluster.outputs(script).is_none()).count())
+}
+
+/// An open bug: `journal/bugs/scripts-with-ttls-of-two-shards-are-refused.md`.
+#[test]
+#[should_panic(expected = "scripts without a common key are refused")]
+fn scripts_that_read_the_lifetimes_of_two_shards_commit_side_by_side() {
+    let one_lifetime = "return redis.call('PTTL', KEYS[1]) + redis.call('PEXPIRETIME', KEYS[2])";
+    assert_eq!(refused_scripts(one_lifetime).unwrap(), 0);
+    let refused = refused_scripts(TWO_LIFETIMES).unwrap();
+    assert!(refused == 0, "{refused} scripts without a common key are refused");
+}

@@ -52,9 +52,10 @@ impl StallTimeout {
     }
 
     /// Samples the time that `open` has taken to get its final timestamp. Call it before that is recorded.
-    pub fn on_final(&mut self, open: &Open, cx: &Context) {
+    pub fn on_final(&mut self, open: &mut Open, cx: &Context) {
         if !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
-            self.add_sample(cx.now_us - open.opened_us, cx);
+            open.final_after_us = cx.now_us - open.opened_us;
+            self.add_sample(open.final_after_us, cx);
         }
     }
 
