@@ -67,6 +67,27 @@ Three more directed checks ran on 3b40752, and held. The first two fail on 499dc
 
 One cluster did not start within 30 s, and a last story stalled, at about the time when the machine's disk stalled for minutes. Neither was traced.
 
+## A run with dates, on c888f7ba
+
+This release build dates transactions. The load average was 45 to 105. **No lost write, split commit, wrong answer or crash was seen.** The table of promises was not updated for it.
+
+| Check | Size | Result |
+| --- | --- | --- |
+| The record | 13 rounds, 316,067 requests, 1,089 faults | Held |
+| Time against order | 63,510 transactions, 25 changes of leader | Held at every level, also for `PTTL`s in scripts |
+| Transfers among accounts with lifetimes | 36,648 transfers, 2,499 audits, 796 faults | Held |
+| The scripts | 111 | 107 held, and 4 were broken |
+
+The transfers are a new check. Every account has a lifetime and every transfer a token. Blocks and scripts read `TTL` and `PTTL`, and two in five depend on a hold of 3 to 80 ms. Leaders are killed and paused, up to three at once, and whole shards are killed.
+15,392 attempts lost their reply or connection. Both ledgers must have a transfer once if it moved money, and never otherwise. Totals, balances and audits must fit one order that agrees with real time. After a restart of all nodes, `OUTCOME` and a resend must repeat each answer.
+The check caught a forged split commit.
+
+Two of the broken scripts are the open bugs named above. The others are `burst-of-large-writes-never-ends` and `burst-of-large-reads-never-ends`: 25 s after the burst only about 70% of the requests succeeded, at a load average of about 100.
+Each was run again at a load of 46, beside 3b40752, and held with 100% on both builds. So the busy machine is the likely cause, but that was not shown.
+
+**`KEYS` and `DBSIZE` are refused more often.** With no fault, a delay of 3 ms and many transactions on keys near their deadlines, 11 of 26 were refused, against none of 81 on 3b40752. The manual allows that refusal.
+In one such run blocks of several shards took about 100 ms in the median instead of 25, and half as many transactions ended.
+
 ## What was added at 5d8bf20
 
 | Gap | What was added | On 5d8bf20 |

@@ -171,3 +171,7 @@ A second reader checked the tests that [dating](dating.md) changed, and found th
 - The cluster test of a damaged entry of the expiry index tested a read that no vote makes any more.
 
 The checker of strict serializability now tries a dated transaction first where its leader ran it. That changes the order of its guesses, and not what it accepts.
+
+## Overlapping holes beside a lost disk
+
+A second reader found c888f7ba's change to `power_cut.rs` stricter: only an empty replica ahead now excuses a wait, where any empty replica did. Seeds, rounds and limits are the same, and the operator's new statement is true and made only where a node asks for it beside a lost disk.
