@@ -71,6 +71,8 @@ A second reader found two bugs by reading, each of which gave a transaction two 
 [a deposed leader delivered without the date](bugs/deposed-leader-delivers-without-date.md), and [a dated flush released its keys early](bugs/dated-flush-releases-keys-early.md).
 It found nothing wrong with stale or lost announcements, abandoning, passing a delivered transaction, adds, tokens, replays or full disks.
 
+On full disks, `a_full_shard_reads_and_deletes_keys_with_lifetimes` shows that lifetimes are still read and their keys deleted across shards, and that the snapshot of `KEYS` and `DBSIZE` is still taken. An `MGET` across shards is refused, as documented.
+
 The exhaustive search had no lifetimes, and now has a second case with them. That runs without stalls: with one it needs more than 14 GB, and was not finished.
 
 After the fixes, the seeds were run with a workload of many more lifetimes, which was not kept: 65,000 plain ones, 15,000 with small disks and 2,500 with real storage, with about 75,000 dates.

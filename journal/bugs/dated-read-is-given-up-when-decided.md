@@ -26,3 +26,8 @@ If a slow read's reply is lost, the next attempt can begin up to one retry inter
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader found nothing wrong, by reading. The timer is put off once for an attempt, so repeated outcomes cannot keep a lost reply from being retried.
+The deadline for a refusal is checked before that timer, and does not depend on it.

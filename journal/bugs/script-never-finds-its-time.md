@@ -36,3 +36,13 @@ A script that keeps missing its time runs up to six more times before it is refu
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader found nothing wrong, by reading:
+
+- A time that is far off only sends the script the way of a vote. It then gets the present time and is stale. The wait is still chosen once, for 50 ms at most, so its locks are held for one more round of replication and no longer.
+- The second run happens at most once for an attempt, also if it moves to a background thread. It counts from a guess, so it is never answered from its records.
+- Free misses are counted for the whole request and never reset. A lost conflict still counts, and the limit on runs still holds.
+
+A full shard refuses the very large read, which is part of [an open bug](full-shard-refuses-a-reading-script.md).

@@ -1,6 +1,6 @@
 //! A shard without room on a majority of its disks deletes and reads, and refuses the rest.
 
-use skein_data::{Answer, Key, Output, Space, Token, TokenUse};
+use skein_data::{Answer, Key, Op, Output, Space, Step, Token, TokenUse, Walk};
 use skein_protocol::Refusal;
 use skein_sim::world::Device;
 
@@ -56,6 +56,71 @@ fn fill_all(cluster: &mut TestCluster) -> TestResult {
         cluster.world.fill_disk(node(name)?, 100_000 * DELAY_US);
     }
     cluster.run(1_100 * DELAY_US)
+}
+
+/// Most of these log a date, and some hold the time.
+#[test]
+fn a_full_shard_reads_and_deletes_keys_with_lifetimes() -> TestResult {
+    for delegate in ["s0a", "s0b", "s1a"] {
+        let mut cluster = TestCluster::with_storage(settings(2), 0)?;
+        cluster.run(1_000 * DELAY_US)?;
+        for name in ["x0", "y0", "z0", "x1", "y1"] {
+            cluster.ask("s0a", &format!("set {name} a for 90000"))?;
+        }
+        cluster.ask("s0a", "set due0 a for 500")?;
+        cluster.run(100 * DELAY_US)?;
+        fill_all(&mut cluster)?;
+        for (steps, is_allowed) in [
+            ("get x0, pttl y0, get due0", true),
+            ("pttl x0, pttl x1", true),
+            ("pttl x0, watch x1", true),
+            ("get x0, get x1", false),
+            ("delete y0, delete y1, pttl x0, pttl x1", true),
+            ("delete z0", true),
+        ] {
+            ensure(is_refused(&mut cluster, delegate, steps)? != is_allowed, (delegate, steps))?;
+        }
+        for loops in [0, 200_000] {
+            let source = format!("for i = 1, {loops} do end return redis.call('PTTL', KEYS[1])");
+            let script = cluster.eval(delegate, &source, &["x0".into()])?;
+            cluster.run(300 * DELAY_US)?;
+            cluster.committed_after_us(script)?;
+        }
+        let walk = cluster.world.submit(node(delegate)?, Walk::all(None).at_one_instant().request());
+        cluster.run(300 * DELAY_US)?;
+        match cluster.world.reply(walk.ok_or("it is down")?) {
+            Some(Ok(Answer::Committed(outputs))) if let [(_, Output::Walked(walked))] = &outputs[..] => {
+                ensure(walked.count == 2, walked)?;
+            }
+            other => ensure(false, other)?,
+        }
+    }
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/full-shard-refuses-a-reading-script.md`.
+#[test]
+#[should_panic(expected = "a block of reads is refused")]
+fn a_full_shard_answers_a_block_of_reads_with_a_script() {
+    let is_refused = |source: &str| -> TestResult<_> {
+        let mut cluster = TestCluster::new(settings(1))?;
+        cluster.ask("s0a", "set x0 a for 90000")?;
+        cluster.run(100 * DELAY_US)?;
+        fill_all(&mut cluster)?;
+        let mut block = cluster.transaction(None, "get x0, get x0")?;
+        let Op::Eval(mut eval) = skein_sim::eval(source, &[cluster.key("x0")?], &[], false) else {
+            return Err("it is no script".into());
+        };
+        eval.is_read_only = true;
+        block.steps[0] = Step { position: 0, key: Key::data(""), op: Op::Eval(eval) };
+        let ticket = cluster.world.submit(node("s0b")?, block).ok_or("it is down")?;
+        cluster.run(300 * DELAY_US)?;
+        Ok(cluster.world.reply(ticket) == Some(&Err(Refusal::DiskFull(0))))
+    };
+    let refused =
+        ["return redis.call('GET', KEYS[1])", "for i = 1, 200000 do end return redis.call('PTTL', KEYS[1])"]
+            .map(|source| is_refused(source).unwrap());
+    assert!(refused == [false; 2], "a block of reads is refused: {refused:?}");
 }
 
 #[test]
