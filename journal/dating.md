@@ -16,7 +16,7 @@ time then rises with the order, across keys and across shards. A verdict shows t
 | A key alive | The time is before its deadline | A time that is read after the last lock is granted. That holds for any number of shards at once |
 | What is left of a lifetime | The exact time | The same, and before the first lock is released. For two shards that takes [a hold of their times](bugs/ttls-of-two-shards-count-from-two-instants.md) |
 
-A lifetime that is given shows nothing until somebody reads it. It may count from the proposal, as the manual says.
+A lifetime that is given may count from the proposal, as the manual says, but [not from after its transaction takes effect](bugs/lifetime-begins-after-a-later-time.md).
 
 ## Options
 

@@ -18,6 +18,8 @@ Calls that committed and were refused on real processes (4 × 3, a busy machine,
 
 One client alone was not refused, nor were scripts that only read. With 16 shards, 32 clients had 2 refusals in 615 calls.
 
+Scripts that read a lifetime on one shard and renew one on another are [refused too](lifetime-begins-after-a-later-time.md#cost), less often.
+
 ## Cause
 
 Such a script commits only at the [times that it expects](script-sees-the-ttl-of-its-run.md), which its node guesses for each shard separately. Two scripts whose guesses are in opposite orders on two shards

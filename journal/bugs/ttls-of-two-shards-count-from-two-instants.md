@@ -15,7 +15,7 @@ Each shard has its own time, and [read it](../dating.md) when it learned that th
 
 ## Fix
 
-A part **shows the time** if it can tell that the time has reached some value: `TTL`, `PTTL`, a snapshot of keys, the deletion of a due key, a deadline in Unix time, and `EXPIRE` with `GT` or `LT`. A leader says so with its lock.
+A part **shows the time** if it can tell that the time has reached some value: `TTL`, `PTTL`, a snapshot of keys, the deletion of a due key, and [giving a key a deadline](lifetime-begins-after-a-later-time.md). A leader says so with its lock.
 
 - A part that only needs keys to be alive is dated after the votes of those that show the time. What is alive then was alive before.
 - If one part shows the time, the transaction takes effect at its date.
@@ -40,7 +40,7 @@ The longest that a request took in the simulator, in message delays of 1 ms, bes
 | Request | Without those blocks | With them | And another shard's leader pauses |
 | --- | --- | --- | --- |
 | `GET` of a key with a lifetime | 4 | 4 | 4 |
-| `SET … PX` | 2 | 2 | 2 |
+| `SET … PX` | 2 | 2 | Under 25, once |
 | `APPEND` | 3 | 3 | 3 |
 | `PTTL` of one shard | 4 | 4 | Under 25, once |
 
@@ -82,7 +82,7 @@ That includes runs that stop at a token, a rejection or a due key. A vote on a p
 
 One flaw was fixed. After a refused attempt, a script that only reads could be answered from earlier records whose time had not been held (`a_refused_attempt_does_not_vouch_for_the_time_of_earlier_records`).
 
-By the code, a lifetime that is given during a hold counts from the clock. So it can count from up to the length of the hold later than the time which a later block shows. No lifetime is cut short by that.
+A lifetime that was given during a hold could begin after the time which a later block showed. That is [fixed](lifetime-begins-after-a-later-time.md).
 
 Another reader looked at progress. The simulator had 4 to 60 shards, links of 1 to 200 ms, syncs of up to 100 ms, and paused and cut-off leaders. Real processes had up to 16 shards.
 It found no deadlock, lost wake-up or starved expiry. A lone `PTTL` on a healthy shard took at most 25 ms in the simulator beside a paused leader, and 62 ms beside a link that was cut one way. On real processes it took up to 85 ms instead of 33.

@@ -1,6 +1,6 @@
 //! The transactions that a node makes for itself: expiring keys, and the batches of a [`Walk`].
 
-use crate::{Blob, Deadline, Due, ExpiryOp, Key, KeySource, Op, Part, Step, Transaction, Walk, WalkResult};
+use crate::{Blob, Due, ExpiryOp, Key, KeySource, Op, Part, Step, Transaction, Walk, WalkResult};
 
 impl Due {
     /// The transaction that expires these keys.
@@ -44,12 +44,11 @@ impl Part {
     }
 
     /// Whether it can show that the shard's time has reached some value. Finding a key alive shows only that it has not, and
-    /// a key is found gone only after a part that has shown it.
+    /// a key is found gone only after a part that has shown it. One that gives a lifetime shows it in the deadline.
     pub fn shows_time(&self) -> bool {
         let shows = |op: &ExpiryOp| match *op {
-            ExpiryOp::Left | ExpiryOp::Expire(_) => true,
-            ExpiryOp::Set { deadline, .. } => matches!(deadline, Some(Deadline::At(_))),
-            ExpiryOp::Limit(deadline, only) => matches!(deadline, Deadline::At(_)) || only.later.is_some(),
+            ExpiryOp::Left | ExpiryOp::Expire(_) | ExpiryOp::Limit(..) => true,
+            ExpiryOp::Set { deadline, .. } => deadline.is_some(),
             ExpiryOp::Persist | ExpiryOp::UnixTime | ExpiryOp::PinnedUnixTime(_) => false,
         };
         self.takes_snapshot().is_some()

@@ -594,7 +594,7 @@ fn holds_that_overlap_delay_only_what_shows_the_time_and_that_not_for_long() -> 
 #[test]
 fn a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly() -> TestResult {
     let delays = longest_delays(&LIFETIMES, &BYSTANDERS, Some(20))?;
-    ensure(delays[..3] == [4, 2, 3] && delays[3] < 25, delays)
+    ensure([delays[0], delays[2]] == [4, 3] && delays[1] < 25 && delays[3] < 25, delays)
 }
 
 /// Shard 1 hears of shard 0's hold and votes. Shard 0's leader dies before it hears of shard 1's.
@@ -863,4 +863,67 @@ fn scripts_that_read_the_lifetimes_of_two_shards_commit_side_by_side() {
     assert_eq!(refused_scripts(one_lifetime).unwrap(), 0);
     let refused = refused_scripts(TWO_LIFETIMES).unwrap();
     assert!(refused == 0, "{refused} scripts without a common key are refused");
+}
+
+impl TestCluster {
+    /// What is left of a key's lifetime, read alone.
+    fn left_ms(&mut self, delegate: &str, key: &str) -> TestResult<i64> {
+        let read = self.ask(delegate, &format!("pttl {key}"))?;
+        self.wait_for(read)?;
+        Ok(self.number(read).ok_or("no lifetime")?)
+    }
+
+    /// What was left of `seat0` when the second that `new0` lives began.
+    fn left_ms_at_start(&mut self) -> TestResult<i64> {
+        match self.call("s0a", "pttl seat0, pttl new0")?[..] {
+            [Output::Integer(seat_ms), Output::Integer(new_ms)] => Ok(seat_ms + 1_000 - new_ms),
+            _ => Err("no lifetimes".into()),
+        }
+    }
+}
+
+/// Shard 0 holds its time, and shard 1 hears late of that. A read of shard 1 comes after the `SET` and before the block.
+#[test]
+fn a_lifetime_that_is_given_during_a_hold_begins_before_a_later_block() {
+    let race = || -> TestResult<_> {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set seat0 ann for 1000, set seat1 ann for 1000")?;
+        let block = cluster.ask("s0b", "pttl seat0, pttl seat1")?;
+        cluster.run(5 * DELAY_US / 2)?;
+        cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
+        cluster.run(4 * DELAY_US)?;
+        cluster.call("s0a", "set new0 bob for 1000")?;
+        let between = cluster.left_ms("s1a", "seat1")?;
+        let [Output::Integer(shown_0), Output::Integer(shown_1)] = cluster.wait_for(block)?[..] else {
+            return Err("no lifetimes".into());
+        };
+        Ok((shown_1 < between, shown_0, cluster.left_ms_at_start()?))
+    };
+    let (is_later, shown, at_start) = race().unwrap();
+    assert!(
+        !is_later || shown <= at_start,
+        "the lifetime began after a later time was shown: {shown}, {at_start}"
+    );
+}
+
+/// The block takes effect at its date on shard 1, and shard 0 hears late of that. Both reads come after it.
+#[test]
+fn a_lifetime_that_is_given_by_the_part_dated_last_begins_before_a_later_read() {
+    let race = || -> TestResult<_> {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set seat0 ann for 1000, set seat1 ann for 1000")?;
+        let block = cluster.ask("s1b", "pttl seat1, get seat0, set new0 bob for 1000")?;
+        cluster.run(5 * DELAY_US / 2)?;
+        cluster.world.hold(node("s1a")?, node("s0a")?, 12 * DELAY_US);
+        cluster.run(4 * DELAY_US)?;
+        let between = cluster.left_ms("s1a", "seat1")?;
+        let shown = cluster.left_ms("s0a", "seat0")?;
+        cluster.wait_for(block)?;
+        Ok((Some(between) < cluster.number(block), shown, cluster.left_ms_at_start()?))
+    };
+    let (is_later, shown, at_start) = race().unwrap();
+    assert!(
+        !is_later || shown <= at_start,
+        "the lifetime began after a later time was shown: {shown}, {at_start}"
+    );
 }
