@@ -49,6 +49,23 @@ Neither build holds 100,000 a second on this machine. Costs in availability and 
 
 So all the fixes together cost 3 to 4% of CPU, and less than 1 ms of median wait. The longer wait behind a paused leader did not show again.
 
+## Again, with the dates
+
+499dc03 and 866422c ran the first two commands in the same way. Every booking was answered, and every audit was clean.
+
+| | Build | Median | p99 | Cross-shard p99 | CPU for a booking, µs | Held |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60,000 a second | 499dc03 | 20.2, 24.7, 26.3 | 31, 66, 67 | 33, 71, 73 | 213, 212, 209 | 1 of 3 |
+| | 866422c | 21.0, 29.4, 20.8 | 31, 79, 30 | 33, 86, 32 | 214, 219, 211 | 2 of 3 |
+| The same, with a paused leader | 499dc03 | 20.2, 25.7, 25.0 | 30, 68, 66 | 33, 74, 73 | 205, 205, 205 | 1 of 3 |
+| | 866422c | 20.3, 29.8, 20.2 | 31, 81, 31 | 33, 87, 34 | 210, 215, 207 | 2 of 3 |
+
+The shard committed again after 82, 84 and 89 ms at 499dc03, and after 80, 84 and 84 ms at 866422c.
+
+The runs that missed the bound of 50 ms came one after another, in both builds, and the load generator was also late in them. So the machine was probably slower for those minutes, which was not traced.
+In that time 866422c was about 4 ms slower in the median and 13 ms at the 99th percentile. Otherwise it was less than 1 ms slower. It took 1 to 5% more CPU.
+What transactions that meet a deadline now cost is [recorded separately](dating.md#cost).
+
 ## Large clusters
 
 eaf7099 ran once each for 30 s, with 1 ms links, on another quiet machine of 32 cores. 499dc03 was not run beside it. Every booking was answered, and every audit was clean.
