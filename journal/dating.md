@@ -8,7 +8,7 @@ A transaction's time was fixed with its proposal, but it takes effect when it ho
 [more of a lifetime](bugs/ttl-rises-between-overlapping-blocks.md) than that client, or [a key that should have ended](bugs/key-is-seen-alive-after-a-later-one-expired.md).
 
 **The invariant:** whatever a verdict shows of a shard's time was true at a moment when the transaction held its locks on all its shards. The transaction can be placed at any such moment, so
-time then rises with the order, across keys and across shards. A verdict shows the time in three ways.
+time then rises with the order, across keys and across shards. A verdict depends on the time in three ways.
 
 | It finds | Which says | So it needs |
 | --- | --- | --- |
@@ -39,8 +39,9 @@ A snapshot of keys is always dated. Its check for open transactions that may fin
 
 ## Scripts
 
-A leader runs a script of its shard alone again if that has read a `PTTL`, so that it counts from its date. The random races found that a new leader cannot, since scripts are not logged. It abandons such a part, and the delegate sends it again.
-That is now needed only for `RENAME` and `COPY`. A `PTTL` that a script is shown is certified exactly, and [a script that no leader can run waits for the time that it expects](bugs/script-sees-the-ttl-of-its-run.md).
+A `PTTL` that a script is shown is certified exactly. A leader runs a script of its shard alone again, so that it counts from its date. [A script that no leader can run waits for the time that it expects](bugs/script-sees-the-ttl-of-its-run.md).
+
+`RENAME` and `COPY` are run again too, but their time is not certified. A new leader cannot run them, since scripts are not logged. It abandons such a part, and the delegate sends it again.
 
 ## Cost
 
@@ -55,6 +56,15 @@ Disk format 10 and peer protocol 16. In message delays, from the simulator:
 | Several shards, shows the time of one and meets a deadline on another | 3 | [7 or 9](bugs/ttls-of-two-shards-count-from-two-instants.md#cost) |
 | The snapshot of `KEYS` and `DBSIZE`, which writers wait for | 3 | 7 |
 
+Measured on real processes:
+
+- **`KEYS` and `DBSIZE` are refused more often.** With many keys near their deadlines, on a busy machine with 3 ms links and no fault, they were [refused 11 times of 26](promise-check.md#a-run-with-dates-on-c888f7ba), against 0 of 81 at 3b40752.
+- **In one such run, blocks of several shards took about 100 ms in the median instead of 25, and throughput halved.**
+- With 16 shards and 32 clients, 66% of `KEYS` and `DBSIZE` were refused instead of 40%, and a pipeline with a `PTTL` for each shard took 278 ms instead of 63.
+
+With one distant shard, `KEYS` and reads of `PTTL`s on all shards are often refused. In the simulator, 2% of those reads were at 60 ms one way, and 41% at 100 ms. [The holds](bugs/ttls-of-two-shards-count-from-two-instants.md#cost) have the figures.
+Scripts that read lifetimes have three open bugs: they can [miss their time](bugs/script-misses-its-time.md), [abandon each other](bugs/scripts-with-ttls-of-two-shards-are-refused.md), or be [refused by a full shard](bugs/full-shard-refuses-a-reading-script.md).
+
 The expiry index no longer holds the time at which a deadline was given, and no vote reads it.
 
 ## Tests
@@ -63,7 +73,7 @@ The expiry index no longer holds the time at which a deadline was given, and no 
 among the values, the times and the order of replies. CI runs 100, and 10,000 passed.
 
 On real processes, the [random check of time against order](promise-check.md#time-against-order-on-3b40752) ran 79,809 transactions with 15 changes of leader. No key was alive or gone out of order, and no `PTTL` outside a script was wrong.
-37 `PTTL`s in scripts of several shards were too high, by up to 35 ms, which was fixed afterwards. `KEYS` and `DBSIZE` beside up to 1,000 lifetimes a second were never refused, and took about 49 ms in the median instead of 39, on a busy machine.
+37 `PTTL`s in scripts of several shards were too high, by up to 35 ms, which was fixed afterwards. Before there were holds, `KEYS` and `DBSIZE` beside up to 1,000 lifetimes a second took about 49 ms in the median instead of 39. That one load had no refusals, but [others have many](#cost).
 
 ## Review
 

@@ -77,7 +77,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 
 - [A replaced leader answered a stale read with the help of an excluded replica](replaced-leader-gives-stale-read.md)
 - [OUTCOME said ABORTED of a commit whose token had been forgotten](outcome-says-aborted-for-a-commit.md)
-- [A block commits after a resend or OUTCOME has said EXPIRED](block-commits-after-expired.md)
+- [A block committed after a resend or OUTCOME had said EXPIRED](block-commits-after-expired.md)
 - [A block committed after OUTCOME had said ABORTED](absent-node-commits-after-outcome-said-aborted.md)
 - [The Rust client said Refused of a transaction that committed](client-says-refused-for-a-commit.md)
 - [The Rust client said Rejected of a transaction that committed](client-says-rejected-for-a-commit.md)
@@ -97,7 +97,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A `PTTL` in a transaction of several shards could be higher than in one that is ordered before it](ttl-rises-between-overlapping-blocks.md)
 - [A block found a key alive after a key with a later deadline had been seen gone](key-is-seen-alive-after-a-later-one-expired.md)
 - [A write was acknowledged on a flush that then did not happen](dated-flush-releases-keys-early.md)
-- [A script can see more of a lifetime than a read that is ordered before it](script-sees-the-ttl-of-its-run.md)
+- [A script could see more of a lifetime than a read that is ordered before it](script-sees-the-ttl-of-its-run.md)
 - [The lifetimes that a block read on two shards counted from two instants](ttls-of-two-shards-count-from-two-instants.md)
 - [A lifetime could begin after the time that a later transaction showed](lifetime-begins-after-a-later-time.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
@@ -178,7 +178,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [One flipped bit on the last live copy stops the whole shard](last-live-copy-damaged.md)
 - [One block of the expiry index that hung stopped active expiry and all walks, with no report](hung-expiry-index-stops-expiry.md)
 - [A recovering replica never copied a large block over a slow link](slow-block-is-never-copied.md)
-- [A shard whose disks all take over a second to save has no leader](slow-disks-leave-a-shard-without-a-leader.md)
+- [A shard whose disks all took over a second to save had no leader](slow-disks-leave-a-shard-without-a-leader.md)
 - [Five replicas have no leader if three are down or slow, and only one or two of those are slow](five-replicas-with-a-slow-minority-have-no-leader.md)
 
 ## A failed shard held up healthy ones

@@ -1,4 +1,4 @@
-# A block commits after a resend or OUTCOME has said EXPIRED
+# A block committed after a resend or OUTCOME had said EXPIRED
 
 Status: fixed.
 
@@ -52,3 +52,5 @@ Now only a token that no record answers gets the verdict `TokenTooOld`, which is
 - By reading: the record's date is at least its bound, so the floor takes over when it is dropped. It replaces a commit's record only once that has been kept for its time, and never says `ABORTED`.
   It follows from the verdicts and the logged window, so a replay in memory writes the same. A [date](../dating.md) changes no floor.
 - Also by reading: a full disk refuses a token that has no record, as before. A flood of old tokens takes room for `keep_tokens`, like one of new tokens.
+
+The second fix (f055e1ce) was read by one more reader, without experiments.

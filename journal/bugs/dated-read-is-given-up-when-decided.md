@@ -13,7 +13,7 @@ A read's replies come a little after its outcome. If the timer for a resend fire
 
 ## Fix
 
-Once a read is decided, its replies get at least one retry interval.
+Once a read is decided, its replies get at least one retry interval, or [half the time that the decision took](ttls-of-two-shards-count-from-two-instants.md#review) if that is longer.
 
 ## Test
 
@@ -21,7 +21,7 @@ Once a read is decided, its replies get at least one retry interval.
 
 ## Cost
 
-If a slow read's reply is lost, the next attempt can begin up to one retry interval later, about 50 ms.
+If a slow read's reply is lost, the next attempt can begin that much later: about 50 ms on a fast network.
 
 ## Attempts that failed
 

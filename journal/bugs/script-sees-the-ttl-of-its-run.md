@@ -1,4 +1,4 @@
-# A script can see more of a lifetime than a read that is ordered before it
+# A script could see more of a lifetime than a read that is ordered before it
 
 Status: fixed.
 

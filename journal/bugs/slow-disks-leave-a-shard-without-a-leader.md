@@ -1,4 +1,4 @@
-# A shard whose disks all take over a second to save has no leader
+# A shard whose disks all took over a second to save had no leader
 
 Status: fixed.
 
@@ -86,6 +86,7 @@ The scripts of 18 earlier bugs with hung, slow, lost or full disks, or with long
 a sound follower, the shard had served after 3.4 s, and now did not: the leader and the hung followers were a majority, so it waited for them, as leader and then as candidate, again and again.
 Now it does not wait if a quick peer answers and the quick disks may be a majority. The test is `nobody_waits_for_two_hung_disks_of_five_if_another_leader_would_not_need_them`.
 So two slow disks beside a dead replica again leave five without a leader, as before the fix. [That is open](five-replicas-with-a-slow-minority-have-no-leader.md), together with the case that the fix had listed as a limit.
+This change (045c192b) was read by one more reader, without experiments.
 
 The promises now also name the two costs that only this file had: the later transfer, and the 10 s before a node counts as cut off.
 

@@ -80,7 +80,7 @@ That includes runs that stop at a token, a rejection or a due key. A vote on a p
 - `a_block_that_may_be_abandoned_for_a_hold_takes_effect_everywhere_or_nowhere` fails leaders at random. About 4,000 runs passed, in which new leaders abandoned 52,000 parts and 3,800 holds were given up.
 - Both fail if a new leader forgets a date. The ordinary seeds seldom reach these rules. With more lifetimes, and nearly every part taken to show the time, 58,000 of them did so 350 times, and passed.
 
-One flaw was fixed. After a refused attempt, a script that only reads could be answered from earlier records whose time had not been held (`a_refused_attempt_does_not_vouch_for_the_time_of_earlier_records`).
+One flaw was fixed. After a refused attempt, a script that only reads could be answered from earlier records whose time had not been held (`a_refused_attempt_does_not_vouch_for_the_time_of_earlier_records`). A second reader found that fix (29108270) sound.
 
 A lifetime that was given during a hold could begin after the time which a later block showed. That is [fixed](lifetime-begins-after-a-later-time.md).
 
