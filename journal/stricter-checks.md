@@ -175,3 +175,12 @@ The checker of strict serializability now tries a dated transaction first where 
 ## Overlapping holes beside a lost disk
 
 A second reader found c888f7ba's change to `power_cut.rs` stricter: only an empty replica ahead now excuses a wait, where any empty replica did. Seeds, rounds and limits are the same, and the operator's new statement is true and made only where a node asks for it beside a lost disk.
+
+## A limit that was loosened
+
+ec523ab5 changed `a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly`. A `SET … PX` on a healthy shard had to take exactly 2 message delays, and may now take up to 24. Its author measured 19.
+A second reader found the test **less strict than before**. The former limit was not a mistake: it stated a property that the system had, and that the [fix of a wrong answer](bugs/lifetime-begins-after-a-later-time.md) gave up.
+The promises were widened to allow that wait. So this is a cost of the fix, and an exception to the rule that a fault test keeps its limits.
+
+The workload, the fault and the other three limits are the same. Without the pause, `holds_that_overlap_delay_only_what_shows_the_time_and_that_not_for_long` still demands exactly 2.
+The new limit is that of `PTTL`. It would miss five more delays, and as it bounds only the longest wait, it does not show that the wait happens just once.
