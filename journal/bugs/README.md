@@ -99,6 +99,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A write was acknowledged on a flush that then did not happen](dated-flush-releases-keys-early.md)
 - [A script could see more of a lifetime than a read that is ordered before it](script-sees-the-ttl-of-its-run.md)
 - [The lifetimes that a block read on two shards counted from two instants](ttls-of-two-shards-count-from-two-instants.md)
+- [One answer can show two shards at different times](one-answer-shows-two-times.md)
 - [A lifetime could begin after the time that a later transaction showed](lifetime-begins-after-a-later-time.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
 - [A script gets "reads too much" for a path that only a guess led it to](script-error-rests-on-a-guess.md)

@@ -78,10 +78,10 @@ class Connection:
 
 
 class Cluster:
-    def __init__(self, shards, *options):
+    def __init__(self, shards, *options, delay="1ms"):
         self.root = tempfile.mkdtemp(prefix="skein-bug-")
         self.dir = self.root + "/cluster"
-        self.must("up", "--shards", shards, "--port", PORT, "--delay", "1ms", "--detach", *options)
+        self.must("up", "--shards", shards, "--port", PORT, "--delay", delay, "--detach", *options)
         self.nodes = {node["id"]: node for node in self.status()}
 
     def __enter__(self):
