@@ -1,12 +1,27 @@
-# The check of the promises, at 3b40752
+# The check of the promises, at ec523ab5
 
-Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on a release build, with each node a process on one machine. **No lost write was seen.** The first run on this build found one new bug, which is a short delay, and [a second](#a-second-run-on-3b40752) found a wrong answer.
+Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. **No lost write or crash was seen.** The run on this build found [one wrong answer](bugs/one-answer-shows-two-times.md), which is open.
 
-A promise counts as broken if any open bug breaks it, whether or not the check met that bug. So **14 are broken**: three by [one wrong answer](bugs/ttl-rises-between-overlapping-blocks.md), and eleven by delays, refusals or exits.
-**The other 59 held.** A clean record does not show that there is no bug: at 5d8bf20, reviews found lost writes and wrong answers by schedules that the check did not meet.
-[The earlier checks](promise-check-earlier.md) have their own page.
+A promise counts as broken if any open bug breaks it, whether or not the check met that bug. So **13 are broken**: three by that wrong answer, and ten by delays, refusals or exits.
+**59 held,** and P55 has not been measured since its fix. A clean record does not show that there is no bug: reviews found lost writes and wrong answers by schedules that the check did not meet.
+[The earlier checks](promise-check-earlier.md) have their own page. The runs on 5d8bf20, 3b40752 and c888f7ba are below, and the three wrong answers that they describe have been fixed.
 
-## What was run
+## The run on ec523ab5
+
+It was ended early to report the wrong answer. The load average was 45 to 107, on 32 cores. Except for the record, most folders were in memory.
+
+| Check | Size | Result |
+| --- | --- | --- |
+| The record | 10 rounds, 1,122 faults. An order was sought for 220,132 requests, and 17,389 transactions were compared with Redis | Held |
+| Time against order | 109,578 transactions, 14 changes of leader | Held for each shard. **Broken once across shards:** `KEYS` showed [two times](bugs/one-answer-shows-two-times.md) |
+| Transfers among accounts with lifetimes | 16,917 transfers, 910 audits | Held |
+| The scripts | The first 73 of 111 | All held, also both bursts that had failed on c888f7ba |
+| The timed `skein fuzz --duration 60s` | 21 attacks | **Failed** once: a bystander's `GET` waited 256 ms, and the limit is 250 ms. No election, and no bystander refused. It counts under [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |
+| Directed cases for P14, P16, P17, P42, P43, P50, P57, P62 and P73, and two discards for P15 | | Held. As at 5d8bf20, one replica of ten did not stop for a value that had been altered in its memory |
+
+Not run on this build: the other 38 scripts, among them those for power cuts and access; the other directed cases; 60 × 3 and 999 nodes; and restarts on an idle machine.
+
+## What was run up to 3b40752
 
 | Build | Rounds | Requests | Faults and operator's actions | Rounds that failed |
 | --- | --- | --- | --- | --- |
@@ -15,7 +30,7 @@ A promise counts as broken if any open bug breaks it, whether or not the check m
 | 2271f13, the record and the scripts, run by a developer | 35 | 1,180,036 | 3,227 | 0 |
 | **3b40752** | 36 | 1,512,756 | 3,158 | 0 |
 
-A round lasts about a minute. The load average, on 32 cores, was 50 to 270 for 5d8bf20, and up to about 50 for 3b40752. Later commits are not covered.
+A round lasts about a minute. The load average, on 32 cores, was 50 to 270 for 5d8bf20, and up to about 50 for 3b40752.
 
 The *record* comes from a recorder and checker that share no code with Skein, and are not in this repository. For each group of keys it looks for one order that gives every reply. On 3b40752 that covers 559,556 requests,
 of which 18,207 lost their reply and 116,535 were refused.
@@ -69,7 +84,7 @@ One cluster did not start within 30 s, and a last story stalled, at about the ti
 
 ## A run with dates, on c888f7ba
 
-This release build dates transactions. The load average was 45 to 105. **No lost write, split commit, wrong answer or crash was seen.** The table of promises was not updated for it.
+This release build dates transactions. The load average was 45 to 105. **No lost write, split commit, wrong answer or crash was seen.**
 
 | Check | Size | Result |
 | --- | --- | --- |
@@ -127,17 +142,19 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 
 ## Each promise
 
-| # | Checked by | Result at 3b40752 |
+The results count the bugs that are open at ec523ab5. Checks that were not repeated on it are of c888f7ba for the scripts, and otherwise of 3b40752.
+
+| # | Checked by | Result at ec523ab5 |
 | --- | --- | --- |
-| P1 | Record, Redis, scripts | held |
+| P1 | Record, Redis, scripts | held. Fixed since 3b40752: [power-cut-after-restore-loses-writes](bugs/power-cut-after-restore-loses-writes.md) |
 | P2 | Record (no acknowledgment while most disks hang), power cuts, script | held |
 | P3 | Record. Clients cannot see timestamps | held |
 | P4 | Record (also crashes at each step of a start), power cuts | held |
 | P5 | Record (also spoiled files), scripts | held |
 | P6 | Record (within the tolerance, also in turn), scripts | held |
-| P7 | Record, script | held. Fixed since 5d8bf20: [unsafe-recovery-then-twin-loses-write](bugs/unsafe-recovery-then-twin-loses-write.md) |
+| P7 | Record, script | held. Fixed since 3b40752: [unsafe-recovery-overlooks-a-later-disk](bugs/unsafe-recovery-overlooks-a-later-disk.md) |
 | P8 | Record, scripts | held |
-| P9 | Record, scripts | held. Fixed since 5d8bf20: [confirm-then-clone-loses-write](bugs/confirm-then-clone-loses-write.md) |
+| P9 | Record, scripts | held. Fixed since 3b40752: [confirmation-rests-on-a-lost-witness](bugs/confirmation-rests-on-a-lost-witness.md) |
 | P10 | Scripts | held |
 | P11 | 9 forced recoveries under load, scripts | held |
 | P12 | Record, scripts | No damage was served. Repair is **broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md) |
@@ -147,34 +164,34 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 | P16 | Six changed configs, eight mixes of tolerances, record, script | held |
 | P17 | One run, script | held. Fixed since 5d8bf20: [hard-linked-backup-is-overwritten](bugs/hard-linked-backup-is-overwritten.md) |
 | P18 | Script | held |
-| P19 | Record, Redis, scripts | Held here, but **broken** by a wrong answer that a review found: [ttl-rises-between-overlapping-blocks](bugs/ttl-rises-between-overlapping-blocks.md) |
-| P20 | Record, scripts | Held here, but **broken**: a delayed message brings on the bug of P19 |
+| P19 | Record, Redis, time against order, scripts | **Broken**: [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md). Fixed since 3b40752: [ttl-rises-between-overlapping-blocks](bugs/ttl-rises-between-overlapping-blocks.md), [key-is-seen-alive-after-a-later-one-expired](bugs/key-is-seen-alive-after-a-later-one-expired.md) |
+| P20 | Record, scripts | **Broken**: a paused leader brings on the bug of P19 |
 | P21 | Record, script | held |
 | P22 | Record, Redis, script | held |
-| P23 | Record, Redis | Held here, but **broken**: pipelines have the bug of P19 too |
+| P23 | Record, Redis | **Broken**: by the code, pipelined `PTTL`s of two shards have the bug of P19 too |
 | P24 | Record, Redis, script | held |
 | P25 | Record | held. Fixed since 5d8bf20: [old-flush-aborts-a-watch](bugs/old-flush-aborts-a-watch.md) |
 | P26 | Record | held |
 | P27 | Record, Redis, 720 long watches, scripts | held. Fixed since 5d8bf20: [watch-misses-a-trim-of-nothing](bugs/watch-misses-a-trim-of-nothing.md) |
 | P28 | Record, Redis | held |
-| P29 | Record, Redis, scripts | held |
+| P29 | Record, Redis, scripts | held. Fixed since 3b40752: [script-sees-the-ttl-of-its-run](bugs/script-sees-the-ttl-of-its-run.md). What scripts share with blocks is counted under P19 |
 | P30 | Redis, scripts | held |
 | P31 | Record (also `HSCAN`, `SSCAN` and `ZSCAN`) | held |
 | P32 | Record | held |
 | P33 | Record (also across reboots), script | held |
 | P34 | Record (lateness only between faults), Redis, scripts | held. Fixed since 5d8bf20: [keys-shows-a-key-that-another-keys-saw-expired](bugs/keys-shows-a-key-that-another-keys-saw-expired.md) |
 | P35 | Record, scripts | held |
-| P36 | Record, script | held |
+| P36 | Record, script | held. Fixed since 3b40752: [client-says-rejected-for-a-commit](bugs/client-says-rejected-for-a-commit.md) |
 | P37 | Record, Redis, scripts | held |
 | P38 | Record (`EVAL` and `EVALSHA` in place of each other), script | held |
-| P39 | Record, scripts | held |
+| P39 | Record, scripts | held. Fixed since 3b40752: [block-commits-after-expired](bugs/block-commits-after-expired.md) |
 | P40 | Record, script | held |
 | P41 | Record | held |
 | P42 | One run with 3,000 commands | held |
 | P43 | Record (stops), one run of the ignored signals | held |
-| P44 | Record, scripts | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md), [slow-disks-leave-a-shard-without-a-leader](bugs/slow-disks-leave-a-shard-without-a-leader.md) |
+| P44 | Record, scripts | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md), [five-replicas-with-a-slow-minority-have-no-leader](bugs/five-replicas-with-a-slow-minority-have-no-leader.md). Sound shards also refuse some scripts: [script-misses-its-time](bugs/script-misses-its-time.md), [scripts-with-ttls-of-two-shards-are-refused](bugs/scripts-with-ttls-of-two-shards-are-refused.md) |
 | P45 | 65 of the 70 cells, record, scripts | held |
-| P46 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and those of P44 |
+| P46 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and the first four of P44 |
 | P47 | Record, script | held. Fixed since 5d8bf20: [twin-of-a-former-origin-releases-a-request](bugs/twin-of-a-former-origin-releases-a-request.md) |
 | P48 | Record, six timed runs, scripts | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md). Later refusals took at most 7 ms |
 | P49 | Record, scripts | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md) |
@@ -182,8 +199,8 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 | P51 | Record, ten timed runs, scripts | held. The handover took 1.0 to 2.1 s, and 3.2 s for hung reads. A node that could read no table at all exited, as the manual says |
 | P52 | Record, scripts | held |
 | P53 | Script | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) |
-| P54 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md) |
-| P55 | 16 restarts and 8 replacements | **Broken**: [restart-pauses-a-shard-for-70-ms](bugs/restart-pauses-a-shard-for-70-ms.md). No request failed. In 17 of the 24 the longest took at most 36 ms, but in 7 it took 69 to 83 ms, against at most 41 ms between restarts. A developer then saw the same on an idle machine |
+| P54 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [full-shard-refuses-a-reading-script](bugs/full-shard-refuses-a-reading-script.md) |
+| P55 | The review of its fix | Not measured on an idle machine since the fix of [restart-pauses-a-shard-for-70-ms](bugs/restart-pauses-a-shard-for-70-ms.md). On a busy one the longest wait was about 20 ms at a stop and 29 ms at a start in the median, and at most 79 ms |
 | P56 | Cuts, a dead shard, a hung disk and a recovery; script | held. Fixed since 5d8bf20: [status-gives-up-on-an-overloaded-node](bugs/status-gives-up-on-an-overloaded-node.md) |
 | P57 | 12 steps of 0.6 s to 30 days, either way | held. Handovers took at most 1.2 s. Fixed since 5d8bf20: [periodic-load-hides-a-wrong-clock](bugs/periodic-load-hides-a-wrong-clock.md) |
 | P58 | Record, scripts, fuzzer | **Broken**: [total-order-goodput-falls-with-many-nodes](bugs/total-order-goodput-falls-with-many-nodes.md), [load-seeds-miss-their-bounds](bugs/load-seeds-miss-their-bounds.md), [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |
