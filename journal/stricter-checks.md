@@ -180,7 +180,14 @@ A second reader found c888f7ba's change to `power_cut.rs` stricter: only an empt
 
 ec523ab5 changed `a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly`. A `SET … PX` on a healthy shard had to take exactly 2 message delays, and may now take up to 24. Its author measured 19.
 A second reader found the test **less strict than before**. The former limit was not a mistake: it stated a property that the system had, and that the [fix of a wrong answer](bugs/lifetime-begins-after-a-later-time.md) gave up.
-The promises were widened to allow that wait. So this is a cost of the fix, and an exception to the rule that a fault test keeps its limits.
+So the former limits are back, in `a_paused_leader_holds_up_no_write_of_another_shard`, which is expected to fail, and the wait is an [open bug](bugs/holds-delay-other-requests.md). The changed test stays beside it, to bound that wait.
 
 The workload, the fault and the other three limits are the same. Without the pause, `holds_that_overlap_delay_only_what_shows_the_time_and_that_not_for_long` still demands exactly 2.
 The new limit is that of `PTTL`. It would miss five more delays, and as it bounds only the longest wait, it does not show that the wait happens just once.
+
+## A false alarm outside CI's seeds
+
+Of storage seeds 0 to 31,999, played on several commits up to bf9a7d60, seed 15522 broke `Lifetimes`. A compaction had rightly dropped a stale entry of the expiry index, and a scan no longer found it.
+But the checker's own polls had apparently put it in the row cache, where they kept finding it. With later polls the seed passes. No key or answer is affected. The checker was not changed.
+
+The checker's hint also lasts through the death of the leader that ran a dated transaction (cddf4b16). A second reader found that this too only orders the guesses.

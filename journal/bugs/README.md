@@ -198,6 +198,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 
 - [About one planned restart in four delayed a request for 70 ms, not 20](restart-pauses-a-shard-for-70-ms.md)
 - [A script that reads a lifetime can miss its time until it is refused](script-misses-its-time.md)
+- [A hold of a shard's time delays requests that touch no slow shard](holds-delay-other-requests.md)
 - [A full shard refuses some scripts that only read it](full-shard-refuses-a-reading-script.md)
 - [Some scripts that read a lifetime could never commit](script-never-finds-its-time.md)
 - [On very slow links, a read of two shards that met a deadline was always refused](dated-read-is-given-up-when-decided.md)

@@ -27,7 +27,7 @@ No lifetime gets shorter: a part's date is never before its turn, and so never b
 ## Cost
 
 A write that gives a lifetime waits for a hold, as `PTTL` does. In the simulator it still takes 2 message delays beside blocks that hold the time, but once 19 when another shard's leader pauses.
-`a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly` required 2 there, and now gives it the bound of `PTTL`.
+`a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly` required 2 there, and now gives it the bound of `PTTL`. The former limit is kept as the expected failure of [an open bug](holds-delay-other-requests.md).
 
 A transaction of several shards that gives a lifetime and meets a deadline has the [costs of one that reads a lifetime](ttls-of-two-shards-count-from-two-instants.md#cost). If it does both on several shards, as two `EXPIRE`s of keys that have
 deadlines do, it holds their time. Then it may be tried again or refused after a change of leader, or beside a leader that is slow. The [review](#review) has figures.

@@ -597,6 +597,14 @@ fn a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly() -> Test
     ensure([delays[0], delays[2]] == [4, 3] && delays[1] < 25 && delays[3] < 25, delays)
 }
 
+/// An open bug: see journal/bugs/holds-delay-other-requests.md.
+#[test]
+#[should_panic(expected = "a write that gives a lifetime waits for another shard")]
+fn a_paused_leader_holds_up_no_write_of_another_shard() {
+    let delays = longest_delays(&LIFETIMES, &BYSTANDERS, Some(20)).unwrap();
+    assert!(delays[..3] == [4, 2, 3], "a write that gives a lifetime waits for another shard: {delays:?}");
+}
+
 /// Shard 1 hears of shard 0's hold and votes. Shard 0's leader dies before it hears of shard 1's.
 #[test]
 fn a_new_leader_gives_no_date_in_place_of_a_time_that_was_held() -> TestResult {

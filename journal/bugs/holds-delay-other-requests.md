@@ -1,0 +1,31 @@
+# A hold of a shard's time delays requests that touch no slow shard
+
+Status: open.
+
+## How it showed
+
+It came with the fixes of two wrong answers: [the holds](ttls-of-two-shards-count-from-two-instants.md), and [their extension to writes that give a lifetime](lifetime-begins-after-a-later-time.md).
+While blocks read lifetimes on several shards, one shard's leader pauses. In the simulator a `SET … PX` on a healthy shard then takes 19 message delays, not 2. On real processes a `PTTL` took up to 85 ms, not 33.
+
+A distant shard does the same all the time, so requests that read lifetimes on all shards queue behind each other. With one shard 100 ms away, 41% of them passed their deadline in the simulator, and were refused.
+
+## Cause
+
+A shard shows no later time until it hears that the transaction's other shards hold theirs, or gives up. Everything that reads or gives a lifetime waits for that.
+
+## Fix
+
+None. The fixes were kept, since a wrong answer is worse than this wait.
+
+## Test
+
+`a_paused_leader_holds_up_no_write_of_another_shard` in `testing/sim/tests/sim/dating.rs` is expected to fail. `a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly` bounds the wait.
+The refusals beside a distant shard have no test of their own.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None was made.
