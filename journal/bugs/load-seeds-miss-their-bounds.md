@@ -4,7 +4,7 @@ Status: open.
 
 ## How it showed
 
-`skein sim --load --seeds 0..200` failed 12 seeds at 499dc03, 10 at eaf7099, and 9 at 2271f13, where seed 148 happens to pass. Which ones changes with every change to the protocol. The current ones are in
+`skein sim --load --seeds 0..200` failed 12 seeds at 499dc03, 10 at eaf7099, and 9 at 2271f13, where seed 148 happens to pass. At ec523ab5 it is 11, but over 600 seeds it is 25 as before, so they were only reshuffled. The tables below are from before that. Which ones changes with every change to the protocol. The current ones are in
 [`load-failures.txt`](../../testing/sim/load-failures.txt). None gives a wrong answer or loses a write, and every one recovers. Seed 372, which CI does not play, [does not](#over-600-seeds).
 
 Seeds 28 and 115 were reported as never recovering. Their backlogs had in fact drained, but the run ended 3.3 s after the fault, before a whole second had been prompt.
