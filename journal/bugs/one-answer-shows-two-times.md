@@ -25,7 +25,51 @@ An ordinary command finds a key gone only once it has been deleted through the l
 
 ## Fix
 
-None.
+None is in the code. Two were built and measured in the simulator, on two shards.
+
+### `KEYS` and `DBSIZE`: a fix that works, and was not reviewed
+
+A snapshot of several shards leaves out a key only if it was due when its shard granted the lock. It lists one only if it is alive at the date, as now. Any other key starts the walk again.
+Then both are true at the moment when the last lock was granted, and no clocks are compared. It takes about 15 lines in `key_snapshots.rs` and `dating.rs`, and changes no format or message.
+
+With a leader paused for 30 ms at different steps, 28 of 336 answers were wrong without it. With it none was wrong, and none refused. The cost, in the median of 20 walks with no fault:
+
+| Keys that end in a second | Links of 1 ms | Links of 5 ms |
+| --- | --- | --- |
+| 10 | 33 ms, unchanged | 68 ms, unchanged |
+| 100 | 32 ms, unchanged | 131 ms instead of 65 |
+| 1,000 | 108 ms instead of 13 | All refused, instead of none |
+
+The simulator's other tests pass with it, except `a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive`. There the walk starts again and follows the write. That is a right answer, but not the order which the test expects.
+
+It was left out because it came too late for a review, and it has not run on real processes. Its cost is no reason to keep a wrong answer.
+
+### `PTTL`: every fix must refuse distant shards, or slow their writes
+
+Suppose that a shard answers a `SET … PX` within *w*, that messages between shards A and B take *d* > *w* + 2 ms, and that clocks need not agree.
+A client beside each shard sets a key at the same moment, with the same lifetime. Much later, a block at A reads both lifetimes.
+
+Now move all that happens at B later by *s*, with its clocks and its client, where *w* + 2 ms < *s* < *d*. Messages take *d* + *s* one way and *d* − *s* the other. In a second run, move it earlier by *s*.
+Every node sees the same messages at the same readings of its clocks in both runs, so the block gets the same answer. But A's key must have less left in the first run, and more in the second. One answer is wrong, however long the block waits.
+
+So a fix must refuse every such block while the links are slower than a write, or make each write of a lifetime take about as long as the slowest link, or rest on synchronized clocks.
+**This does not show that no fix is possible**, for a refusal is allowed.
+
+The first way was tried: a leader gives up a hold that has lasted longer than a limit when it hears of the others. Each cell is of 120 blocks, with pauses of 0 to 30 ms.
+
+| Limit | Links of 1 ms | Links of 5 ms | Links of 20 ms |
+| --- | --- | --- | --- |
+| None | 16 inverted | 8 inverted | 0 inverted |
+| 10 ms | 8 inverted | 0 inverted | All refused |
+| 2 ms | 0 inverted | All refused | All refused |
+
+A limit that suits the links removed the inversions with no refusal. No fixed limit suited all three. Nor is the answer then exact: with 5 ms links and a limit of 10 ms, the difference between the two lifetimes still ranged from 7 to 12 ms.
+
+### Left to try
+
+- Review the fix for `KEYS`, and run it on real processes.
+- A limit that follows the time which a write takes on each shard.
+- For exact lifetimes, shards would have to agree on the offsets between their clocks, hold matching times, and delay the reply to a write by the uncertainty of those offsets. That is clock synchronization, and was not built.
 
 ## Test
 
@@ -37,4 +81,4 @@ None.
 
 ## Attempts that failed
 
-Dates and holds were built against this kind of answer, and do not reach this case. Two leaders cannot read their times at one instant, so an exact answer would have to compare their clocks. Nothing more was tried.
+Dates and holds were built against this kind of answer, and do not reach this case. A fixed limit on holds failed as a general fix for `PTTL`, as above.
