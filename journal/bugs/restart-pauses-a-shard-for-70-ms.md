@@ -37,7 +37,7 @@ On real processes, two shards of five replicas ran on a busy machine, with their
 The median of each period's longest wait stayed at 18 ms for a stop and 25 ms for a start, against 15 ms with no restart.
 
 The script that first showed the bug had a limit of 50 ms, which a busy machine exceeds by itself. With 55 to 100 runnable threads on 32 cores it still failed 12 runs of 13, with waits of 51 to 67 ms, after 3 to 117 restarts.
-To tell that from a timeout, `retry_us` was raised to 500 ms. In 79 restarts a request then waited that long 21 times without the fix, and none waited 200 ms with it. The fix has not been run on an idle machine.
+To tell that from a timeout, `retry_us` was raised to 500 ms. In 79 restarts a request then waited that long 21 times without the fix, and none waited 200 ms with it. The review has runs on an idle machine.
 
 ## Cost
 
@@ -64,9 +64,21 @@ To see whether those waits are timeouts, eight timers were raised to between 100
 | With the fix and long timers, 1,150 restarts | 20, 44 ms | 29, 74 ms | 25 |
 
 With no restart the median was 17 ms and the most 42 ms. No wait reached the shortest of the long timers, and the tail stayed, so it is not a timeout. In it all four clients are slow together, where before only the lone `GET` was.
-So the script's limit measured the machine. It has still not been run on an idle one.
+So the script's limit measured the machine.
 
 The sweeps have the tighter limit, but had only three replicas where the script had five. They now have both, over a longer span. The longest wait is 18 message delays with three and 21 with five, whose limit is 22 because a candidate asks twice.
 In 750 simulated restarts with the long timers and uneven links, no request waited for a timer either. With links that reorder messages, which TCP does not, some did, and a few writes took a second even with no restart. That was not pursued.
 
 Another reader found the wider sweeps as strict as before. Three replicas keep their limit of 20. If a leader tells no delegate when it steps down, both sweeps fail with three and with five: reads, scripts and walks then take 63 to 67 delays, so the limit of 22 hides no timeout.
+
+On an idle machine, with a release build of ec523ab5, the removed script ran three times, for at most 65 s of its 150 restarts. Two runs had no wait over 26 ms in 100 restarts each. **The third failed:** a request waited 160 ms at the seventh stop, after one of 42 ms at the start before it.
+To tell a slow disk from a timeout, six clusters then ran side by side for 100 s without the limit, two on disk and four in memory, beside a process that timed its own syncs.
+
+| Longest wait in a period | Stops: median, most | Starts: median, most | Periods with 50 ms or more |
+| --- | --- | --- | --- |
+| The three runs, on disk | 9, 160 ms | 19 to 20, 42 ms | 1 of 411 |
+| Side by side, on disk | 9, 57 ms | 20, 60 ms | 2 of 609 |
+| Side by side, in memory | 8, 24 ms | 18, 23 ms | 0 of 1,237 |
+
+The waits of 57 and 60 ms were `INCR`s of two separate clusters at the same moment, in which the other process's sync took 43 ms. So the disk caused those. It probably caused the 160 ms too, but no syncs were timed in that run, so that was not shown.
+The wait of 70 ms in one restart of four is gone.
