@@ -199,7 +199,7 @@ The results count the bugs that are open at ec523ab5. Checks that were not repea
 | P46 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and the first four of P44 |
 | P47 | Record, script | held. Fixed since 5d8bf20: [twin-of-a-former-origin-releases-a-request](bugs/twin-of-a-former-origin-releases-a-request.md) |
 | P48 | Record, six timed runs, scripts | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md). Later refusals took at most 7 ms |
-| P49 | Record, scripts | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md) |
+| P49 | Record, scripts | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md), [holds-delay-other-requests](bugs/holds-delay-other-requests.md) |
 | P50 | One run: two shards commit while all of a third is dead | held |
 | P51 | Record, ten timed runs, scripts | held. The handover took 1.0 to 2.1 s, and 3.2 s for hung reads. A node that could read no table at all exited, as the manual says |
 | P52 | Record, scripts | held |
