@@ -14,7 +14,7 @@ The last 38 scripts ran afterwards, at a load average of about 10 to 20. The two
 | Check | Size | Result |
 | --- | --- | --- |
 | The record | 10 rounds, 1,122 faults. An order was sought for 220,132 requests, and 17,389 transactions were compared with Redis | Held |
-| Time against order | 109,578 transactions, 14 changes of leader | Held for each shard. **Broken once across shards:** `KEYS` showed [two times](bugs/one-answer-shows-two-times.md) |
+| Time against order | 109,578 transactions, 14 changes of leader | Held for each shard. **Broken once across shards:** `KEYS` showed [two times](bugs/keys-shows-two-times.md) |
 | Transfers among accounts with lifetimes | 16,917 transfers, 910 audits | Held |
 | The scripts | All 111. The check of power cuts kept 18,005 transactions through 55 cuts | 109 held, also both bursts that had failed on c888f7ba. **2 were broken,** the open bugs `last-live-copy-damaged` and `pipelined-neighbour-locks-a-healthy-key` |
 | The timed `skein fuzz --duration 60s` | 21 attacks | **Failed** once: a bystander's `GET` waited 256 ms, and the limit is 250 ms. No election, and no bystander refused. It counts under [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |

@@ -101,6 +101,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [The lifetimes that a block read on two shards counted from two instants](ttls-of-two-shards-count-from-two-instants.md)
 - [One answer can show two shards at different times](one-answer-shows-two-times.md)
 - [A lifetime could begin after the time that a later transaction showed](lifetime-begins-after-a-later-time.md)
+- [`KEYS` and `DBSIZE` can show two shards at different times](keys-shows-two-times.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
 - [A script gets "reads too much" for a path that only a guess led it to](script-error-rests-on-a-guess.md)
 - [A set that a scan had drained refused ordinary members](drained-set-refuses-ordinary-members.md)

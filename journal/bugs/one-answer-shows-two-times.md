@@ -2,6 +2,8 @@
 
 Status: open.
 
+This is about `PTTL`. `KEYS` and `DBSIZE` have [a file of their own](keys-shows-two-times.md).
+
 ## How it showed
 
 In [the check of the promises](../promise-check.md), once in 109,578 transactions, while leaders were paused for up to 30 ms. `KEYS` listed a key of one shard, and left out a key of another whose deadline was at least 5 ms later.
@@ -25,24 +27,7 @@ An ordinary command finds a key gone only once it has been deleted through the l
 
 ## Fix
 
-None is in the code. Two were built and measured in the simulator, on two shards.
-
-### `KEYS` and `DBSIZE`: a fix that works, and was not reviewed
-
-A snapshot of several shards leaves out a key only if it was due when its shard granted the lock. It lists one only if it is alive at the date, as now. Any other key starts the walk again.
-Then both are true at the moment when the last lock was granted, and no clocks are compared. It takes about 15 lines in `key_snapshots.rs` and `dating.rs`, and changes no format or message.
-
-With a leader paused for 30 ms at different steps, 28 of 336 answers were wrong without it. With it none was wrong, and none refused. The cost, in the median of 20 walks with no fault:
-
-| Keys that end in a second | Links of 1 ms | Links of 5 ms |
-| --- | --- | --- |
-| 10 | 33 ms, unchanged | 68 ms, unchanged |
-| 100 | 32 ms, unchanged | 131 ms instead of 65 |
-| 1,000 | 108 ms instead of 13 | All refused, instead of none |
-
-The simulator's other tests pass with it, except `a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive`. There the walk starts again and follows the write. That is a right answer, but not the order which the test expects.
-
-It was left out because it came too late for a review, and it has not run on real processes. Its cost is no reason to keep a wrong answer.
+None is in the code. One was built and measured in the simulator, on two shards.
 
 ### `PTTL`: every fix must refuse distant shards, or slow their writes
 
@@ -67,7 +52,6 @@ A limit that suits the links removed the inversions with no refusal. No fixed li
 
 ### Left to try
 
-- Review the fix for `KEYS`, and run it on real processes.
 - A limit that follows the time which a write takes on each shard.
 - For exact lifetimes, shards would have to agree on the offsets between their clocks, hold matching times, and delay the reply to a write by the uncertainty of those offsets. That is clock synchronization, and was not built.
 
