@@ -188,6 +188,11 @@ The new limit is that of `PTTL`. It would miss five more delays, and as it bound
 ## A false alarm outside CI's seeds
 
 Of storage seeds 0 to 31,999, played on several commits up to bf9a7d60, seed 15522 broke `Lifetimes`. A compaction had rightly dropped a stale entry of the expiry index, and a scan no longer found it.
-But the checker's own polls had apparently put it in the row cache, where they kept finding it. With later polls the seed passes. No key or answer is affected. The checker was not changed.
+But the checker's own polls had put it in the row cache, where they kept finding it. A node never looks up such an entry by its name, so no key or answer is affected.
+The checker now makes the same lookup without the row cache (`Reader::get_uncached`), and the seed passes. An entry that is still in the memtable or in a table counts as before.
+`only_the_row_cache_outlasts_a_dropped_deadline` shows both.
+
+For [`--lifetimes`](../docs/simulator.md#a-run) two checkers learned new requests, which other seeds never send. `Lifetimes` follows the members of a batch.
+The reference model, whose time stands still, compares only the sign of a `PTTL` outside a script, as it did inside one.
 
 The checker's hint also lasts through the death of the leader that ran a dated transaction (cddf4b16). A second reader found that this too only orders the guesses.

@@ -161,6 +161,11 @@ impl Default for Coverage {
 }
 
 impl Coverage {
+    /// How often a branch of the protocol was taken.
+    pub fn times(&self, mark: Mark) -> u64 {
+        self.marks[mark as usize]
+    }
+
     pub(crate) fn observe(&mut self, observation: Observation) {
         self.observations[observation as usize] += 1;
     }

@@ -38,7 +38,7 @@ pub use expected::ExpectedFailures;
 pub use load::{Family, Report};
 pub use nemesis::eval;
 pub use run::{
-    Run, STORAGE_RUNS_LEAK, run, run_load, run_small_disks, run_storage, trace, trace_small_disks,
-    trace_storage,
+    Run, STORAGE_RUNS_LEAK, run, run_lifetimes, run_load, run_small_disks, run_storage, trace,
+    trace_lifetimes, trace_small_disks, trace_storage,
 };
 pub use sweep::{Summary, sweep};

@@ -9,7 +9,7 @@ use std::sync::Once;
 use crate::check::{CheckResult, Invariant, Violation};
 use crate::coverage::Coverage;
 use crate::load::{Family, Load, Report};
-use crate::nemesis::{AMPLE_MARGIN_BYTES, Disks, Nemesis};
+use crate::nemesis::{AMPLE_MARGIN_BYTES, Disks, Nemesis, Theme};
 use crate::world::{TraceLine, World};
 
 /// The result of one seed.
@@ -32,24 +32,37 @@ thread_local! {
 
 /// Runs `seed`.
 pub fn run(seed: u64) -> Run {
-    run_on(Disks::Model, seed)
+    run_on(Disks::Model, Theme::Drawn, seed)
 }
 
 /// Runs the storage run of `seed`, in which nodes have the real log and store.
 pub fn run_storage(seed: u64) -> Run {
-    run_on(Disks::Real, seed)
+    run_on(Disks::Real, Theme::Drawn, seed)
 }
 
 /// Runs `seed` with small disks, which make leaders abandon transactions in place of their votes.
 pub fn run_small_disks(seed: u64) -> Run {
-    run_on(Disks::Small, seed)
+    run_on(Disks::Small, Theme::Drawn, seed)
+}
+
+/// Runs `seed` with many lifetimes, on real `storage` or else on the model. There every fourth seed has small disks.
+pub fn run_lifetimes(seed: u64, storage: bool) -> Run {
+    run_on(disks_for_lifetimes(seed, storage), Theme::Lifetimes, seed)
+}
+
+fn disks_for_lifetimes(seed: u64, storage: bool) -> Disks {
+    match (storage, seed % 4) {
+        (true, _) => Disks::Real,
+        (false, 3) => Disks::Small,
+        (false, _) => Disks::Model,
+    }
 }
 
 /// Whether this build leaks the memory of every storage run, because it cannot unwind.
 pub const STORAGE_RUNS_LEAK: bool = skein_env::sim::Simulation::LEAKS;
 
-fn run_on(disks: Disks, seed: u64) -> Run {
-    let (mut world, nemesis) = Nemesis::draw(seed, disks);
+fn run_on(disks: Disks, theme: Theme, seed: u64) -> Run {
+    let (mut world, nemesis) = Nemesis::draw(seed, disks, theme);
     play(seed, &mut world, |world| run_phases(disks, nemesis, world))
 }
 
@@ -61,21 +74,26 @@ pub fn run_load(family: Family, seed: u64) -> (Run, Option<Report>) {
 
 /// Runs `seed`, and writes down its cluster and all that happens to it.
 pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
-    trace_on(Disks::Model, seed, out)
+    trace_on(Disks::Model, Theme::Drawn, seed, out)
 }
 
 /// The same for its storage run.
 pub fn trace_storage(seed: u64, out: &mut impl Write) -> io::Result<Run> {
-    trace_on(Disks::Real, seed, out)
+    trace_on(Disks::Real, Theme::Drawn, seed, out)
 }
 
 /// The same for its run with small disks.
 pub fn trace_small_disks(seed: u64, out: &mut impl Write) -> io::Result<Run> {
-    trace_on(Disks::Small, seed, out)
+    trace_on(Disks::Small, Theme::Drawn, seed, out)
 }
 
-fn trace_on(disks: Disks, seed: u64, out: &mut impl Write) -> io::Result<Run> {
-    let (mut world, nemesis) = Nemesis::draw(seed, disks);
+/// The same for its run with many lifetimes.
+pub fn trace_lifetimes(seed: u64, storage: bool, out: &mut impl Write) -> io::Result<Run> {
+    trace_on(disks_for_lifetimes(seed, storage), Theme::Lifetimes, seed, out)
+}
+
+fn trace_on(disks: Disks, theme: Theme, seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    let (mut world, nemesis) = Nemesis::draw(seed, disks, theme);
     writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.conditions, nemesis.tick_us)?;
     let tick_us = nemesis.tick_us as f64;
     world.take_trace();

@@ -30,6 +30,9 @@ pub struct Args {
     /// Play storage runs: nodes have the real log and store, on disks that fill up, hang and are damaged
     #[arg(long, conflicts_with = "load")]
     storage: bool,
+    /// Give most keys lifetimes, and fail leaders while they date transactions
+    #[arg(long, conflicts_with_all = ["load", "reach_all"])]
+    lifetimes: bool,
     /// Print all that happens under --seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
@@ -62,18 +65,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             play_many(seeds, jobs, &args)
         }
         (None, Some((_, family))) => play_load(family, args.seed.unwrap_or_default()),
-        (None, None) => play_one(args.seed.unwrap_or_default(), args.storage, args.trace),
+        (None, None) => play_one(args.seed.unwrap_or_default(), &args),
     }
 }
 
-fn play_one(seed: u64, storage: bool, trace: bool) -> anyhow::Result<()> {
-    let mut out = BufWriter::new(io::stdout());
-    let play = if storage { skein_sim::run_storage } else { skein_sim::run };
-    let play_traced = if storage { skein_sim::trace_storage } else { skein_sim::trace };
-    let run = if trace { play_traced(seed, &mut out) } else { Ok(play(seed)) };
+fn play(seed: u64, args: &Args) -> skein_sim::Run {
+    match (args.lifetimes, args.storage) {
+        (true, storage) => skein_sim::run_lifetimes(seed, storage),
+        (false, true) => skein_sim::run_storage(seed),
+        (false, false) => skein_sim::run(seed),
+    }
+}
+
+fn play_one(seed: u64, args: &Args) -> anyhow::Result<()> {
+    let (mut out, trace) = (BufWriter::new(io::stdout()), args.trace);
+    let run = match (args.lifetimes, args.storage) {
+        _ if !trace => Ok(play(seed, args)),
+        (true, storage) => skein_sim::trace_lifetimes(seed, storage, &mut out),
+        (false, true) => skein_sim::trace_storage(seed, &mut out),
+        (false, false) => skein_sim::trace(seed, &mut out),
+    };
     let run = match run.and_then(|run| out.flush().map(|()| run)) {
         // The reader has seen enough of the trace. The verdict is still owed, as the exit code.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => play(seed),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => play(seed, args),
         run => run?,
     };
     match run.violation {
@@ -110,13 +124,13 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
             report.inspect(|report| bar.suspend(|| say!("seed {seed}: {}", report.summary())));
             run
         }
-        None if storage => skein_sim::run_storage(seed),
-        None => skein_sim::run(seed),
+        None => play(seed, args),
     };
     let options = match load {
         Some((name, _)) => format!("--load {name}"),
-        None if storage => "--storage --trace".into(),
-        None => "--trace".into(),
+        None => [(args.lifetimes, "--lifetimes "), (storage, "--storage "), (true, "--trace")]
+            .map(|(is_set, option)| if is_set { option } else { "" })
+            .concat(),
     };
     let summary = skein_sim::sweep(seeds.clone(), jobs, run, |so_far| bar.set_position(so_far.seeds));
     bar.finish_and_clear();

@@ -142,6 +142,12 @@ impl Memtable {
         Ok(read(value))
     }
 
+    /// The same, but only if the key is written and not flushed yet.
+    pub fn get_written<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let (key, stripe) = self.locate(key);
+        stripe.0.lock().written(key).map(read)
+    }
+
     /// Prefetches the index slots that reading or writing `key` touches first.
     pub fn prefetch_indexes<'a>(&'a self, key: &'a Key) -> PrefetchHint<'a> {
         let (key, stripe) = self.locate(key);

@@ -29,6 +29,15 @@ impl Reader {
         LookupError::after_waiting(self.look_and_decode(key, ReadMode::Wait))
     }
 
+    /// As [`get`](Self::get), without the row cache, which may keep a row that a compaction has dropped as garbage.
+    pub fn get_uncached(&self, key: &Key) -> Result<Option<Record>, Error> {
+        let Store { memtable, versions, file_manager, .. } = &*self.store;
+        let decode = |value: &[u8]| encoding::decode_record(value, file_manager.folder());
+        memtable.get_written(key, decode).unwrap_or_else(|| {
+            LookupError::after_waiting(versions.manifest().get(key, u64::MAX, ReadMode::Wait, decode))?
+        })
+    }
+
     /// What [`get`](Self::get) would return, unless the record is large.
     pub fn get_if_small(&self, key: &Key) -> Result<Result<Option<Record>, Skipped>, Error> {
         self.try_get(key, ReadMode::WaitIfSmall)

@@ -5,7 +5,7 @@
 
 use skein_data::script::Expected;
 use skein_data::{Answer, Deadline, ExpiryOp, Key, Map, Op, Output, ShardId, SlotMap, Space};
-use skein_data::{Transaction, Version, Watched, Write};
+use skein_data::{Part, Transaction, Verdict, Version, Watched, Write};
 use skein_protocol::{Delivery, Ticket};
 
 use super::{CheckResult, Invariant, ensure};
@@ -41,10 +41,30 @@ impl Lifetimes {
     ) -> CheckResult {
         let logged_ms = &mut self.logged_ms[usize::from(shard)];
         *logged_ms = delivery.proposed.window.now_ms.max(*logged_ms);
-        let verdicts = &delivery.decision.verdicts;
-        let ran = verdicts.iter().all(|verdict| matches!(verdict, skein_data::Verdict::Yes(_)));
+        let (part, verdicts) = (delivery.proposed.part.unpack(), &delivery.decision.verdicts);
+        if !part.is_batch() {
+            return self.on_run(part, verdicts, ticket, true_us);
+        }
+        if verdicts.iter().all(|verdict| matches!(verdict, Verdict::Batch(_))) {
+            let by_member = Verdict::by_member(verdicts);
+            for (index, member) in part.members() {
+                let Some(verdicts) = by_member.get(index as usize) else { break };
+                self.on_run(member, verdicts, ticket, true_us)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn on_run(
+        &mut self,
+        part: Part,
+        verdicts: &[Verdict],
+        ticket: Option<Ticket>,
+        true_us: u64,
+    ) -> CheckResult {
+        let ran = verdicts.iter().all(|verdict| matches!(verdict, Verdict::Yes(_)));
         let (true, Answer::Committed(outputs)) = (ran, Answer::of(verdicts)) else { return Ok(()) };
-        let mut steps = delivery.proposed.part.unpack().steps.into_iter().peekable();
+        let mut steps = part.steps.into_iter().peekable();
         while let Some(step) = steps.next() {
             let (Op::Expiry(op), key) = (step.op, step.key) else { continue };
             let has_worked = outputs.contains(&(step.position, Output::Integer(1)))

@@ -8,7 +8,9 @@
 
 use std::borrow::Cow;
 
-use skein_data::{Answer, MapStore, Part, Records, Step, Timestamp, Transaction, Write};
+use skein_data::{
+    Answer, ExpiryOp, MapStore, Op, Output, Part, Records, Step, Timestamp, Transaction, Write,
+};
 
 use super::deletions::{Deletions, window};
 use super::history::{Call, CallRole, History};
@@ -140,8 +142,13 @@ impl<'a> Candidate<'a> {
         };
         let verdicts = self.shards.and_then(|shards| shards.if_too_expensive(&transaction, state));
         let verdicts = verdicts.unwrap_or_else(|| vec![skein_data::certify(whole, window(), state)]);
+        let is_same = |told: &Answer| {
+            let [told, modelled] =
+                [told.clone(), Answer::of(&verdicts)].map(|answer| without_times(answer, &transaction));
+            self.deletions.is_same_answer(self.call, &told, &modelled)
+        };
         answer
-            .is_none_or(|answer| self.deletions.is_same_answer(self.call, answer, &Answer::of(&verdicts)))
+            .is_none_or(is_same)
             .then(|| skein_data::apply(whole, window(), timestamp, &verdicts, state).writes)
     }
 
@@ -189,6 +196,20 @@ impl<'a> Candidate<'a> {
         state.write(writes);
         Some(state)
     }
+}
+
+/// The model's time stands still, so of a lifetime it can only say whether something is left.
+fn without_times(mut answer: Answer, transaction: &Transaction) -> Answer {
+    let reads_left = |step: &&Step| matches!(&step.op, Op::Expiry(op) if **op == ExpiryOp::Left);
+    for step in transaction.steps.iter().filter(reads_left) {
+        if let Answer::Committed(outputs) = &mut answer
+            && let Some((_, Output::Integer(left_ms))) =
+                outputs.iter_mut().find(|(at, _)| *at == step.position)
+        {
+            *left_ms = (*left_ms).min(1);
+        }
+    }
+    answer
 }
 
 impl Search<'_> {

@@ -23,11 +23,11 @@ pub(crate) fn check_stores(world: &World) -> CheckResult {
     Ok(())
 }
 
-/// Whether some real store of the shard lacks `key`.
+/// Whether some real store of the shard lacks `key`. Its row cache does not count, where only these very polls would put the key.
 pub(super) fn is_dropped(world: &World, shard: ShardId, key: &Key) -> bool {
     world.nodes().filter(|node| world.has_real_storage() && node.shard == shard).any(|node| {
         let key = key.clone();
-        matches!(world.inspect_storage(node, move |reader, _| reader.get(&key)), Some(Ok(None)))
+        matches!(world.inspect_storage(node, move |reader, _| reader.get_uncached(&key)), Some(Ok(None)))
     })
 }
 

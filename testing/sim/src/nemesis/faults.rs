@@ -355,7 +355,7 @@ mod tests {
 
     #[test]
     fn a_disk_whose_twin_has_prevailed_counts_as_lost_until_its_node_recovers() {
-        let (_, nemesis) = Nemesis::draw(0, Disks::Model);
+        let (_, nemesis) = Nemesis::draw(0, Disks::Model, crate::nemesis::Theme::Drawn);
         let mut world = World::new(Settings::new(SlotMap::even(1), 3), Conditions::exact(1_000), 0, 0);
         let [peer, twice] = [0, 1].map(|replica| NodeId { shard: 0, replica });
         let run = |world: &mut World| {

@@ -54,6 +54,15 @@ pub(crate) enum Disks {
     Real,
 }
 
+/// What a run's requests and faults are mostly about.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Theme {
+    /// The seed decides.
+    Drawn,
+    /// Lifetimes, and so dates, holds and the times that scripts expect.
+    Lifetimes,
+}
+
 pub(crate) struct Nemesis {
     pub tick_us: u64,
     pub workload: Workload,
@@ -90,6 +99,7 @@ enum Action {
     Ask(Kind, Option<NodeId>),
     AskAt(Kind, NodeId),
     Open,
+    GiveLifetimes,
     Inject(Fault, NodeId),
     InjectDisk(DiskFault, NodeId),
     Start(NodeId),
@@ -134,7 +144,7 @@ fn skew_clocks(clocks: Clocks, sequence_shard: ShardId, tick_us: u64, world: &mu
 
 impl Nemesis {
     /// Draws the cluster and the nemesis for a seed.
-    pub fn draw(seed: u64, disks: Disks) -> (World, Self) {
+    pub fn draw(seed: u64, disks: Disks, theme: Theme) -> (World, Self) {
         let mut rng = Rng::new(seed);
         // The protocol has a few fixed durations, which only a long tick reaches. The disk threads have no others.
         let tick_us = rng.pick(match disks {
@@ -143,7 +153,10 @@ impl Nemesis {
         });
         let (mut settings, mut conditions) =
             (config::settings(tick_us, &mut rng), config::conditions(tick_us, &mut rng));
-        let sequence = FaultSequence::draw(&mut rng);
+        let sequence = match theme {
+            Theme::Drawn => FaultSequence::draw(&mut rng),
+            Theme::Lifetimes => FaultSequence::draw_around_dates(&mut rng),
+        };
         (sequence.configure)(&mut settings, &mut conditions, tick_us);
         settings.rollback_tolerance = settings.rollback_tolerance.min(settings.replicas / 2);
         let sequence_shard = rng.index(settings.slots.shards().into()) as ShardId;
@@ -188,8 +201,22 @@ impl Nemesis {
             operated_shards: Vec::new(),
             rng,
         };
+        if theme == Theme::Lifetimes {
+            nemesis.favor_lifetimes();
+        }
         nemesis.plan_at_random(scale, &world);
         (world, nemesis)
+    }
+
+    fn favor_lifetimes(&mut self) {
+        let Self { rng, event_queue, workload, begins_us, ends_us, .. } = self;
+        workload.favor_lifetimes(rng);
+        event_queue.add(*begins_us + 1, Action::GiveLifetimes);
+        // Only requests that come after those keys have been written meet their deadlines.
+        let at_us = *begins_us + 8 * self.tick_us + rng.up_to((*ends_us - *begins_us) / 4);
+        for _ in 0..rng.pick(&[2, 4, 8]) {
+            event_queue.add(at_us + rng.up_to(10 * self.tick_us), Action::Ask(rng.pick(&workload.mix), None));
+        }
     }
 
     fn plan_at_random(&mut self, scale: u64, world: &World) {
@@ -308,6 +335,10 @@ impl Nemesis {
             }
             Action::Open => {
                 _ = self.workload.opening().map(|first| world.submit(self.workload.delegate(rng), first))
+            }
+            Action::GiveLifetimes => {
+                _ = world
+                    .submit(self.workload.delegate(rng), self.workload.opening_with_lifetimes(world, rng))
             }
             Action::Inject(fault, node) => self.inject(fault, node, world),
             Action::InjectDisk(fault, node) => self.inject_disk_fault(fault, node, world),

@@ -191,6 +191,34 @@ const READERS: &[Source] = &[
     (Takes::Hash, "return {redis.call('HGET', KEYS[1], ARGV[5]), redis.call('HGETALL', KEYS[#KEYS])}"),
 ];
 
+/// Only for runs that favor lifetimes.
+const LIFETIME_WRITERS: &[Source] = &[
+    (
+        Takes::Any,
+        "local signs = {}
+         for i, key in ipairs(KEYS) do signs[i] = math.min(redis.call('PTTL', key), 1) end
+         return {signs, redis.call('APPEND', KEYS[#KEYS], ARGV[1])}",
+    ),
+    // No leader can run it, so it must get the time that it expects.
+    (
+        Takes::Any,
+        "local left = redis.call('PTTL', KEYS[1])
+         for i = 1, 160000 do end
+         return {math.min(left, 1), redis.call('APPEND', KEYS[#KEYS], ARGV[1])}",
+    ),
+    // Only what it reads says whether it shows the time.
+    (
+        Takes::Any,
+        "local length = redis.call('APPEND', KEYS[1], ARGV[1])
+         return length % 2 == 0 and math.min(redis.call('PTTL', KEYS[#KEYS]), 1) or length",
+    ),
+];
+
+const LIFETIME_READERS: &[Source] = &[(
+    Takes::Any,
+    "local signs = {} for i, key in ipairs(KEYS) do signs[i] = math.min(redis.call('PTTL', key), 1) end return signs",
+)];
+
 /// The scripts of one seed.
 pub(super) struct Scripts {
     pub writers: Vec<Source>,
@@ -204,6 +232,17 @@ impl Scripts {
             writers.push(rng.pick(RARE_WRITERS));
         }
         Self { writers, readers: rng.mix(READERS) }
+    }
+
+    pub fn favor_lifetimes(&mut self, rng: &mut Rng) {
+        let times = rng.pick(&[1, 4]);
+        let read_lifetimes = |all: &[Source]| {
+            Vec::from_iter(all.iter().copied().filter(|(_, source)| source.contains("PTTL")))
+        };
+        self.writers.extend(read_lifetimes(WRITERS).repeat(times));
+        self.writers.extend(LIFETIME_WRITERS.repeat(times));
+        self.readers.extend(read_lifetimes(READERS).repeat(times));
+        self.readers.extend(LIFETIME_READERS.repeat(times));
     }
 }
 

@@ -70,6 +70,33 @@ impl FaultSequence {
         sequence
     }
 
+    /// Draws a sequence that fails leaders between a lock, its date and its vote, and then asks them and their successors.
+    pub fn draw_around_dates(rng: &mut Rng) -> Self {
+        let steps = [
+            Mark::AwaitedLocks,
+            Mark::TimeHeld,
+            Mark::Dated,
+            Mark::Dated,
+            Mark::Inherited,
+            Mark::AbandonedOverdue,
+        ];
+        let faults =
+            [CutFromFollowers, CutFromFollowers, CrashLeader, PauseLeader, IsolateLeader, HandOver, HangLog];
+        let configure =
+            rng.pick(&[|_: &mut _, _: &mut _, _| {}, generous_limits, generous_limits, slow_votes, five]);
+        let clocks = rng.pick(&[Clocks::AsDrawn, Clocks::AsDrawn, Clocks::Behind, Clocks::FirstLeaderAhead]);
+        let mut sequence = Self::new(&[]).configured(configure).clocks(clocks);
+        for _ in 0..rng.pick(&[0, 1, 1, 2, 3]) {
+            let (step, faults) = (rng.pick(&steps), if rng.percent(70) { &faults[..] } else { Fault::ALL });
+            let kind = rng.pick(&[Limit, WriteAndReadLeft, ReadLeft, Count, Append, Script, Batch, Resend]);
+            sequence = sequence.ask(Milestone::Proposed, kind).inject(step, rng.pick(faults));
+            if rng.percent(50) {
+                sequence = sequence.then(Mark::Elected, Reaction::AskVictim(kind));
+            }
+        }
+        sequence
+    }
+
     fn new(kinds: &'static [Kind]) -> Self {
         Self { reactions: Vec::new(), kinds, clocks: Clocks::AsDrawn, configure: generous_limits }
     }

@@ -6,6 +6,7 @@ use skein_data::{
 use skein_data::{Cost, Deadline, ExpireIf, ExpiryOp, HashOp, MsetnxOp, Walk};
 use skein_protocol::{NodeId, Settings};
 
+use super::Theme;
 use super::collections::Collections;
 use super::config::{KEEP_TOKENS_LONG_MS, LOW_COST_LIMIT_BYTES};
 use super::scripts::{self, Scripts, Takes};
@@ -54,6 +55,10 @@ enum_with_all! {
         Transfer,
         /// Creates a key or deletes it, so that watches often find it missing.
         Toggle,
+        /// Reads what is left of lifetimes.
+        ReadLeft,
+        /// The same, and writes.
+        WriteAndReadLeft,
     }
 }
 
@@ -88,6 +93,7 @@ pub(crate) struct Workload {
     /// What counters are set to: near zero, or near overflow.
     counter_base: i64,
     scripts: Scripts,
+    theme: Theme,
 }
 
 impl Workload {
@@ -106,6 +112,7 @@ impl Workload {
             token_percent: rng.pick(&[0, 0, 30, 90]),
             counter_base: rng.pick(&[0, 0, 0, i64::MAX - 5, i64::MIN + 5]),
             scripts: Scripts::draw(rng),
+            theme: Theme::Drawn,
         };
         if required.is_empty() {
             return drawn;
@@ -122,6 +129,16 @@ impl Workload {
         }
     }
 
+    /// Makes it one in which most keys have lifetimes, and most requests give or read one.
+    pub(super) fn favor_lifetimes(&mut self, rng: &mut Rng) {
+        use Kind::*;
+        self.theme = Theme::Lifetimes;
+        self.mix = rng.mix(&Kind::ALL[..Elements as usize]);
+        self.mix.extend(rng.mix(&[Batch, Script, ReadScript, Count, Append, Resend]).repeat(2));
+        self.mix.extend([Limit, Limit, ReadLeft, WriteAndReadLeft].repeat(rng.pick(&[1, 2, 4])));
+        self.scripts.favor_lifetimes(rng);
+    }
+
     pub(super) fn delegate(&self, rng: &mut Rng) -> NodeId {
         rng.pick(&self.delegates)
     }
@@ -131,6 +148,27 @@ impl Workload {
         let counters = self.shards[..self.used_shards].iter().map(|keys| keys.counter.clone());
         let steps = counters.map(|key| (key, Op::Set(self.counter_base.to_string().into())));
         (self.counter_base != 0).then(|| transaction(steps))
+    }
+
+    /// Gives each key a first value, with a lifetime.
+    pub(super) fn opening_with_lifetimes(&self, world: &World, rng: &mut Rng) -> Transaction {
+        let keys = self.shards[..self.used_shards]
+            .iter()
+            .flat_map(|keys| keys.strings.iter().chain([&keys.counter]));
+        transaction(keys.map(|key| {
+            let (value, deadline) =
+                (self.counter_base.to_string().into(), Deadline::In(self.lifetime_ms(world, rng)));
+            (key.clone(), ExpiryOp::Set { value, condition: None, deadline: Some(deadline) }.into())
+        }))
+    }
+
+    /// From a few message delays to most of a run.
+    fn lifetime_ms(&self, world: &World, rng: &mut Rng) -> u64 {
+        let quarters: &[u64] = match self.theme {
+            Theme::Drawn => &[1, 2, 4, 12],
+            Theme::Lifetimes => &[1, 4, 12, 30, 30, 80],
+        };
+        (world.settings.timing.heartbeat_us * rng.pick(quarters)).div_ceil(4_000)
     }
 
     /// Reads every key, and writes on every shard.
@@ -201,7 +239,10 @@ impl Workload {
         };
         let mut request = transaction(steps);
         let reads = matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::ReadScript | Kind::ReadElements);
-        if matches!(kind, Kind::Resend | Kind::Outcome) || (!reads && rng.percent(self.token_percent)) {
+        // The checker can allow for the model's other time only where it has the steps, which an `OUTCOME` lacks.
+        let may_have_token = !reads && !matches!(kind, Kind::ReadLeft | Kind::WriteAndReadLeft);
+        if matches!(kind, Kind::Resend | Kind::Outcome) || (may_have_token && rng.percent(self.token_percent))
+        {
             let shard = if rng.percent(80) { home } else { rng.index(self.used_shards) };
             // A token without `SENT` may rightly run again once it is forgotten.
             let dated = world.settings.keep_tokens_ms < KEEP_TOKENS_LONG_MS || rng.percent(30);
@@ -226,6 +267,12 @@ impl Workload {
                 Count, Count, Count, Guarded, Append, Write, Read, Mixed, Fields, Joint, Resend, Outcome,
             ]);
             let kind = if only_counts { Count } else { kind };
+            let has_lifetimes = self.theme == Theme::Lifetimes;
+            let kind = if has_lifetimes && rng.percent(40) {
+                rng.pick(&[Limit, Limit, ReadLeft, WriteAndReadLeft])
+            } else {
+                kind
+            };
             let mut member = self.request(kind, home + rng.pick(&[0, 0, 1]), world, rng);
             if let Some(token) =
                 member.token.as_mut().filter(|token| token.key.name.starts_with(new_token.as_bytes()))
@@ -234,9 +281,12 @@ impl Workload {
             }
             // The checkers translate a script's answer, also in the reply to `OUTCOME`, only for a request of its own.
             let is_plain = world.checkers.history.role_of(&member) == CallRole::Plain;
-            if is_plain
-                && member.steps.iter().all(|step| !matches!(step.op, Op::Flush | Op::Version | Op::Expiry(_)))
-            {
+            let fits = |step: &Step| match step.op {
+                Op::Flush | Op::Version => false,
+                Op::Expiry(_) => has_lifetimes,
+                _ => true,
+            };
+            if is_plain && member.steps.iter().all(fits) {
                 members.push(member);
             }
         }
@@ -251,6 +301,13 @@ impl Workload {
                     let key = self.key(kind, keys, rng);
                     let ops = match kind {
                         Kind::Limit => self.limit_ops(key == &keys.counter, world, rng),
+                        Kind::ReadLeft if rng.percent(20) => vec![Op::Get],
+                        Kind::ReadLeft => vec![ExpiryOp::Left.into()],
+                        Kind::WriteAndReadLeft => {
+                            let left = rng.percent(70).then(|| ExpiryOp::Left.into());
+                            let ops = self.ops(Kind::Mixed, key, key == &keys.counter, calls, rng);
+                            left.into_iter().chain(ops).collect()
+                        }
                         Kind::Fields => field_ops(calls.len(), rng),
                         _ => self.ops(kind, key, key == &keys.counter, calls, rng),
                     };
@@ -259,7 +316,7 @@ impl Workload {
             }
         }
         if world.settings.limits.max_cost_bytes == LOW_COST_LIMIT_BYTES
-            && !matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::Flush | Kind::Joint)
+            && !matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::ReadLeft | Kind::Flush | Kind::Joint)
             && rng.percent(60)
         {
             let keys = &self.shards[rng.pick(&[home, home, 0])];
@@ -329,7 +386,7 @@ impl Workload {
             format!("{};", world.checkers.history.calls.len()),
             rng.pick(&[-3, -2, -1, 1, 2, 3]).to_string(),
             (self.counter_base + (rng.up_to(8) as i64 - 4)).to_string(),
-            lifetime_ms(world, rng).to_string(),
+            self.lifetime_ms(world, rng).to_string(),
             rng.pick(&["a", "b", "c", "d", "e", "f", "g"]).repeat(FIELD_NAME_BYTES),
         ];
         (Key::data(""), scripts::eval(source, &keys, &args, writes && rng.percent(70)))
@@ -349,7 +406,7 @@ impl Workload {
         } else {
             format!("{};", world.checkers.history.calls.len())
         };
-        let deadline = Deadline::In(lifetime_ms(world, rng));
+        let deadline = Deadline::In(self.lifetime_ms(world, rng));
         let set = |condition| ExpiryOp::Set { value: value.into(), condition, deadline: Some(deadline) };
         let op = match rng.up_to(7) {
             0 => ExpiryOp::Persist,
@@ -439,11 +496,6 @@ fn draw_mix(rng: &mut Rng) -> Vec<Kind> {
     let mut mix = rng.mix(&Kind::ALL[..Elements as usize]);
     mix.extend(theme.repeat(rng.pick(&[2, 8])));
     mix
-}
-
-/// From a few message delays to most of a run.
-fn lifetime_ms(world: &World, rng: &mut Rng) -> u64 {
-    (world.settings.timing.heartbeat_us * rng.pick(&[1, 2, 4, 12])).div_ceil(4_000)
 }
 
 fn field_ops(number: usize, rng: &mut Rng) -> Vec<Op> {

@@ -4,6 +4,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 
+use skein_protocol::Mark;
 use skein_sim::Run;
 
 #[test]
@@ -28,6 +29,15 @@ fn no_seed_with_real_storage_fails() {
     let summary =
         skein_sim::sweep(3_000..3_100, NonZeroUsize::new(jobs).unwrap(), skein_sim::run_storage, |_| {});
     assert_eq!(summary.failures, []);
+}
+
+#[test]
+fn no_seed_with_many_lifetimes_fails_and_times_are_often_held() {
+    let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let run = |seed| skein_sim::run_lifetimes(seed, false);
+    let summary = skein_sim::sweep(0..1_000, NonZeroUsize::new(jobs).unwrap(), run, |_| {});
+    assert_eq!(summary.failures, []);
+    assert!(summary.coverage.times(Mark::TimeHeld) > summary.seeds / 2, "{}", summary.coverage);
 }
 
 #[test]

@@ -92,6 +92,33 @@ fn a_deadline_is_not_judged_by_a_write_that_a_crash_can_undo() {
 }
 
 #[test]
+fn only_the_row_cache_outlasts_a_dropped_deadline() {
+    let mut rig = Rig::new(1 << 20);
+    let hold = ExpiryOp::Set { value: "held".into(), condition: None, deadline: Some(Deadline::In(1_000)) };
+    rig.run("seat", [Op::from(hold)].into_iter());
+    let entry = rig.model.due(9_000)[0].entry();
+    assert!(rig.reader.get_uncached(&entry).unwrap().is_some());
+    rig.checkpoint(0);
+    rig.settle();
+    assert!(rig.reader.get_uncached(&entry).unwrap().is_some());
+    assert!(rig.reader.get(&entry).unwrap().is_some());
+
+    rig.run("seat", [Op::Set("sold".into())].into_iter());
+    rig.checkpoint(0);
+    rig.settle();
+    eventually("its going", || {
+        let manifest = rig.reader.store.versions.manifest();
+        let runs = 0..manifest.runs(Space::Deadline).len();
+        if !runs.is_empty() {
+            compaction::Compaction::new(&manifest, Space::Deadline, runs).run(&rig.reader.store).unwrap();
+        }
+        rig.reader.due(9_000, usize::MAX, || ()).unwrap().is_empty()
+    });
+    assert!(rig.reader.get(&entry).unwrap().is_some());
+    assert_eq!(rig.reader.get_uncached(&entry).unwrap(), None);
+}
+
+#[test]
 fn a_flush_gives_its_room_back_at_the_next_checkpoint() {
     let mut rig = Rig::new(0);
     rig.fill_hash("hash", 1_000);
