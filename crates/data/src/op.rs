@@ -100,15 +100,6 @@ impl Op {
         !matches!(self, Self::Expect(_) | Self::Return(_) | Self::Fail(_))
     }
 
-    /// Whether it can make use of a key that is not yet due at its transaction's time.
-    pub fn may_find_alive(&self) -> bool {
-        match self {
-            Self::Set(_) | Self::Flush | Self::Walk(_) => false,
-            Self::Expiry(op) => !matches!(**op, ExpiryOp::Expire(_)),
-            _ => self.uses_key(),
-        }
-    }
-
     /// Whether it can put values in a verdict, and not just a number or the like.
     pub(crate) fn outputs_value(&self) -> bool {
         matches!(self, Self::Get | Self::GetIfString | Self::Collection(_))

@@ -62,7 +62,10 @@ impl Scheduler {
         let open = self.open.get_mut(&id).expect("only an open transaction has a turn");
         env.cx.mark(Mark::AwaitedLocks);
         open.locked_at = Some(timestamp);
-        open.dating = if open.part.shows_time() { Dating::Unheld } else { Dating::Last };
+        // A snapshot of keys shows the time of this grant at most. Its date only finds keys alive, and must not be a held time.
+        self.key_snapshots.on_locked(id, self.timekeeper.now_ms(env.cx));
+        let is_snapshot = open.part.takes_snapshot().is_some();
+        open.dating = if open.part.shows_time() && !is_snapshot { Dating::Unheld } else { Dating::Last };
         open.note_progress(env.cx);
         // Another shard may date it from here on, so reads of its keys must wait.
         self.conflicts.mark_voted(open.lock, timestamp.counter);
@@ -153,8 +156,8 @@ impl Scheduler {
     /// Returns the entry's block.
     pub(super) fn date(&mut self, id: TxnId, now_ms: u64, env: &mut Env) -> Index {
         env.cx.mark(Mark::Dated);
-        self.key_snapshots.on_dated(id, now_ms);
         let open = self.open.get_mut(&id).expect("only an open transaction is dated");
+        self.key_snapshots.on_dated(id, now_ms, open.proposed.destinations.len() == 1);
         open.proposed.date(now_ms);
         open.date_index = env.log(Entry::Date(id, now_ms));
         open.date_index

@@ -7,17 +7,14 @@
 //! Only that delivery makes a snapshot, and the walk needs one on every shard. So a leader may abandon the transaction at any
 //! time, even an inherited one, and may drop a snapshot at any time. The walk then fails: its delegate starts it again, or refuses it.
 //!
-//! A key that is due at the snapshot's time is absent from it, though it has not been deleted. Only a transaction that is open at the
-//! vote can come later with an earlier time, and so still find the key alive. If one of those uses the key, the walk fails.
-//! The delivery would be too late to look for them, since one that only reads here may be delivered first. And a new leader
-//! cannot know what was open at its predecessor's vote, so it takes no snapshot for a transaction that it has inherited.
+//! The snapshots show the moment at which the last shard granted its lock. No leader knows its own time at that moment, but each knows
+//! that it lies between its own grant and its [date](super::dating). So a key that was due at the grant is left out, though it has not
+//! been deleted, and one that is alive at the date is listed. A deadline between the two fails the walk. A snapshot of one shard needs
+//! only the grant. A new leader cannot know when its predecessor granted a lock, so it takes no snapshot for a transaction that it has inherited.
 //!
-//! Another snapshot uses all keys of its slots. But until its own vote it can be given the later time, and then finds none of them alive.
+//! No later transaction finds a key alive that was left out. It would be dated while it holds its locks, and so after the grant.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
-
-use skein_data::{Blob, KeySource, WalkResult, slot_of};
+use std::collections::BTreeMap;
 
 use super::{Env, Scheduler};
 use crate::context::Context;
@@ -37,31 +34,20 @@ pub(super) struct KeySnapshot {
     renewed_us: u64,
     /// `None` until its transaction is delivered.
     pub taken: Option<Taken>,
-    /// Its transaction's time, or that of another snapshot which was voted on first.
-    now_ms: u64,
-    /// See [`Taken::earliest_ms`]. `None` until the vote.
-    earliest_ms: Option<u64>,
-    /// The keys that open transactions with earlier times had yet to look at.
-    contested: BTreeSet<Blob>,
-    /// The slots of the open snapshots with earlier times.
-    contested_slots: Vec<RangeInclusive<u16>>,
-}
-
-impl KeySnapshot {
-    fn is_contested(&self, name: &Blob) -> bool {
-        self.contested.contains(name)
-            || self.contested_slots.iter().any(|slots| slots.contains(&slot_of(name)))
-    }
+    /// The shard's time when it granted the lock.
+    locked_ms: Option<u64>,
+    /// The latest that the shard's time can have been when the last shard granted it. `None` until this leader has dated it.
+    latest_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Taken {
     /// The block of the delivery.
     pub index: Index,
-    /// The snapshot's time.
-    pub now_ms: u64,
-    /// No later transaction has an earlier time than this, so a key that was due by then is absent for all of them.
+    /// A key that was due by this time is left out.
     pub earliest_ms: u64,
+    /// A key that is alive at this time is listed.
+    pub latest_ms: u64,
 }
 
 impl KeySnapshots {
@@ -73,27 +59,28 @@ impl KeySnapshots {
         self.0.len() >= MAX_SNAPSHOTS
     }
 
-    pub(super) fn on_proposed(&mut self, id: TxnId, now_ms: u64, cx: &mut Context) {
-        let snapshot = KeySnapshot {
-            renewed_us: cx.now_us,
-            taken: None,
-            now_ms,
-            earliest_ms: None,
-            contested: BTreeSet::new(),
-            contested_slots: Vec::new(),
-        };
-        self.0.insert(id, snapshot);
+    pub(super) fn on_proposed(&mut self, id: TxnId, cx: &mut Context) {
+        self.0
+            .insert(id, KeySnapshot { renewed_us: cx.now_us, taken: None, locked_ms: None, latest_ms: None });
         self.tell_host(cx);
     }
 
-    pub(super) fn on_dated(&mut self, id: TxnId, now_ms: u64) {
-        self.0.entry(id).and_modify(|snapshot| snapshot.now_ms = now_ms);
+    pub(super) fn on_locked(&mut self, id: TxnId, now_ms: u64) {
+        self.0.entry(id).and_modify(|snapshot| snapshot.locked_ms = Some(now_ms));
+    }
+
+    pub(super) fn on_dated(&mut self, id: TxnId, date_ms: u64, is_alone: bool) {
+        if let Some(snapshot) = self.0.get_mut(&id) {
+            snapshot.latest_ms = if is_alone { snapshot.locked_ms } else { Some(date_ms) };
+        }
     }
 
     /// Notes that the transaction `id` is delivered in the block `index`.
     pub(super) fn on_delivered(&mut self, id: TxnId, index: Index) {
-        if let Some(KeySnapshot { taken, now_ms, earliest_ms, .. }) = self.0.get_mut(&id) {
-            *taken = earliest_ms.map(|earliest_ms| Taken { index, now_ms: *now_ms, earliest_ms });
+        if let Some(snapshot) = self.0.get_mut(&id)
+            && let (Some(earliest_ms), Some(latest_ms)) = (snapshot.locked_ms, snapshot.latest_ms)
+        {
+            snapshot.taken = Some(Taken { index, earliest_ms, latest_ms });
         }
     }
 
@@ -103,13 +90,6 @@ impl KeySnapshots {
         } else if self.0.remove(&id).is_some() {
             self.tell_host(cx);
         }
-    }
-
-    /// Whether the due keys that the chunk `id` has found in a snapshot are absent for all later transactions.
-    pub fn are_gone(&self, id: TxnId, walked: &WalkResult) -> bool {
-        let KeySource::Snapshot(sequence) = walked.source else { return false };
-        let snapshot = self.get(TxnId { sequence, ..id });
-        snapshot.is_some_and(|snapshot| walked.due.iter().all(|name| !snapshot.is_contested(name)))
     }
 
     pub fn drop_all(&self, cx: &mut Context) {
@@ -124,39 +104,6 @@ impl KeySnapshots {
 }
 
 impl Scheduler {
-    /// If the open transaction `id` takes a snapshot, notes at its first vote which others may yet find its due keys alive.
-    pub(super) fn on_snapshot_voted(&mut self, id: TxnId, cx: &mut Context) {
-        let snapshots = &mut self.key_snapshots.0;
-        let Some(&KeySnapshot { now_ms, earliest_ms: None, .. }) = snapshots.get(&id) else { return };
-        if self.open[&id].inherited {
-            return;
-        }
-        cx.count_steps(self.open.len());
-        let (mut earliest_ms, mut contested, mut contested_slots) = (now_ms, BTreeSet::new(), Vec::new());
-        for (other, open) in self.open.iter().filter(|(_, open)| open.proposed.window.now_ms < now_ms) {
-            match (open.part.takes_snapshot(), snapshots.get_mut(other)) {
-                (None, _) => {
-                    earliest_ms = earliest_ms.min(open.proposed.window.now_ms);
-                    cx.count_steps(open.part.steps.len());
-                    let looks = open.part.steps.iter().filter(|step| step.op.may_find_alive());
-                    contested.extend(looks.map(|step| step.key.name.clone()));
-                }
-                (Some(_), Some(other)) if other.earliest_ms.is_none() => {
-                    other.now_ms = other.now_ms.max(now_ms)
-                }
-                (Some(walk), Some(other)) if other.now_ms < now_ms => {
-                    earliest_ms = earliest_ms.min(other.now_ms);
-                    contested_slots.push(walk.slots());
-                }
-                (Some(_), _) => {}
-            }
-        }
-        snapshots.entry(id).and_modify(|own| {
-            (own.earliest_ms, own.contested, own.contested_slots) =
-                (Some(earliest_ms), contested, contested_slots);
-        });
-    }
-
     /// Drops the snapshots that nobody will read, and abandons the transactions that would hold up all writers for long.
     pub(super) fn sweep_key_snapshots(&mut self, env: &mut Env) {
         let (now_us, timing) = (env.cx.now_us, &env.cx.timing);

@@ -263,7 +263,7 @@ impl Scheduler {
             to == id.delegate
         });
         if open.part.takes_snapshot().is_some() {
-            self.key_snapshots.on_proposed(id, open.proposed.window.now_ms, env.cx);
+            self.key_snapshots.on_proposed(id, env.cx);
         }
         assert!(self.open.insert(id, open).is_none(), "{id:?} is proposed twice");
     }

@@ -121,7 +121,6 @@ impl Scheduler {
         {
             return self.throttle.charge(run.cost.total_bytes(), env.cx);
         }
-        self.on_snapshot_voted(id, env.cx);
         self.throttle.rest_after_writing(run.written_bytes() + self.open[&id].part.reply_bytes(&run), env);
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
         assert!(!open.is_ending && open.outcome.is_none(), "{id:?} is voted on after its end");

@@ -75,7 +75,7 @@ impl Scheduler {
                         return false;
                     };
                     let taken = snapshot.taken.filter(|taken| taken.index <= applied);
-                    taken.map(|Taken { now_ms, earliest_ms, .. }| (now_ms, Some((*taker, earliest_ms))))
+                    taken.map(|Taken { earliest_ms, latest_ms, .. }| (latest_ms, Some((*taker, earliest_ms))))
                 }
             };
             if let Some((now_ms, snapshot)) = ready {

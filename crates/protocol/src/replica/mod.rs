@@ -200,10 +200,7 @@ impl Replica {
     }
 
     /// An [`Effect::Walk`] has found this.
-    pub fn handle_walked(&mut self, id: TxnId, mut walked: WalkResult) {
-        if self.scheduler.as_ref().is_some_and(|scheduler| scheduler.key_snapshots.are_gone(id, &walked)) {
-            walked.due.clear();
-        }
+    pub fn handle_walked(&mut self, id: TxnId, walked: WalkResult) {
         // A later read can settle the due keys of a store, but not those of a snapshot.
         let verdict = match walked.due.is_empty() || walked.source == KeySource::Store {
             true => Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]),

@@ -1,7 +1,7 @@
 //! Walks over all keys beside transactions and failures, and flushes beside failures.
 
 use skein_data::{Answer, Output, Rejection, SLOTS, Walk, cursor_at, slot_of};
-use skein_protocol::Ticket;
+use skein_protocol::{NodeId, Ticket};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -270,4 +270,139 @@ fn a_flush_that_meets_a_failed_shard_does_not_stop_the_others() -> TestResult {
     cluster.ask("s0a", "flush")?;
     cluster.run(SECOND_US)?;
     cluster.expect_write_on_shard_0()
+}
+
+impl TestCluster {
+    fn run_to_reply(&mut self, ticket: Ticket) -> TestResult {
+        while self.world.reply(ticket).is_none() {
+            self.run(DELAY_US / 4)?;
+        }
+        Ok(())
+    }
+
+    /// Two keys on shard 0, and one on shard 1 that is set after their reply and lasts 2 ms longer.
+    fn with_early_and_late(shards: u16, link_ms: u64, lifetime_ms: u64) -> TestResult<Self> {
+        let mut cluster = Self::with_delay(settings(shards), link_ms * DELAY_US)?;
+        cluster.run(SECOND_US)?;
+        let early = cluster.ask("s0a", &format!("set x0 1 for {lifetime_ms}, set y0 1 for {lifetime_ms}"))?;
+        cluster.run_to_reply(early)?;
+        let late = cluster.ask("s1a", &format!("set x1 1 for {}", lifetime_ms + 2))?;
+        cluster.run_to_reply(late)?;
+        Ok(cluster)
+    }
+}
+
+/// The leader of the later key is paused at each step of the snapshot, and at each distance from the deadlines.
+#[test]
+fn a_snapshot_does_not_list_a_key_and_lack_one_of_another_shard_that_ends_later() -> TestResult {
+    for link_ms in [1, 5] {
+        for (start_ms, half_links) in (30..100).step_by(5).flat_map(|ms| (0..12).map(move |it| (ms, it))) {
+            let mut cluster = TestCluster::with_early_and_late(2, link_ms, 100)?;
+            cluster.run(start_ms * DELAY_US)?;
+            let walk = cluster.walk("s0a", Walk::all(None).at_one_instant())?;
+            cluster.run(half_links * link_ms * DELAY_US / 2)?;
+            cluster.world.pause(node("s1a")?, 30 * DELAY_US);
+            cluster.run_to_reply(walk)?;
+            let found = cluster.found(walk)?;
+            ensure(matches!(found, Some(0 | 1 | 3)), (link_ms, start_ms, half_links, found))?;
+        }
+    }
+    Ok(())
+}
+
+/// Shard 0 grants the lock, and then holds its time for a block that waits for shard 2. Shard 1 grants it after both deadlines.
+#[test]
+fn a_snapshot_does_not_list_a_key_that_is_alive_only_at_a_held_time() -> TestResult {
+    for (start_ms, lead_ms, pause_ms) in
+        (80..98).flat_map(|ms| (0..3).flat_map(move |lead| [6, 9].map(|pause| (ms, lead, pause))))
+    {
+        let mut cluster = TestCluster::with_early_and_late(3, 1, 100)?;
+        cluster.ask("s0a", "set seat2 1 for 9000")?;
+        cluster.run(start_ms * DELAY_US)?;
+        cluster.ask("s0a", "pttl x0, pttl seat2")?;
+        cluster.run(lead_ms * DELAY_US / 2)?;
+        let walk = Walk { end: cursor_at(SLOTS / 3 * 2), ..Walk::all(None) }.at_one_instant();
+        let walk = cluster.walk("s0a", walk)?;
+        cluster.run(3 * DELAY_US / 2)?;
+        cluster.world.pause(node("s1a")?, pause_ms * DELAY_US);
+        cluster.run(DELAY_US)?;
+        cluster.world.hold(node("s2a")?, node("s0a")?, 11 * DELAY_US);
+        cluster.run_to_reply(walk)?;
+        let found = cluster.found(walk)?;
+        ensure(matches!(found, Some(0 | 1 | 3)), (start_ms, lead_ms, pause_ms, found))?;
+    }
+    Ok(())
+}
+
+/// A key ends in every millisecond.
+#[test]
+fn a_snapshot_of_one_shard_is_not_refused_for_deadlines() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    let keys = (20..1_000).map(|ms| format!("set hold{ms}-0 a for {ms}"));
+    cluster.ask("s0a", &Vec::from_iter(keys).join(", "))?;
+    cluster.run(30 * DELAY_US)?;
+    let walk = cluster.walk("s1b", first_of_two_shards())?;
+    cluster.run(SECOND_US)?;
+    ensure(cluster.found(walk)? > Some(950), cluster.found(walk))
+}
+
+/// Keys end one after another on three shards. Blocks move some of them at their deadlines, and others hold the shards' times.
+/// Returns how many walks were answered while only some of the keys had ended.
+fn race(seed: u64) -> TestResult<usize> {
+    const KEYS: u64 = 12;
+    let (mut cluster, mut rng) = (TestCluster::new(settings(3))?, fastrand::Rng::with_seed(seed));
+    let gap_ms = rng.u64(3..9);
+    let hold = |at: u64| format!("hold{at}-{}", at % 3);
+    let sold = |at: u64| format!("sold{at}-{}", (at + 1) % 3);
+    let holds = (0..KEYS).map(|at| format!("set {} a for {}", hold(at), 30 + at * gap_ms));
+    cluster.ask("s0a", &Vec::from_iter(holds).join(", "))?;
+    cluster.run(10 * DELAY_US)?;
+    let leader = |shard| NodeId { shard, replica: 0 };
+    (0..3).for_each(|shard| cluster.world.set_clock(leader(shard), rng.i64(0..30_000)));
+    let (mut walks, mut moves) = (Vec::new(), Vec::new());
+    for ms in 10..30 + KEYS * gap_ms {
+        let any = NodeId { shard: rng.u16(..3), replica: rng.u8(..3) };
+        let (delegate, next) =
+            (format!("{any:?}"), ((ms + rng.u64(..15)).saturating_sub(30) / gap_ms).min(KEYS - 1));
+        match rng.u8(..30) {
+            0..3 => cluster.world.hold(leader(any.shard), leader(rng.u16(..3)), rng.u64(..15) * DELAY_US),
+            3 => cluster.world.pause(leader(any.shard), rng.u64(..12) * DELAY_US),
+            4..8 => walks.push(cluster.walk(&delegate, Walk::all(Some(100)).at_one_instant())?),
+            8..12 => _ = cluster.ask(&delegate, &format!("pttl {}, pttl {}", hold(next), hold(next + 1)))?,
+            12 => {
+                let steps = format!("require {0} = a, delete {0}, set {1} a", hold(next), sold(next));
+                moves.push((next, cluster.ask(&delegate, &steps)?));
+            }
+            _ => {}
+        }
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(2 * SECOND_US)?;
+    moves.retain(|&(_, ticket)| cluster.committed_after_us(ticket).is_ok());
+    let mut between = 0;
+    for walk in walks {
+        let Some(Ok(Answer::Committed(outputs))) = cluster.world.reply(walk) else { continue };
+        let [(_, Output::Walked(walked))] = &outputs[..] else { return Err("it is no walk".into()) };
+        let has = |name: String| cluster.key(&name).map(|key| walked.keys.iter().any(|it| it.0 == key.name));
+        let mut listed = Vec::new();
+        for at in 0..KEYS {
+            match moves.iter().any(|&(moved, _)| moved == at) {
+                true => ensure(has(hold(at))? != has(sold(at))?, (at, walked))?,
+                false => listed.push(has(hold(at))?),
+            }
+        }
+        ensure(listed.is_sorted(), &listed)?;
+        between += usize::from(listed.first() != listed.last());
+    }
+    Ok(between)
+}
+
+/// The environment variable `RACES` asks for more.
+#[test]
+fn one_instant_explains_each_snapshot_beside_random_deadlines_and_delays() -> TestResult {
+    let mut between = 0;
+    for seed in 0..std::env::var("RACES").map_or(Ok(200), |races| races.parse())? {
+        between += race(seed).map_err(|error| format!("seed {seed}: {error}"))?;
+    }
+    ensure(between >= 100, between)
 }
