@@ -295,16 +295,16 @@ impl TestCluster {
 /// The leader of the later key is paused at each step of the snapshot, and at each distance from the deadlines.
 #[test]
 fn a_snapshot_does_not_list_a_key_and_lack_one_of_another_shard_that_ends_later() -> TestResult {
-    for link_ms in [1, 5] {
+    for (link_ms, delegate) in [(1, "s0a"), (1, "s1a"), (5, "s0a"), (5, "s1a")] {
         for (start_ms, half_links) in (30..100).step_by(5).flat_map(|ms| (0..12).map(move |it| (ms, it))) {
             let mut cluster = TestCluster::with_early_and_late(2, link_ms, 100)?;
             cluster.run(start_ms * DELAY_US)?;
-            let walk = cluster.walk("s0a", Walk::all(None).at_one_instant())?;
+            let walk = cluster.walk(delegate, Walk::all(None).at_one_instant())?;
             cluster.run(half_links * link_ms * DELAY_US / 2)?;
             cluster.world.pause(node("s1a")?, 30 * DELAY_US);
             cluster.run_to_reply(walk)?;
             let found = cluster.found(walk)?;
-            ensure(matches!(found, Some(0 | 1 | 3)), (link_ms, start_ms, half_links, found))?;
+            ensure(matches!(found, Some(0 | 1 | 3)), (link_ms, delegate, start_ms, half_links, found))?;
         }
     }
     Ok(())
@@ -313,37 +313,46 @@ fn a_snapshot_does_not_list_a_key_and_lack_one_of_another_shard_that_ends_later(
 /// Shard 0 grants the lock, and then holds its time for a block that waits for shard 2. Shard 1 grants it after both deadlines.
 #[test]
 fn a_snapshot_does_not_list_a_key_that_is_alive_only_at_a_held_time() -> TestResult {
-    for (start_ms, lead_ms, pause_ms) in
-        (80..98).flat_map(|ms| (0..3).flat_map(move |lead| [6, 9].map(|pause| (ms, lead, pause))))
-    {
+    for (start_ms, half_links) in (84..96).flat_map(|ms| (2..8).map(move |it| (ms, it))) {
         let mut cluster = TestCluster::with_early_and_late(3, 1, 100)?;
         cluster.ask("s0a", "set seat2 1 for 9000")?;
         cluster.run(start_ms * DELAY_US)?;
-        cluster.ask("s0a", "pttl x0, pttl seat2")?;
-        cluster.run(lead_ms * DELAY_US / 2)?;
         let walk = Walk { end: cursor_at(SLOTS / 3 * 2), ..Walk::all(None) }.at_one_instant();
-        let walk = cluster.walk("s0a", walk)?;
-        cluster.run(3 * DELAY_US / 2)?;
-        cluster.world.pause(node("s1a")?, pause_ms * DELAY_US);
-        cluster.run(DELAY_US)?;
+        let walk = cluster.walk("s1a", walk)?;
+        cluster.world.hold(node("s0a")?, node("s1a")?, 10 * DELAY_US);
+        cluster.ask("s0a", "pttl x0, pttl seat2")?;
+        cluster.run(half_links * DELAY_US / 2)?;
         cluster.world.hold(node("s2a")?, node("s0a")?, 11 * DELAY_US);
         cluster.run_to_reply(walk)?;
         let found = cluster.found(walk)?;
-        ensure(matches!(found, Some(0 | 1 | 3)), (start_ms, lead_ms, pause_ms, found))?;
+        ensure(matches!(found, Some(0 | 1 | 3)), (start_ms, half_links, found))?;
     }
     Ok(())
 }
 
-/// A key ends in every millisecond.
-#[test]
-fn a_snapshot_of_one_shard_is_not_refused_for_deadlines() -> TestResult {
+/// What a walk finds while a key of shard 0 ends in every millisecond.
+fn found_beside_many_deadlines(walk: Walk) -> TestResult<Option<u64>> {
     let mut cluster = TestCluster::new(settings(2))?;
     let keys = (20..1_000).map(|ms| format!("set hold{ms}-0 a for {ms}"));
     cluster.ask("s0a", &Vec::from_iter(keys).join(", "))?;
     cluster.run(30 * DELAY_US)?;
-    let walk = cluster.walk("s1b", first_of_two_shards())?;
+    let walk = cluster.walk("s1b", walk)?;
     cluster.run(SECOND_US)?;
-    ensure(cluster.found(walk)? > Some(950), cluster.found(walk))
+    cluster.found(walk)
+}
+
+#[test]
+fn a_snapshot_of_one_shard_is_not_refused_for_deadlines() -> TestResult {
+    let found = found_beside_many_deadlines(first_of_two_shards())?;
+    ensure(found > Some(950), found)
+}
+
+/// An open bug: see journal/bugs/keys-is-refused-while-many-keys-expire.md.
+#[test]
+#[should_panic(expected = "a healthy cluster refuses to count its keys")]
+fn a_snapshot_of_two_shards_is_not_refused_for_deadlines() {
+    let found = found_beside_many_deadlines(Walk::all(None).at_one_instant()).unwrap();
+    assert!(found.is_some(), "a healthy cluster refuses to count its keys");
 }
 
 /// Keys end one after another on three shards. Blocks move some of them at their deadlines, and others hold the shards' times.
