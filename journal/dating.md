@@ -35,7 +35,7 @@ and votes once that has committed ([`dating.rs`](../crates/protocol/src/delivery
 
 For a transaction of one shard that would hold a hot key for a round of replication each time. So it is dated in its turn and delivered without a vote, as an amended script is, and others may follow it in the log.
 
-A snapshot of keys is always dated. Its check for open transactions that may find its due keys alive was kept, though dates should make it needless.
+A snapshot of keys is always dated. It finds keys gone without deleting them, and so [goes by the time of its lock for those](bugs/keys-shows-two-times.md).
 
 ## Scripts
 
@@ -54,11 +54,11 @@ Disk format 10 and peer protocol 16. In message delays, from the simulator:
 | Any other write of one shard that meets a deadline | 3 | 4 |
 | Several shards, and meets a deadline | 3 | 6, with two syncs in a row. It holds its keys for that long, so a hot key with a lifetime takes fewer such transactions |
 | Several shards, shows the time of one and meets a deadline on another | 3 | [7 or 9](bugs/ttls-of-two-shards-count-from-two-instants.md#cost) |
-| The snapshot of `KEYS` and `DBSIZE`, which writers wait for | 3 | 7 |
+| The snapshot of `KEYS` and `DBSIZE`, which writers wait for | 3 | 6 |
 
 Measured on real processes:
 
-- **`KEYS` and `DBSIZE` are refused more often.** With many keys near their deadlines, on a busy machine with 3 ms links and no fault, they were [refused 11 times of 26](promise-check.md#a-run-with-dates-on-c888f7ba), against 0 of 81 at 3b40752.
+- **`KEYS` and `DBSIZE` are refused more often.** With many keys near their deadlines, on a busy machine with 3 ms links and no fault, they were [refused 11 times of 26](promise-check.md#a-run-with-dates-on-c888f7ba), against 0 of 81 at 3b40752. A later fix [refuses more](bugs/keys-is-refused-while-many-keys-expire.md).
 - **In one such run, blocks of several shards took about 100 ms in the median instead of 25, and throughput halved.**
 - With 16 shards and 32 clients, 66% of `KEYS` and `DBSIZE` were refused instead of 40%, and a pipeline with a `PTTL` for each shard took 278 ms instead of 63.
 

@@ -101,7 +101,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [The lifetimes that a block read on two shards counted from two instants](ttls-of-two-shards-count-from-two-instants.md)
 - [One answer can show two shards at different times](one-answer-shows-two-times.md)
 - [A lifetime could begin after the time that a later transaction showed](lifetime-begins-after-a-later-time.md)
-- [`KEYS` and `DBSIZE` can show two shards at different times](keys-shows-two-times.md)
+- [`KEYS` and `DBSIZE` could show two shards at different times](keys-shows-two-times.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
 - [A script gets "reads too much" for a path that only a guess led it to](script-error-rests-on-a-guess.md)
 - [A set that a scan had drained refused ordinary members](drained-set-refuses-ordinary-members.md)
@@ -200,6 +200,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [About one planned restart in four delayed a request for 70 ms, not 20](restart-pauses-a-shard-for-70-ms.md)
 - [A script that reads a lifetime can miss its time until it is refused](script-misses-its-time.md)
 - [A hold of a shard's time delays requests that touch no slow shard](holds-delay-other-requests.md)
+- [`KEYS` and `DBSIZE` are refused while many keys expire](keys-is-refused-while-many-keys-expire.md)
 - [A full shard refuses some scripts that only read it](full-shard-refuses-a-reading-script.md)
 - [Some scripts that read a lifetime could never commit](script-never-finds-its-time.md)
 - [On very slow links, a read of two shards that met a deadline was always refused](dated-read-is-given-up-when-decided.md)

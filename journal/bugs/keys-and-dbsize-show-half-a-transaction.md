@@ -17,7 +17,7 @@ names where that is delivered, and the walk reads those (`crates/protocol/src/de
 may be abandoned at any time, even by a new leader, so it is never in doubt. `RANDOMKEY` takes a snapshot only after it has found nothing.
 
 A key that is due in the snapshot is absent, unless an open transaction with an earlier time uses it. Then the command is
-[refused](keys-misses-a-key-that-moves-at-its-deadline.md).
+[refused](keys-misses-a-key-that-moves-at-its-deadline.md). That rule has since been [replaced](keys-shows-two-times.md).
 
 ## Test
 

@@ -17,6 +17,8 @@ by a later read, which came after the block. The new key was looked for before t
 No later read settles a snapshot's due key. The leader notes which keys the open transactions with earlier times use. If a due key is among those, the command is
 refused. Otherwise no transaction can find it alive any more, and it is absent.
 
+This check has since been [replaced](keys-shows-two-times.md).
+
 ## Test
 
 `testing/sim/tests/sim/walks.rs`: `a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive`.

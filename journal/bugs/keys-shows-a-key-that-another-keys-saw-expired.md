@@ -21,6 +21,8 @@ A snapshot leaves out a due key [unless an open transaction with an earlier time
 The check is made at the leader's first vote. Whatever was delivered before that comes before the snapshot. Another snapshot with an earlier time gets the later time if it has had
 no vote yet, and otherwise counts as using all keys of its slots. A leader takes no snapshot for a transaction that it has inherited.
 
+This check has since been [replaced](keys-shows-two-times.md).
+
 ## Test
 
 `testing/sim/tests/sim/walks.rs`: `a_due_key_that_one_snapshot_lacks_is_not_in_a_later_one`, `a_snapshot_does_not_lack_a_due_key_that_one_with_a_vote_out_will_show` and

@@ -1,6 +1,6 @@
-# `KEYS` and `DBSIZE` can show two shards at different times
+# `KEYS` and `DBSIZE` could show two shards at different times
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,35 +8,38 @@ Status: open.
 
 ## Cause
 
-Each shard's snapshot goes by its own date, and the dates are as far apart as one leader hears of the locks later than the other.
+Each shard's snapshot went by its own date, and the dates are as far apart as one leader hears of the locks later than the other.
 
 ## Fix
 
-None is in the code. This one was built in the simulator.
+The snapshots now show one real moment: that at which the last shard granted its lock ([`key_snapshots.rs`](../../crates/protocol/src/delivery/key_snapshots.rs)).
 
-A snapshot of several shards leaves out a key only if it was due when its shard granted the lock. It lists one only if it is alive at the date, as now. Any other key starts the walk again.
-Then both are true at the moment when the last lock was granted, and no clocks are compared. It takes about 15 lines in `key_snapshots.rs` and `dating.rs`, and changes no format or message.
+- Each leader granted its own lock no later, so a key that was due then is due at that moment. It is left out.
+- Each leader reads its date after it has heard of all the locks, so a key that is alive at the date was alive at that moment. It is listed.
+- A deadline between the two starts the walk again. No clocks are compared.
 
-With a leader paused for 30 ms at different steps, 28 of 336 answers were wrong without it. With it none was wrong, and none refused. The cost, in the median of 20 walks with no fault:
+A snapshot of one shard goes by its grant alone, and no deadline fails it. Two rules were removed:
 
-| Keys that end in a second | Links of 1 ms | Links of 5 ms |
-| --- | --- | --- |
-| 10 | 33 ms, unchanged | 68 ms, unchanged |
-| 100 | 32 ms, unchanged | 131 ms instead of 65 |
-| 1,000 | 108 ms instead of 13 | All refused, instead of none |
+- A snapshot [holds no time](ttls-of-two-shards-count-from-two-instants.md), and is never dated with a held one. Its lock still waits for the holds of others.
+- The [check for open transactions](keys-misses-a-key-that-moves-at-its-deadline.md) that may find a due key alive is gone. Such a transaction is dated while it holds all its locks. If that was before the deadline, it was before the snapshot's grant, and so comes first.
 
-The simulator's other tests pass with it, except `a_snapshot_does_not_miss_a_due_key_that_a_later_transaction_finds_alive`. There the walk starts again and follows the write. That is a right answer, but not the order which the test expects.
-
-It was left out because it came too late for a review, and it has not run on real processes. Its cost is no reason to keep a wrong answer.
+`RANDOMKEY` uses the same snapshot before it answers that there is no key. `SCAN` promises no one instant, and `FLUSHALL` looks at no deadline.
 
 ## Test
 
-`testing/known-bugs/keys-shows-two-times.py` is expected to fail.
+In `testing/sim/tests/sim/walks.rs`, with three mutants:
+
+- `a_snapshot_does_not_list_a_key_and_lack_one_of_another_shard_that_ends_later` pauses a leader at each step.
+- `a_snapshot_does_not_list_a_key_that_is_alive_only_at_a_held_time`.
+- `one_instant_explains_each_snapshot_beside_random_deadlines_and_delays` also moves keys between shards at their deadlines. CI runs 200 races, and @RACES@ passed.
+
+The tests of the removed check pass unchanged. On real processes, with 5 ms links and a leader paused for 30 ms around the deadlines, `KEYS` was wrong in 6 tries of 600 at ec523ab5, and in @NEW@ with the fix.
 
 ## Cost
 
-None.
+**`KEYS` and `DBSIZE` of several shards are [refused while many keys expire](keys-is-refused-while-many-keys-expire.md)**, which has the figures. Their snapshot takes one message delay less, and no longer holds up other requests' `TTL`s. No format or message changes.
 
 ## Attempts that failed
 
-Dates and holds do not reach this case.
+The first version kept the holds. A review found that another block's hold could then give the snapshot a date from before the last lock, with the same wrong answer. That is the mutant `SnapshotHasHeldDate`.
+It also started again for every key that had come due since the oldest open transaction was proposed.

@@ -27,6 +27,8 @@ A part **shows the time** if it can tell that the time has reached some value: `
 - A hold is given up after 50 ms, or after 12 ms of a shard's silence if something waits. Both limits grow on a slow network, and with the time that the transaction's timestamp took to become final. Its transactions are abandoned, and their delegates try again.
 - A hold is not logged. A new leader abandons a transaction that shows the time of its shard and of another, and lacks the date that it needs. No vote on that can count.
 
+A snapshot of keys has since been given [a rule of its own](keys-shows-two-times.md). It waits for holds, but begins none.
+
 No clocks are compared, so the difference between two shards' answers still varies by a message delay, as does that between the deadlines which one block gives them.
 
 ## Test
