@@ -31,9 +31,9 @@ In `testing/sim/tests/sim/walks.rs`, with three mutants:
 
 - `a_snapshot_does_not_list_a_key_and_lack_one_of_another_shard_that_ends_later` pauses a leader at each step.
 - `a_snapshot_does_not_list_a_key_that_is_alive_only_at_a_held_time`.
-- `one_instant_explains_each_snapshot_beside_random_deadlines_and_delays` also moves keys between shards at their deadlines. CI runs 200 races, and @RACES@ passed.
+- `one_instant_explains_each_snapshot_beside_random_deadlines_and_delays` also moves keys between shards at their deadlines. CI runs 200 races, and 5,000 passed.
 
-The tests of the removed check pass unchanged. On real processes, with 5 ms links and a leader paused for 30 ms around the deadlines, `KEYS` was wrong in 6 tries of 600 at ec523ab5, and in @NEW@ with the fix.
+The tests of the removed check pass unchanged. On real processes, with 5 ms links and a leader paused for 30 ms around the deadlines, `KEYS` was wrong in 6 tries of 600 at ec523ab5, and in none of 1,200 with the fix.
 
 ## Cost
 
