@@ -238,6 +238,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A flush of five minutes ago could abort a watch](old-flush-aborts-a-watch.md)
 - [After a WATCH over the cost limit, EXEC said to send it again](watch-over-the-cost-limit-is-called-refused.md)
 - ["Shard N is unreachable" was also said of shards that served](sound-shard-is-called-unreachable.md)
+- [`skein confirm-not-restored` succeeded although the shard still waited for it](confirm-succeeds-while-the-shard-waits.md)
 - [A repeated `skein replace` said that there is no such node](repeated-replace-finds-no-such-node.md)
 - [A shard remembered a transaction of a delegate's former origin for good](former-origins-transaction-is-remembered-for-good.md)
 - [The manual promised cluster-mode clients more than their libraries do](manual-misleads-cluster-mode-clients.md)

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use skein_cluster::{Confirmation, NodeReport, RemoteCluster, ShardStatus};
+use skein_cluster::{ClusterStatus, Confirmation, NodeReport, RemoteCluster, ShardStatus};
 use skein_data::ShardId;
 
 use crate::options::TargetArgs;
@@ -47,14 +47,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 
     // One shard that this cannot help must not keep the others waiting.
-    let mut confirmed = Vec::new();
+    let (mut confirmed, mut partly) = (Vec::new(), Vec::new());
     for shard in &waiting {
         match confirm(cluster, shard) {
-            Ok(()) => confirmed.push(shard.id),
+            Ok(is_whole) => {
+                confirmed.push(shard.id);
+                partly.extend((!is_whole).then_some(shard.id));
+            }
             Err(error) => say_err!("{error:#}\n"),
         }
     }
-    wait_until_serving(cluster, &confirmed)?;
+    let status = wait_until_serving(cluster, &confirmed)?;
+    // A shard may serve without some statements. One that has all it needs may take long to catch up, and is done too.
+    confirmed.retain(|id| {
+        let shard = &status.shards[usize::from(*id)];
+        shard.is_serving() || !(partly.contains(id) || shard.awaiting_confirmation().is_some())
+    });
     ensure!(
         confirmed.len() == waiting.len(),
         "{} of {} shards could not be confirmed",
@@ -64,7 +72,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn confirm(cluster: &RemoteCluster, shard: &ShardStatus) -> anyhow::Result<()> {
+/// Returns whether every node that was asked has taken the statement.
+fn confirm(cluster: &RemoteCluster, shard: &ShardStatus) -> anyhow::Result<bool> {
     let plan = Confirmation::plan(shard)?;
     let refusals = cluster.confirm_not_restored(&plan)?;
     for (node, why) in &refusals {
@@ -78,10 +87,11 @@ fn confirm(cluster: &RemoteCluster, shard: &ShardStatus) -> anyhow::Result<()> {
     confirmed.retain(|node| refusals.iter().all(|(refuser, _)| refuser.id != node.id));
     ensure!(!confirmed.is_empty(), "no node of shard {} has taken the statement", shard.id);
     say!("Shard {}: confirmed that the disks of {} are not copies.", shard.id, NodeReport::names(&confirmed));
-    Ok(())
+    Ok(refusals.is_empty())
 }
 
-fn wait_until_serving(cluster: &RemoteCluster, shards: &[ShardId]) -> anyhow::Result<()> {
+/// Returns the last status.
+fn wait_until_serving(cluster: &RemoteCluster, shards: &[ShardId]) -> anyhow::Result<ClusterStatus> {
     let started = Instant::now();
     loop {
         let status = cluster.status(TIMEOUT)?;
@@ -92,7 +102,7 @@ fn wait_until_serving(cluster: &RemoteCluster, shards: &[ShardId]) -> anyhow::Re
                     if is_serving(shard) { "serves" } else { "does not serve yet; see `skein status`" };
                 say!("Shard {shard} {state}.");
             }
-            return Ok(());
+            return Ok(status);
         }
         std::thread::sleep(Duration::from_millis(100));
     }

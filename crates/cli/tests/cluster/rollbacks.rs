@@ -112,6 +112,25 @@ fn up_leaves_a_shard_running_that_waits_for_a_confirmation() {
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
 }
 
+/// Only the empty node is in touch with an intact disk, and its statement is of no use.
+#[test]
+fn a_confirmation_fails_if_the_shard_still_waits_for_nodes_that_have_not_taken_it() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    cluster.fault(Fault::Wipe, "s0c");
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.ids().into_iter().for_each(|id| _ = cluster.wait_until_waiting(id));
+    cluster.fault(Fault::Cut, "s0a");
+    fails_saying(
+        &mut skein(cluster.local.dir(), "confirm-not-restored 0"),
+        "1 of 1 shards could not be confirmed",
+    );
+    cluster.fault(Fault::Heal, "s0a");
+    cluster.confirm_without("s0c");
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
+}
+
 #[test]
 fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() {
     let cluster = Cluster::start(2);
