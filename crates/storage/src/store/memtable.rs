@@ -230,17 +230,28 @@ impl Memtable {
         copy
     }
 
-    /// Calls `visit` with every row of a space that was written after `since`, the last checkpoint, and up to `until`. Of one
-    /// key's rows the newest comes last. Returns false if a `FLUSHALL` has taken some of them away.
-    pub fn history(&self, space: Space, [since, until]: [u64; 2], mut visit: impl FnMut(Row<'_>)) -> bool {
-        let mut show =
-            |rows: &Rows| rows.history(until).filter(|row| row.space == space).for_each(&mut visit);
+    /// Calls `visit` with the rows of a space that were written after `since`, the last checkpoint, and make up its state at
+    /// `until`, a write that is complete. Of one key's rows the newest comes last.
+    ///
+    /// Returns whether a `FLUSHALL` hides what the disk has, or `None` if one after `until` has taken some of the rows away.
+    pub fn history(
+        &self,
+        space: Space,
+        [since, until]: [u64; 2],
+        mut visit: impl FnMut(Row<'_>),
+    ) -> Option<bool> {
         for stripe in &self.stripes {
             let layers = stripe.0.lock();
-            layers.frozen.iter().rev().for_each(|rows| show(rows));
-            show(&layers.active);
+            let mut visible = Vec::from_iter(layers.newest_first());
+            if let Some(hiding) = visible.iter().position(|rows| rows.hides_older && space.is_flushed()) {
+                visible.truncate(hiding + 1);
+            }
+            let rows = visible.into_iter().rev().flat_map(|rows| rows.history(until));
+            rows.filter(|row| row.space == space).for_each(&mut visit);
         }
-        self.emptied_at.load(Acquire) <= since
+        // Last, so that it covers a flush that has begun meanwhile.
+        let emptied_at = self.emptied_at.load(Acquire);
+        (emptied_at <= until).then_some(emptied_at > since && space.is_flushed())
     }
 
     /// The first `most` names of written elements between two bounds, which must be in order.

@@ -194,27 +194,32 @@ impl Store {
     fn read_range(&self, request: &Request) -> Reply {
         let Request { space, ref bounds, since, window: [least, most] } = *request;
         let (mut rows, mut gaps) = (BTreeMap::new(), Gaps::default());
-        let (manifest, sequence, is_intact) = self.versions.hold(|manifest| {
+        let (manifest, sequence, hides_runs) = self.versions.hold(|manifest| {
             // Every later run would add its keys in the range to the patch, and there may be over a hundred.
             let early = manifest.first_shown(space, least.max(manifest.horizon(space)));
             let enough = if early < manifest.sequence { early } else { self.memtable.sequence() };
             let sequence = manifest.last_shown(space, most.min(enough));
-            let is_intact = sequence <= manifest.sequence
-                || self.memtable.history(space, [manifest.sequence, sequence], |row| {
+            let hides_runs = match sequence <= manifest.sequence {
+                true => Some(false),
+                false => self.memtable.history(space, [manifest.sequence, sequence], |row| {
                     let key = SortKey::of(space, row.name);
                     rows.extend(bounds.contains(&key).then(|| (key, row.value.to_vec())));
-                });
-            (manifest, sequence, is_intact)
+                }),
+            };
+            (manifest, sequence, hides_runs)
         });
-        if sequence < least.max(manifest.horizon(space)) || !is_intact {
-            return if is_intact && most < manifest.sequence { Reply::Unable } else { Reply::Later };
+        let Some(hides_runs) = hides_runs else { return Reply::Later };
+        if sequence < least.max(manifest.horizon(space)) {
+            return if most < manifest.sequence { Reply::Unable } else { Reply::Later };
         }
         // Beyond this horizon every deleted key still has its row, so the older runs need not be read.
         let wanted_since = Some(since).filter(|&since| since >= manifest.deletes_horizon(space));
-        let mut since = wanted_since.map(|since| since.min(manifest.sequence));
+        // After a `FLUSHALL` memory has all records, but no row for a key that it removed.
+        let runs = if hides_runs { &[] } else { manifest.runs(space) };
+        let mut since = wanted_since.filter(|_| !hides_runs).map(|since| since.min(manifest.sequence));
         let mut bytes: usize = rows.iter().map(|(key, value)| key.name.len() + value.len()).sum();
         let is_wanted = |run: &&Run| run.until <= sequence && Some(run.until) > wanted_since;
-        for run in manifest.runs(space).iter().filter(is_wanted) {
+        for run in runs.iter().filter(is_wanted) {
             since = since.min(Some(run.since));
             let mut take = |(key, value): OwnedRow| {
                 bytes += key.name.len() + value.len();

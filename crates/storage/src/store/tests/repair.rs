@@ -443,9 +443,8 @@ fn a_version_that_was_taken_from_a_newer_run_does_not_reach_a_peer_that_is_behin
     assert!(between.repair_from(&rig).is_hopeless);
 }
 
-/// A peer that is stuck on a damaged token stays so.
+/// A peer that is stuck on a damaged token cannot save it.
 #[test]
-#[should_panic(expected = "the hole has no patch")]
 fn a_peer_that_has_applied_a_flush_and_not_saved_it_sends_a_patch() {
     let [mut rig, mut peer] = ahead_and_behind(&[]);
     [&mut rig, &mut peer].into_iter().for_each(|rig| rig.write(Key::all(), None));
@@ -455,6 +454,61 @@ fn a_peer_that_has_applied_a_flush_and_not_saved_it_sends_a_patch() {
     rig.settle();
     rig.damage_newest();
     assert_eq!(rig.repair_from_replay(&peer, &writes, &[]).missing_ranges, 0, "the hole has no patch");
+    rig.check();
+}
+
+/// Each space gets one hole, which spans keys from before the flush. Tokens outlive it, and the others must not.
+#[test]
+fn that_patch_has_all_tokens_and_no_key_from_before_the_flush() {
+    for saved_before in [false, true] {
+        let [mut rig, mut peer] = ahead_and_behind(&[]);
+        let every = |step, timestamp| {
+            Vec::from_iter((0..KEYS).step_by(step).map(|number| (key(number), Some(record(timestamp, 4)))))
+        };
+        for rig in [&mut rig, &mut peer] {
+            rig.write_all(every(7, 2));
+            if saved_before {
+                rig.checkpoint(0);
+                rig.settle();
+            }
+            rig.write_all(every(11, 3));
+            rig.write_all([(Key::all(), None)].into_iter().chain(every(13, 4)).collect());
+            rig.write_all(every(17, 5));
+        }
+        rig.checkpoint(0);
+        rig.settle();
+        peer.write_all(every(1, 6));
+        [Space::Data, Space::Token].into_iter().for_each(|space| rig.damage(space, 0));
+        assert_eq!(rig.repair_from(&peer).finished.len(), 2);
+        rig.check();
+
+        // A later flush has taken those rows away.
+        peer.write(Key::all(), None);
+        [Space::Data, Space::Token].into_iter().for_each(|space| rig.damage(space, 0));
+        assert_eq!(rig.repair_from(&peer).missing_ranges, 2);
+    }
+}
+
+#[test]
+fn a_flush_also_hides_the_keys_that_wait_to_be_saved() {
+    let memtable = Memtable::new(0, 0);
+    for numbers in [[0, 1], [2, 3], [4, 5]] {
+        if numbers == [2, 3] {
+            memtable.remove_all();
+        }
+        numbers.into_iter().for_each(|number| _ = memtable.put(&key(number), Some(&record(1, 4))));
+        memtable.end_write();
+        memtable.freeze();
+    }
+    let history = |space, until| {
+        let mut rows = 0;
+        memtable.history(space, [0, until], |_| rows += 1).map(|hides_runs| (rows, hides_runs))
+    };
+    assert_eq!([1, 2, 3].map(|until| history(Space::Data, until)), [None, Some((1, true)), Some((2, true))]);
+    assert_eq!(
+        [1, 2, 3].map(|until| history(Space::Token, until)),
+        [None, Some((2, false)), Some((3, false))]
+    );
 }
 
 /// Otherwise a sound peer that is away could no longer fill the other hole.
