@@ -28,11 +28,13 @@ Later, patches got gaps (`crates/storage/src/store/gaps.rs`). The argument for a
 Nothing is used until the whole hole is accounted for, so the shard never moves on without a key. A local patch raises the horizon to the last checkpoint, so its table is rewritten last,
 and not while another hole of that space has no patch.
 
+A peer that was stuck on a damaged token just after it had applied a `FLUSHALL` also refused, until a checkpoint that never came. A flush takes away only versions from before it, so the peer now
+shows any state from the flush on (`Memtable::history`). For tokens that is as before. For the other spaces memory has all records, and no run is read.
+
 The shard still waits in these cases:
 
 - The hole had the last write of a record, and every peer's replay needs a damaged record to work that out. After an `APPEND` the value is on no disk. After a `DEL`, or for one page of a collection whose other page the peers lack, it could be worked out, but is not.
 - Some range lies in a hole on every replica, in runs whose times overlap. Nobody can then list the keys that it had, even if each has a sound version somewhere.
-- A peer is stuck on a damaged token just after it has applied a `FLUSHALL`, and the damaged run began before that.
 
 ## Test
 
@@ -42,7 +44,8 @@ The shard still waits in these cases:
   `replicas_repair_each_other_although_one_range_is_in_a_hole_on_all_of_them` the second. Both are expected to fail.
 - `crates/storage/src/store/tests/repair.rs`: `a_hole_is_filled_from_peers_that_each_have_a_part_of_it` and the tests after it.
   `patches_with_gaps_never_add_up_to_a_wrong_value` damages three stores at random, and held for 3,000 seeds.
-  `a_peer_that_has_applied_a_flush_and_not_saved_it_sends_a_patch` shows the third case, and is expected to fail.
+  `a_peer_that_has_applied_a_flush_and_not_saved_it_sends_a_patch` and the two tests after it cover a flush that is only in memory.
+  `stuck_replicas.rs` held for 2,000 seeds with more flushes, in which peers sent 269 such patches.
 - `crates/storage/src/store/tests/stuck_replicas.rs` has three damaged stores replay real transactions and repair each other.
 - `crates/data/tests/parts/scratch.rs`: `after_a_mark_every_change_is_told_or_its_key_is_unknown`, over random backlogs with flushes.
 - One storage run in five ends with damage that is placed to overlap (`testing/sim/src/power_cut.rs`). Where the damage lies as planned, the shard must heal by itself. 15,000 seeds had 453 such healings, and no wrong value.

@@ -460,14 +460,14 @@ fn a_peer_that_has_applied_a_flush_and_not_saved_it_sends_a_patch() {
 /// Each space gets one hole, which spans keys from before the flush. Tokens outlive it, and the others must not.
 #[test]
 fn that_patch_has_all_tokens_and_no_key_from_before_the_flush() {
-    for saved_before in [false, true] {
+    for saves_before in [[false, false], [true, true], [false, true], [true, false]] {
         let [mut rig, mut peer] = ahead_and_behind(&[]);
         let every = |step, timestamp| {
             Vec::from_iter((0..KEYS).step_by(step).map(|number| (key(number), Some(record(timestamp, 4)))))
         };
-        for rig in [&mut rig, &mut peer] {
+        for (rig, saves_before) in [&mut rig, &mut peer].into_iter().zip(saves_before) {
             rig.write_all(every(7, 2));
-            if saved_before {
+            if saves_before {
                 rig.checkpoint(0);
                 rig.settle();
             }
