@@ -65,6 +65,12 @@ impl Client {
             && self.delayed_input_bytes < IN_TRANSIT_BYTES
     }
 
+    /// Whether there is output that waits for nothing but the socket.
+    pub fn has_reply(&self) -> bool {
+        self.socket.backlog_bytes() > 0
+            || !(self.session.output().is_empty() || self.session.output_can_wait())
+    }
+
     pub fn is_idle(&self) -> bool {
         let in_transit_bytes = self.delayed_input_bytes + self.socket.backlog_bytes();
         self.session.is_idle() && in_transit_bytes == 0 && !self.wants_to_read()

@@ -6,6 +6,8 @@
 //!   socket **lingers** after the node has hung up on it: it sends no more, but stays open.
 //! - A client that gives up closes its connection, and goes on elsewhere. What it has left behind must not run later, and
 //!   overwrite what it has written since. Nothing tells such a connection from one that is half closed, but its silence.
+//! - A close cannot pass the input that waits for room in this node's receive buffer. So a silent connection with much unread
+//!   input is **in doubt**, and starts no such write. Its next reply is a **probe**, since a closed socket answers data with a reset.
 
 use std::os::fd::AsFd;
 use std::time::Duration;
@@ -14,6 +16,12 @@ use crate::net::tcp_state;
 
 /// A closed connection that has been silent both ways for this long is **abandoned**.
 const SILENCE: Duration = Duration::from_secs(1);
+
+/// A receive buffer may be full with this much unread input. No system's first window is smaller.
+const FULL_BYTES: u64 = 8 << 10;
+
+/// How long a probe waits for a reset.
+pub(super) const PROBE: Duration = Duration::from_millis(250);
 
 /// The kernel is asked about a connection at most this often.
 const CHECK_US: u64 = 250_000;
@@ -31,7 +39,14 @@ pub(super) struct TokenlessWrites {
     answered_us: Option<u64>,
     linger_until_us: u64,
     is_abandoned: bool,
+    doubt: Option<Doubt>,
     check_us: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Doubt {
+    Unprobed,
+    Probed { until_us: u64 },
 }
 
 impl TokenlessWrites {
@@ -73,14 +88,40 @@ impl TokenlessWrites {
 
     /// Must be called before the connection is read or written, because a reply ends its silence.
     pub fn watch(&mut self, socket: &impl AsFd, now_us: u64) {
-        if now_us >= self.check_us {
-            self.check_us = now_us + CHECK_US;
-            self.is_abandoned |= tcp_state::silence(socket) >= Some(SILENCE) && tcp_state::is_closed(socket);
+        if matches!(self.doubt, Some(Doubt::Probed { until_us }) if now_us >= until_us) {
+            self.doubt = None;
+            self.is_abandoned |= tcp_state::is_closed(socket);
+        }
+        if now_us < self.check_us {
+            return;
+        }
+        self.check_us = now_us + CHECK_US;
+        if tcp_state::silence(socket) >= Some(SILENCE) {
+            self.is_abandoned |= tcp_state::is_closed(socket);
+            if !self.is_abandoned && tcp_state::unread_bytes(socket) >= FULL_BYTES {
+                self.doubt = Some(Doubt::Unprobed);
+            }
         }
     }
 
-    /// Whether no more may be started.
-    pub fn is_abandoned(&self) -> bool {
-        self.is_abandoned
+    /// A reply is being written. Returns whether it is a probe, and the connection must then be watched again after [`PROBE`].
+    pub fn on_reply(&mut self, now_us: u64) -> bool {
+        let is_probe = self.doubt == Some(Doubt::Unprobed);
+        if is_probe {
+            self.doubt = Some(Doubt::Probed { until_us: now_us + PROBE.as_micros() as u64 });
+            // The silence goes on if the client does not read, and it may be waiting for its input to be taken.
+            self.check_us = now_us + SILENCE.as_micros() as u64;
+        }
+        is_probe
+    }
+
+    /// Whether the connection's requests should wait for a probe. Without a reply there is none, until a refusal makes one.
+    pub fn awaits_probe(&self, has_reply: bool) -> bool {
+        self.doubt.is_some_and(|doubt| has_reply || doubt != Doubt::Unprobed)
+    }
+
+    /// Whether another may be started.
+    pub fn may_start(&self) -> bool {
+        !self.is_abandoned && self.doubt.is_none()
     }
 }

@@ -24,6 +24,11 @@ pub(crate) fn is_closed(socket: &impl AsFd) -> bool {
     is_ready(socket, CLOSED)
 }
 
+/// How much input the kernel holds.
+pub(crate) fn unread_bytes(socket: &impl AsFd) -> u64 {
+    rustix::io::ioctl_fionread(socket).unwrap_or(0)
+}
+
 /// How long ago data last arrived or was sent. The kernel goes on receiving while the process is paused.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no safe wrapper has TCP_INFO")]

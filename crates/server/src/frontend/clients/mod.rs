@@ -25,7 +25,7 @@ use super::mail::{Closing, Completion, Reply};
 use super::newcomers::{Newcomer, Permit};
 use super::open_walk::OpenWalk;
 use super::session_host::SessionHost;
-use super::tokenless::TokenlessWrites;
+use super::tokenless::{PROBE, TokenlessWrites};
 use crate::clock;
 use crate::net::delay::DelayLine;
 use crate::net::open_files;
@@ -79,6 +79,8 @@ pub(super) struct Clients {
     /// Empty input is the end of the stream.
     delayed_input: DelayLine<(ClientId, Vec<u8>)>,
     delayed_output: DelayLine<(ClientId, Vec<u8>)>,
+    /// The connections that wait for a [probe](super::tokenless).
+    probed: DelayLine<ClientId>,
     /// Requests for the slot map. The first `ready_maps` can be answered, and the rest wait for the leaders to be
     /// found.
     map_requests: VecDeque<(ClientId, RequestId)>,
@@ -120,6 +122,7 @@ impl Clients {
         Self {
             delayed_input: DelayLine::new(host.membership.config.delay),
             delayed_output: DelayLine::new(host.membership.config.delay),
+            probed: DelayLine::new(PROBE),
             evictor: Evictor::new(open_files::shares().unauthenticated.div_ceil(frontends.count())),
             is_over_budget: false,
             needs_other_frontends: false,
@@ -246,6 +249,11 @@ impl Clients {
                 self.poll_soon(id.0);
             }
         }
+        while let Some(id) = self.probed.pop(now_us) {
+            if self.find(id).is_some() {
+                self.poll_soon(id.0);
+            }
+        }
         let (queue, quantum_bytes) = (queue as usize, [QUIET_BYTES, TURN_BYTES][queue as usize]);
         let mut work_bytes = 0;
         for _ in 0..self.to_poll[queue].len() {
@@ -272,8 +280,11 @@ impl Clients {
             return 0;
         };
         let mut budget_bytes = quantum_bytes as isize;
-        self.clients[key].write_answers(&mut budget_bytes);
-        self.poll(key, now_us, &mut budget_bytes, requests);
+        let client = &mut self.clients[key];
+        client.write_answers(&mut budget_bytes);
+        if !client.tokenless.awaits_probe(client.has_reply()) {
+            self.poll(key, now_us, &mut budget_bytes, requests);
+        }
         let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);
         let client = &mut self.clients[key];
         client.permit = None;
@@ -447,13 +458,17 @@ impl Clients {
         }
         self.evict_due(now_us);
         let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.evictor.due_us());
-        let due_us = due_us.min(self.close_lingering(now_us));
+        let due_us = due_us.min(self.close_lingering(now_us)).min(self.probed.due_us());
         if self.to_poll.iter().all(VecDeque::is_empty) && self.ready_maps == 0 { due_us } else { now_us }
     }
 
     fn write(&mut self, key: usize, now_us: u64) -> io::Result<()> {
+        let has_reply = self.clients[key].has_reply();
         let Client { socket, session, tokenless, .. } = &mut self.clients[key];
         tokenless.watch(socket, now_us);
+        if has_reply && tokenless.on_reply(now_us) {
+            self.probed.push((key, socket.serial), now_us);
+        }
         socket.write(&[])?;
         let output = session.output();
         if output.is_empty() || session.output_can_wait() || socket.backlog_bytes() >= IN_TRANSIT_BYTES {

@@ -33,7 +33,7 @@ impl Clients {
         let (key, serial) = pending.client;
         let mut client = self.clients.get_mut(key).filter(|client| client.socket.serial == serial);
         if request.writes_without_token() {
-            let Some(client) = client.as_mut().filter(|client| !client.tokenless.is_abandoned()) else {
+            let Some(client) = client.as_mut().filter(|client| client.tokenless.may_start()) else {
                 self.reply(ticket, Err(Refusal::Late), now_us);
                 return false;
             };

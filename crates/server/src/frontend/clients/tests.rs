@@ -351,6 +351,78 @@ fn the_writes_of_a_closed_and_silent_connection_are_refused_unless_they_have_tok
     assert_eq!(replies.matches("-REFUSED a write without a token").count(), 2, "{replies}");
 }
 
+/// Sends writes until neither kernel takes any more, so that a close cannot reach the other end.
+#[cfg(target_os = "linux")]
+fn fill_with_writes(stream: &mut TcpStream) {
+    let writes = format!("SET k {}\r\n", "v".repeat(100)).repeat(1_000);
+    stream.set_nonblocking(true).unwrap();
+    while stream.write_all(writes.as_bytes()).is_ok() {}
+    stream.set_nonblocking(false).unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_close_that_waits_behind_unread_input_lets_no_write_through() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    // The node is paused, or waits for the answer to an earlier request.
+    let mut waiting = ["", "GET k\r\n"].map(|earlier| {
+        let mut frontend = node.clients(0, &poll);
+        let mut stream = connect(&mut frontend, earlier);
+        let tickets = take_up(&mut frontend, 1);
+        fill_with_writes(&mut stream);
+        (frontend, tickets)
+    });
+    for (frontend, tickets) in &mut waiting {
+        wait_for_silence(frontend);
+        assert!(!tcp_state::is_closed(&frontend.clients[0].socket));
+        frontend.clients[0].socket.readable = true;
+        frontend.poll_soon(0);
+        tickets.iter().for_each(|&ticket| frontend.reply(ticket, Err(Refusal::Blocked), SECOND_US));
+        assert_eq!((0..100).flat_map(|turn| take_up(frontend, SECOND_US + turn)).count(), 0);
+        while frontend.clients.get(0).is_some_and(|client| !tcp_state::is_closed(&client.socket)) {
+            std::thread::yield_now();
+        }
+        assert_eq!((2..100).flat_map(|turn| take_up(frontend, turn * SECOND_US)).count(), 0);
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_silent_connection_that_is_still_open_goes_on_after_a_probe() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let waiting = [("", 1), ("GET k\r\n", 0)].map(|(earlier, refusals)| {
+        let mut frontend = node.clients(0, &poll);
+        let mut stream = connect(&mut frontend, earlier);
+        let tickets = take_up(&mut frontend, 1);
+        fill_with_writes(&mut stream);
+        (frontend, stream, tickets, refusals)
+    });
+    let now_us = 2 * SECOND_US;
+    for (mut frontend, mut stream, tickets, refusals) in waiting {
+        wait_for_silence(&frontend);
+        frontend.clients[0].socket.readable = true;
+        frontend.poll_soon(0);
+        tickets.iter().for_each(|&ticket| frontend.reply(ticket, Err(Refusal::Blocked), now_us));
+        assert_eq!((0..100).flat_map(|_| take_up(&mut frontend, now_us)).count(), 0);
+        let due_us = now_us + PROBE.as_micros() as u64;
+        assert_eq!(frontend.flush(now_us), due_us);
+        assert_eq!((0..100).flat_map(|_| take_up(&mut frontend, due_us)).count(), 1);
+        let mut replies = [0; 4_096];
+        let count = stream.read(&mut replies).unwrap();
+        let replies = String::from_utf8_lossy(&replies[..count]);
+        assert_eq!(replies.matches("-REFUSED a write without a token").count(), refusals, "{replies}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn wait_for_silence(frontend: &Clients) {
+    while tcp_state::silence(&frontend.clients[0].socket) < Some(Duration::from_millis(1_100)) {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
 #[test]
 fn the_room_in_a_clients_buffers_counts_against_the_budget() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());

@@ -1,0 +1,35 @@
+# An abandoned write overwrote later ones if its client's close waited behind it
+
+Status: fixed.
+
+## How it showed
+
+By reading, and then on real processes. A node was paused. A client sent it `SET k old` and 3,000 more writes, got no reply, closed the connection, and set `k` to `new` through another node.
+When the first node woke five seconds later, `k` became `old`. One `SET` of 300 kB did the same. The network had no fault.
+
+## Cause
+
+A node starts no write without a token from a connection that is [closed and silent](abandoned-write-overwrites-later-ones.md). But TCP delivers a close only after all the data before it. Once the
+node's receive buffer was full, the close waited in the client's kernel, and the connection looked open. No pause is needed: a node also stops reading a long pipeline whose first request is stuck.
+
+## Fix
+
+A connection that has been silent for a second, with 8 KiB or more of unread input, is in doubt. A closed socket answers data with a reset. So after its next reply the connection waits for 250 ms,
+and goes on only if it is still open. If there is no reply to send, its next write without a token is refused, which makes one (`server/src/frontend/tokenless.rs`).
+
+What stays: the network can still keep the close or the reset from the node, as a proxy does that goes on taking the replies. The promises used to say that it must keep the write too, which was never so:
+a connection whose close is lost looks like an open one. And if a pause falls between the start of a frontend's turn and its read of that connection, the silence is noticed only if the buffer has filled again by the end of the turn.
+
+## Test
+
+`crates/server/src/frontend/clients/tests.rs`: `a_close_that_waits_behind_unread_input_lets_no_write_through`, with and without a stuck request, and `a_silent_connection_that_is_still_open_goes_on_after_a_probe`.
+Both fail without the fix. On real processes `k` now stays `new` in both cases.
+
+## Cost
+
+After a stall of a second, a live connection with that much unread input waits 250 ms longer. If no reply was due, its next write without a token gets `REFUSED`, and so do the `ASYNC` ones that are read with it.
+That can also hit a script which runs for over a second at the head of a long pipeline. No format changes.
+
+## Attempts that failed
+
+None.
