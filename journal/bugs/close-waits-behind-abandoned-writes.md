@@ -14,16 +14,18 @@ node's receive buffer was full, the close waited in the client's kernel, and the
 
 ## Fix
 
-A connection that has been silent for a second, with 8 KiB or more of unread input, is in doubt. A closed socket answers data with a reset. So after its next reply the connection waits for 250 ms,
+A connection that has been silent for a second, with 8 KiB or more of unread input, is in doubt. So is one that has read that much in a turn that took a second, since the read ends the silence.
+A closed socket answers data with a reset. So after its next reply the connection waits for 250 ms,
 and goes on only if it is still open. If there is no reply to send, its next write without a token is refused, which makes one (`server/src/frontend/tokenless.rs`).
 
 What stays: the network can still keep the close or the reset from the node, as a proxy does that goes on taking the replies. The promises used to say that it must keep the write too, which was never so:
-a connection whose close is lost looks like an open one. And if a pause falls between the start of a frontend's turn and its read of that connection, the silence is noticed only if the buffer has filled again by the end of the turn.
+a connection whose close is lost looks like an open one.
 
 ## Test
 
-`crates/server/src/frontend/clients/tests.rs`: `a_close_that_waits_behind_unread_input_lets_no_write_through`, with and without a stuck request, and `a_silent_connection_that_is_still_open_goes_on_after_a_probe`.
-Both fail without the fix. On real processes `k` now stays `new` in both cases.
+`crates/server/src/frontend/clients/tests.rs`: `a_close_that_waits_behind_unread_input_lets_no_write_through`, with and without a stuck request,
+`a_pause_just_before_a_read_does_not_hide_a_close_behind_the_input` and `a_silent_connection_that_is_still_open_goes_on_after_a_probe`. All fail without the fix.
+On real processes `k` now stays `new` in both cases. A live client that pipelined 150,000 writes through a pause of 2 s had one refused if the pause came before the first, and none otherwise.
 
 ## Cost
 

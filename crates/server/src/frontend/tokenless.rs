@@ -40,6 +40,8 @@ pub(super) struct TokenlessWrites {
     linger_until_us: u64,
     is_abandoned: bool,
     doubt: Option<Doubt>,
+    /// When the turn of the last read began, and how much it took, until the connection is next watched.
+    read: Option<(u64, usize)>,
     check_us: u64,
 }
 
@@ -92,6 +94,13 @@ impl TokenlessWrites {
             self.doubt = None;
             self.is_abandoned |= tcp_state::is_closed(socket);
         }
+        // A pause may have come just before that read, which has let more input in and so ended the silence.
+        if let Some((turn_us, bytes)) = self.read.take()
+            && now_us >= turn_us + SILENCE.as_micros() as u64
+            && bytes as u64 + tcp_state::unread_bytes(socket) >= FULL_BYTES
+        {
+            self.doubt = Some(Doubt::Unprobed);
+        }
         if now_us < self.check_us {
             return;
         }
@@ -102,6 +111,11 @@ impl TokenlessWrites {
                 self.doubt = Some(Doubt::Unprobed);
             }
         }
+    }
+
+    /// Input was read in the turn that began at `turn_us`. The connection must be watched again before that turn ends.
+    pub fn on_read(&mut self, turn_us: u64, bytes: usize) {
+        self.read = Some((turn_us, bytes));
     }
 
     /// A reply is being written. Returns whether it is a probe, and the connection must then be watched again after [`PROBE`].

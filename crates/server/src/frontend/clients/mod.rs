@@ -312,6 +312,7 @@ impl Clients {
         let bytes = client.socket.read_up_to(read_bytes, &mut self.buffer)?;
         client.input_ended = bytes.is_none();
         let bytes = bytes.unwrap_or_default();
+        client.tokenless.on_read(now_us, bytes.len());
         match bytes {
             [] if !client.input_ended => {}
             bytes if self.delayed_input.is_off() => client.take_input(bytes),

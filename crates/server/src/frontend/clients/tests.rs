@@ -416,6 +416,19 @@ fn a_silent_connection_that_is_still_open_goes_on_after_a_probe() {
     }
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn a_pause_just_before_a_read_does_not_hide_a_close_behind_the_input() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    fill_with_writes(&mut connect(&mut frontend, ""));
+    // These count from the turn's beginning, so the replica refuses them.
+    let requests = frontend.receive(Queue::Quiet, 1);
+    frontend.flush(5 * SECOND_US);
+    requests.iter().for_each(|(ticket, _)| frontend.reply(*ticket, Err(Refusal::Late), 5 * SECOND_US));
+    assert_eq!((0..100).flat_map(|_| take_up(&mut frontend, 5 * SECOND_US)).count(), 0);
+}
+
 #[cfg(target_os = "linux")]
 fn wait_for_silence(frontend: &Clients) {
     while tcp_state::silence(&frontend.clients[0].socket) < Some(Duration::from_millis(1_100)) {
