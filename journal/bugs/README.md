@@ -198,6 +198,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 
 ## Requests never ended, or took too long
 
+- [A timestamp that rose and fell back left a key locked for good](fallen-timestamp-locks-a-key-for-good.md)
 - [About one planned restart in four delayed a request for 70 ms, not 20](restart-pauses-a-shard-for-70-ms.md)
 - [A script that reads a lifetime can miss its time until it is refused](script-misses-its-time.md)
 - [A hold of a shard's time delays requests that touch no slow shard](holds-delay-other-requests.md)

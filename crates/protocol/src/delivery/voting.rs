@@ -99,6 +99,8 @@ impl Scheduler {
         if !had_turn && !self.conflicts.may_pass(open.lock, timestamp, &self.overlay.over(store), env.cx) {
             return self.pass_delivered(id, timestamp, store, env);
         }
+        // It may have waited at a higher timestamp since its turn. While it seems to wait, it sends no status queries.
+        self.conflicts.stop_waiting(open.lock);
         match open.outcome.clone() {
             Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, env),
             _ if has_voted => {}

@@ -227,7 +227,6 @@ fn a_deposed_leader_does_not_vote_on_writes_whose_date_it_lacks() -> TestResult 
 #[test]
 fn a_deposed_leader_lacks_the_date_of_a_batch_that_only_a_rejected_member_needs() -> TestResult {
     sell_at_a_deposed_leader(|cluster| {
-        // The checker of lifetimes does not see those that a batch gives.
         cluster.call("s0a", "set seat0 ann for 8, set other0 ann for 9000")?;
         let declined = cluster.transaction(None, "require other0 = bob, set y0 a")?;
         let renewal = cluster.transaction(None, "set seat0 bob for 8, set x1 a")?;

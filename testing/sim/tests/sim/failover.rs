@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use skein_data::{Answer, Output};
-use skein_protocol::Settings;
+use skein_protocol::{NodeId, Settings};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
 
@@ -198,4 +198,58 @@ fn a_new_leader_starts_above_the_clocks_of_its_voters() -> TestResult {
     let ticket = cluster.ask("s1c", "set y1 a")?;
     cluster.run(600 * DELAY_US)?;
     cluster.committed_after_us(ticket).map(drop)
+}
+
+/// Shard 1 loses two proposals with their leaders, so the block's timestamp rises past a write that waits for it, and falls back.
+/// Shard 0 has inherited both and can abandon neither. Then it misses the vote of shard 1.
+#[test]
+fn a_leader_asks_for_a_lost_vote_after_a_timestamp_has_risen_and_fallen_back() -> TestResult {
+    const LONG_US: u64 = 10_000_000;
+    let replicas = |shard| [0, 1, 2, 3, 4].map(|replica| NodeId { shard, replica });
+    let next_leader = |cluster: &mut TestCluster, old: NodeId| -> TestResult<NodeId> {
+        for _ in 0..1_000 {
+            cluster.run(DELAY_US)?;
+            if let Some(new) = cluster.world.leader(old.shard).filter(|&new| new != old) {
+                return Ok(new);
+            }
+        }
+        Err("nobody is elected".into())
+    };
+    let cut_off = |cluster: &mut TestCluster, leader: NodeId| {
+        replicas(1)
+            .into_iter()
+            .filter(|&to| to != leader)
+            .for_each(|to| cluster.world.cut(leader, to, LONG_US));
+    };
+    let (mut cluster, first) = (TestCluster::new(Settings { replicas: 5, ..settings(3) })?, node("s1a")?);
+    replicas(0).into_iter().for_each(|node| cluster.world.set_clock(node, LONG_US as i64));
+    cut_off(&mut cluster, first);
+    cluster.ask("s2a", "append x0 a, append x1 a")?;
+    cluster.run(2 * DELAY_US)?;
+    let write = cluster.ask("s2a", "append x0 b")?;
+    cluster.run(3 * DELAY_US)?;
+    cluster.world.transfer_leadership(node("s0a")?);
+    let asker = next_leader(&mut cluster, node("s0a")?)?;
+    // The next leaders of shard 1 find the new one of shard 0, but then do not hear it.
+    for name in ["s1b", "s1c", "s1d", "s1e"] {
+        cluster.ask(name, "get y0")?;
+    }
+    cluster.run(15 * DELAY_US)?;
+    replicas(1).into_iter().for_each(|to| cluster.world.cut(asker, to, LONG_US));
+    cluster.world.crash(first, 0);
+
+    let second = next_leader(&mut cluster, first)?;
+    cluster.world.set_clock(second, 2 * LONG_US as i64);
+    cluster.run(DELAY_US)?;
+    cut_off(&mut cluster, second);
+    cluster.run_until(&format!("{asker:?}"), &format!("from {second:?}: proposal"))?;
+    cluster.world.crash(second, 0);
+
+    let third = next_leader(&mut cluster, second)?;
+    cluster.run_until(&format!("{asker:?}"), &format!("from {third:?}: proposal"))?;
+    cluster.world.heal();
+    // That is when it votes.
+    cluster.world.cut(third, asker, 3 * DELAY_US);
+    cluster.run(LONG_US)?;
+    cluster.committed_after_us(write).map(drop)
 }

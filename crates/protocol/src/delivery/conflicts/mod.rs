@@ -286,6 +286,10 @@ impl Conflicts {
         blocker.is_none()
     }
 
+    pub fn stop_waiting(&mut self, id: LockId) {
+        self.set_blocker(id, None);
+    }
+
     /// Returns the previous blocker.
     #[inline]
     fn set_blocker(&mut self, id: LockId, blocker: Option<Blocker>) -> Option<Blocker> {
