@@ -75,7 +75,7 @@ pub use mark::Mark;
 pub use message::{
     Ack, Append, Complaint, Contention, Dating, Decision, Destinations, Evidence, Fitness, GroupHeader,
     GroupMessage, Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Recover,
-    Request, Trust, Vote,
+    Request, Search, Trust, Vote,
 };
 pub use prepared::{Packed, Prepared, PreparedPart};
 pub use replica::Replica;

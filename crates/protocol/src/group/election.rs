@@ -138,8 +138,11 @@ impl Group {
             candidate.since_us = cx.now_us;
         }
         let patience_us = cx.timing.quorum_us * if candidate.is_answered { SAVES_PER_PROMISE } else { 1 };
-        let awaits_disks = candidate.slow_peers.make_a_majority(cx)
-            && !candidate.slow_peers.may_be_bypassed(is_slow, |peer| candidate.promises.has(peer), cx);
+        candidate.slow_peers.search(self.hard.promised, candidate.since_us, cx);
+        let (slow_peers, has_promised) = (&candidate.slow_peers, |peer| candidate.promises.has(peer));
+        let awaits_disks = slow_peers.make_a_majority(cx)
+            && !slow_peers.may_be_bypassed(is_slow, has_promised, cx)
+            || slow_peers.are_needed(has_promised, cx);
         let is_overdue = cx.now_us - candidate.since_us > patience_us && !awaits_disks;
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
         if candidate.promises.is_complete(cx) && is_saved {

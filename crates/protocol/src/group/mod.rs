@@ -256,6 +256,7 @@ impl Group {
             GroupMessage::ReadIndex { ballot, number } => self.on_read_index(from, ballot, number, cx),
             GroupMessage::ReadIndexAck { ballot, number } => self.on_read_index_ack(from, ballot, number, cx),
             GroupMessage::Saving { ballot, wait_us } => self.on_slow_save(from, ballot, wait_us, cx),
+            GroupMessage::Search(ballot, step) => self.on_search(from, ballot, step, cx),
             GroupMessage::WakeUp => self.on_leader_needed(cx),
             GroupMessage::Stale(ballot) => self.observe(ballot, cx),
             GroupMessage::TimeoutNow(ballot) => self.on_timeout_now(ballot, cx),

@@ -5,6 +5,10 @@
 //! [do without them](SlowPeers::may_be_bypassed), an election would only add saves. So the leader stays, and a candidate waits.
 //! A leader whose own disk keeps its majority waiting stays too, unless it can transfer its leadership to a quicker one.
 //!
+//! Among five, the majority may also need quick followers, if the other replicas are silent. Those may be cut off from the leader alone,
+//! and then a follower could do better. So the leader has its followers [search](Search) for them, and stays only if none is found.
+//! Every majority that one of them could lead or join then needs the same disks.
+//!
 //! A slow disk may turn out to hang, and a write that has been sent cannot be refused. So a leader that has waited `quorum_us`
 //! for its majority is **muted**. It goes on replicating, but tells whoever asks that it does not lead, so nodes hold and
 //! refuse requests as if it had stepped down. The next acks end that, without an election. After [`HUNG_QUORUMS`] it does step down.
@@ -13,7 +17,7 @@
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId};
+use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId, Search};
 
 /// A leader or candidate waits for slow disks for at most this many `quorum_us`. An answer may take two saves.
 const HUNG_QUORUMS: u64 = 10;
@@ -22,14 +26,28 @@ const HUNG_QUORUMS: u64 = 10;
 /// bridges the start of the next save.
 const REPORT_PARTS: u64 = 4;
 
+/// The searches in `quorum_us`. What one finds counts for as long as a report, so that a few may get lost.
+const SEARCHES_PER_QUORUM: u64 = 8;
+
+/// Whether a report that came at `heard_us` still counts.
+fn is_recent(heard_us: u64, cx: &Context) -> bool {
+    cx.now_us - heard_us <= 2 * cx.timing.quorum_us / REPORT_PARTS
+}
+
 /// Whether a wait that began at `since_us` is too long even for a slow disk.
 pub(super) fn is_hung(since_us: u64, cx: &Context) -> bool {
     cx.now_us - since_us > HUNG_QUORUMS * cx.timing.quorum_us
 }
 
-/// The last report of each peer under one ballot.
+/// What a leader or candidate knows of the peers that keep it waiting, under one ballot.
 #[derive(Clone, Debug, Default)]
-pub(super) struct SlowPeers([Option<Report>; MAX_REPLICAS]);
+pub(super) struct SlowPeers {
+    /// The last report of each.
+    reports: [Option<Report>; MAX_REPLICAS],
+    /// When a search last found each.
+    found_us: [Option<u64>; MAX_REPLICAS],
+    next_search_us: u64,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Report {
@@ -41,9 +59,7 @@ struct Report {
 
 impl SlowPeers {
     pub fn is_saving(&self, peer: NodeId, cx: &Context) -> bool {
-        let is_recent =
-            |report: Report| cx.now_us - report.heard_us <= 2 * cx.timing.quorum_us / REPORT_PARTS;
-        self.0[usize::from(peer.replica)].is_some_and(is_recent)
+        self.reports[usize::from(peer.replica)].is_some_and(|report| is_recent(report.heard_us, cx))
     }
 
     /// Whether this replica is a majority together with the peers that are saving.
@@ -58,9 +74,36 @@ impl SlowPeers {
         usize::from(!is_own_slow) + quick().count() >= cx.settings.majority() && quick().any(answers)
     }
 
+    /// Among three, one slow follower makes a majority, so silent peers do not matter.
+    fn needs_search(&self, cx: &Context) -> bool {
+        cx.settings.majority() > 2 && cx.peers().any(|peer| self.is_saving(peer, cx))
+    }
+
+    /// Starts a search if one is due. The majority has owed its answers since `since_us`.
+    pub fn search(&mut self, ballot: Ballot, since_us: u64, cx: &mut Context) {
+        let due_us = self.next_search_us.max(since_us + cx.timing.quorum_us / REPORT_PARTS);
+        if cx.now_us >= due_us && self.needs_search(cx) {
+            self.next_search_us = cx.now_us + cx.timing.quorum_us / SEARCHES_PER_QUORUM;
+            cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Search(ballot, Search::Ask)));
+        }
+    }
+
+    /// Whether it is a majority with the peers that are saving and those that `answer`, needs a slow disk for that, and has searched
+    /// for the others in vain.
+    pub fn are_needed(&self, answers: impl Fn(NodeId) -> bool, cx: &Context) -> bool {
+        let is_in_touch = |peer| answers(peer) || self.is_saving(peer, cx);
+        let is_found =
+            |peer: NodeId| self.found_us[usize::from(peer.replica)].is_some_and(|it| is_recent(it, cx));
+        self.needs_search(cx)
+            && 1 + cx.peers().filter(|&peer| is_in_touch(peer)).count() >= cx.settings.majority()
+            && cx.peers().all(|peer| is_in_touch(peer) || !is_found(peer))
+    }
+
     /// How long the save has taken that held up a peer's ack of `round`, if it has reported one.
     pub fn wait_us(&self, peer: NodeId, round: u64) -> u64 {
-        self.0[usize::from(peer.replica)].filter(|report| round <= report.round).map_or(0, |it| it.wait_us)
+        self.reports[usize::from(peer.replica)]
+            .filter(|report| round <= report.round)
+            .map_or(0, |it| it.wait_us)
     }
 }
 
@@ -92,7 +135,33 @@ impl Group {
             Phase::Follower(_) | Phase::Recovering(_) => return,
         };
         if ballot == self.hard.promised {
-            slow_peers.0[usize::from(from.replica)] = Some(Report { heard_us: cx.now_us, wait_us, round });
+            slow_peers.reports[usize::from(from.replica)] =
+                Some(Report { heard_us: cx.now_us, wait_us, round });
+        }
+    }
+
+    pub(super) fn on_search(&mut self, from: NodeId, ballot: Ballot, step: Search, cx: &mut Context) {
+        let message = |step| GroupMessage::Search(ballot, step);
+        match step {
+            Search::Ask => {
+                cx.peers().filter(|&peer| peer != from).for_each(|peer| cx.send(peer, message(Search::Call)))
+            }
+            Search::Call => cx.send(from, message(Search::Answer)),
+            Search::Answer => {
+                if let Some(owner) = cx.peers().find(|peer| ballot.owner == Some(peer.replica)) {
+                    cx.send(owner, message(Search::Found(from.replica)));
+                }
+            }
+            Search::Found(replica) => {
+                let slow_peers = match &mut self.phase {
+                    Phase::Leader(leader) => &mut leader.slow_peers,
+                    Phase::Candidate(candidate) => &mut *candidate.slow_peers,
+                    Phase::Follower(_) | Phase::Recovering(_) => return,
+                };
+                if let Some(found_us) = slow_peers.found_us.get_mut(usize::from(replica)) {
+                    *found_us = Some(cx.now_us);
+                }
+            }
         }
     }
 

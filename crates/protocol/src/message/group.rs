@@ -132,6 +132,21 @@ pub enum GroupMessage {
         /// How long its save has taken so far, or its last one if that was slower.
         wait_us: u64,
     },
+    /// One step of a search for replicas that the owner of this ballot cannot reach itself.
+    Search(Ballot, Search),
+}
+
+/// How a leader or candidate learns whom its followers reach, in the order of the steps. See `group/slow_disks.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Search {
+    /// To a follower, which should call the other peers.
+    Ask,
+    /// From that follower to each of them.
+    Call,
+    /// The answer, which does not wait for the disk.
+    Answer,
+    /// From the follower: this replica has answered.
+    Found(u8),
 }
 
 impl GroupMessage {

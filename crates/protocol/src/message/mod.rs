@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
 pub use self::evidence::{Dating, Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
-pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise, Recover, Trust};
+pub use self::group::{
+    Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise, Recover, Search, Trust,
+};
 pub use self::request::{Contention, Horizon, Request};
 use crate::{Ballot, Epochs, Index, NodeId, Origin, OriginTag, Position, TimeReading, TxnId};
 

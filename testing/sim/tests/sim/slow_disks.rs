@@ -227,15 +227,45 @@ fn five_replicas_serve_although_three_or_more_disks_are_slow() -> TestResult {
     Ok(())
 }
 
-/// See `journal/bugs/five-replicas-with-a-slow-minority-have-no-leader.md`, for this and the next.
 #[test]
-#[should_panic(expected = "too few commits")]
-fn five_replicas_serve_with_one_slow_disk_and_two_dead() {
-    assert!(commits_among_five(&["s0c"], &["s0d", "s0e"]).unwrap() >= 7, "too few commits");
+fn five_replicas_serve_with_one_slow_disk_and_two_dead() -> TestResult {
+    [("s0c", ["s0d", "s0e"]), ("s0a", ["s0d", "s0e"]), ("s0e", ["s0a", "s0c"])].into_iter().try_for_each(
+        |(slow, dead)| {
+            let commits = commits_among_five(&[slow], &dead)?;
+            ensure(commits >= 7, (slow, dead, commits))
+        },
+    )
 }
 
 #[test]
-#[should_panic(expected = "too few commits")]
-fn five_replicas_serve_with_two_slow_disks_and_one_dead() {
-    assert!(commits_among_five(&["s0c", "s0d"], &["s0e"]).unwrap() >= 7, "too few commits");
+fn five_replicas_serve_with_two_slow_disks_and_one_dead() -> TestResult {
+    [(["s0c", "s0d"], "s0e"), (["s0a", "s0d"], "s0e"), (["s0d", "s0e"], "s0a")].into_iter().try_for_each(
+        |(slow, dead)| {
+            let commits = commits_among_five(&slow, &[dead])?;
+            ensure(commits >= 7, (slow, dead, commits))
+        },
+    )
+}
+
+/// The leader waits for a hung disk only while no follower finds the silent replicas.
+#[test]
+fn a_leader_of_five_gives_way_once_a_follower_reaches_the_silent_replicas() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+    stall(&mut cluster, &["s0b"], FOR_EVER_US)?;
+    for (from, for_us) in [("s0a", FOR_EVER_US), ("s0b", FOR_EVER_US), ("s0c", 4 * SECOND_US)] {
+        for to in ["s0d", "s0e"] {
+            cluster.world.cut(node(from)?, node(to)?, for_us);
+            cluster.world.cut(node(to)?, node(from)?, for_us);
+        }
+    }
+    cluster.ask("s0a", "set x0 a")?;
+    cluster.run(3_500_000)?;
+    let refused = cluster.ask("s0c", "set x0 b")?;
+    cluster.run(SECOND_US / 2)?;
+    ensure(matches!(cluster.world.reply(refused), Some(Err(_))), cluster.world.reply(refused))?;
+    ensure(cluster.world.leader(0) == Some(node("s0a")?), cluster.world.leader(0))?;
+    cluster.run(3 * SECOND_US)?;
+    let ticket = cluster.ask("s0c", "set x0 c")?;
+    cluster.run(100 * DELAY_US)?;
+    cluster.committed_after_us(ticket).map(drop)
 }

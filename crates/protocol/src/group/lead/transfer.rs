@@ -63,14 +63,16 @@ impl Group {
     pub(in crate::group) fn tick_leader(&mut self, cx: &mut Context) {
         self.busy_leaders.on_leading(self.is_taking_over(), cx);
         let (own_wait_us, log_hangs) = (self.saving.wait_us(cx), self.log_hangs(cx));
-        let is_slow = self.slow_wait_us(cx).is_some();
+        let (is_slow, ballot) = (self.slow_wait_us(cx).is_some(), self.hard.promised);
         let leader = self.leader();
         leader.watch_majority(own_wait_us, cx);
+        leader.slow_peers.search(ballot, leader.answered_us, cx);
         let is_timely = |peer| leader.silent_us(peer, cx) <= cx.timing.quorum_us;
-        if leader.is_majority_late(cx)
-            && leader.is_in_touch(false, cx)
-            && !leader.slow_peers.may_be_bypassed(is_slow, is_timely, cx)
-        {
+        let awaits_disks = || {
+            leader.is_in_touch(false, cx) && !leader.slow_peers.may_be_bypassed(is_slow, is_timely, cx)
+                || !log_hangs && leader.is_in_touch(true, cx) && leader.slow_peers.are_needed(is_timely, cx)
+        };
+        if leader.is_majority_late(cx) && awaits_disks() {
             cx.mark(Mark::AwaitedSlowDisks);
         } else if leader.is_majority_late(cx) && !(log_hangs && leader.is_in_touch(true, cx)) {
             cx.mark(Mark::QuorumLost);
