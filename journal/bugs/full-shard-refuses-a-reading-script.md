@@ -4,10 +4,15 @@ Status: open.
 
 ## How it showed
 
-In the simulator, during a review. A shard with full disks [promises](../../docs/commands.md#full-disks) any block of reads of that shard alone. But it refuses a `MULTI` with an `EVAL_RO` and a `GET`,
-if the script is quick or reads a `TTL` or `PTTL`. From the code, it also refuses a lone script that reads a lifetime and more than one answer holds (8 MiB).
+In the simulator, during a review. A shard with full disks [promises](../../docs/commands.md#full-disks) any block of reads of that shard alone. But it refused a `MULTI` with an `EVAL_RO` and a `GET`,
+if the script was quick or read a `TTL` or `PTTL`. That is fixed.
 
-The refusal is definite, and no answer is wrong. Sent one by one, the same commands are answered.
+It still refuses a script that reads a `TTL` or `PTTL` in two cases:
+
+- Its block has a `WATCH` or a `REQUIRE`.
+- The request reads more than one answer holds (8 MiB), or its block has thousands of commands. This case is known from the code.
+
+The refusal is definite, and no answer is wrong. `PEXPIRETIME` is not affected.
 
 ## Cause
 
@@ -16,16 +21,25 @@ These requests count as writes. A quick script in a block is offered to the lead
 
 ## Fix
 
-None yet. A quick script could be sent again as a read after the refusal, as a lone one is. One with a lifetime needs a read that can wait for its time without the log.
+In part; see `Execution::on_full_shard`. If a full shard refuses a run that only read that shard and has no token, the request goes on as a read, and is not offered to the leader.
+No other refusal has that effect, so one by a shard that is down comes no later than before.
+
+- If no script is shown a lifetime, the shard certifies the run as a read.
+- Otherwise the node fetches the records of the whole block at one instant. It runs the scripts and the other commands on them, at their time, as it does for a lone script.
+
+A node cannot check a `WATCH` from records, and it cannot fetch more than one answer at one instant. The rest needs a read that can wait for its time without the log.
 
 ## Test
 
-`testing/sim/tests/sim/full_disks.rs`: `a_full_shard_answers_a_block_of_reads_with_a_script`, which is expected to fail.
+`a_full_shard_answers_a_block_of_reads_with_a_script`, in `testing/sim/tests/sim/full_disks.rs`, and `nothing_that_a_full_shard_accepts_uses_up_its_reserve` on real disks.
+`a_full_shard_gives_a_block_of_reads_the_same_replies_as_any_other`, in `crates/commands/tests/session/guesses.rs`, compares 112 blocks, some of which fail.
+
+`a_full_shard_answers_a_block_with_a_condition_and_a_script_that_reads_a_lifetime`, in the first file, is expected to fail.
 
 ## Cost
 
-None.
+On a full shard, such a block takes the refused attempt and then its reads. A script that turns out to write may be refused a round or two later.
 
 ## Attempts that failed
 
-None was made. A second attempt after a refusal could also delay the refusal on a shard that is down.
+None.

@@ -47,7 +47,7 @@ Only scripts that are shown what is left of a lifetime pay, and not if their lea
 
 **A script whose running time varies by more than about 20 ms can [miss its time until it is refused](script-misses-its-time.md).** `PEXPIRETIME` has none of these costs.
 
-A script of one shard that must wait for its time goes through the log even if it only reads. So a full shard [refuses a very large one, and one in a block](full-shard-refuses-a-reading-script.md).
+A script of one shard that must wait for its time goes through the log even if it only reads. So a full shard [refuses a very large one, and one in a block with a condition](full-shard-refuses-a-reading-script.md).
 
 ## Attempts that failed
 

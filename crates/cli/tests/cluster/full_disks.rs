@@ -155,8 +155,12 @@ fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
     let [known_token, new_token] = ["known", "new"].map(dated);
     let known = ["MULTI", &format!("ONCE {known_token}"), "HSET hash a 1 b 2", "EXEC"];
     let first = shard.ask_once("s0a", &known);
+    assert_eq!(shard.ask_once("s0a", &["SET hold ann EX 100000"]), ok());
     let end = shard.write_until_full(0);
     for id in shard.cluster.ids() {
+        let script = "EVAL_RO return(redis.call('TTL',KEYS[1])>0) 1 hold";
+        let reply = shard.ask_once(id, &["MULTI", script, "GET hold", "EXEC"]);
+        assert_eq!(reply, Reply::Array(vec![Reply::Integer(1), text("ann")]));
         for command in ["EXPIRE key:0 100000", "HDEL hash a", "GETDEL key:0", &format!("OUTCOME {new_token}")]
         {
             assert!(is_full(&shard.ask_once(id, &[command])), "{command}");
@@ -176,7 +180,7 @@ fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
     for _ in 0..30 {
         assert_eq!(shard.ask_once("s0a", &missing), Reply::Integer(0));
     }
-    assert_eq!(shard.cluster.ask("s0a", &["DEL hash"]), Reply::Integer(1));
+    assert_eq!(shard.cluster.ask("s0a", &["DEL hash hold"]), Reply::Integer(2));
     shard.delete_and_refill(end);
 }
 

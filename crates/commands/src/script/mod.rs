@@ -56,6 +56,10 @@ pub struct Execution {
     asks_too_much: bool,
     /// Such an attempt was refused, so guesses are now checked on one shard at a time, and reads stay reads.
     was_refused: bool,
+    /// The last run only read one shard, and the request has no token.
+    could_be_read: bool,
+    /// A full shard has refused such a run, so reads now keep out of its log.
+    avoids_log: bool,
     /// No run has passed the quick limits.
     is_quick: bool,
     /// The script is too slow for a frontend thread.
@@ -135,6 +139,8 @@ impl Execution {
             was_narrowed: false,
             asks_too_much: false,
             was_refused: false,
+            could_be_read: false,
+            avoids_log: false,
             is_quick: true,
             is_slow: false,
             is_long: false,
@@ -199,6 +205,13 @@ impl Execution {
         self.unknown_script()
     }
 
+    /// Notes that the coming refusal is that of a full shard, which still answers reads.
+    pub fn on_full_shard(&mut self) {
+        if self.could_be_read && !self.avoids_log {
+            (self.avoids_log, self.asks_too_much, self.looks_ahead) = (true, true, false);
+        }
+    }
+
     /// Takes the refusal of a [`Next::Commit`]. Returns whether it wants another run, because the request may not need what
     /// was refused. Otherwise the refusal is the request's own.
     pub fn retries_refusal(&mut self) -> bool {
@@ -225,7 +238,7 @@ impl Execution {
         if self.looks_ahead {
             source.expected_times_ms = self.forecast.times_ms(began_us);
         }
-        let Some(run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
+        let Some(mut run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
         else {
             self.is_slow = true;
             return Next::RunSlow;
@@ -236,9 +249,19 @@ impl Execution {
             self.read_cache.ignores_store = true;
             return self.run_within(limits, host, work);
         }
+        let slots = host.slot_map();
+        self.could_be_read = self.program.token.is_none() && !run.writes() && run.has_one_shard(&slots);
+        // Only a transaction in the log can wait for its time. So the whole block is answered from its records, at their time.
+        let is_fetchable = self.could_be_read && !self.read_cache.is_truncated && !run.is_too_expensive;
+        if self.avoids_log && is_fetchable && run.expects_time() && !self.looks_ahead {
+            // That takes the full limits if it takes more than these.
+            if !run.observe_commands(&source, self.time_us, limits, work) && limits != Limits::FULL {
+                self.is_slow = true;
+                return Next::RunSlow;
+            }
+        }
         self.forecast.on_run(began_us, host.monotonic_us());
         let only_reads = self.only_reads(&run);
-        let slots = host.slot_map();
         let is_timed = run.timed_keys().all(|key| self.timed_shards.contains(&slots.shard_of(&key.name)));
         let is_confirmed =
             source.is_confirmed() && !run.has_missed && is_timed && !(self.looks_ahead && run.expects_time());
@@ -248,7 +271,7 @@ impl Execution {
             self.looks_ahead = true;
             return self.run_within(limits, host, work);
         }
-        self.looks_ahead = !only_reads;
+        self.looks_ahead = !only_reads && !self.avoids_log;
         self.timed_shards.clear();
         let unknown_keys = source.into_unknown_keys();
         (self.runs, self.asks_too_much) = (self.runs + 1, false);
@@ -275,7 +298,8 @@ impl Execution {
     fn only_reads(&self, run: &Run) -> bool {
         let is_read = |step: &Step| step.op.is_observed() && !step.op.writes();
         self.program.token.is_none()
-            && self.program.steps.iter().all(|step| matches!(step.op, Op::Eval(_)))
+            && (run.has_observed_commands
+                || self.program.steps.iter().all(|step| matches!(step.op, Op::Eval(_))))
             && run.steps.iter().all(is_read)
     }
 
@@ -296,7 +320,8 @@ impl Execution {
             return Transaction { steps: run.steps, token: None }.into();
         }
         let may_write = || self.program.scripts().any(|eval| eval.has_written && !eval.is_read_only);
-        let suits_leader = !self.is_slow && run.reads_one_shard(slots);
+        let suits_leader =
+            !self.is_slow && run.reads_one_shard(slots) && !(self.avoids_log && self.could_be_read);
         let leader_may_write = suits_leader
             && match only_reads {
                 true => first_guess.is_some() && may_write(),

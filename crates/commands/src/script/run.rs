@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS};
+use skein_data::limits::{MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS};
 use skein_data::script::{Cause, Eval, Expected, Recorder, Rerun, Source};
-use skein_data::{Answer, Blob, Key, Op, Output, SlotMap, Space, Step, StepError, Token, Transaction};
+use skein_data::{
+    Answer, Blob, Key, Op, Output, Rejection, SlotMap, Space, Step, StepError, Token, Transaction,
+};
 use skein_lua::{Budget, Failure, Invocation};
 
 use super::calls::Calls;
-use super::position::{CALL_BITS, procedure_position};
+use super::position::{CALL_BITS, procedure_position, split_position};
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS, STEPS_PER_US};
 use crate::procedure::Access;
@@ -52,6 +54,10 @@ pub(super) struct Run {
     pub has_missed: bool,
     /// It has failed for the size of the records that it used.
     pub is_too_expensive: bool,
+    /// See [`Run::observe_commands`].
+    pub has_observed_commands: bool,
+    /// The first of those commands that has failed.
+    rejection: Option<Rejection>,
 }
 
 /// Why a script has not returned.
@@ -144,7 +150,12 @@ pub(super) fn run(
     }
     *work += timed_steps.max(limits.steps - budget.steps) + recorder.cost_bytes() / Eval::work_bytes(1);
     let is_too_expensive = matches!(failure, Some((_, Stopped::Exhausted(Error::ScriptTooExpensive))));
-    let mut run = Run { has_missed: recorder.has_missed(), is_too_expensive, steps: recorder.finish() };
+    let mut run = Run {
+        has_missed: recorder.has_missed(),
+        is_too_expensive,
+        steps: recorder.finish(),
+        ..Run::default()
+    };
     if let Some((position, stopped)) = failure {
         let text = match stopped {
             Stopped::Raised(text) => text,
@@ -273,6 +284,50 @@ impl Run {
         })
     }
 
+    /// Runs the other commands of a block that only reads as a script would, so that the block can be answered from its records.
+    /// Returns false, having changed nothing, if it has a condition or passes a limit.
+    pub fn observe_commands(
+        &mut self,
+        source: &dyn Source,
+        unix_us: u64,
+        limits: Limits,
+        work: &mut u64,
+    ) -> bool {
+        let mut recorder = Recorder::new(&source, unix_us / 1_000, limits.cost_bytes);
+        let is_command = |step: &Step| step.op.uses_key() && split_position(step.position).1.is_none();
+        let (mut returns, mut rejection) = (Vec::new(), None);
+        let is_done = self.steps.iter().filter(|step| is_command(step)).all(|step| {
+            if !step.op.is_observed() || step.key.space != Space::Data || step.op == Op::Version {
+                return false;
+            }
+            match recorder.show(step.clone()) {
+                Ok(output) => returns.extend(output.map(|it| Step { op: Op::Return(it), ..step.clone() })),
+                Err(StepError::TooExpensive | StepError::OutputTooLarge) => return false,
+                Err(error) => {
+                    _ = rejection.get_or_insert(Rejection::Failed { position: step.position, error })
+                }
+            }
+            true
+        });
+        *work += recorder.cost_bytes() / Eval::work_bytes(1);
+        let has_missed = recorder.has_missed();
+        let others = self.steps.iter().filter(|step| !is_command(step)).cloned();
+        let mut steps: Vec<_> = recorder.finish().into_iter().chain(returns).chain(others).collect();
+        // Back into the order of the block. Each step keeps its expectation behind it.
+        steps.sort_by_key(|step| split_position(step.position).0);
+        let output_bytes =
+            |step: &Step| if matches!(step.op, Op::Return(_)) { step.op.payload_bytes() } else { 0 };
+        if !is_done
+            || steps.len() > MAX_STEPS
+            || steps.iter().map(output_bytes).sum::<usize>() > MAX_OUTPUT_BYTES
+        {
+            return false;
+        }
+        (self.steps, self.rejection, self.has_observed_commands) = (steps, rejection, true);
+        self.has_missed |= has_missed;
+        true
+    }
+
     /// Makes it stale on the keys that are `chosen`, so that its answer brings them.
     pub fn ask_for(&mut self, chosen: impl Fn(&Key) -> bool) {
         for step in self.steps.iter_mut().filter(|step| matches!(step.op, Op::Expect(_)) && chosen(&step.key))
@@ -323,6 +378,10 @@ impl Run {
 
     /// The answer of a run that has only read, and only what was confirmed.
     pub fn into_answer(self) -> Answer {
+        // No command comes after a script that has failed.
+        if let Some(rejection) = self.rejection {
+            return Answer::Rejected(rejection);
+        }
         let mut outputs = Vec::new();
         for Step { position, op, .. } in self.steps {
             match op {

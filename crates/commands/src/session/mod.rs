@@ -287,6 +287,11 @@ impl Session {
         self.pipeline.guards_lapse_us().filter(|_| self.pipeline_request == Some(id))
     }
 
+    /// Notes that a [`Request::Run`] is about to be [completed](Self::complete) with a refusal by a shard whose disks are full.
+    pub fn on_full_shard(&mut self, id: RequestId) {
+        self.scripts.on_full_shard(id);
+    }
+
     /// Takes the answer to a [`Request::Run`], or the reason why it was not and never will be applied.
     pub fn complete(&mut self, id: RequestId, answer: Result<Answer, impl Display>) {
         let answer = answer.map_err(|refusal| Error::Refused(refusal.to_string()));

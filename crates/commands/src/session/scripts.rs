@@ -148,6 +148,12 @@ impl Scripts {
         self.ready.push_front((id, execution, Some(result)));
     }
 
+    pub fn on_full_shard(&mut self, id: RequestId) {
+        if let Some(execution) = self.committing.get_mut(&id) {
+            execution.on_full_shard();
+        }
+    }
+
     /// Takes the answer to any request, and returns it unless a script is to run again.
     pub fn on_answer(
         &mut self,

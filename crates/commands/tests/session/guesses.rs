@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use skein_commands::script::{Attempt, ScriptHost};
 use skein_commands::{Request, Session};
+use skein_data::Part;
 use skein_data::limits::MAX_VALUE_BYTES;
 
 use crate::fetching::{ask, ask_while, eval};
@@ -158,6 +159,76 @@ fn a_read_that_is_refused_as_a_write_is_sent_again_as_a_read() {
         memory.answer(&mut session, id, request);
     }
     assert_eq!((refusals, session.output()), (1, &b":0\r\n"[..]));
+}
+
+/// The replies to a block, and how many attempts were refused. A full shard refuses all that count as writes.
+fn block_replies(commands: &[&[&str]], is_full: bool, has_store: bool) -> (String, usize) {
+    let (mut memory, mut session, mut refusals) = (Memory::default(), Session::new(1), 0);
+    ask(&mut memory, &["SET", "{a}seat", "ann", "PX", "900"]);
+    ask(&mut memory, &["SET", "{a}large", &"x".repeat(600_000), "PX", "500"]);
+    ask(&mut memory, &["HSET", "{a}hash", "a", "1", "b", "2"]);
+    fill_sorted_set(&mut memory, "{a}ranks", 1);
+    memory.guesses = has_store.then(|| memory.records.clone());
+    ask(&mut memory, &["HSET", "{a}hash", "a", "3"]);
+    session.receive(&encode(&["MULTI"]));
+    commands.iter().for_each(|words| session.receive(&encode(words)));
+    session.receive(&encode(&["EXEC"]));
+    while let Some((id, request)) = session.poll_request(&memory) {
+        if let Request::Run(Attempt { transaction, program, .. }) = &request
+            && is_full
+            && (program.is_some()
+                || transaction.writes()
+                || Part::from(transaction.clone()).expected_time_ms().is_some())
+        {
+            refusals += 1;
+            session.on_full_shard(id);
+            session.complete(id, Err("the disks are full"));
+        } else {
+            memory.answer(&mut session, id, request);
+        }
+    }
+    (String::from_utf8_lossy(session.output()).into(), refusals)
+}
+
+#[test]
+fn a_full_shard_gives_a_block_of_reads_the_same_replies_as_any_other() {
+    let commands: [&[&str]; 14] = [
+        &["EVAL_RO", "return redis.call('PTTL', '{a}seat')", "0"],
+        &["EVAL_RO", "return redis.call('HGET', '{a}hash', 'a') + redis.call('TTL', '{a}large')", "0"],
+        &["EVAL_RO", "return redis.call('PTTL', '{a}seat') + redis.call('GET', '{a}none')", "0"],
+        &["EVAL", "return redis.call('GET', '{a}seat')", "0"],
+        &["GET", "{a}seat"],
+        &["GET", "{a}hash"],
+        &["MGET", "{a}none", "{a}large", "{a}hash", "{a}seat"],
+        &["PTTL", "{a}large"],
+        &["PEXPIRETIME", "{a}seat"],
+        &["HGETALL", "{a}hash"],
+        &["ZRANGE", "{a}ranks", "500", "502", "WITHSCORES"],
+        &["SINTER", "{a}none", "{a}other"],
+        &["EXISTS", "{a}seat", "{a}seat", "{a}none"],
+        &["PING"],
+    ];
+    for script in &commands[..4] {
+        for (at, other) in commands.iter().enumerate() {
+            for block in [[script, other, commands[4]], [other, commands[7], script]] {
+                let (replies, refusals) = block_replies(&block, true, at % 2 == 0);
+                assert!(
+                    replies == block_replies(&block, false, false).0 && refusals <= 1,
+                    "{block:?}: {replies:.200}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_full_shard_refuses_a_script_that_turns_out_to_write() {
+    let script = "if redis.call('PTTL', '{a}seat') > 0 then redis.call('SET', '{a}sold', 1) end";
+    for has_store in [false, true] {
+        let (replies, refusals) =
+            block_replies(&[&["EVAL", script, "0"], &["GET", "{a}seat"]], true, has_store);
+        assert!(replies.contains("-REFUSED") && refusals <= 3, "{replies} after {refusals}");
+    }
 }
 
 /// The records came with an attempt that read no lifetime, so no leader has seen to their time.

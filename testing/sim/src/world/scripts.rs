@@ -103,6 +103,9 @@ impl World {
         };
         self.checkers.on_reply(ticket, reply.clone(), self.true_wall_us())?;
         let mut execution = self.executions.remove(&request).expect("an attempt has an execution");
+        if matches!(reply, Err(Refusal::DiskFull(_))) {
+            execution.on_full_shard();
+        }
         let reply = match reply {
             Ok(answer) => execution.on_answer(answer).map(Ok),
             Err(refusal) => (!execution.retries_refusal()).then_some(Err(refusal)),

@@ -1,6 +1,6 @@
 //! A shard without room on a majority of its disks deletes and reads, and refuses the rest.
 
-use skein_data::{Answer, Key, Op, Output, Space, Step, Token, TokenUse, Walk};
+use skein_data::{Answer, Key, Op, Output, Space, Token, TokenUse, Walk};
 use skein_protocol::Refusal;
 use skein_sim::world::Device;
 
@@ -98,29 +98,54 @@ fn a_full_shard_reads_and_deletes_keys_with_lifetimes() -> TestResult {
     Ok(())
 }
 
+/// Sends a full shard a block of `steps`, of which the last is replaced by a script.
+fn block_with_script(delegate: &str, steps: &str, source: &str) -> TestResult<Result<Answer, Refusal>> {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.ask("s0a", "set x0 a for 90000, set y0 b for 90000")?;
+    cluster.run(100 * DELAY_US)?;
+    fill_all(&mut cluster)?;
+    let mut block = cluster.transaction(None, steps)?;
+    let Op::Eval(mut eval) = skein_sim::eval(source, &[cluster.key("x0")?], &[], false) else {
+        return Err("it is no script".into());
+    };
+    eval.is_read_only = true;
+    let last = block.steps.last_mut().ok_or("no steps")?;
+    (last.key, last.op) = (Key::data(""), Op::Eval(eval));
+    let ticket = cluster.world.submit(node(delegate)?, block).ok_or("it is down")?;
+    cluster.run(300 * DELAY_US)?;
+    Ok(cluster.world.reply(ticket).ok_or("no answer")?.clone())
+}
+
+const PTTL: &str = "return redis.call('PTTL', KEYS[1])";
+
+#[test]
+fn a_full_shard_answers_a_block_of_reads_with_a_script() -> TestResult {
+    let slow = format!("for i = 1, 200000 do end {PTTL}");
+    for delegate in ["s0a", "s0b", "s1a"] {
+        for source in ["return redis.call('GET', KEYS[1])", PTTL, &slow] {
+            let reply = block_with_script(delegate, "get x0, pttl y0, get x0", source)?;
+            let Ok(Answer::Committed(outputs)) = &reply else {
+                return ensure(false, (delegate, source, reply));
+            };
+            let [(0, Output::String(value)), (1, Output::Integer(left_ms)), (2, Output::String(shown))] =
+                &outputs[..]
+            else {
+                return ensure(false, outputs);
+            };
+            let expected =
+                if source.contains("PTTL") { format!(":{left_ms}\r\n") } else { "$1\r\na\r\n".into() };
+            ensure(value[..] == *b"a" && shown[..] == *expected.as_bytes(), (delegate, source, outputs))?;
+        }
+    }
+    Ok(())
+}
+
 /// An open bug: `journal/bugs/full-shard-refuses-a-reading-script.md`.
 #[test]
 #[should_panic(expected = "a block of reads is refused")]
-fn a_full_shard_answers_a_block_of_reads_with_a_script() {
-    let is_refused = |source: &str| -> TestResult<_> {
-        let mut cluster = TestCluster::new(settings(1))?;
-        cluster.ask("s0a", "set x0 a for 90000")?;
-        cluster.run(100 * DELAY_US)?;
-        fill_all(&mut cluster)?;
-        let mut block = cluster.transaction(None, "get x0, get x0")?;
-        let Op::Eval(mut eval) = skein_sim::eval(source, &[cluster.key("x0")?], &[], false) else {
-            return Err("it is no script".into());
-        };
-        eval.is_read_only = true;
-        block.steps[0] = Step { position: 0, key: Key::data(""), op: Op::Eval(eval) };
-        let ticket = cluster.world.submit(node("s0b")?, block).ok_or("it is down")?;
-        cluster.run(300 * DELAY_US)?;
-        Ok(cluster.world.reply(ticket) == Some(&Err(Refusal::DiskFull(0))))
-    };
-    let refused =
-        ["return redis.call('GET', KEYS[1])", "for i = 1, 200000 do end return redis.call('PTTL', KEYS[1])"]
-            .map(|source| is_refused(source).unwrap());
-    assert!(refused == [false; 2], "a block of reads is refused: {refused:?}");
+fn a_full_shard_answers_a_block_with_a_condition_and_a_script_that_reads_a_lifetime() {
+    let reply = block_with_script("s0b", "require y0 = b, get x0", PTTL).unwrap();
+    assert!(reply != Err(Refusal::DiskFull(0)), "a block of reads is refused");
 }
 
 #[test]

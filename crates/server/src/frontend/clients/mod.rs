@@ -424,7 +424,12 @@ impl Clients {
                 client.answers.push_back((request_id, answer));
                 client.is_busy |= client.answer_bytes >= QUIET_BYTES;
             }
-            Completion::Reply(reply) => client.session.complete(request_id, reply),
+            Completion::Reply(reply) => {
+                if matches!(reply, Err(Refusal::DiskFull(_))) {
+                    client.session.on_full_shard(request_id);
+                }
+                client.session.complete(request_id, reply);
+            }
             Completion::SlowScriptRan(script) => client.session.slow_script_ran(request_id, *script),
         }
         self.poll_soon(id.0);
