@@ -203,6 +203,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A script that reads a lifetime can miss its time until it is refused](script-misses-its-time.md)
 - [A hold of a shard's time delays requests that touch no slow shard](holds-delay-other-requests.md)
 - [`KEYS` and `DBSIZE` are refused while many keys expire](keys-is-refused-while-many-keys-expire.md)
+- [Writers of one key refuse each other while most disks take seconds to save](writers-of-one-key-starve-on-slow-disks.md)
 - [A full shard refuses some scripts that only read it](full-shard-refuses-a-reading-script.md)
 - [Some scripts that read a lifetime could never commit](script-never-finds-its-time.md)
 - [On very slow links, a read of two shards that met a deadline was always refused](dated-read-is-given-up-when-decided.md)

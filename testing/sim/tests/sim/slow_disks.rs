@@ -269,3 +269,27 @@ fn a_leader_of_five_gives_way_once_a_follower_reaches_the_silent_replicas() -> T
     cluster.run(100 * DELAY_US)?;
     cluster.committed_after_us(ticket).map(drop)
 }
+
+/// An open bug: `journal/bugs/writers-of-one-key-starve-on-slow-disks.md`.
+#[test]
+#[should_panic(expected = "all writes are refused")]
+fn writers_of_one_key_are_served_on_slow_disks() {
+    let commits_after_20_s = || -> TestResult<u64> {
+        let mut cluster = TestCluster::new(settings(1))?;
+        ALL.iter()
+            .try_for_each(|name| node(name).map(|node| cluster.world.slow_down(node, 2 * SECOND_US)))?;
+        let (mut tickets, mut commits) = ([None; 3], 0);
+        while cluster.world.now_us() < 60 * SECOND_US {
+            for (delegate, ticket) in ALL.into_iter().zip(&mut tickets) {
+                if ticket.is_none_or(|ticket| cluster.world.reply(ticket).is_some()) {
+                    let counts = cluster.world.now_us() > 20 * SECOND_US;
+                    commits += u64::from(counts && ticket.is_some_and(|it| has_committed(&cluster, it)));
+                    *ticket = Some(cluster.ask(delegate, "set x0 a")?);
+                }
+            }
+            cluster.run(SECOND_US / 5)?;
+        }
+        Ok(commits)
+    };
+    assert!(commits_after_20_s().unwrap() > 0, "all writes are refused");
+}
