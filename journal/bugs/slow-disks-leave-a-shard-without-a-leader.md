@@ -54,7 +54,7 @@ Where a majority's disks hang, the shard's own nodes send writes that then wait 
 A leader whose disk hangs transfers its leadership to a follower whose saves take over half a second only after twice that time, not after 1 s.
 
 If a leader's disk stalls just before one follower's, it may still transfer its leadership to the other, whose election then waits for those disks.
-A muted leader refuses reads too, since a reply would verify it. Among five replicas, [a part of the bug is open](five-replicas-with-a-slow-minority-have-no-leader.md).
+A muted leader refuses reads too, since a reply would verify it. Among five replicas, [a part of the bug needed a further fix](five-replicas-with-a-slow-minority-have-no-leader.md).
 
 ## Attempts that failed
 
@@ -85,7 +85,7 @@ The scripts of 18 earlier bugs with hung, slow, lost or full disks, or with long
 **One regression, fixed.** About 2,300 combinations of hung, slow and dead replicas and broken links were run before and after the fix. None of three replicas served less than before. Of five, with two hung disks and a broken link between the leader and
 a sound follower, the shard had served after 3.4 s, and now did not: the leader and the hung followers were a majority, so it waited for them, as leader and then as candidate, again and again.
 Now it does not wait if a quick peer answers and the quick disks may be a majority. The test is `nobody_waits_for_two_hung_disks_of_five_if_another_leader_would_not_need_them`.
-So two slow disks beside a dead replica again leave five without a leader, as before the fix. [That is open](five-replicas-with-a-slow-minority-have-no-leader.md), together with the case that the fix had listed as a limit.
+So two slow disks beside a dead replica again left five without a leader, as before the fix. [That was fixed later](five-replicas-with-a-slow-minority-have-no-leader.md), together with the case that the fix had listed as a limit.
 This change (045c192b) was read by one more reader, without experiments.
 
 The promises now also name the two costs that only this file had: the later transfer, and the 10 s before a node counts as cut off.

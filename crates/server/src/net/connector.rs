@@ -33,7 +33,7 @@ use crate::stats::Stats;
 use crate::worker::Mailbox;
 
 /// Opens every connection. The last byte is the version of the wire format.
-const MAGIC: [u8; 6] = *b"skein\x10";
+const MAGIC: [u8; 6] = *b"skein\x11";
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(600);
 

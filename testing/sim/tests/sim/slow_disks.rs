@@ -270,6 +270,20 @@ fn a_leader_of_five_gives_way_once_a_follower_reaches_the_silent_replicas() -> T
     cluster.committed_after_us(ticket).map(drop)
 }
 
+/// An open bug: `journal/bugs/five-replicas-with-a-broken-link-can-have-no-leader.md`.
+#[test]
+#[should_panic(expected = "too few commits")]
+fn five_replicas_serve_with_a_hung_disk_a_slow_one_and_a_broken_link() {
+    let commits = || {
+        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+        stall(&mut cluster, &["s0d"], FOR_EVER_US)?;
+        cluster.world.slow_down(node("s0e")?, 2_148_000);
+        cluster.world.cut(node("s0c")?, node("s0a")?, FOR_EVER_US);
+        commits_in_a_minute(&mut cluster, "s0b", "set x0 a")
+    };
+    assert!(commits().unwrap() >= 7, "too few commits");
+}
+
 /// An open bug: `journal/bugs/writers-of-one-key-starve-on-slow-disks.md`.
 #[test]
 #[should_panic(expected = "all writes are refused")]
