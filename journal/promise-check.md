@@ -26,6 +26,30 @@ The last 38 scripts ran afterwards, at a load average of about 10 to 20. The two
 
 The other directed cases were not run on this build.
 
+## Combined faults, on ec523ab5 (2 January 2027)
+
+A second run on the same build, at a load average of 50 to 110. **It found no new bug.** The record held with new seeds: 10 rounds, seven of them with five replicas, 145,568 requests and 840 faults.
+
+A new check joins what had been tried only apart. Each node has its own ext4 and monotonic clock. Blocks across shards have tokens, lifetimes, scripts and `WATCH`, on collections that begin with 4,000 elements, and go alone, in pipelines and as `ASYNC` units.
+Each writes its id to a list beside its keys, which gives their order. That must agree with real time and with each pipeline, and a replay on Redis must give every reply of a commit and the final data.
+The data must then be the same after a power cut and under other leaders, and resends and `OUTCOME` must repeat their answers. The load never stops for a backup or a restore.
+
+| What | Size | Result |
+| --- | --- | --- |
+| Runs of 70 s | 53: 28 with five replicas, 32 locked, 22 with total order, 13 with tokens kept for 6 s | Held |
+| Replayed on Redis | 79,869 commits and 19,576 reads. 38,357 wrote several shards, 14,371 had scripts and 5,780 a watch. 628 were a `FLUSHALL` | Held |
+| Faults | 237 power cuts, 107 times full disks, 106 times old or empty ones, 59 flipped bits on up to all but one replica, 129 clock steps, and 739 kills, pauses, cuts and slow disks | No node exited without cause, and every shard healed. That took 21 confirmations |
+| Replacements | 88 planned, 45 of a dead server and 43 with `--now`, amid those faults. 51 old servers came back | Held |
+| Backups and restores | 123 backups after a stop, a kill or a power cut, 70 of them by hard links and 26 beside a learner. 70 restores | All that was acknowledged before the backup was there. Nothing later was, and nothing was half applied |
+| Tokens | 18,706 resends within the time that they are kept, 2,122 after a restore and 85,080 at the end | None was forgotten early or ran twice |
+| Short lifetimes | 194,312 reads of leases, 19,327 stocks sold by `ADD` as they expire, and 5,757 collections built after another's end | None ended early, came back, lost its deadline or was oversold |
+| Forced recoveries, in 7 more runs | 47 of `bootstrap --lost-shard` and 52 of `unsafe-recover` | No node exited, no key stayed locked, and the leaders agreed. The data was not judged |
+
+The check caught a planted split commit and a planted missing field. It had three faults of its own, which were mended. It resent a watched block across a restore, and reported the missing watch. It started a restored learner with the abandoned `cluster.toml`, and that run was ended without a verdict.
+And it made no confirmation while `skein replace` waited for one after a crash during the takeover.
+
+It does not judge latency, the reasons for declines, or the exact value of a `PTTL`. Its data is small, and its power cuts tear no write.
+
 ## What was run up to 3b40752
 
 | Build | Rounds | Requests | Faults and operator's actions | Rounds that failed |
