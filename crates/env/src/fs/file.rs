@@ -195,6 +195,14 @@ impl File {
         }
     }
 
+    /// Asks the kernel to drop the file's clean pages from the page cache.
+    pub fn evict(&self) {
+        match &self.0 {
+            Handle::Os(file) => system::evict(file),
+            Handle::Simulated(file) => file.disk.state().image.evict(file.inode),
+        }
+    }
+
     /// Fills `bytes` if the system has them in memory, and says whether it had. `None` if it cannot tell.
     #[inline]
     pub fn read_if_cached(&self, bytes: &mut [u8], offset: u64) -> Option<bool> {
@@ -268,6 +276,10 @@ mod system {
         let _ = fadvise(file, offset, (bytes as u64).try_into().ok(), Advice::WillNeed);
     }
 
+    pub fn evict(file: &File) {
+        let _ = fadvise(file, 0, None, Advice::DontNeed);
+    }
+
     pub fn read_if_cached(file: &File, bytes: &mut [u8], offset: u64) -> Option<bool> {
         let wanted = bytes.len();
         match preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) {
@@ -292,6 +304,8 @@ mod system {
     }
 
     pub fn read_ahead(_: &File, _bytes: usize, _offset: u64) {}
+
+    pub fn evict(_: &File) {}
 
     pub fn read_if_cached(_: &File, _bytes: &mut [u8], _offset: u64) -> Option<bool> {
         None

@@ -65,6 +65,8 @@ pub(crate) struct State {
     /// Once the process has crashed, nothing more reaches the disk.
     has_crashed: bool,
     has_failed_sync: bool,
+    /// The file whose next sync fails, and how.
+    failing_sync: Option<(Inode, ErrorKind)>,
     has_lost_log_writes: bool,
     /// How many more calls find no room.
     full_for: u32,
@@ -86,6 +88,7 @@ impl Disk {
             tally: Tally::new(),
             has_crashed: false,
             has_failed_sync: false,
+            failing_sync: None,
             has_lost_log_writes: false,
             full_for: 0,
             quota_bytes: None,
@@ -209,6 +212,14 @@ impl Disk {
         Some(())
     }
 
+    /// Has the next sync of a file fail. What it should have written can still be read from the page cache, and later syncs
+    /// succeed without it.
+    pub fn fail_next_sync(&self, path: &Path, kind: ErrorKind) -> Option<()> {
+        let state = &mut *self.state();
+        state.failing_sync = Some((state.image.find(path.strip_prefix(self.root()).ok()?)?, kind));
+        Some(())
+    }
+
     /// Whether a change or a sync has failed since the last [`restart`](Self::restart).
     pub fn has_failed(&self) -> bool {
         let state = self.state();
@@ -250,6 +261,11 @@ impl Disk {
     pub(crate) fn sync(&self, inode: Inode) -> io::Result<()> {
         self.take_time();
         let mut state = self.begin_change()?;
+        if let Some((_, kind)) = state.failing_sync.take_if(|(failing, _)| *failing == inode) {
+            state.image.lose_changes(inode);
+            state.has_failed_sync = true;
+            return Err(kind.into());
+        }
         if state.rng.f64() < state.chances.crash / 2.0 {
             state.count("failed sync", 1);
             state.has_failed_sync = true;

@@ -33,6 +33,8 @@ pub struct Contents {
     pub current: Vec<u8>,
     pub synced: Vec<u8>,
     unsynced: Vec<Change>,
+    /// A sync has failed, and `current` shows changes that will never be written.
+    has_lost_changes: bool,
     /// The room that it has been given ahead of its length.
     pub allocated_bytes: u64,
 }
@@ -189,6 +191,21 @@ impl Image {
         }
     }
 
+    /// Simulates a failed sync on Linux: the file's pages count as clean, and stay in the page cache.
+    pub fn lose_changes(&mut self, inode: Inode) {
+        self.inodes[inode].unsynced.clear();
+        self.inodes[inode].has_lost_changes = true;
+    }
+
+    /// Drops the file's clean pages from the page cache.
+    pub fn evict(&mut self, inode: Inode) {
+        let Contents { current, synced, unsynced, has_lost_changes, .. } = &mut self.inodes[inode];
+        if std::mem::take(has_lost_changes) {
+            current.clone_from(synced);
+            unsynced.iter().for_each(|change| change.apply(current));
+        }
+    }
+
     /// Simulates a power cut: each unsynced change is kept, lost or torn at random. Returns how many writes were torn.
     pub fn cut_power(&mut self, rng: &mut Rng) -> u64 {
         let chance = |rng: &mut Rng| [0.0, 0.5, 0.9, 1.0][usize::from(rng.u8(..4))];
@@ -196,6 +213,7 @@ impl Image {
         self.moves.retain_mut(|change| std::mem::replace(&mut change.is_synced, true) || rng.f64() < lasts);
         self.names.clear();
         self.moves.iter().for_each(|change| change.apply(&mut self.names));
+        (0..self.inodes.len()).for_each(|inode| self.evict(inode));
         for Contents { current, synced, unsynced, .. } in &mut self.inodes {
             if unsynced.is_empty() {
                 continue;

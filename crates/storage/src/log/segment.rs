@@ -46,7 +46,8 @@ impl Segment {
     pub fn create(folder: &Path, number: u64, label: &Label) -> Result<Self, Error> {
         let path = Self::path(folder, number);
         File::create(&path).at(&path)?;
-        let segment = Self::open(folder, number, 0)?;
+        let segment = Self::open_file(path, number, 0)?;
+        segment.file.sync_all().at(&segment.path)?;
         let (header, mut page) = (files::seal_with_length(&(label, number)), Pages::default());
         let page = page.get(HEADER_BYTES);
         let start = HEADER_BYTES.checked_sub(header.len()).expect("a label is shorter than a page");
@@ -74,18 +75,25 @@ impl Segment {
 
     /// Opens a segment that is listed with this size.
     pub fn open(folder: &Path, number: u64, bytes: u64) -> Result<Self, Error> {
-        let path = Self::path(folder, number);
+        let segment = Self::open_file(Self::path(folder, number), number, bytes)?;
+        let Self { path, file, .. } = &segment;
+        // A killed process may have left a frame that can be read but is not durable yet.
+        files::sync_found(path)?;
+        // If an earlier sync has failed, the page cache may show frames that no later one writes.
+        file.evict();
+        if file.metadata().at(path)?.len().saturating_sub(HEADER_BYTES as u64) < bytes {
+            return Err(Error::corrupt(path, "it is truncated"));
+        }
+        Ok(segment)
+    }
+
+    fn open_file(path: PathBuf, number: u64, bytes: u64) -> Result<Self, Error> {
         let open = |flags| File::options().write(true).custom_flags(flags).open(&path);
         let (file, direct) = match DIRECT.map(open) {
             Some(Ok(file)) => (file, true),
             Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => return Err(error).at(&path),
             _ => (open(0).at(&path)?, false),
         };
-        // A killed process may have left a frame that can be read but is not durable yet.
-        file.sync_all().at(&path)?;
-        if file.metadata().at(&path)?.len().saturating_sub(HEADER_BYTES as u64) < bytes {
-            return Err(Error::corrupt(&path, "it is truncated"));
-        }
         Ok(Self { number, path, file, direct, bytes, end_edit: 0 })
     }
 

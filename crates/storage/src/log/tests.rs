@@ -468,3 +468,60 @@ fn a_file_that_does_not_fit_leaves_the_free_space_to_others() {
     assert!(matches!(files::replace(disk.root(), "large", &[1; 1 << 20]), Err(Error::DiskFull { .. })));
     assert_eq!(free_bytes(), 400 << 10);
 }
+
+/// Opens the log, and checks that a power cut then takes nothing that was found. Returns the number of its blocks.
+fn durable_blocks(disk: &Arc<Disk>) -> usize {
+    let open = || Log::open(disk.root(), &Owner::default()).unwrap().1.blocks.len();
+    let found = open();
+    while !disk.take_tally().contains_key("power cut") {
+        disk.restart();
+    }
+    assert_eq!(open(), found, "it counted a block that was not on the disk");
+    found
+}
+
+#[test]
+fn a_start_whose_sync_finds_no_room_stops_and_the_next_counts_only_what_is_on_the_disk() {
+    let disk = Disk::new("/copied", 0);
+    let (mut log, path) = (log_on(&disk).0, Segment::path(disk.root(), 0));
+    let [old, new] = [0, 1].map(|after| {
+        save_block(&mut log, [0, after], 100).unwrap();
+        disk.contents(&path).unwrap()
+    });
+    drop(log);
+    // An operator copies a newer segment over an older one.
+    let file = File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&old, 0).and_then(|()| file.sync_all()).unwrap();
+    file.write_all_at(&new, 0).unwrap();
+
+    disk.fail_next_sync(&path, io::ErrorKind::StorageFull).unwrap();
+    let first_start = Log::open(disk.root(), &Owner::default()).map(drop);
+    assert_eq!(durable_blocks(&disk), 1);
+    assert!(matches!(first_start, Err(Error::Io { .. })), "{first_start:?}");
+}
+
+/// As on a file system without direct I/O.
+#[test]
+fn a_restart_does_not_count_a_save_whose_sync_failed() {
+    let disk = Disk::new("/unsynced", 0);
+    let mut log = log_on(&disk).0;
+    save_block(&mut log, [0, 0], 100).unwrap();
+    disk.fail_next_sync(&Segment::path(disk.root(), 0), io::ErrorKind::Other).unwrap();
+    assert!(matches!(save_block(&mut log, [0, 1], 100), Err(Error::Io { .. })));
+    drop(log);
+    assert_eq!(durable_blocks(&disk), 1);
+}
+
+#[test]
+fn a_save_whose_sync_finds_no_room_is_written_again() {
+    let disk = Disk::new("/again", 0);
+    let mut log = log_on(&disk).0;
+    // The second has to extend the segment.
+    for (after, bytes) in [(0, 100), (1, 1 << 20)] {
+        disk.fail_next_sync(&Segment::path(disk.root(), 0), io::ErrorKind::StorageFull).unwrap();
+        assert!(matches!(save_block(&mut log, [0, after], bytes), Err(Error::DiskFull { .. })));
+        save_block(&mut log, [0, after], bytes).unwrap();
+    }
+    drop(log);
+    assert_eq!(durable_blocks(&disk), 2);
+}
