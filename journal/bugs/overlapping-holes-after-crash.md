@@ -105,3 +105,16 @@ The simulator's check had allowed a wait whenever any replica had lost its disk.
 asks for `confirm-not-restored`. The phase now makes that statement, as the liveness phase does, and the shard must then heal. 16,000 seeds pass so, with 485 healings. No older check was weakened.
 
 A reply is trusted once its checksum holds. A peer that made up rows or gaps on purpose could still stop the node that asks, or give it wrong values.
+
+### A flush that is only in memory
+
+A third reader tried to make these patches lose, change or bring back a value, and failed.
+
+- For a space that a flush empties, the patch is the one that the peer would send had it saved a checkpoint at that number. So the replica that asks meets nothing new.
+- The window ends where that replica stands, so one that is before the flush gets no such patch. One that has applied it and not saved it drops the damaged run before the patch could go to disk.
+- A flush keeps each token's last version with its number, which is all that a state from the flush on needs. Deletion records are flushed like keys.
+- A flush announces itself before it touches a stripe, and `history` looks for it last. Checkpoints and snapshots wait meanwhile.
+
+Two experiments were not kept. Both had keys, tokens and deletion records, and flushes anywhere in a write, also several. In one, two threads asked for random windows while the store wrote, froze, saved and purged,
+and each patch was compared with a model (3,000 seeds). In the other, two stores at different places installed snapshots and repaired 49,000 tables. Every value was right.
+The first found all of six planted bugs. The tests of flushes find five. The sixth, a patch that does not say that it is complete, changed no value in the second experiment.
