@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use skein_data::{Map, ShardId};
 
 use crate::clock_skew::PeerClocks;
+use crate::common_clock::CommonClock;
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub monotonic_us: u64,
     pub wall_us: u64,
     pub shard_clock: ShardClock,
+    pub common_clock: CommonClock,
     pub peer_clocks: PeerClocks,
     /// For how long each replica of the shard last said that it keeps tokens.
     pub peers_keep_tokens_ms: [u64; crate::MAX_REPLICAS],
@@ -84,6 +86,7 @@ impl Context {
             monotonic_us: now.monotonic_us,
             wall_us: now.wall_us,
             shard_clock: ShardClock::default(),
+            common_clock: CommonClock::default(),
             peer_clocks: PeerClocks::default(),
             ping_monotonic_us: 0,
             stalls: ProcessStalls::default(),
@@ -99,6 +102,11 @@ impl Context {
             marks: [0; _],
             steps: 0,
         }
+    }
+
+    /// The [common time](crate::common_clock).
+    pub fn common_us(&self) -> u64 {
+        self.common_clock.read(self.monotonic_us, self.wall_us)
     }
 
     pub fn is_in_cooldown(&self) -> bool {

@@ -32,6 +32,7 @@ mod admission;
 mod arrivals;
 mod clock_skew;
 mod committed;
+mod common_clock;
 mod context;
 mod delegate;
 mod delivery;
@@ -74,8 +75,8 @@ pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;
 pub use message::{
     Ack, Append, Complaint, Contention, Dating, Decision, Destinations, Evidence, Fitness, GroupHeader,
-    GroupMessage, Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Recover,
-    Request, Search, Trust, Vote,
+    GroupMessage, Hold, Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck,
+    Recover, Request, Search, Trust, Vote,
 };
 pub use prepared::{Packed, Prepared, PreparedPart};
 pub use replica::Replica;

@@ -13,6 +13,8 @@ use skein_protocol::Now;
 const SPAN_US: u64 = 1_000_000;
 /// The count is slower than the raw clock by at most one part in this many. A crystal is far more exact than that.
 const MAX_CORRECTION: u64 = 2_000;
+/// The most that may pass between the readings of the monotonic clock and the wall clock.
+const MAX_GAP_US: u64 = 100;
 
 /// A reading of the kernel's two monotonic clocks.
 #[derive(Clone, Copy)]
@@ -70,8 +72,18 @@ pub(crate) fn raw_us() -> u64 {
     read_us(ClockId::MonotonicRaw)
 }
 
+/// Leaders convert between the two, so they are read again if the thread was interrupted in between.
 pub(crate) fn now() -> Now {
-    Now { monotonic_us: monotonic_us(), wall_us: unix_us() }
+    let mut wall_us = unix_us();
+    let mut now = Now::default();
+    for _ in 0..3 {
+        now = Now { monotonic_us: monotonic_us(), wall_us: unix_us() };
+        if now.wall_us.abs_diff(wall_us) < MAX_GAP_US {
+            break;
+        }
+        wall_us = now.wall_us;
+    }
+    now
 }
 
 pub(crate) fn unix_us() -> u64 {

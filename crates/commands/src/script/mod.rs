@@ -195,7 +195,7 @@ impl Execution {
     /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
         let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
-        self.forecast.on_stale(&snapshots);
+        self.forecast.on_stale(&snapshots, &self.timed_shards);
         let progress = self.read_cache.insert(snapshots);
         // A key that keeps changing can lead each run to new records, without any run getting further.
         self.is_fetching = progress.has_new_records && (self.has_advanced || !progress.has_changed_records);

@@ -26,7 +26,9 @@
 
 use skein_data::{Applied, ShardTime, Timestamp, TokenWindow, View};
 
+use super::holding::TOLERANCE_MS;
 use super::{Entry, Env, Open, Owner, Scheduler};
+use crate::context::Context;
 use crate::{Dating, Evidence, Index, Mark, TxnId};
 
 /// The longest that a script keeps its locks to wait for its time.
@@ -70,7 +72,7 @@ impl Scheduler {
         // Another shard may date it from here on, so reads of its keys must wait.
         self.conflicts.mark_voted(open.lock, timestamp.counter);
         let audience = env.audience(id, &open.proposed.destinations);
-        let locked = Evidence::Locked(id, self.ballot, timestamp, open.dating);
+        let locked = Evidence::Locked(id, self.ballot, timestamp, open.dating, env.cx.common_us());
         env.publish_with_summary(&audience, locked, open.index, |_| true);
     }
 
@@ -114,27 +116,26 @@ impl Scheduler {
             return None;
         }
         let is_early = dating == Dating::Unheld && awaited_ms.is_none() && self.is_early(id, store, env);
-        let shown_ms = self.shown_ms(env.cx);
+        let (now_ms, shown_ms) = (self.time_ms(env.cx), self.shown_ms(env.cx));
         let open = self.open.get_mut(&id).expect("it was just seen");
         if is_early {
             open.awaited_ms = open.part.expected_time_ms();
-            self.early.extend(open.awaited_ms.map(|at_ms| (at_ms, id)));
         }
-        let date_ms = open.awaited_ms.unwrap_or(shown_ms);
-        let must_hold = dating == Dating::Unheld && others != Dating::Last;
-        if must_hold {
-            self.holds.add(id, date_ms);
+        let everywhere_ms = *open.everywhere_ms.get_or_insert(now_ms);
+        let wanted_ms = open.awaited_ms.unwrap_or(everywhere_ms);
+        if others != Dating::Last {
+            return self.hold(id, timestamp, wanted_ms, others, env);
         }
-        if date_ms > shown_ms {
-            return None;
-        }
-        if must_hold {
-            env.cx.mark(Mark::TimeHeld);
-            open.dating = Dating::Held;
-            let audience = env.audience(id, &open.proposed.destinations);
-            env.publish(&audience, Evidence::Locked(id, self.ballot, timestamp, Dating::Held));
-        }
-        (others != Dating::Unheld).then_some(date_ms)
+        // A time that is held for another transaction may be from before a key of this one ended on another shard.
+        let date_ms = open.awaited_ms.unwrap_or(shown_ms.max(wanted_ms.saturating_sub(TOLERANCE_MS)));
+        self.has_come(id, date_ms, env.cx).then_some(date_ms)
+    }
+
+    /// Whether `at_ms` may be shown. If not, the transaction is woken when it may.
+    pub(super) fn has_come(&mut self, id: TxnId, at_ms: u64, cx: &Context) -> bool {
+        let is_ahead = at_ms > self.shown_ms(cx);
+        self.early.extend(is_ahead.then_some((at_ms, id)));
+        !is_ahead
     }
 
     /// Whether it has a script whose time is soon to come, and which would then not be stale.

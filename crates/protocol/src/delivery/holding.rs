@@ -4,8 +4,14 @@
 //! each of their leaders **holds** its time once the transaction is locked everywhere, and says so. It logs the held time as the
 //! date when it has heard the same from the others. So all holds include the moment at which the last of them began.
 //!
+//! That keeps the order. But holds begin as far apart as the leaders hear of the locks, and a client that knows two deadlines could tell.
+//! So each leader also says, in the [common time](crate::common_clock), which time it wants and which it holds. Once it has heard
+//! all, it moves its hold to the latest that is wanted, unless it is within a millisecond of that, and says so again. Nobody logs a date before
+//! all hold such a time. No hold moves on from there, so the last ones overlap whatever the clocks say.
+//!
 //! The clock runs on, but no later time is shown: meanwhile no part that shows the time gets its turn, and no such read is
-//! evaluated. One that had its turn before is dated with the held time, and may hold it too. So new requests cannot prolong a hold.
+//! evaluated. One that had its turn before may hold the same time, or move on from it. So new requests cannot prolong a hold.
+//! A hold that has moved begins when the earlier ones have ended, and all shards have them in the order of the common time.
 //! If one lasts too long, or holds others up while a shard is silent, its transaction is abandoned.
 //!
 //! A script that waits for the time that it expects has its hold begin then, or once the earlier ones have ended. Two such scripts
@@ -15,11 +21,17 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::{Part, View};
+use skein_data::{Part, Timestamp, View};
 
 use super::{Env, LockId, Open, Scheduler};
 use crate::context::Context;
-use crate::{Mark, TxnId};
+use crate::{Dating, Evidence, Hold, Mark, TxnId};
+
+/// A date may be this much before the time that is wanted. Shards count whole milliseconds, each from its own start.
+pub(super) const TOLERANCE_MS: u64 = 1;
+
+/// The offset of the common time changes only by this much or more, so that noise does not reorder holds.
+const OFFSET_STEP_US: u64 = 200;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holds {
@@ -27,6 +39,10 @@ pub(super) struct Holds {
     times: BTreeSet<(u64, TxnId)>,
     /// The locks whose turn has come meanwhile.
     waiting: Vec<LockId>,
+    /// A hold has moved since those were last looked at.
+    has_moved: bool,
+    /// The common time less the shard's.
+    offset_us: i64,
 }
 
 impl Holds {
@@ -35,14 +51,40 @@ impl Holds {
     }
 
     /// Shows no time after `at_ms` until the transaction `id` is dated or ends. None may have been shown yet.
-    pub fn add(&mut self, id: TxnId, at_ms: u64) {
+    fn set(&mut self, id: TxnId, old_ms: Option<u64>, at_ms: u64) {
+        if let Some(old_ms) = old_ms.filter(|&old_ms| old_ms != at_ms) {
+            self.has_moved |= self.times.remove(&(old_ms, id));
+        }
         self.times.insert((at_ms, id));
+    }
+
+    fn update_offset(&mut self, cx: &Context) {
+        let offset_us = cx.common_us().wrapping_sub(cx.leaders_time().time_us) as i64;
+        if offset_us.abs_diff(self.offset_us) >= OFFSET_STEP_US {
+            self.offset_us = offset_us;
+        }
+    }
+
+    fn common_us(&self, shard_ms: u64) -> u64 {
+        (1_000 * shard_ms).saturating_add_signed(self.offset_us)
+    }
+
+    /// The shard's first millisecond that is not before `common_us`.
+    fn shard_ms(&self, common_us: u64) -> u64 {
+        common_us.saturating_sub_signed(self.offset_us).div_ceil(1_000)
     }
 }
 
 impl Open {
     fn lacks_date(&self) -> bool {
         !self.proposed.is_dated && !self.is_ending && self.outcome.is_none()
+    }
+
+    /// How far another shard has yet to move its hold. The leader that hears of the locks last waits a round trip for that, though its
+    /// timestamp was final first.
+    fn lag_us(&self) -> u64 {
+        let all = self.others_dating.and_then(|others| others.and(self.dating).hold());
+        all.and_then(|all| Some(all.wanted_us.saturating_sub(all.held_us?))).unwrap_or(0)
     }
 }
 
@@ -51,6 +93,46 @@ impl Scheduler {
     pub(super) fn shown_ms(&mut self, cx: &Context) -> u64 {
         let now_ms = self.time_ms(cx);
         self.holds.times.first().map_or(now_ms, |&(at_ms, _)| at_ms.min(now_ms))
+    }
+
+    /// Holds the time for a transaction that several shards show it to, or moves its hold. Returns its date once all hold one instant.
+    pub(super) fn hold(
+        &mut self,
+        id: TxnId,
+        timestamp: Timestamp,
+        wanted_ms: u64,
+        others: Dating,
+        env: &mut Env,
+    ) -> Option<u64> {
+        self.holds.update_offset(env.cx);
+        let Open { dating, awaited_ms, held_ms, .. } = self.open[&id];
+        let mut own =
+            dating.hold().unwrap_or(Hold { wanted_us: self.holds.common_us(wanted_ms), held_us: None });
+        // A shard that has voted has seen all at their last holds, so what it wanted no longer matters.
+        let all = Dating::Held(own).and(others).hold();
+        let from_us = all.map_or(0, |all| all.wanted_us.saturating_sub(1_000 * TOLERANCE_MS));
+        let mut at_ms = held_ms.or(awaited_ms).unwrap_or_else(|| self.shown_ms(env.cx));
+        if own.held_us < Some(from_us) {
+            if all.is_some() {
+                at_ms = at_ms.max(self.holds.shard_ms(from_us));
+            }
+            self.holds.set(id, held_ms, at_ms);
+            if self.has_come(id, at_ms, env.cx) {
+                env.cx.mark(Mark::TimeHeld);
+                own.held_us = Some(self.holds.common_us(at_ms));
+            }
+        }
+        let open = self.open.get_mut(&id).expect("it was just seen");
+        (open.held_ms, open.dating) = (Some(at_ms), Dating::Held(own));
+        if open.dating != dating {
+            let audience = env.audience(id, &open.proposed.destinations);
+            env.publish(
+                &audience,
+                Evidence::Locked(id, self.ballot, timestamp, open.dating, env.cx.common_us()),
+            );
+        }
+        let all = Dating::Held(own).and(others).hold()?;
+        (all.held_us >= Some(from_us)).then_some(at_ms)
     }
 
     /// Whether the clock has passed a time that is held.
@@ -68,7 +150,7 @@ impl Scheduler {
         self.holds.waiting.push(lock);
     }
 
-    /// Ends the holds that are done or must be given up, and resumes what has waited. Returns whether any has ended.
+    /// Ends the holds that are done or must be given up, and resumes what has waited. Returns whether any has ended or moved.
     pub(super) fn end_holds(&mut self, store: &impl View, env: &mut Env) -> bool {
         let count = self.holds.times.len();
         while let Some(&(at_ms, id)) = self.holds.times.first() {
@@ -82,7 +164,7 @@ impl Scheduler {
             }
             self.holds.times.pop_first();
         }
-        let has_ended = self.holds.times.len() < count;
+        let has_ended = std::mem::take(&mut self.holds.has_moved) || self.holds.times.len() < count;
         if has_ended {
             self.wake_dated(env);
             if !self.is_holding(env.cx) {
@@ -96,11 +178,13 @@ impl Scheduler {
     fn must_give_up(&self, id: TxnId, at_ms: u64, env: &Env) -> bool {
         let held_us = 1_000 * self.timekeeper.now_ms(env.cx).saturating_sub(at_ms);
         // The usual timeout follows the nearest nodes and the average transaction, but this one's shards may be far away.
-        let far_us = (self.open[&id].final_after_us * 3 / 2).min(env.cx.timing.refuse_us / 3);
+        let open = &self.open[&id];
+        let distance_us = open.final_after_us.saturating_add(open.lag_us().saturating_mul(2));
+        let far_us = (distance_us.saturating_mul(3) / 2).min(env.cx.timing.refuse_us / 3);
         let patience_us = self.stall_timeout.us(env.cx).max(far_us);
         let is_in_the_way = !self.holds.waiting.is_empty() || !self.reads.held.is_empty();
         held_us > env.cx.timing.retry_us.max(2 * patience_us)
-            || (is_in_the_way && self.open[&id].misses_a_shard(patience_us, env))
+            || (is_in_the_way && open.misses_a_shard(patience_us, env))
     }
 
     /// If the time is held for a script, abandons the scripts with lower timestamps whose time would otherwise have come.
@@ -110,7 +194,9 @@ impl Scheduler {
             return;
         }
         let now_ms = self.timekeeper.now_ms(env.cx);
-        let crosses = |other: &Open| other.lacks_date() && other.timestamp < timestamp;
+        let crosses = |other: &Open| {
+            other.lacks_date() && other.part.expected_time_ms().is_some() && other.timestamp < timestamp
+        };
         let due = self.holds.times.iter().take_while(|(other_ms, _)| *other_ms <= now_ms);
         let crossing =
             due.filter(|(other_ms, other)| *other_ms > at_ms && self.open.get(other).is_some_and(crosses));

@@ -104,7 +104,7 @@ pub(crate) struct Scheduler {
     queriers: Map<TxnId, BTreeSet<NodeId>>,
     /// The transactions that wait for their dates to commit, in the order of the log.
     dated: VecDeque<(Index, TxnId)>,
-    /// The transactions that wait for the time that their scripts expect.
+    /// The transactions that wait until some time may be shown, such as the one that their scripts expect.
     early: BTreeSet<(u64, TxnId)>,
     holds: Holds,
     reads: Reads,
@@ -155,6 +155,10 @@ struct Open {
     locked_at: Option<Timestamp>,
     /// The time that a script expects, if it held its locks on all shards no later. That will be its date.
     awaited_ms: Option<u64>,
+    /// When it was found to be locked everywhere, if it shows the time.
+    everywhere_ms: Option<u64>,
+    /// The time that is held for it, or will be.
+    held_ms: Option<u64>,
     /// What this shard has said with that lock.
     dating: Dating,
     /// What the others have said, once it is locked everywhere.

@@ -36,6 +36,8 @@ impl Open {
             meets_small_disk: false,
             locked_at: None,
             awaited_ms: None,
+            everywhere_ms: None,
+            held_ms: None,
             dating: Dating::Last,
             others_dating: None,
             date_index: 0,

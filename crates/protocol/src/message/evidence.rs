@@ -24,20 +24,45 @@ pub enum Evidence {
     /// The outcome, from any node that knows it.
     Outcome(TxnId, Outcome),
     /// The leader of this ballot has granted the transaction its lock for this timestamp. It votes once all shards have.
-    Locked(TxnId, Ballot, Timestamp, Dating),
+    /// The last field is the sender's common time.
+    Locked(TxnId, Ballot, Timestamp, Dating, u64),
 }
 
-/// What a part that has its lock means for the dates of the other shards. Of several, the greatest counts.
+/// What a part that has its lock means for the dates of the other shards. Several are [combined](Dating::and).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Dating {
     /// It only needs keys to be alive, so it is dated after all that show the time.
     Last,
     /// It has [shown the time](Vote::shows_time) in its vote.
     Voted,
-    /// It shows the time, which its leader holds.
-    Held,
-    /// It shows the time, which its leader does not hold yet.
+    /// It shows the time, and its leader knows that it is locked everywhere.
+    Held(Hold),
+    /// It shows the time, and its leader does not know that yet.
     Unheld,
+}
+
+/// What a leader says of its hold, in the common time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Hold {
+    /// When it learned that the transaction was locked everywhere, or the time that a script expects. It never changes.
+    pub wanted_us: u64,
+    /// The time that it holds, once that has come. It only rises.
+    pub held_us: Option<u64>,
+}
+
+impl Dating {
+    /// The greater, or of two holds the latest time that is wanted and the earliest that is held.
+    pub(crate) fn and(self, other: Self) -> Self {
+        let (Self::Held(one), Self::Held(other)) = (self, other) else { return self.max(other) };
+        Self::Held(Hold {
+            wanted_us: one.wanted_us.max(other.wanted_us),
+            held_us: one.held_us.min(other.held_us),
+        })
+    }
+
+    pub(crate) fn hold(self) -> Option<Hold> {
+        if let Self::Held(hold) = self { Some(hold) } else { None }
+    }
 }
 
 impl Evidence {

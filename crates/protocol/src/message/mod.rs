@@ -9,7 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
-pub use self::evidence::{Dating, Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
+pub use self::evidence::{
+    Dating, Decision, Destinations, Evidence, Hold, Outcome, Proposal, QuorumAck, Vote,
+};
 pub use self::group::{
     Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise, Recover, Search, Trust,
 };

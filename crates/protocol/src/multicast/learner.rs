@@ -29,7 +29,7 @@ pub(crate) enum Learned {
     },
     /// The timestamp can no longer change.
     Final(Timestamp),
-    /// It holds its locks on all shards for its final timestamp, and some have yet to vote. This is the greatest of what the
+    /// It holds its locks on all shards for its final timestamp, and some have yet to vote. This combines what the
     /// other shards have said, or `Last` if they need no dates.
     LockedEverywhere(Dating),
     Outcome(Outcome),
@@ -106,7 +106,7 @@ impl TxnEvidence {
                 Some(_) => Dating::Last,
                 None => side.locked.filter(|&(ballot, timestamp, _)| (ballot, timestamp) == needed)?.2,
             };
-            Some(if side.shard == own { others } else { others.max(dating) })
+            Some(if side.shard == own { others } else { others.and(dating) })
         })
     }
 }
@@ -134,7 +134,8 @@ impl Learner {
         match evidence {
             Evidence::Proposal(proposal) => self.hear_proposal(&proposal, cx),
             Evidence::Vote(vote) => self.hear_vote(from, vote, cx),
-            Evidence::Locked(id, ballot, timestamp, dating) => {
+            Evidence::Locked(id, ballot, timestamp, dating, common_us) => {
+                cx.common_clock.hear(common_us, cx.monotonic_us);
                 self.hear_locked(from, id, (ballot, timestamp, dating), cx)
             }
             Evidence::Outcome(id, outcome) => self.close(id, outcome, cx),
@@ -196,7 +197,7 @@ impl Learner {
         let txn = self.transactions.entry(id).or_default();
         txn.touched_us = cx.now_us;
         let latest = txn.timestamp();
-        let rank = |(ballot, timestamp, dating)| (ballot, Some(timestamp) == latest, dating == Dating::Held);
+        let rank = |(ballot, timestamp, dating)| (ballot, Some(timestamp) == latest, Dating::hold(dating));
         let side = txn.side(from);
         if side.locked.is_none_or(|old| rank(locked) >= rank(old)) {
             side.locked = Some(locked);

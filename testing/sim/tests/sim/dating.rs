@@ -1,6 +1,7 @@
 //! The time that a transaction sees agrees with its place in the order, whoever leads.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use skein_data::{Answer, Key, Op, Output, Rejection, Step, Token, TokenUse, Transaction};
 use skein_protocol::{NodeId, Ticket};
@@ -933,4 +934,171 @@ fn a_lifetime_that_is_given_by_the_part_dated_last_begins_before_a_later_read() 
         !is_later || shown <= at_start,
         "the lifetime began after a later time was shown: {shown}, {at_start}"
     );
+}
+
+/// Ways to read what is left of `early0` and `late1`.
+#[derive(Clone, Copy, Debug)]
+enum Reader {
+    Block,
+    Pipeline,
+    Script,
+    WritingScript,
+}
+
+impl TestCluster {
+    /// Each key is set after the reply for the one before, with the same lifetime. Returns the least and the most by which `late1`
+    /// can outlast `early0`, as their client knows. Each shard counts whole milliseconds.
+    fn set_early_and_late(&mut self) -> TestResult<RangeInclusive<i64>> {
+        let start_us = self.world.now_us();
+        self.call("s0a", "set early0 a for 9000")?;
+        self.call("s1a", "set late1 a for 9000")?;
+        Ok(-1..=(self.world.now_us() - start_us).div_ceil(1_000) as i64 + 1)
+    }
+
+    fn read_early_and_late(&mut self, delegate: &str, reader: Reader) -> TestResult<Ticket> {
+        let keys = ["early0".into(), "late1".into(), "mark0".into()];
+        match reader {
+            Reader::Block => self.ask(delegate, "pttl early0, pttl late1"),
+            Reader::Pipeline => {
+                let reads = [self.transaction(None, "pttl early0")?, self.transaction(None, "pttl late1")?];
+                Ok(self.world.submit(node(delegate)?, Transaction::batch(&reads)).ok_or("it is down")?)
+            }
+            Reader::Script => self.eval(delegate, TWO_LIFETIMES, &keys[..2]),
+            Reader::WritingScript => {
+                self.eval(delegate, &format!("redis.call('SET', KEYS[3], 'a') {TWO_LIFETIMES}"), &keys)
+            }
+        }
+    }
+
+    /// By how much `late1` outlasts `early0` in the answer to such a read.
+    fn gap_ms(&mut self, read: Ticket) -> TestResult<i64> {
+        while self.world.reply(read).is_none() {
+            self.run(DELAY_US)?;
+        }
+        let outputs = match self.world.reply(read) {
+            Some(Ok(Answer::Batch(answers))) => {
+                Vec::from_iter(answers.iter().flat_map(|answer| match answer {
+                    Answer::Committed(outputs) => outputs.first().map(|(_, output)| output.clone()),
+                    _ => None,
+                }))
+            }
+            _ => self.wait_for(read)?,
+        };
+        match (&outputs[..], self.number(read)) {
+            ([Output::Integer(early_ms), Output::Integer(late_ms)], _) => Ok(late_ms - early_ms),
+            (_, Some(both)) => Ok(both % 10_000 - both / 10_000),
+            _ => Err(format!("found {outputs:?}").into()),
+        }
+    }
+
+    /// Makes messages from shard 0 to shard 1 take `extra_ms[0]` longer, and those back `extra_ms[1]`.
+    fn separate_shards(&mut self, extra_ms: [u64; 2]) {
+        let nodes: Vec<_> = self.world.nodes().collect();
+        for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
+            if from.shard != to.shard {
+                self.world.lengthen(from, to, extra_ms[usize::from(from.shard)] * 1_000);
+            }
+        }
+    }
+}
+
+/// Reads both lifetimes on links of `link_ms`, while a leader is paused, or hears late of the other, at each step.
+fn read_beside_delays(link_ms: u64, clock_us: i64, reader: Reader) -> TestResult {
+    let halves = if matches!(reader, Reader::WritingScript) { 36 } else { 14 };
+    let faults = [("s0a", "s0a"), ("s1a", "s1a"), ("s0a", "s1a"), ("s1a", "s0a")];
+    for (delegate, (from, to)) in ["s0a", "s1b"].into_iter().flat_map(|it| faults.map(|fault| (it, fault))) {
+        let mut cluster = TestCluster::with_delay(settings(2), link_ms * DELAY_US)?;
+        cluster.world.set_clock(node("s1a")?, clock_us);
+        cluster.run(SECOND_US)?;
+        for (half_links, delay_ms) in (0..halves).flat_map(|step| [0, 3, 8, 30].map(|ms| (step, ms))) {
+            let known_ms = cluster.set_early_and_late()?;
+            if clock_us != 0 {
+                let earlier = cluster.read_early_and_late(delegate, Reader::Block)?;
+                cluster.gap_ms(earlier)?;
+            }
+            let read = cluster.read_early_and_late(delegate, reader)?;
+            cluster.run(half_links * link_ms * DELAY_US / 2)?;
+            match from == to {
+                true => cluster.world.pause(node(to)?, delay_ms * DELAY_US),
+                false => cluster.world.hold(node(from)?, node(to)?, delay_ms * DELAY_US),
+            }
+            let case = format!("{:?}", (link_ms, clock_us, reader, delegate, from, to, half_links, delay_ms));
+            let gap_ms = cluster.gap_ms(read).map_err(|error| format!("{case}: {error}"))?;
+            ensure(known_ms.contains(&gap_ms), (case, gap_ms, known_ms))?;
+            cluster.run(40_300)?;
+            cluster.lines.clear();
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pause_or_a_late_message_does_not_put_the_lifetimes_of_two_shards_in_the_wrong_order() -> TestResult {
+    for reader in [Reader::Block, Reader::Pipeline, Reader::Script, Reader::WritingScript] {
+        [1, 5, 20].into_iter().try_for_each(|link_ms| read_beside_delays(link_ms, 0, reader))?;
+    }
+    Ok(())
+}
+
+/// The leaders have lately exchanged messages that were not late.
+#[test]
+fn a_wrong_clock_beside_a_pause_does_not_put_the_lifetimes_of_two_shards_in_the_wrong_order() -> TestResult {
+    for clock_us in [-300_000, -7_400, 7_400, 300_000] {
+        read_beside_delays(1, clock_us, Reader::Block)?;
+        read_beside_delays(5, clock_us, Reader::Block)?;
+        read_beside_delays(1, clock_us, Reader::WritingScript)?;
+    }
+    Ok(())
+}
+
+/// The replicas of each shard are close together, so a write is much faster than a message between the shards.
+fn read_distant_shards(extra_ms: [u64; 2], clock_us: i64) -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.separate_shards(extra_ms);
+    cluster.world.set_clock(node("s1a")?, clock_us);
+    cluster.run(5 * SECOND_US)?;
+    for delegate in ["s0a", "s0b", "s1a", "s1b"] {
+        for reader in [Reader::Block, Reader::Pipeline, Reader::Script] {
+            let known_ms = cluster.set_early_and_late()?;
+            let read = cluster.read_early_and_late(delegate, reader)?;
+            let gap_ms = cluster.gap_ms(read)?;
+            ensure(known_ms.contains(&gap_ms), ("a gap that never was", extra_ms, delegate, reader, gap_ms))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn slow_or_uneven_links_do_not_put_the_lifetimes_of_two_shards_in_the_wrong_order() -> TestResult {
+    [[20, 20], [60, 60], [0, 40], [40, 0], [10, 70]].into_iter().try_for_each(|ms| read_distant_shards(ms, 0))
+}
+
+/// An open bug: `journal/bugs/one-answer-shows-two-times.md`.
+#[test]
+#[should_panic(expected = "a gap that never was")]
+fn a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order() {
+    read_distant_shards([20, 20], -30_000).unwrap();
+}
+
+/// Shard 0 holds its time for another block, and has granted this one its lock. Only then does `late1` end, after `early0`.
+#[test]
+fn a_block_that_joins_a_hold_does_not_find_a_key_alive_that_ends_before_one_that_is_gone() -> TestResult {
+    for (look, start_ms) in ["get", "pttl"].into_iter().flat_map(|look| (0..16).map(move |ms| (look, ms))) {
+        let mut cluster = TestCluster::new(settings(3))?;
+        cluster.call("s0a", "set seat0 a for 9000, set seat1 a for 9000, set seat2 a for 9000")?;
+        cluster.call("s0a", "set early0 a for 20")?;
+        cluster.call("s1a", "set late1 a for 20")?;
+        cluster.run(start_ms * DELAY_US)?;
+        cluster.world.hold(node("s1b")?, node("s1a")?, 0);
+        cluster.ask("s2b", "pttl seat0, pttl seat2")?;
+        let block = cluster.ask("s0b", &format!("pttl early0, {look} late1"))?;
+        cluster.world.hold(node("s0b")?, node("s1a")?, 0);
+        cluster.run(5 * DELAY_US / 2)?;
+        cluster.world.hold(node("s0a")?, node("s2a")?, 40 * DELAY_US);
+        cluster.world.hold(node("s0a")?, node("s1a")?, 20 * DELAY_US);
+        let outputs = cluster.wait_for(block)?;
+        let is_gone = |output: &Output| matches!(output, Output::Nil | Output::Integer(..0));
+        ensure(is_gone(&outputs[0]) || !is_gone(&outputs[1]), (look, start_ms, outputs))?;
+    }
+    Ok(())
 }
