@@ -79,13 +79,6 @@ impl Open {
     fn lacks_date(&self) -> bool {
         !self.proposed.is_dated && !self.is_ending && self.outcome.is_none()
     }
-
-    /// How far another shard has yet to move its hold. The leader that hears of the locks last waits a round trip for that, though its
-    /// timestamp was final first.
-    fn lag_us(&self) -> u64 {
-        let all = self.others_dating.and_then(|others| others.and(self.dating).hold());
-        all.and_then(|all| Some(all.wanted_us.saturating_sub(all.held_us?))).unwrap_or(0)
-    }
 }
 
 impl Scheduler {
@@ -132,6 +125,7 @@ impl Scheduler {
             );
         }
         let all = Dating::Held(own).and(others).hold()?;
+        open.lag_us = open.lag_us.max(all.held_us.map_or(0, |held_us| all.wanted_us.saturating_sub(held_us)));
         (all.held_us >= Some(from_us)).then_some(at_ms)
     }
 
@@ -179,7 +173,8 @@ impl Scheduler {
         let held_us = 1_000 * self.timekeeper.now_ms(env.cx).saturating_sub(at_ms);
         // The usual timeout follows the nearest nodes and the average transaction, but this one's shards may be far away.
         let open = &self.open[&id];
-        let distance_us = open.final_after_us.saturating_add(open.lag_us().saturating_mul(2));
+        // The leader that hears of the locks last waits a round trip for the others to move, though its timestamp was final first.
+        let distance_us = open.final_after_us.saturating_add(open.lag_us.saturating_mul(2));
         let far_us = (distance_us.saturating_mul(3) / 2).min(env.cx.timing.refuse_us / 3);
         let patience_us = self.stall_timeout.us(env.cx).max(far_us);
         let is_in_the_way = !self.holds.waiting.is_empty() || !self.reads.held.is_empty();

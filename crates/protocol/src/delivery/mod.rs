@@ -159,6 +159,8 @@ struct Open {
     everywhere_ms: Option<u64>,
     /// The time that is held for it, or will be.
     held_ms: Option<u64>,
+    /// The furthest that another shard had to move its hold.
+    lag_us: u64,
     /// What this shard has said with that lock.
     dating: Dating,
     /// What the others have said, once it is locked everywhere.

@@ -38,6 +38,7 @@ impl Open {
             awaited_ms: None,
             everywhere_ms: None,
             held_ms: None,
+            lag_us: 0,
             dating: Dating::Last,
             others_dating: None,
             date_index: 0,
