@@ -121,6 +121,9 @@ impl Scheduler {
         if is_early {
             open.awaited_ms = open.part.expected_time_ms();
         }
+        if open.everywhere_ms.is_none() {
+            open.everywhere_after_us = env.cx.now_us - open.progress_us;
+        }
         let everywhere_ms = *open.everywhere_ms.get_or_insert(now_ms);
         let wanted_ms = open.awaited_ms.unwrap_or(everywhere_ms);
         if others != Dating::Last {

@@ -125,8 +125,8 @@ impl Scheduler {
             );
         }
         let all = Dating::Held(own).and(others).hold()?;
-        open.lag_us = open.lag_us.max(all.held_us.map_or(0, |held_us| all.wanted_us.saturating_sub(held_us)));
-        (all.held_us >= Some(from_us)).then_some(at_ms)
+        open.awaits_move |= others.hold().is_some_and(|others| others.held_us < Some(from_us));
+        (all.held_us >= Some(from_us) && self.has_come(id, at_ms, env.cx)).then_some(at_ms)
     }
 
     /// Whether the clock has passed a time that is held.
@@ -174,8 +174,8 @@ impl Scheduler {
         // The usual timeout follows the nearest nodes and the average transaction, but this one's shards may be far away.
         let open = &self.open[&id];
         // The leader that hears of the locks last waits a round trip for the others to move, though its timestamp was final first.
-        let distance_us = open.final_after_us.saturating_add(open.lag_us.saturating_mul(2));
-        let far_us = (distance_us.saturating_mul(3) / 2).min(env.cx.timing.refuse_us / 3);
+        let distance_us = open.final_after_us + if open.awaits_move { open.everywhere_after_us } else { 0 };
+        let far_us = (distance_us * 3 / 2).min(env.cx.timing.refuse_us / 3);
         let patience_us = self.stall_timeout.us(env.cx).max(far_us);
         let is_in_the_way = !self.holds.waiting.is_empty() || !self.reads.held.is_empty();
         held_us > env.cx.timing.retry_us.max(2 * patience_us)
@@ -183,16 +183,17 @@ impl Scheduler {
     }
 
     /// If the time is held for a script, abandons the scripts with lower timestamps whose time would otherwise have come.
+    /// Those whose times are further apart than the tolerance are in one order on all shards.
     fn abandon_crossing(&mut self, id: TxnId, at_ms: u64, env: &mut Env) {
         let Open { ref part, timestamp, .. } = self.open[&id];
         if part.expected_time_ms().is_none() {
             return;
         }
-        let now_ms = self.timekeeper.now_ms(env.cx);
+        let until_ms = self.timekeeper.now_ms(env.cx).min(at_ms + TOLERANCE_MS);
         let crosses = |other: &Open| {
             other.lacks_date() && other.part.expected_time_ms().is_some() && other.timestamp < timestamp
         };
-        let due = self.holds.times.iter().take_while(|(other_ms, _)| *other_ms <= now_ms);
+        let due = self.holds.times.iter().take_while(|(other_ms, _)| *other_ms <= until_ms);
         let crossing =
             due.filter(|(other_ms, other)| *other_ms > at_ms && self.open.get(other).is_some_and(crosses));
         for other in crossing.map(|&(_, other)| other).collect::<Vec<_>>() {

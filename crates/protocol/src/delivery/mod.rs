@@ -157,10 +157,12 @@ struct Open {
     awaited_ms: Option<u64>,
     /// When it was found to be locked everywhere, if it shows the time.
     everywhere_ms: Option<u64>,
+    /// How long after its own lock that was. With `final_after_us` it makes a round trip to the other shards, or more.
+    everywhere_after_us: u64,
     /// The time that is held for it, or will be.
     held_ms: Option<u64>,
-    /// The furthest that another shard had to move its hold.
-    lag_us: u64,
+    /// Another shard has had to move its hold.
+    awaits_move: bool,
     /// What this shard has said with that lock.
     dating: Dating,
     /// What the others have said, once it is locked everywhere.

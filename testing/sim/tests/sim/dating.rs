@@ -863,9 +863,7 @@ fn refused_scripts(reading: &str) -> TestResult<usize> {
     Ok(scripts.iter().filter(|&&script| cluster.outputs(script).is_none()).count())
 }
 
-/// An open bug: `journal/bugs/scripts-with-ttls-of-two-shards-are-refused.md`.
 #[test]
-#[should_panic(expected = "scripts without a common key are refused")]
 fn scripts_that_read_the_lifetimes_of_two_shards_commit_side_by_side() {
     let one_lifetime = "return redis.call('PTTL', KEYS[1]) + redis.call('PEXPIRETIME', KEYS[2])";
     assert_eq!(refused_scripts(one_lifetime).unwrap(), 0);
@@ -1089,10 +1087,8 @@ fn a_block_that_joins_a_hold_does_not_find_a_key_alive_that_ends_before_one_that
         cluster.call("s0a", "set early0 a for 20")?;
         cluster.call("s1a", "set late1 a for 20")?;
         cluster.run(start_ms * DELAY_US)?;
-        cluster.world.hold(node("s1b")?, node("s1a")?, 0);
         cluster.ask("s2b", "pttl seat0, pttl seat2")?;
         let block = cluster.ask("s0b", &format!("pttl early0, {look} late1"))?;
-        cluster.world.hold(node("s0b")?, node("s1a")?, 0);
         cluster.run(5 * DELAY_US / 2)?;
         cluster.world.hold(node("s0a")?, node("s2a")?, 40 * DELAY_US);
         cluster.world.hold(node("s0a")?, node("s1a")?, 20 * DELAY_US);
