@@ -1078,23 +1078,57 @@ fn a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order() 
     read_distant_shards([20, 20], -30_000).unwrap();
 }
 
-/// Shard 0 holds its time for another block, and has granted this one its lock. Only then does `late1` end, after `early0`.
+/// Shard 0 has granted the block its lock, and then holds its time for another. Shard 1 hears late of the block's timestamp, and lets the mark pass.
 #[test]
-fn a_block_that_joins_a_hold_does_not_find_a_key_alive_that_ends_before_one_that_is_gone() -> TestResult {
-    for (look, start_ms) in ["get", "pttl"].into_iter().flat_map(|look| (0..16).map(move |ms| (look, ms))) {
+fn a_block_does_not_show_a_held_time_from_before_a_write_that_it_sees() -> TestResult {
+    for steps in ["pttl seat0, get mark1", "pttl seat0, get mark1, pttl seat1"] {
         let mut cluster = TestCluster::new(settings(3))?;
         cluster.call("s0a", "set seat0 a for 9000, set seat1 a for 9000, set seat2 a for 9000")?;
-        cluster.call("s0a", "set early0 a for 20")?;
-        cluster.call("s1a", "set late1 a for 20")?;
-        cluster.run(start_ms * DELAY_US)?;
-        cluster.ask("s2b", "pttl seat0, pttl seat2")?;
-        let block = cluster.ask("s0b", &format!("pttl early0, {look} late1"))?;
-        cluster.run(5 * DELAY_US / 2)?;
-        cluster.world.hold(node("s0a")?, node("s2a")?, 40 * DELAY_US);
+        let set_us = cluster.world.now_us();
+        cluster.world.set_clock(node("s0a")?, 50 * DELAY_US as i64);
         cluster.world.hold(node("s0a")?, node("s1a")?, 20 * DELAY_US);
+        let block = cluster.ask("s0b", steps)?;
+        cluster.ask("s2b", "pttl seat0, pttl seat2")?;
+        cluster.run(5 * DELAY_US / 2)?;
+        cluster.world.hold(node("s0a")?, node("s2a")?, 30 * DELAY_US);
+        cluster.run(15 * DELAY_US)?;
+        let most_ms = 9_000 - (cluster.world.now_us() - set_us) as i64 / 1_000;
+        cluster.ask("s1a", "set mark1 a")?;
         let outputs = cluster.wait_for(block)?;
-        let is_gone = |output: &Output| matches!(output, Output::Nil | Output::Integer(..0));
-        ensure(is_gone(&outputs[0]) || !is_gone(&outputs[1]), (look, start_ms, outputs))?;
+        ensure(outputs[1] != Output::Nil, "another order")?;
+        ensure(cluster.number(block) <= Some(most_ms), (steps, outputs, most_ms))?;
     }
     Ok(())
+}
+
+/// Counts the refusals in three seconds of eight clients that read the lifetimes of three shards, of which one is `far_ms` away.
+fn refusals_beside_a_distant_shard(far_ms: u64) -> TestResult<usize> {
+    let (mut cluster, mut rng) = (TestCluster::new(settings(3))?, fastrand::Rng::with_seed(0));
+    cluster.call("s0a", "set seat0 a for 90000, set seat1 a for 90000, set seat2 a for 90000")?;
+    let nodes: Vec<_> = cluster.world.nodes().collect();
+    for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
+        if (from.shard == 2) != (to.shard == 2) {
+            cluster.world.lengthen(from, to, far_ms * 1_000);
+        }
+    }
+    cluster.run(5 * SECOND_US)?;
+    let mut reads = Vec::new();
+    for _ in 0..3_000 {
+        let open = reads.iter().filter(|&&read| cluster.world.reply(read).is_none()).count();
+        if open < 8 && rng.u8(..30) == 0 {
+            reads.push(cluster.ask(&format!("{:?}", nodes[rng.usize(..nodes.len())]), LIFETIMES[2])?);
+        }
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(2 * SECOND_US)?;
+    Ok(reads.iter().filter(|&&read| cluster.outputs(read).is_none()).count())
+}
+
+/// An open bug: `journal/bugs/holds-delay-other-requests.md`.
+#[test]
+#[should_panic(expected = "reads of lifetimes are refused")]
+fn reads_of_lifetimes_do_not_get_each_other_refused_beside_a_distant_shard() {
+    assert_eq!(refusals_beside_a_distant_shard(20).unwrap(), 0);
+    let refused = refusals_beside_a_distant_shard(100).unwrap();
+    assert!(refused == 0, "{refused} reads of lifetimes are refused");
 }
