@@ -129,7 +129,7 @@ impl Scheduler {
         if others != Dating::Last {
             return self.hold(id, timestamp, wanted_ms, others, env);
         }
-        // A time that is held for another transaction may be from before a key of this one ended on another shard.
+        // A time that is held for another transaction may be from long before this one had its locks on the other shards.
         let date_ms = open.awaited_ms.unwrap_or(shown_ms.max(wanted_ms.saturating_sub(TOLERANCE_MS)));
         self.has_come(id, date_ms, env.cx).then_some(date_ms)
     }

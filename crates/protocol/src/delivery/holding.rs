@@ -88,7 +88,7 @@ impl Scheduler {
         self.holds.times.first().map_or(now_ms, |&(at_ms, _)| at_ms.min(now_ms))
     }
 
-    /// Holds the time for a transaction that several shards show it to, or moves its hold. Returns its date once all hold one instant.
+    /// Begins or moves the hold for a transaction that shows the time of several shards. Returns its date once all hold one instant.
     pub(super) fn hold(
         &mut self,
         id: TxnId,
@@ -172,8 +172,8 @@ impl Scheduler {
     fn must_give_up(&self, id: TxnId, at_ms: u64, env: &Env) -> bool {
         let held_us = 1_000 * self.timekeeper.now_ms(env.cx).saturating_sub(at_ms);
         // The usual timeout follows the nearest nodes and the average transaction, but this one's shards may be far away.
-        let open = &self.open[&id];
         // The leader that hears of the locks last waits a round trip for the others to move, though its timestamp was final first.
+        let open = &self.open[&id];
         let distance_us = open.final_after_us + if open.awaits_move { open.everywhere_after_us } else { 0 };
         let far_us = (distance_us * 3 / 2).min(env.cx.timing.refuse_us / 3);
         let patience_us = self.stall_timeout.us(env.cx).max(far_us);

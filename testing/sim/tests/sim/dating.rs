@@ -867,6 +867,8 @@ fn refused_scripts(reading: &str) -> TestResult<usize> {
 fn scripts_that_read_the_lifetimes_of_two_shards_commit_side_by_side() {
     let one_lifetime = "return redis.call('PTTL', KEYS[1]) + redis.call('PEXPIRETIME', KEYS[2])";
     assert_eq!(refused_scripts(one_lifetime).unwrap(), 0);
+    let renewal = "return redis.call('PTTL', KEYS[1]) + redis.call('PEXPIRE', KEYS[2], 9000)";
+    assert_eq!(refused_scripts(renewal).unwrap(), 0);
     let refused = refused_scripts(TWO_LIFETIMES).unwrap();
     assert!(refused == 0, "{refused} scripts without a common key are refused");
 }
