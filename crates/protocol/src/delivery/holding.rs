@@ -30,6 +30,9 @@ use crate::{Dating, Evidence, Hold, Mark, TxnId};
 /// A date may be this much before the time that is wanted. Shards count whole milliseconds, each from its own start.
 pub(super) const TOLERANCE_MS: u64 = 1;
 
+/// The most that a transaction waits to share a hold.
+const MAX_ROUNDING_MS: u64 = 64;
+
 /// The offset of the common time changes only by this much or more, so that noise does not reorder holds.
 const OFFSET_STEP_US: u64 = 200;
 
@@ -75,6 +78,15 @@ impl Holds {
     }
 }
 
+/// Holds of different times take a message delay each, one after the other. So one that must wait for another, which began
+/// `behind_ms` ago, wants a round time, and shares its hold with those that come about then.
+fn round_up(wanted_us: u64, behind_ms: u64) -> u64 {
+    if behind_ms <= TOLERANCE_MS {
+        return wanted_us;
+    }
+    wanted_us.next_multiple_of(1_000 * behind_ms.min(MAX_ROUNDING_MS).next_power_of_two())
+}
+
 impl Open {
     fn lacks_date(&self) -> bool {
         !self.proposed.is_dated && !self.is_ending && self.outcome.is_none()
@@ -99,12 +111,14 @@ impl Scheduler {
     ) -> Option<u64> {
         self.holds.update_offset(env.cx);
         let Open { dating, awaited_ms, held_ms, .. } = self.open[&id];
-        let mut own =
-            dating.hold().unwrap_or(Hold { wanted_us: self.holds.common_us(wanted_ms), held_us: None });
+        let shown_ms = self.shown_ms(env.cx);
+        let behind_ms = if awaited_ms.is_some() { 0 } else { wanted_ms.saturating_sub(shown_ms) };
+        let wanted_us = round_up(self.holds.common_us(wanted_ms), behind_ms);
+        let mut own = dating.hold().unwrap_or(Hold { wanted_us, held_us: None });
         // A shard that has voted has seen all at their last holds, so what it wanted no longer matters.
         let all = Dating::Held(own).and(others).hold();
         let from_us = all.map_or(0, |all| all.wanted_us.saturating_sub(1_000 * TOLERANCE_MS));
-        let mut at_ms = held_ms.or(awaited_ms).unwrap_or_else(|| self.shown_ms(env.cx));
+        let mut at_ms = held_ms.or(awaited_ms).unwrap_or(shown_ms);
         if own.held_us < Some(from_us) {
             if all.is_some() {
                 at_ms = at_ms.max(self.holds.shard_ms(from_us));

@@ -44,7 +44,7 @@ pub enum Dating {
 /// What a leader says of its hold, in the common time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Hold {
-    /// When it learned that the transaction was locked everywhere, or the time that a script expects. It never changes.
+    /// When it learned that the transaction was locked everywhere, or a little later, or the time that a script expects. It never changes.
     pub wanted_us: u64,
     /// The time that it holds, once that has come. It only rises.
     pub held_us: Option<u64>,
