@@ -63,7 +63,7 @@ Measured on real processes:
 - With 16 shards and 32 clients, 66% of `KEYS` and `DBSIZE` were refused instead of 40%, and a pipeline with a `PTTL` for each shard took 278 ms instead of 63.
 
 With one distant shard, reads of `PTTL`s on all shards are often refused. In the simulator, 2% of those reads were at 60 ms one way, and 41% at 100 ms. [The holds](bugs/ttls-of-two-shards-count-from-two-instants.md#cost) have the figures.
-Scripts that read lifetimes have three open bugs: they can [miss their time](bugs/script-misses-its-time.md), [abandon each other](bugs/scripts-with-ttls-of-two-shards-are-refused.md), or be [refused by a full shard](bugs/full-shard-refuses-a-reading-script.md).
+Scripts that read lifetimes have two open bugs: they can [miss their time](bugs/script-misses-its-time.md), or be [refused by a full shard](bugs/full-shard-refuses-a-reading-script.md).
 
 The expiry index no longer holds the time at which a deadline was given, and no vote reads it.
 

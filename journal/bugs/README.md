@@ -222,7 +222,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [On a slow link, one large write delays its shard's other requests by more than 250 ms](large-write-on-slow-link-delays-others.md)
 - [A flood of large requests can delay other clients by more than 250 ms](floods-delay-other-clients.md)
 - [A steady stream of cheap requests got all large ones refused](cheap-stream-starves-large-requests.md)
-- [Scripts that read lifetimes on two shards and write are refused when many overlap](scripts-with-ttls-of-two-shards-are-refused.md)
+- [Scripts that read lifetimes on two shards and write were refused when many overlap](scripts-with-ttls-of-two-shards-are-refused.md)
 - [About one load seed in twenty misses a bound on recovery, goodput or bystanders](load-seeds-miss-their-bounds.md)
 - [A restart beside a peer whose saves take just over a second took eight of its saves](restart-beside-slow-peer-wastes-a-round.md)
 - [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)

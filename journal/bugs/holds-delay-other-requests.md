@@ -8,6 +8,7 @@ It came with the fixes of two wrong answers: [the holds](ttls-of-two-shards-coun
 While blocks read lifetimes on several shards, one shard's leader pauses. In the simulator a `SET … PX` on a healthy shard then takes 19 message delays, not 2. On real processes a `PTTL` took up to 85 ms, not 33.
 
 A distant shard does the same all the time, so requests that read lifetimes on all shards queue behind each other. With one shard 100 ms away, 41% of them passed their deadline in the simulator, and were refused.
+Since holds [move to one instant](one-answer-shows-two-times.md#cost), they last longer.
 
 ## Cause
 
@@ -20,7 +21,7 @@ None. The fixes were kept, since a wrong answer is worse than this wait.
 ## Test
 
 `a_paused_leader_holds_up_no_write_of_another_shard` in `testing/sim/tests/sim/dating.rs` is expected to fail. `a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly` bounds the wait.
-The refusals beside a distant shard have no test of their own.
+`reads_of_lifetimes_do_not_get_each_other_refused_beside_a_distant_shard` is expected to fail too.
 
 ## Cost
 

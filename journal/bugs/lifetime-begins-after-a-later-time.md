@@ -32,7 +32,7 @@ A write that gives a lifetime waits for a hold, as `PTTL` does. In the simulator
 A transaction of several shards that gives a lifetime and meets a deadline has the [costs of one that reads a lifetime](ttls-of-two-shards-count-from-two-instants.md#cost). If it does both on several shards, as two `EXPIRE`s of keys that have
 deadlines do, it holds their time. Then it may be tried again or refused after a change of leader, or beside a leader that is slow. The [review](#review) has figures.
 
-An [open bug](scripts-with-ttls-of-two-shards-are-refused.md) now also reaches scripts that read a `PTTL` on one shard, and on another give a lifetime and meet a deadline. Of 300 that overlapped in the simulator, 69 were refused, and none before.
+A [bug that was fixed later](scripts-with-ttls-of-two-shards-are-refused.md) then also reached scripts that read a `PTTL` on one shard, and on another give a lifetime and meet a deadline. Of 300 that overlapped in the simulator, 69 were refused, and none before.
 With a plain `SET … PX` there, or two `PEXPIRE`s and no `PTTL`, none was.
 
 ## Attempts that failed

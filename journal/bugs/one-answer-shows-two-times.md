@@ -2,6 +2,8 @@
 
 Status: open.
 
+It is fixed for pauses, late messages and slow links. [What is left](#what-is-left) takes wall clocks that disagree, as well as links that are slower than a write.
+
 This is about `PTTL`. `KEYS` and `DBSIZE` have [a file of their own](keys-shows-two-times.md).
 
 ## How it showed
@@ -18,18 +20,51 @@ A directed case sets `early` on one shard. After the reply it sets `late` on ano
 
 No one instant gives the first two answers, which breaks [promise 2](../../docs/promises.md#2-committed-history-is-strictly-serializable). No write was lost, no key ended early, and no request that began after a deadline saw the key.
 
+It needed no fault if the shards were far apart. In the simulator, with 20 ms between them, the later key had 18 ms less left in every read from the first shard. Pipelines and scripts had the fault too.
+
+## What a right answer is
+
+A lifetime may count from any moment between its request and its reply, and each shard counts whole milliseconds. So a client knows an interval for the difference between two deadlines, and an answer must lie in it.
+A failover or a slow crystal can make a lifetime end late, [as documented](../../docs/commands.md#expiry). That changes the deadline, and is not this bug.
+
 ## Cause
 
-By reading, it is what the [holds](ttls-of-two-shards-count-from-two-instants.md) leave. Each shard's date is the time at which its own hold began. The holds overlap, so no other request sees a time that contradicts the order.
-But they begin as far apart as one leader hears of the locks later than the other, and a client that knows both deadlines can tell. A hold is given up after 50 ms, or later on a slow network, which limits the difference.
+Each shard's date was the time at which its own [hold](ttls-of-two-shards-count-from-two-instants.md) began. The holds overlap, so no other request sees a time that contradicts the order.
+But they begin as far apart as one leader hears of the locks later than the other, and a client that knows both deadlines can tell.
 
-An ordinary command finds a key gone only once it has been deleted through the log, which would explain the last row. A snapshot of keys goes by its date alone.
+A transaction could also be dated with a time that was held for another, from long before it had its locks. It then saw a write that was sent 11 ms after the time that it showed.
 
 ## Fix
 
-None is in the code. One was built and measured in the simulator, on two shards.
+The holds [move to one instant](../../crates/protocol/src/delivery/holding.rs), and nothing is refused for it.
 
-### `PTTL`: every fix must refuse distant shards, or slow their writes
+- Leaders name instants in a [common time](../../crates/protocol/src/common_clock.rs). It is the wall clock, unless another leader has shown a later time. So two leaders differ by no more than their wall clocks do, nor by more than their fastest recent message took.
+- When a transaction is locked everywhere, each leader says which time it wants, which is the present, and which it holds. Once it has heard all, it moves its hold to the latest that is wanted, unless it is within 1 ms of that, and says so again.
+- A date is logged once all hold such a time. No hold moves on from there, so the last holds overlap, and the order rests on no clock. What is logged and voted is unchanged, as are the rules for abandoning.
+- Holds of different times follow each other, a message delay each. So a transaction that finds a hold in progress rounds its time up, by at most 64 ms, and shares the next hold with others.
+- A transaction that shows the time of one shard alone waits for a hold that began before it was locked everywhere.
+- A script that expects another time than the agreed one is stale, and runs again. Its node [advances the times of all its shards by as much](../../crates/commands/src/script/forecast.rs). That also fixed [their refusals](scripts-with-ttls-of-two-shards-are-refused.md).
+
+On real processes, a leader was paused for 30 ms during each read. A quarter each were blocks, pipelines, scripts that read and scripts that write. An answer is wrong if it is outside the client's interval.
+
+| Links | Wrong at ec523ab5 | Wrong now | Refused now |
+| --- | --- | --- | --- |
+| 0 ms | 171 of 336 | 0 of 764 | 0 |
+| 1 ms | 37 of 228 | 0 of 472 | 0 |
+| 5 ms | 13 of 168 | 0 of 344 | 0 |
+| 20 ms | 0 of 60 | 0 of 112 | 0 |
+
+The case that first showed it held for 600 tries, where one in five had failed. Under load, the difference between two keys' `PTTL`s varied by up to 68 ms from block to block, and now by 2.
+
+## What is left
+
+Two dates are still apart by about 1 ms, plus the lesser of two things: the difference between the leaders' wall clocks, and the delay of their fastest recent message. A client can tell only if that is more than a write takes.
+So a wrong answer needs a wrong wall clock, and also a shard that is further away than its own replicas, or that all recent messages were late.
+
+- A wall clock that was ahead counts as wrong until the common time has fallen back, which takes 1,024 times its error.
+- With such a clock, a read whose leaders hear of the locks at the same moment can now be wrong, and was right before.
+
+### No fix is complete unless it refuses distant shards, or slows their writes
 
 Suppose that a shard answers a `SET … PX` within *w*, that messages between shards A and B take *d* > *w* + 2 ms, and that clocks need not agree.
 A client beside each shard sets a key at the same moment, with the same lifetime. Much later, a block at A reads both lifetimes.
@@ -40,7 +75,40 @@ Every node sees the same messages at the same readings of its clocks in both run
 So a fix must refuse every such block while the links are slower than a write, or make each write of a lifetime take about as long as the slowest link, or rest on synchronized clocks.
 **This does not show that no fix is possible**, for a refusal is allowed.
 
-The first way was tried: a leader gives up a hold that has lasted longer than a limit when it hears of the others. Each cell is of 120 blocks, with pauses of 0 to 30 ms.
+A second reader found the argument sound. In its runs the wall clocks differ by *s*, and the links hide that, so no measurement can tell them from a run with right clocks.
+
+### Left to try
+
+- Offsets from round trips would also make it right with wrong clocks, as long as each link is equally fast both ways. That narrows it further, and was not built.
+- The two complete fixes were not built. One refuses every such read beside a distant shard, which `a_hold_lasts_long_enough_for_a_distant_shard` forbids. The other delays every write of a lifetime by the longest round trip that reads may ever have.
+
+## Test
+
+In `testing/sim/tests/sim/dating.rs`, these fail without the fix:
+
+- `a_pause_or_a_late_message_does_not_put_the_lifetimes_of_two_shards_in_the_wrong_order` delays either leader or link at each step, on links of 1, 5 and 20 ms. The test after it adds wrong clocks.
+- `slow_or_uneven_links_do_not_put_the_lifetimes_of_two_shards_in_the_wrong_order`.
+- `a_block_does_not_show_a_held_time_from_before_a_write_that_it_sees`.
+
+`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` is expected to fail. There are four mutants.
+
+## Cost
+
+Peer protocol 17. A transaction that shows the time of several shards takes one more message delay if its holds began more than 1 ms apart, and more if it waits for others. Whatever waits for a hold waits that much longer.
+
+These are medians in ms of blocks with a `PTTL` on each shard, from runs of 3 s on a machine with three times as much work as cores. Pipelines of `INCR` and `EXPIRE` were alike.
+
+| Shards, links and clients | Holds stay | Holds move |
+| --- | --- | --- |
+TABLE
+
+In the simulator, eight clients read the lifetimes of four shards, of which one was distant. SIMCOST
+
+## Attempts that failed
+
+Dates and holds were built against this kind of answer, and did not reach this case.
+
+Then a leader gave up a hold that had lasted longer than a limit when it heard of the others. Each cell is of 120 blocks in the simulator, with pauses of 0 to 30 ms.
 
 | Limit | Links of 1 ms | Links of 5 ms | Links of 20 ms |
 | --- | --- | --- | --- |
@@ -50,19 +118,6 @@ The first way was tried: a leader gives up a hold that has lasted longer than a 
 
 A limit that suits the links removed the inversions with no refusal. No fixed limit suited all three. Nor is the answer then exact: with 5 ms links and a limit of 10 ms, the difference between the two lifetimes still ranged from 7 to 12 ms.
 
-### Left to try
+A limit that follows the time of a write was not built. On an even network a hold lasts up to two message delays, and a follower answers a write one delay after its date. So a sound limit would refuse ordinary reads.
 
-- A limit that follows the time which a write takes on each shard.
-- For exact lifetimes, shards would have to agree on the offsets between their clocks, hold matching times, and delay the reply to a write by the uncertainty of those offsets. That is clock synchronization, and was not built.
-
-## Test
-
-`testing/known-bugs/one-answer-shows-two-times.py` is expected to fail.
-
-## Cost
-
-None.
-
-## Attempts that failed
-
-Dates and holds were built against this kind of answer, and do not reach this case. A fixed limit on holds failed as a general fix for `PTTL`, as above.
+Without the rounding, one run on 16 shards of a starved machine had 148 of 210 blocks refused. Later runs did not repeat that.

@@ -1,6 +1,6 @@
-# Scripts that read lifetimes on two shards and write are refused when many overlap
+# Scripts that read lifetimes on two shards and write were refused when many overlap
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -27,11 +27,17 @@ cannot both commit, so one is abandoned. A script that waits for another's hold 
 
 ## Fix
 
-None. `PEXPIRETIME` and `EXPIRETIME` need no hold, so read those for the keys of all shards but one.
+A script now expects [one instant on all its shards](one-answer-shows-two-times.md#fix), so two scripts are in one order everywhere. One is abandoned only if its time is within a millisecond of the other's.
 
 ## Test
 
-`scripts_that_read_the_lifetimes_of_two_shards_commit_side_by_side` in `testing/sim/tests/sim/dating.rs` is expected to fail. More than half of its 300 scripts are refused, and none if they read `PEXPIRETIME` on the second shard.
+`scripts_that_read_the_lifetimes_of_two_shards_commit_side_by_side` in `testing/sim/tests/sim/dating.rs`. Of its 300 scripts 163 were refused, and now none is. Nor is any that renews a lifetime on the second shard.
+
+On real processes, on a busy machine with 1 ms links, 32 clients had 20 of 268 calls refused, and now none of 330. With 128 clients, 2 of about 2,650 were. Those were not traced, and may have [missed their time](script-misses-its-time.md).
+
+## Cost
+
+A script waits as long on all its shards as on the slowest. With 20 ms links a call took 757 ms instead of 539, in one run.
 
 ## Attempts that failed
 

@@ -29,7 +29,7 @@ A part **shows the time** if it can tell that the time has reached some value: `
 
 A snapshot of keys has since been given [a rule of its own](keys-shows-two-times.md). It waits for holds, but begins none.
 
-No clocks are compared, so the difference between two shards' answers still varies by a message delay, as does that between the deadlines which one block gives them.
+No clocks were compared, so the difference between two shards' answers still varied by a message delay. The holds now [move to one instant](one-answer-shows-two-times.md#fix).
 
 ## Test
 
@@ -49,7 +49,7 @@ The longest that a request took in the simulator, in message delays of 1 ms, bes
 A transaction that shows the time of several shards takes one more message delay. That includes `KEYS`, `DBSIZE` and pipelined `TTL`s. One that shows the time of one shard and finds a key with a deadline alive on another
 takes three more. The first kind may be tried again or refused after a change of leader, or beside a leader that is slow.
 
-Scripts that are shown lifetimes on several shards, and are not answered as reads, abandon each other when they overlap. Of 60 that came one in each delay, all committed, but the slowest took 928 delays, and [more are refused](scripts-with-ttls-of-two-shards-are-refused.md), which is an open bug.
+Scripts that are shown lifetimes on several shards, and are not answered as reads, abandon each other when they overlap. Of 60 that came one in each delay, all committed, but the slowest took 928 delays, and [more were refused](scripts-with-ttls-of-two-shards-are-refused.md), which is fixed.
 A `PTTL` beside them took up to 10.
 
 On real processes (4 × 3, a busy machine, 10 s), nothing was refused. Pipelines of 16 `PTTL`s took 22 ms in the median, and 13 ms before there were dates. `DBSIZE` took 51 ms instead of 38. A lone `PTTL` or `GET` beside them was no slower.
@@ -94,4 +94,4 @@ It found three ways to be refused:
   They now also follow the transaction's own timestamp, up to two thirds of a request's deadline. The test is `a_hold_lasts_long_enough_for_a_distant_shard`.
 - **A read that was given up just after its decision**, fixed. The delegate took its replies for lost whenever the timer for a resend ran out, and the hold's extra delay made that happen often on links of about 200 ms.
   The replies now get at least half the time that the decision took. The test is `a_read_is_not_given_up_just_after_its_decision`.
-- [Scripts that overlap](scripts-with-ttls-of-two-shards-are-refused.md), open.
+- [Scripts that overlap](scripts-with-ttls-of-two-shards-are-refused.md), fixed later.
