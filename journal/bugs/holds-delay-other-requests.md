@@ -8,7 +8,7 @@ It came with the fixes of two wrong answers: [the holds](ttls-of-two-shards-coun
 While blocks read lifetimes on several shards, one shard's leader pauses. In the simulator a `SET … PX` on a healthy shard then takes 19 message delays, not 2. On real processes a `PTTL` took up to 85 ms, not 33.
 
 A distant shard does the same all the time, so requests that read lifetimes on all shards queue behind each other. With one shard 100 ms away, 41% of them passed their deadline in the simulator, and were refused.
-Since holds [move to one instant](one-answer-shows-two-times.md#cost), they last longer.
+Since holds [move to one instant](one-answer-shows-two-times.md#cost), they last longer, and that is 74%.
 
 ## Cause
 

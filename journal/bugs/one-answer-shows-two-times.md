@@ -90,7 +90,7 @@ In `testing/sim/tests/sim/dating.rs`, these fail without the fix:
 - `slow_or_uneven_links_do_not_put_the_lifetimes_of_two_shards_in_the_wrong_order`.
 - `a_block_does_not_show_a_held_time_from_before_a_write_that_it_sees`.
 
-`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` is expected to fail. There are four mutants.
+`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` is expected to fail. `one_order_explains_random_requests_while_wall_clocks_jump` checks that the order rests on no clock. There are four new mutants.
 
 ## Cost
 
@@ -100,9 +100,18 @@ These are medians in ms of blocks with a `PTTL` on each shard, from runs of 3 s 
 
 | Shards, links and clients | Holds stay | Holds move |
 | --- | --- | --- |
-TABLE
+| 4, 0 ms, 8 | 22 | 19 |
+| 4, 1 ms, 8 | 43 | 44 |
+| 4, 5 ms, 8 | 74 | 81 |
+| 4, 20 ms, 8 | 212 | 226 |
+| 4, 5 ms, 128 | 110 | 136 |
+| 8, 1 ms, 128 | 142 | 175 |
+| 16, 1 ms, 32 | 260 | 325 |
+| The same on four cores | 172 | 328 and 482 |
 
-In the simulator, eight clients read the lifetimes of four shards, of which one was distant. SIMCOST
+None was refused. The rows with 8 clients are from before the rounding.
+
+In the simulator, eight clients read the lifetimes of four shards, of which one was distant. At 60 ms, 24% were refused instead of 13%, and at 100 ms 74% instead of 41%. A lone `PTTL` beside them waited twice as long at worst.
 
 ## Attempts that failed
 
@@ -120,4 +129,4 @@ A limit that suits the links removed the inversions with no refusal. No fixed li
 
 A limit that follows the time of a write was not built. On an even network a hold lasts up to two message delays, and a follower answers a write one delay after its date. So a sound limit would refuse ordinary reads.
 
-Without the rounding, one run on 16 shards of a starved machine had 148 of 210 blocks refused. Later runs did not repeat that.
+Without the rounding, one run on 16 shards of a starved machine had 148 of 210 blocks refused. Later runs did not repeat that, and were about a tenth faster than with it. It was kept because it limits how many holds follow each other.

@@ -27,7 +27,7 @@ cannot both commit, so one is abandoned. A script that waits for another's hold 
 
 ## Fix
 
-A script now expects [one instant on all its shards](one-answer-shows-two-times.md#fix), so two scripts are in one order everywhere. One is abandoned only if its time is within a millisecond of the other's.
+A script now expects [one instant on all its shards](one-answer-shows-two-times.md#fix), so two scripts are in one order everywhere. The rule that abandoned one of them is gone, with its mutant.
 
 ## Test
 

@@ -14,8 +14,9 @@
 //! A hold that has moved begins when the earlier ones have ended, and all shards have them in the order of the common time.
 //! If one lasts too long, or holds others up while a shard is silent, its transaction is abandoned.
 //!
-//! A script that waits for the time that it expects has its hold begin then, or once the earlier ones have ended. Two such scripts
-//! could wait for each other on two shards, so one waits only for another with a lower timestamp, and is otherwise abandoned.
+//! A script that waits for the time that it expects has its hold begin then, or once the earlier ones have ended. If its hold
+//! must move, it is stale. Holds can wait for each other on two shards only if the common time jumps, or two scripts want the very same
+//! instant. They are then given up.
 //!
 //! A hold is not logged. Its date commits only if no successor had served by the time it was logged.
 
@@ -164,7 +165,6 @@ impl Scheduler {
         while let Some(&(at_ms, id)) = self.holds.times.first() {
             if self.open.get(&id).is_some_and(Open::lacks_date) {
                 if !self.must_give_up(id, at_ms, env) {
-                    self.abandon_crossing(id, at_ms, env);
                     break;
                 }
                 // Its timestamp is final, and it has had no vote for that.
@@ -194,24 +194,5 @@ impl Scheduler {
         let is_in_the_way = !self.holds.waiting.is_empty() || !self.reads.held.is_empty();
         held_us > env.cx.timing.retry_us.max(2 * patience_us)
             || (is_in_the_way && open.misses_a_shard(patience_us, env))
-    }
-
-    /// If the time is held for a script, abandons the scripts with lower timestamps whose time would otherwise have come.
-    /// Those whose times are further apart than the tolerance are in one order on all shards.
-    fn abandon_crossing(&mut self, id: TxnId, at_ms: u64, env: &mut Env) {
-        let Open { ref part, timestamp, .. } = self.open[&id];
-        if part.expected_time_ms().is_none() {
-            return;
-        }
-        let until_ms = self.timekeeper.now_ms(env.cx).min(at_ms + TOLERANCE_MS);
-        let crosses = |other: &Open| {
-            other.lacks_date() && other.part.expected_time_ms().is_some() && other.timestamp < timestamp
-        };
-        let due = self.holds.times.iter().take_while(|(other_ms, _)| *other_ms <= until_ms);
-        let crossing =
-            due.filter(|(other_ms, other)| *other_ms > at_ms && self.open.get(other).is_some_and(crosses));
-        for other in crossing.map(|&(_, other)| other).collect::<Vec<_>>() {
-            self.abandon(other, Mark::AbandonedOverdue, env);
-        }
     }
 }

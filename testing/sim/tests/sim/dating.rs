@@ -369,7 +369,8 @@ fn any_steps(kind: u8, shard: u8, holds: [String; 3], rng: &mut fastrand::Rng) -
 }
 
 /// Random requests on keys that end one after another, beside late messages, pauses, wrong clocks and a leader's death.
-fn race(seed: u64) -> TestResult<Vec<Seen>> {
+/// With `jumps`, a leader's wall clock also gets far ahead in each delay, so that no two agree on the common time.
+fn race(seed: u64, jumps: bool) -> TestResult<Vec<Seen>> {
     const LIFETIMES_MS: [u64; 8] = [30, 34, 38, 42, 50, 60, 70, 9_000];
     let (mut cluster, mut rng) = (TestCluster::new(settings(3))?, fastrand::Rng::with_seed(seed));
     let holds = (0..3).flat_map(|shard| LIFETIMES_MS.map(|ms| format!("set hold{ms}-{shard} a for {ms}")));
@@ -382,6 +383,9 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
         let is_busy = ms < 70 || (death_ms < 70 && (100..250).contains(&ms) && ms % 3 == 0);
         if ms == death_ms && is_busy {
             cluster.world.crash(doomed, 0);
+        }
+        if jumps && ms < 70 {
+            cluster.world.set_clock(leader(rng.u16(..3)), 30_000 + 6_000 * ms as i64);
         }
         let any = NodeId { shard: rng.u16(..3), replica: rng.u8(..3) };
         match rng.u8(..20) {
@@ -438,10 +442,9 @@ fn race(seed: u64) -> TestResult<Vec<Seen>> {
 }
 
 /// The environment variable `RACES` asks for more.
-#[test]
-fn one_order_explains_the_values_and_the_times_that_random_requests_see() -> TestResult {
+fn find_one_order(jumps: bool) -> TestResult {
     for seed in 0..std::env::var("RACES").map_or(Ok(100), |races| races.parse())? {
-        let mut seen = race(seed).map_err(|error| format!("seed {seed}: {error}"))?;
+        let mut seen = race(seed, jumps).map_err(|error| format!("seed {seed}: {error}"))?;
         ensure(seen.len() >= 5, (seed, &seen))?;
         while let Some(first) = seen.iter().position(|it| !seen.iter().any(|other| other.precedes(it))) {
             seen.remove(first);
@@ -452,6 +455,16 @@ fn one_order_explains_the_values_and_the_times_that_random_requests_see() -> Tes
         ensure(seen.is_empty(), ("a cycle", seed, seen))?;
     }
     Ok(())
+}
+
+#[test]
+fn one_order_explains_the_values_and_the_times_that_random_requests_see() -> TestResult {
+    find_one_order(false)
+}
+
+#[test]
+fn one_order_explains_random_requests_while_wall_clocks_jump() -> TestResult {
+    find_one_order(true)
 }
 
 /// One of its messages is late, at any step. A read that comes before its write must not see less of the lifetime.
