@@ -90,7 +90,7 @@ In `testing/sim/tests/sim/dating.rs`, these fail without the fix:
 - `slow_or_uneven_links_do_not_put_the_lifetimes_of_two_shards_in_the_wrong_order`.
 - `a_block_does_not_show_a_held_time_from_before_a_write_that_it_sees`.
 
-`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` is expected to fail. `one_order_explains_random_requests_while_wall_clocks_jump` checks that the order rests on no clock. There are four new mutants.
+`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` is expected to fail. `one_order_explains_random_requests_while_wall_clocks_jump` and `holds_keep_the_order_when_a_wrong_clock_hides_that_they_began_apart` check that the order rests on no clock. There are four new mutants.
 
 ## Cost
 

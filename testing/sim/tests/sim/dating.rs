@@ -548,6 +548,29 @@ fn a_block_reads_the_lifetimes_of_two_shards_at_one_instant() {
     );
 }
 
+/// The same, but all that shard 1 hears of shard 0's clock is late. So no hold moves, and only waiting keeps the order.
+#[test]
+fn holds_keep_the_order_when_a_wrong_clock_hides_that_they_began_apart() -> TestResult {
+    for steps in ["pttl seat0", "pttl seat0, append x0 a"] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set seat0 ann for 1000, set seat1 ann for 1000")?;
+        cluster.world.set_clock(node("s1a")?, -50 * DELAY_US as i64);
+        let block = cluster.ask("s0b", "pttl seat0, pttl seat1")?;
+        cluster.run(3 * DELAY_US / 2)?;
+        cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
+        cluster.run(5 * DELAY_US)?;
+        let lone = [cluster.call("s0a", steps)?.remove(0), cluster.call("s1a", "pttl seat1")?.remove(0)];
+        let outputs = [&lone[..], &cluster.wait_for(block)?].concat();
+        let [Output::Integer(first), Output::Integer(second), Output::Integer(in_0), Output::Integer(in_1)] =
+            outputs[..]
+        else {
+            return ensure(false, outputs);
+        };
+        ensure(in_0 <= first || in_1 >= second, (steps, outputs))?;
+    }
+    Ok(())
+}
+
 /// Shard 0 hears late that shard 1 has granted the lock. By then `early1` has ended, as the end of `late1` shows.
 #[test]
 fn a_key_that_a_block_finds_alive_is_so_at_the_time_that_it_shows_of_another_shard() -> TestResult {
