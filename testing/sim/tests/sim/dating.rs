@@ -556,9 +556,9 @@ fn holds_keep_the_order_when_a_wrong_clock_hides_that_they_began_apart() -> Test
         cluster.call("s0a", "set seat0 ann for 1000, set seat1 ann for 1000")?;
         cluster.world.set_clock(node("s1a")?, -50 * DELAY_US as i64);
         let block = cluster.ask("s0b", "pttl seat0, pttl seat1")?;
-        cluster.run(3 * DELAY_US / 2)?;
+        cluster.run(5 * DELAY_US / 2)?;
         cluster.world.hold(node("s0a")?, node("s1a")?, 12 * DELAY_US);
-        cluster.run(5 * DELAY_US)?;
+        cluster.run(4 * DELAY_US)?;
         let lone = [cluster.call("s0a", steps)?.remove(0), cluster.call("s1a", "pttl seat1")?.remove(0)];
         let outputs = [&lone[..], &cluster.wait_for(block)?].concat();
         let [Output::Integer(first), Output::Integer(second), Output::Integer(in_0), Output::Integer(in_1)] =
