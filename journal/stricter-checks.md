@@ -196,3 +196,13 @@ For [`--lifetimes`](../docs/simulator.md#a-run) two checkers learned new request
 The reference model, whose time stands still, compares only the sign of a `PTTL` outside a script, as it did inside one.
 
 The checker's hint also lasts through the death of the leader that ran a dated transaction (cddf4b16). A second reader found that this too only orders the guesses.
+
+## Mutants that holds which move made harmless
+
+Once [holds move to one instant](bugs/one-answer-shows-two-times.md#fix), right clocks hide some mistakes in the rules for waiting. No test was loosened, but four mutants changed.
+
+- `ReadPassesHold` and `PartPassesHold` are now caught by a new test with a wrong clock, in which no hold moves.
+- `SnapshotHasHeldDate` now plants the held date directly. Its test is the same.
+- `HoldsCross` is gone with its rule. Its test stays, and passes.
+
+The script that showed the bug on real processes passes, and so has left `testing/known-bugs`.
