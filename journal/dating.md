@@ -98,3 +98,14 @@ Another reader then checked those two fixes, and found no third bug. It read for
 - **The checker** is as strict as before: the hint only says which order to try first. It gave up on two more seeds. In the one that was traced, the leader had died before it announced its deliveries. The hint now covers that, and both pass.
 
 The random variants and the workload were not kept.
+
+A third reading found no lost write, second outcome or panic. Its workload is kept as `skein sim --lifetimes`.
+
+- **Seeds.** 120,000 passed, and 4,000 with real storage, with over 450,000 dates and 100,000 holds. They catch `VoteBeforeDateCommits` about once in 110 seeds. In 6,000 they caught neither `DeposedLeaderDeliversWithoutDate`
+  nor `DeliveredFlushKeepsOnlyItsKeys`, so those still rest on their directed tests.
+- **A stricter check, not kept.** In 130,000 more seeds, every vote that a leader cast on a final timestamp equalled the decided one, and no leader delivered a dated transaction at another time. It stopped five seeds on an undated transaction, as it mistakes
+  a lost proposal for a successor's with the same timestamp.
+- **Absolute deadlines, `PEXPIRETIME`, `RENAME` and `COPY`** ran in 70,000 seeds without the reference model, which has no time. Replicas agreed, but [one kind of script was always refused](bugs/script-with-a-short-lifetime-never-finds-its-time.md).
+- **Real processes.** 16,000 blocks and scripts with tokens and lifetimes met 127 kills and pauses, on three replicas, and on five with total order. Each was applied once and in one order, and resends got the same answers.
+
+It also found [a key that could stay locked](bugs/fallen-timestamp-locks-a-key-for-good.md), which needs no lifetime.

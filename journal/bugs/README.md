@@ -207,6 +207,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [`KEYS` and `DBSIZE` are refused while many keys expire](keys-is-refused-while-many-keys-expire.md)
 - [Writers of one key refuse each other while most disks take seconds to save](writers-of-one-key-starve-on-slow-disks.md)
 - [A full shard refuses some scripts that only read it](full-shard-refuses-a-reading-script.md)
+- [A script that gave a short lifetime and read it back was always refused](script-with-a-short-lifetime-never-finds-its-time.md)
 - [Some scripts that read a lifetime could never commit](script-never-finds-its-time.md)
 - [On very slow links, a read of two shards that met a deadline was always refused](dated-read-is-given-up-when-decided.md)
 - [A script that moves a batch of jobs to keys on many shards never commits](batch-script-never-commits-on-many-shards.md)

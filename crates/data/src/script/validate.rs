@@ -155,7 +155,9 @@ impl<V: View> Executor<'_, V> {
                     if has_other_deadline || at_ms != self.time.now_ms {
                         self.stale.insert(key.clone());
                     }
-                    self.has_stale_data |= has_other_deadline;
+                    // Nothing is left of any deadline that has passed, so it may be the one that the script saw.
+                    let has_passed = found_ms == 0 && at_ms.saturating_add(left_ms) <= self.time.now_ms;
+                    self.has_stale_data |= has_other_deadline && !has_passed;
                     self.depends_on_time = true;
                     None
                 }

@@ -89,3 +89,14 @@ fn a_script_commits_however_its_delay_varies() {
     };
     assert!(race().unwrap() != Some(Err(Refusal::Blocked)), "it is refused without a conflict");
 }
+
+/// The deadline that it was shown has passed when it holds its locks, which must not be taken for a conflict.
+#[test]
+fn a_script_that_pins_a_lifetime_shorter_than_its_delay_finds_its_time() -> TestResult {
+    let script = "redis.call('SET', KEYS[1], 1, 'PX', 5) redis.call('APPEND', KEYS[2], 'a')
+        return {redis.call('PEXPIRETIME', KEYS[1]), redis.call('PTTL', KEYS[1])}";
+    let mut cluster = with_seat(15)?;
+    let ticket = cluster.eval("s0b", script, &["hold0".into(), "log1".into()])?;
+    cluster.run(10 * SECOND_US)?;
+    cluster.committed_after_us(ticket).map(drop)
+}

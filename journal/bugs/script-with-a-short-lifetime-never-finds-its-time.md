@@ -1,0 +1,29 @@
+# A script that gave a short lifetime and read it back was always refused
+
+Status: fixed.
+
+## How it showed
+
+In the simulator, in 12 of 70,000 seeds with absolute deadlines. A script gives a key a lifetime, and reads its `PEXPIRETIME` and then its `PTTL`. If no leader could run it, and it
+got its locks only after that lifetime and later than its first guess, it was refused however often it was sent. Nothing was applied.
+
+## Cause
+
+Validation works out the deadline from what is left. Of a deadline that has passed nothing is left, so it seemed to be another one. The run then counted as having lost a conflict,
+and its node learns [the delay](script-misses-its-time.md) only from runs that have not.
+
+## Fix
+
+If nothing is left, and the deadline that the script saw has passed too, the run is only mistimed ([`validate.rs`](../../crates/data/src/script/validate.rs)). It is stale as before.
+
+## Test
+
+`a_script_that_pins_a_lifetime_shorter_than_its_delay_finds_its_time` in `testing/sim/tests/sim/forecasts.rs`. Without the fix the script is refused.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None.
