@@ -8,7 +8,7 @@ Status: open.
 [`load-failures.txt`](../../testing/sim/load-failures.txt). None gives a wrong answer or loses a write, and every one recovers. Seed 372, which CI does not play, [does not](#over-600-seeds).
 
 Seeds 28 and 115 were reported as never recovering. Their backlogs had in fact drained, but the run ended 3.3 s after the fault, before a whole second had been prompt.
-Seed 115 takes 2.6 s. Seed 28 now passes, but nothing was done for it.
+Seed 115 took 2.6 s. Nothing was done for either, and each passes at some commits and misses the bound at others.
 
 ## Cause
 
@@ -20,7 +20,7 @@ Seed 115 takes 2.6 s. Seed 28 now passes, but nothing was done for it.
 | 130, 169 | 90 and 96% of bystanders prompt, not 99 | The late ones come after the failover, and most take 50 to 80 ms. Leaders that are over 90% busy then also serve what was held. In seed 169 nine of ten were sent to one follower of the old leader, probably its successor. |
 | 26 | 94% of bystanders | All eight late requests read one account, and are answered just after the failover. Most likely the leader that was cut off had answered a write of it as its delegate, while its vote reached nobody. That is the exception in promise 5, but the check excuses it only until the client has its answer. |
 
-Seeds 32 and 160 failed at 499dc03 and now pass. They were not traced.
+Seeds 32 and 160 failed at 499dc03, and passed when this table was made. They were not traced. Nor were 32, 85 and 198, which fail at ec523ab5.
 
 ### Over 600 seeds
 

@@ -34,7 +34,7 @@ Every client had booked after 10 to 18 s in each of 15 runs, at load averages of
 ## Cost
 
 During an overload a new connection may wait, or its attempt may be ignored, so that it takes a second or more. That goes for an operator's too, but not for the ports of peers and of HTTP.
-`skein status --connect` waits only 0.6 s, so it often fails at such a node. With `--dir` it uses only HTTP.
+`skein status --connect` waited only 0.6 s, so it often failed at such a node. It [now waits 10 s](status-gives-up-on-an-overloaded-node.md). With `--dir` it uses only HTTP.
 A few refusals are enough: beside a flood on one key and 3,000 clients that connect for each request, a tenth of a bystander's connections took over 3 s, and not 0.08 s.
 Without an overload nothing changes.
 

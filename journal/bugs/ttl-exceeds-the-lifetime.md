@@ -28,7 +28,7 @@ A transaction still has one time for each shard, fixed with its proposal. So a `
 
 ## Test
 
-`testing/sim/tests/sim/time.rs`: `a_transaction_that_has_waited_sees_no_more_of_a_lifetime_than_was_given`, with the mutant `LeftExceedsLifetime`, and `an_inherited_transaction_sees_no_more_of_a_lifetime_than_was_given`.
+`testing/sim/tests/sim/time.rs`: `a_transaction_that_has_waited_sees_no_more_of_a_lifetime_than_was_given`, with the mutant `NeverDated`, and `an_inherited_transaction_sees_no_more_of_a_lifetime_than_was_given`.
 `crates/data/tests/parts/lifetimes.rs` has a deadline that is given again, one that is kept, and a replay without the index. `TTL` is the same step, rounded in the reply.
 
 ## Cost
@@ -56,7 +56,7 @@ and a repair may need that loop for a checkpoint. The entry is now prefetched, s
 On real processes, with that entry damaged on all three replicas, a block with `TTL` hung the leader, and writes to another key went unanswered or were refused. Now only the block is refused, as damaged, and the leader stays.
 
 A third reader found that this missed a value of more than 16 KiB. The prefetcher only warms such a record, so it did not learn the deadline, and the leader hung as before on real processes.
-It now copies the record, once for each request. The test is `a_damaged_entry_of_the_expiry_index_holds_up_only_the_block_that_reads_it_also_if_the_value_is_large` in `crates/cli/tests/cluster/repair.rs`.
+It now copies the record, once for each request. Its cluster test [went with that fix](../stricter-checks.md#tests-that-changed-with-the-dates).
 The prefetch changes no verdict. As with any record, the loop still reads the entry itself for a part that it has inherited, or that the prefetcher has passed on under overload.
 
 What is left is a breach of promise 2 that no document had allowed, so it was listed as [another bug](ttl-rises-between-overlapping-blocks.md).
