@@ -69,6 +69,49 @@ Made-up histories hold the limit to the second. A second reader found that the m
 | 65c38a3 | A shard with one dead replica and one damaged store mends itself | Not restored while [that bug](bugs/last-live-copy-damaged.md) is open. |
 | 215b494 | 2 GiB beyond the caches suffice in a flood, and a flood holds up nobody for long | Not restored. Clients' and links' buffers are now bounded, but the budgets together still allow more than 2 GiB. For the waits, see below. |
 
+### Since 499dc03
+
+A second reader compared [the promises](../docs/promises.md) with those of 499dc03. These are the places where they now say less.
+
+| What they now allow | Why |
+| --- | --- |
+| A restart waits beside a peer that is long dead, hung, full or empty, and for several saves of a slow one. Five replicas wait for all after a power cut. A store beyond repair waits for a dead peer | [Decided](counting-every-replica.md), since each exception lost commits |
+| `confirm-not-restored` asks for a stronger statement, and `skein replace --force` may shut out the last copy of a commit | The same |
+| `bootstrap --accept-data-loss` can break promises without `--lost-shard` too | The [same start](bugs/old-marker-bootstraps-empty-disks-again.md) used to need no flag |
+| A leader that waits for slow disks stays for up to 10 s, refuses reads meanwhile, and hands over later to a slow follower | The cost of [a fix](bugs/slow-disks-leave-a-shard-without-a-leader.md#cost) |
+| A failover takes longer after huge open transactions, or if the winner is far behind in applying | The cost of [two](bugs/inherited-transactions-depose-every-leader.md#cost) [fixes](bugs/slow-applier-wins-election-and-stalls-shard.md#cost) |
+| Connecting to an overloaded node may take a second or more | The cost of [a fix](bugs/reconnecting-clients-never-get-an-answer.md#cost) |
+| Two times in one answer, holds, refused scripts that read lifetimes, five replicas with a broken link, and large writes on slow links | [Open bugs](../README.md#known-issues) |
+| A machine that is reverted with its memory can lose commits | It always could, and [no rule can prevent it](reverted-machines.md) |
+| Late expiry after a reboot of all machines, a `FLUSHALL` in doubt, and libraries' resends | They were always so, and are now [listed with their reasons](../docs/promises.md#why-these-limits-cannot-be-lifted) |
+
+## The collapse at 60 × 3
+
+Before the fixes, with one request on each connection at 20,000 a second, a paused leader set off a lasting collapse in two runs of six. **Its cause was [not found](one-way-to-run.md#stock-clients).** It resembles
+[a bug that is fixed](bugs/reconnecting-clients-never-get-an-answer.md). The case [ran once more](cost-of-the-fixes.md#large-clusters), at eaf7099, and held. No test covers it, since it takes a quiet machine of 32 cores:
+
+```sh
+scripts/measure --shards 60 --rate 20000 --client plain --fault pause --duration 30s --repeat 6
+```
+
+## What the simulator could not see
+
+Its reference model compares versions with the product's own code, and still does. So [`check/watches.rs`](../testing/sim/src/check/watches.rs) now judges `WATCH` by the times of requests alone.
+Its faults now include clones, volumes that are mounted late, and old disks beside empty ones.
+
+## Suspicions that had no script
+
+| Suspicion at 499dc03 | Result |
+| --- | --- |
+| A machine that is reverted with its memory votes without recovering | It does, and [cannot be stopped](reverted-machines.md) |
+| A delayed write without a token overwrites later ones | [Fixed](bugs/delayed-write-overwrites-later-ones.md), within the limits of promise 4 |
+| A node restarts itself beside a hung peer | [Fixed](bugs/node-restarts-itself-beside-a-hung-peer.md) |
+| On a slow link a large transaction delays others, or is always refused | The delay is [open](bugs/large-write-on-slow-link-delays-others.md), and the refusal is [fixed](bugs/long-transfer-is-always-refused.md) |
+| A script reads too early a `PEXPIRETIME` | [Fixed](bugs/script-reads-too-early-a-deadline.md) |
+| A `WATCH` over the cost limit is called refused | [Fixed](bugs/watch-over-the-cost-limit-is-called-refused.md) |
+| Wrong messages of `skein replace`, and about unreachable shards | [Both](bugs/repeated-replace-finds-no-such-node.md) [fixed](bugs/sound-shard-is-called-unreachable.md) |
+| The manual is wrong about cluster-mode clients, and silent on interfaces and on where systemd keeps the data | [Corrected](bugs/manual-misleads-cluster-mode-clients.md), also in [Security](../docs/security.md) |
+
 ## The timed fuzzer
 
 At 499dc03 it had failed within four minutes from each of the seeds 41000, 42000 and 43000, and again in round 41005 alone.
@@ -85,7 +128,7 @@ CI still runs the fuzzer untimed. `floods.rs` in the simulator has the same limi
 ## The timed load balancer
 
 `scripts/load-balancer` held its limit of 2 s in three runs of three, with all nine drills, on a machine at a load of about 50. The longest waits, 1.1 to 1.6 s, came when a node was cut off.
-That margin is too small for CI. The simulator has no HAProxy, so this check is made only [before a release](../CONTRIBUTING.md).
+It held again at 00b27837, in one run at a load of about 70, with at most 1.44 s. That margin is too small for CI. The simulator has no HAProxy, so this check is made only [before a release](../CONTRIBUTING.md).
 
 ## Waits that the simulator excused
 
