@@ -1,8 +1,6 @@
 //! The `MATCH` and `TYPE` of a scan. They are applied as the reply is written, so no shard knows of them.
 
-use skein_data::{Blob, ValueType, slot_of};
-
-use crate::glob::Glob;
+use skein_data::{Blob, Glob, ValueType, slot_of};
 
 /// The `MATCH` and `TYPE` options of a scan.
 #[derive(Default)]

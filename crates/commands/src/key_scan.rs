@@ -45,8 +45,9 @@ impl KeyScan {
 
     pub fn random(walk: Walk) -> Self {
         let cursor = fastrand::u64(walk.cursor..walk.end);
-        let short = Walk { names_wanted: Some(1), ..walk };
-        let goal = Goal::Random { fallbacks: vec![walk.at_one_instant(), Walk { end: cursor, ..short }] };
+        let short = Walk { names_wanted: Some(1), ..walk.clone() };
+        let goal =
+            Goal::Random { fallbacks: vec![walk.at_one_instant(), Walk { end: cursor, ..short.clone() }] };
         Self { goal, ..Self::page(Walk { cursor, ..short }, Filter::default()) }
     }
 

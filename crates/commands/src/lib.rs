@@ -18,7 +18,6 @@ mod block;
 mod error;
 mod family;
 mod filter;
-mod glob;
 mod interpreter;
 mod key_scan;
 pub mod limits;

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeySource, Output, SLOTS, WalkResult};
+use crate::{Blob, Glob, KeySource, Output, SLOTS, WalkResult};
 
 /// A cursor's bits below its slot, whose meaning is up to the store. With these, a cursor fits in the 53 bits that
 /// survive in clients whose numbers are floats.
@@ -35,12 +35,15 @@ pub struct Walk {
     pub names_wanted: Option<u32>,
     /// What it reads.
     pub source: KeySource,
+    /// Its client is shown only the names that match this. It is not sent to the shards.
+    #[serde(skip)]
+    pub pattern: Option<Blob>,
 }
 
 impl Walk {
     /// A walk over all keys.
     pub const fn all(names_wanted: Option<u32>) -> Self {
-        Self { cursor: 0, end: cursor_at(SLOTS), names_wanted, source: KeySource::Store }
+        Self { cursor: 0, end: cursor_at(SLOTS), names_wanted, source: KeySource::Store, pattern: None }
     }
 
     /// The same walk over the keys of one instant.
@@ -50,7 +53,7 @@ impl Walk {
 
     /// The slots that it has yet to cover.
     pub fn slots(&self) -> RangeInclusive<u16> {
-        self.slot()..=Self { cursor: self.end.saturating_sub(1), ..*self }.slot()
+        self.slot()..=Self { cursor: self.end.saturating_sub(1), ..self.clone() }.slot()
     }
 
     /// The slot in which the next leg begins.
@@ -58,11 +61,17 @@ impl Walk {
         (self.cursor >> CURSOR_BITS_IN_SLOT).min(u64::from(SLOTS) - 1) as u16
     }
 
+    /// Whether its client could be shown any of these names.
+    pub fn shows_any(&self, names: &[Blob]) -> bool {
+        let matches = |glob: Glob| names.iter().any(|name| glob.matches(name));
+        !names.is_empty() && self.pattern.as_deref().map(Glob::new).is_none_or(matches)
+    }
+
     /// The rest of the walk after this result, or `None` if it is complete.
     pub fn after(&self, walked: &WalkResult) -> Option<Self> {
         let has_enough = self.names_wanted.is_some_and(|wanted| walked.count >= wanted.into())
             || walked.keys.iter().map(|(name, _)| name.len()).sum::<usize>() >= ENOUGH_NAME_BYTES;
-        (walked.next < self.end && !has_enough).then_some(Self { cursor: walked.next, ..*self })
+        (walked.next < self.end && !has_enough).then_some(Self { cursor: walked.next, ..self.clone() })
     }
 }
 

@@ -98,6 +98,8 @@ pub enum Refusal {
     Unreachable(ShardId),
     /// It waited too long for other transactions.
     Blocked,
+    /// A walk's snapshot was lost, or had a key that may or may not have ended, and it is too late to start again.
+    NoSnapshot,
     /// It writes without a token, and has waited for so long that its client may have gone on to later writes.
     Late,
     /// It would take space on this shard, whose disks are full.
@@ -127,6 +129,9 @@ impl fmt::Display for Refusal {
             }
             Self::Damaged(shard) => write!(f, "a key on shard {shard} is damaged, and waits for a repair"),
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
+            Self::NoSnapshot => f.write_str(
+                "keys expired just as their snapshot was taken, or a shard has lost it; SCAN needs no snapshot",
+            ),
             Self::Late => f.write_str("a write without a token could not be started in time"),
         }
     }

@@ -139,7 +139,9 @@ impl Observation {
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,
             Err(Refusal::DiskFull(_) | Refusal::DiskTooSmall(_)) => Self::RefusedDiskFull,
-            Err(Refusal::Blocked | Refusal::Late | Refusal::Damaged(_)) => Self::RefusedBlocked,
+            Err(Refusal::Blocked | Refusal::NoSnapshot | Refusal::Late | Refusal::Damaged(_)) => {
+                Self::RefusedBlocked
+            }
         }
     }
 }

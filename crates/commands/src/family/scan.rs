@@ -1,11 +1,10 @@
 //! `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE`, which walk over all keys.
 
-use skein_data::{Blob, Key, KeySource, Op, SLOTS, ValueType, Walk, cursor_at};
+use skein_data::{Blob, Key, KeySource, MAX_PATTERN_BYTES, Op, SLOTS, ValueType, Walk, cursor_at};
 
 use crate::Args;
 use crate::error::Error;
 use crate::filter::Filter;
-use crate::glob::MAX_PATTERN_BYTES;
 use crate::key_scan::KeyScan;
 use crate::plan::{Plan, integer, is, value};
 use crate::reply::Shape;
@@ -83,7 +82,8 @@ fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Walk {
         Some(slot) if (first..=last).contains(&slot) => (slot, slot + 1),
         Some(_) => (first, first),
     };
-    Walk { cursor: cursor_at(start), end: cursor_at(end), names_wanted, source: KeySource::Store }
+    let pattern = filter.pattern.clone();
+    Walk { cursor: cursor_at(start), end: cursor_at(end), names_wanted, source: KeySource::Store, pattern }
 }
 
 fn pattern(word: &[u8]) -> Result<Blob, Error> {

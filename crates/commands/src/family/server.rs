@@ -1,11 +1,11 @@
 //! `INFO` and `CONFIG`. They describe a standalone master, since any node serves any key, and clients that
 //! hear of a replica or a cluster would route around it.
 
+use skein_data::Glob;
 use skein_data::limits::MAX_VALUE_BYTES;
 
 use super::{Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
-use crate::glob::Glob;
 use crate::plan::is;
 use crate::resp::Writer;
 use crate::{Args, NodeInfo};

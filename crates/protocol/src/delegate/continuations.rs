@@ -136,7 +136,7 @@ impl Delegate {
         match (answer, &job.requester) {
             (Answer::Postponed(retry_reason), _) => self.prepare_retry(job, *retry_reason, cx),
             (Answer::Committed(outputs), Requester::Walker(_)) => self.walk_on(job, outputs, cx),
-            // Its snapshot is gone or cannot settle a due key, or so many of the due keys have been renewed that reading them is too expensive.
+            // Its snapshot is gone, or so many of the due keys have been renewed that reading them is too expensive.
             (_, Requester::Walker(_)) => self.restart_walk(job, cx),
             (answer, &Requester::Client(ticket)) => {
                 self.quotas.leave(job.footprint);

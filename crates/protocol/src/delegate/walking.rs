@@ -40,7 +40,12 @@ impl Delegate {
     pub(super) fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
         let Requester::Walker(mut walker) = job.requester else { unreachable!("only a walker walks on") };
         match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
-            Some((_, Output::Walked(chunk))) => {
+            Some((_, Output::Walked(mut chunk))) => {
+                // A later read can settle the due keys of a store, but not those of a snapshot.
+                if chunk.source != KeySource::Store && walker.walk.shows_any(&std::mem::take(&mut chunk.due))
+                {
+                    return self.restart_walk(Job { requester: Requester::Walker(walker), ..job }, cx);
+                }
                 self.leave_snapshots(&walker.walk, chunk.next, cx);
                 walker.walk.cursor = chunk.next;
                 walker.walked.extend(*chunk);
@@ -71,7 +76,12 @@ impl Delegate {
     pub(super) fn restart_walk(&mut self, mut job: Job, cx: &mut Context) {
         let Requester::Walker(walker) = &mut job.requester else { unreachable!("only a walker restarts") };
         let Some(mut restart) = walker.restart.take().filter(|restart| cx.now_us < restart.until_us) else {
-            return self.reply(job, Err(Refusal::Blocked), cx);
+            let is_of_store = walker.walk.source == KeySource::Store;
+            return self.reply(
+                job,
+                Err(if is_of_store { Refusal::Blocked } else { Refusal::NoSnapshot }),
+                cx,
+            );
         };
         self.leave_snapshots(&walker.walk, walker.walk.end, cx);
         // Walks that overlap are the usual cause, so it pauses from the second time on.

@@ -9,8 +9,9 @@
 //!
 //! The snapshots show the moment at which the last shard granted its lock. No leader knows its own time at that moment, but each knows
 //! that it lies between its own grant and its [date](super::dating). So a key that was due at the grant is left out, though it has not
-//! been deleted, and one that is alive at the date is listed. A deadline between the two fails the walk. A snapshot of one shard needs
-//! only the grant. A new leader cannot know when its predecessor granted a lock, so it takes no snapshot for a transaction that it has inherited.
+//! been deleted, and one that is alive at the date is listed. A key that ends between the two is reported as due, and fails the walk
+//! if it matches its pattern. A snapshot of one shard needs only the grant. A new leader cannot know when its predecessor granted a lock,
+//! so it takes no snapshot for a transaction that it has inherited.
 //!
 //! No later transaction finds a key alive that was left out. It would be dated while it holds its locks, and so after the grant.
 

@@ -4,7 +4,7 @@ mod wiring;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use skein_data::{Due, KeySource, Output, Rejection, ShardId, Verdict, View, Walk, WalkResult};
+use skein_data::{Due, Output, ShardId, Verdict, View, Walk, WalkResult};
 
 use crate::active_expiry::ActiveExpiry;
 use crate::context::Context;
@@ -201,11 +201,7 @@ impl Replica {
 
     /// An [`Effect::Walk`] has found this.
     pub fn handle_walked(&mut self, id: TxnId, walked: WalkResult) {
-        // A later read can settle the due keys of a store, but not those of a snapshot.
-        let verdict = match walked.due.is_empty() || walked.source == KeySource::Store {
-            true => Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]),
-            false => Verdict::No(Rejection::Conflict),
-        };
+        let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
         self.cx.send(id.delegate, Message::ReadReply(id, verdict));
     }
 

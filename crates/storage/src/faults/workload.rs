@@ -116,7 +116,7 @@ impl History {
         let (state, end) = (&self.states[index as usize], cursor_at(SLOTS));
         let (whole, mut walked) = (Walk::all(Some(1_000)), WalkResult::default());
         while walked.next < end {
-            walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole }, end, 0)?);
+            walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
         }
         walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
         assert_eq!(walked, state.walk(&whole, end, 0));

@@ -43,7 +43,7 @@ fn find_flaw(reader: &Reader, dir: &DataDir, mut model: Records) -> Result<Optio
     }
     let (whole, end, mut walked) = (Walk::all(Some(u32::MAX)), cursor_at(SLOTS), WalkResult::default());
     while walked.next < end {
-        walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole }, end, 0)?);
+        walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
     }
     if walked.count != model.walk(&whole, end, 0).count {
         return Ok(Some(format!("the store has keys that were deleted, among {:?}", walked.keys)));

@@ -732,7 +732,7 @@ fn a_new_leader_abandons_no_block_that_its_predecessor_has_voted_on() -> TestRes
 }
 
 /// Now and then makes `leader` fail, or its link with `other`. Returns whether it has crashed.
-fn trouble(
+pub fn trouble(
     cluster: &mut TestCluster,
     leader: NodeId,
     other: NodeId,

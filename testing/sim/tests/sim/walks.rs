@@ -1,9 +1,10 @@
 //! Walks over all keys beside transactions and failures, and flushes beside failures.
 
-use skein_data::{Answer, Output, Rejection, SLOTS, Walk, cursor_at, slot_of};
-use skein_protocol::{NodeId, Ticket};
+use skein_data::{Answer, Blob, ExpiryOp, Output, Rejection, SLOTS, Walk, cursor_at, slot_of};
+use skein_protocol::{NodeId, Refusal, Ticket};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::dating::trouble;
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -25,6 +26,13 @@ impl TestCluster {
             Some(Err(_)) => Ok(None),
             other => Err(format!("#{ticket} has got {other:?}").into()),
         }
+    }
+
+    /// The names that a walk has found, if it has been answered.
+    fn names(&self, ticket: Ticket) -> Option<Vec<Blob>> {
+        let Some(Ok(Answer::Committed(outputs))) = self.world.reply(ticket) else { return None };
+        let [(_, Output::Walked(walked))] = &outputs[..] else { return None };
+        Some(walked.keys.iter().map(|(name, _)| name.clone()).collect())
     }
 
     /// Whether a write was declined, unless it has neither been that nor committed.
@@ -355,6 +363,29 @@ fn a_snapshot_of_two_shards_is_not_refused_for_deadlines() {
     assert!(found.is_some(), "a healthy cluster refuses to count its keys");
 }
 
+/// A key ends in every millisecond on each shard. Only those of the second pattern make the answer uncertain.
+#[test]
+fn a_snapshot_is_refused_only_for_keys_that_match_its_pattern() -> TestResult {
+    for mut cluster in [TestCluster::new(settings(2))?, TestCluster::with_storage(settings(2), 0)?] {
+        cluster.run(SECOND_US)?;
+        let holds = (20..1_000).map(|ms| format!("set hold{ms}-0 a for {ms}, set hold{ms}-1 a for {ms}"));
+        let steps =
+            Vec::from_iter(holds).join(", ") + ", set seat0 a, set seat1 a for 9000, set seat-1 a for 1";
+        let set = cluster.ask("s0a", &steps)?;
+        cluster.run_to_reply(set)?;
+        cluster.run(20 * DELAY_US)?;
+        let matching = |pattern: &str| Walk { pattern: Some(pattern.into()), ..Walk::all(Some(9_000)) };
+        let seats = cluster.walk("s1b", matching("seat*").at_one_instant())?;
+        let holds = cluster.walk("s1b", matching("hold*-1*").at_one_instant())?;
+        cluster.run(2 * SECOND_US)?;
+        let mut names = cluster.names(seats).ok_or_else(|| format!("{:?}", cluster.world.reply(seats)))?;
+        names.retain(|name| name.starts_with(b"seat"));
+        ensure(names == [cluster.key("seat0")?.name, cluster.key("seat1")?.name], names)?;
+        ensure(cluster.world.reply(holds) == Some(&Err(Refusal::NoSnapshot)), cluster.found(holds))?;
+    }
+    Ok(())
+}
+
 /// Keys end one after another on three shards. Blocks move some of them at their deadlines, and others hold the shards' times.
 /// Returns how many walks were answered while only some of the keys had ended.
 fn race(seed: u64) -> TestResult<usize> {
@@ -413,5 +444,91 @@ fn one_instant_explains_each_snapshot_beside_random_deadlines_and_delays() -> Te
     for seed in 0..std::env::var("RACES").map_or(Ok(200), |races| races.parse())? {
         between += race(seed).map_err(|error| format!("seed {seed}: {error}"))?;
     }
+    ensure(between >= 100, between)
+}
+
+/// Keys end one after another on one or three shards, while leaders fail in every way. Near its deadline a key may be made to last,
+/// or be read by a block that leaves a mark on another shard. Returns how many walks were answered while only some of the keys had ended.
+fn race_with_failures(seed: u64) -> TestResult<usize> {
+    const KEYS: u64 = 16;
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let (shards, gap_ms) = (if seed.is_multiple_of(4) { 1 } else { 3 }, rng.u64(4..25));
+    let mut cluster = TestCluster::new(settings(shards))?;
+    let hold = |at: u64| format!("hold{at}-{}", at % u64::from(shards));
+    let mark = |at: u64| format!("mark{at}-{}", (at + 1) % u64::from(shards));
+    let holds = (0..KEYS).map(|at| format!("set {} a for {}", hold(at), 30 + at * gap_ms));
+    let others = (30..30 + KEYS * gap_ms).map(|ms| format!("set other{ms}-{} a for {ms}", shards - 1));
+    cluster.ask("s0a", &Vec::from_iter(holds.chain(others)).join(", "))?;
+    cluster.run(10 * DELAY_US)?;
+    let (mut walks, mut restarts) = (Vec::new(), Vec::new());
+    for ms in 10..30 + KEYS * gap_ms {
+        let mut any = || NodeId { shard: rng.u16(..shards), replica: rng.u8(..3) };
+        let (delegate, [one, other]) = (any(), [any(), any()].map(|it| cluster.world.leader(it.shard)));
+        restarts.extract_if(.., |(at_ms, _)| *at_ms == ms).for_each(|(_, node)| cluster.world.start(node));
+        if let (Some(leader), Some(other)) = (one, other) {
+            match rng.u8(..12) {
+                0 => cluster.world.hold(leader, other, rng.u64(..15) * DELAY_US),
+                1..4 if shards > 1 && trouble(&mut cluster, leader, other, &mut rng)? => {
+                    restarts.push((ms + 20, leader))
+                }
+                4 if rng.u8(..5) == 0 => cluster.world.transfer_leadership(leader),
+                _ => {}
+            }
+        }
+        let next = ((ms + rng.u64(..12)).saturating_sub(30) / gap_ms).min(KEYS - 1);
+        let choice = rng.u8(..40);
+        let mut request = match choice {
+            0..5 => Walk { pattern: Some("[hm]*".into()), ..Walk::all(Some(999)) }.at_one_instant().request(),
+            5..9 => cluster.transaction(None, &format!("pttl {}, pttl {}", hold(next), hold(next + 1)))?,
+            9 => cluster.transaction(None, &format!("get {}", hold(next)))?,
+            10 => cluster.transaction(None, &format!("get {}, pttl {}", hold(next), hold(next + 1)))?,
+            11..14 => {
+                cluster.transaction(None, &format!("require {} = a, set {} a", hold(next), mark(next)))?
+            }
+            _ => Default::default(),
+        };
+        if let 9 | 10 = choice {
+            request.steps[0].op = ExpiryOp::Persist.into();
+        }
+        if choice < 14 {
+            walks.extend(cluster.world.submit(delegate, request).filter(|_| choice < 5));
+        }
+        cluster.run(DELAY_US)?;
+    }
+    restarts.into_iter().for_each(|(_, node)| cluster.world.start(node));
+    cluster.run(3 * SECOND_US)?;
+    let last = cluster.walk("s0b", Walk::all(Some(999)).at_one_instant())?;
+    cluster.run(SECOND_US)?;
+    let last = cluster.names(last).ok_or("the last walk is refused")?;
+    let mut shown = Vec::new();
+    for names in walks.iter().filter_map(|&ticket| cluster.names(ticket)) {
+        let (mut holds, mut marks) = (Vec::new(), Vec::new());
+        for at in 0..KEYS {
+            let (hold, mark) = (cluster.key(&hold(at))?.name, cluster.key(&mark(at))?.name);
+            // A key that was made to last has always been there. One that is gone cannot be found alive afterwards.
+            ensure(names.contains(&hold) || !last.contains(&hold), (&hold, &names))?;
+            ensure(names.contains(&hold) || names.contains(&mark) == last.contains(&mark), (&mark, &names))?;
+            holds.extend((!last.contains(&hold)).then(|| names.contains(&hold)));
+            marks.push(names.contains(&mark));
+        }
+        shown.push((holds, marks));
+    }
+    // No snapshot has more keys left than another and yet a mark that this lacks.
+    for ((holds, marks), (other_holds, other_marks)) in
+        shown.iter().flat_map(|a| shown.iter().map(move |b| (a, b)))
+    {
+        let exceeds = |a: &[bool], b: &[bool]| a.iter().zip(b).any(|(a, b)| a > b);
+        ensure(!(exceeds(holds, other_holds) && exceeds(marks, other_marks)), (holds, other_holds))?;
+    }
+    Ok(shown.iter().filter(|(holds, _)| holds.first() != holds.last()).count())
+}
+
+#[test]
+fn no_snapshot_lacks_a_key_that_is_found_alive_later_while_leaders_fail() -> TestResult {
+    let mut between = 0;
+    for seed in 0..std::env::var("RACES").map_or(Ok(100), |races| races.parse())? {
+        between += race_with_failures(seed).map_err(|error| format!("seed {seed}: {error}"))?;
+    }
+    eprintln!("BETWEEN {between}");
     ensure(between >= 100, between)
 }

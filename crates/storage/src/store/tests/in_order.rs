@@ -13,7 +13,9 @@ impl Rig {
         let whole = Walk::all(Some(1));
         let mut walked = WalkResult::default();
         while walked.next < end {
-            walked.extend(self.reader.walk(&Walk { cursor: walked.next, ..whole }, end, now_ms).unwrap());
+            walked.extend(
+                self.reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, now_ms).unwrap(),
+            );
         }
         walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
         walked.due.sort();

@@ -5,7 +5,7 @@
 //! instructions for each byte of a name.
 
 /// The longest pattern.
-pub(crate) const MAX_PATTERN_BYTES: usize = 256;
+pub const MAX_PATTERN_BYTES: usize = 256;
 
 const STATE_WORDS: usize = MAX_PATTERN_BYTES / 64 + 1;
 
@@ -13,7 +13,7 @@ const STATE_WORDS: usize = MAX_PATTERN_BYTES / 64 + 1;
 type States = [u64; STATE_WORDS];
 
 /// A compiled pattern.
-pub(crate) struct Glob {
+pub struct Glob {
     /// For each byte, the states that it takes to the next.
     steps: [States; 256],
     /// The states at a star, which any byte keeps.
