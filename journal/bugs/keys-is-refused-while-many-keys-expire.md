@@ -18,23 +18,41 @@ The rate is that of all the command's shards together. A walk that takes more th
 
 ## Cause
 
-A leader knows the moment of a snapshot only to within one or two message delays and a sync. If a key ends in that span, the walk starts again, even if the key does not match the pattern.
+A leader knows the moment of a snapshot only to within one or two message delays and a sync. If a key ends in that span, the walk starts again.
 
 ## Fix
 
-None. A wrong answer is worse than this refusal.
+Only in part. A wrong answer is worse than this refusal.
+
+- **`KEYS` passes over keys that do not match its pattern.** The leader reports the keys of that span, and the delegate starts again only if one matches.
+  On real processes with 1 ms links, `KEYS seat:*` was answered 90 times of 90 while 1,000 other keys ended a second, and 23 of 23 at 10,000.
+- **The refusal names its cause, and `SCAN`.** It used to blame overload or a stalled transaction. [The manual](../../docs/commands.md#all-keys) says what to use instead.
+
+`DBSIZE` and `KEYS *` are refused as before: in that run 9 times of 20 at 1,000 a second, and always at 10,000.
+`RANDOMKEY` was never refused, since it takes a snapshot only after it has found no live key.
 
 ## Test
 
 `a_snapshot_of_two_shards_is_not_refused_for_deadlines` in `testing/sim/tests/sim/walks.rs` is expected to fail.
+`a_snapshot_is_refused_only_for_keys_that_match_its_pattern` tests the part that is fixed, with two mutants.
 
 ## Cost
 
-None.
+Peer protocol 17: a chunk of a snapshot may now have due keys. The pattern is neither sent nor logged.
 
 ## Attempts that failed
 
 Listing all keys of that span, or leaving all out, gives wrong answers. These are the mutants `SnapshotListsKeysAliveAtItsLock` and `SnapshotOmitsKeysDueAtItsDate`.
 
 No other rule can always answer. If a key ends in each millisecond, `KEYS` shows each shard's time as exactly as a `PTTL` does, so [the bound for those](one-answer-shows-two-times.md) holds for it too.
-Two things would refuse less, and were not built: passing over keys that do not match the pattern, and ending the span before the timestamp is final.
+
+These would refuse less, and were not built:
+
+- **Ending the span before the timestamp is final.** That saves about a sync, and leaves a message delay.
+- **Going by one shard's date, if only that shard has keys in its span.** The others must then have no deadline until they release their locks, which is a longer span.
+  Keys are spread by their hashes, so this would seldom help.
+- **For `DBSIZE`, adding up the counts at the dates.** Nobody writes between the last lock and the first release, so the true count only falls then, and the sum lies between its first and last value.
+  It is one of the values only if the count falls one by one. If two keys of a shard end together and then one of another, the count is 3, 1 and 0, but the sum can be 2.
+  So no two keys of a shard may end in the same millisecond between its lock and its release. No shard may hold its time in that span, or a later block could find alive what was not counted.
+  And the instant can lie after a shard's date, which is all that its next leader is sure to know, so a later time would have to be logged too.
+  That is three new rules for an answer that would still be refused at 10,000 a second, or whenever blocks give several keys one lifetime.

@@ -318,6 +318,31 @@ fn a_snapshot_does_not_list_a_key_and_lack_one_of_another_shard_that_ends_later(
     Ok(())
 }
 
+/// A write in doubt keeps the snapshot from its lock on shard 0 until the key is due. Meanwhile that shard holds its time for a block
+/// that waits for shard 2. The sale follows the snapshot on shard 1, and could be dated with the held time.
+#[test]
+fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time() -> TestResult {
+    let mut sales = 0;
+    for (start_ms, doubt_ms) in (75..100).flat_map(|ms| [8, 12].map(|doubt_ms| (ms, doubt_ms))) {
+        let mut cluster = TestCluster::new(settings(4))?;
+        cluster.run(SECOND_US)?;
+        cluster.ask("s0a", "set x0 1 for 100, set seat2 1 for 9000")?;
+        cluster.run(start_ms * DELAY_US)?;
+        cluster.world.hold(node("s3a")?, node("s0a")?, doubt_ms * DELAY_US);
+        cluster.ask("s0a", "delete z0, delete z3")?;
+        let walk = cluster.walk("s0a", first_of_two_shards())?;
+        let sale = cluster.ask("s0a", "require x0 = 1, pttl x0, set y1 1")?;
+        cluster.ask("s0a", "pttl x0, pttl seat2")?;
+        cluster.run(5 * DELAY_US / 2)?;
+        cluster.world.hold(node("s2a")?, node("s0a")?, 20 * DELAY_US);
+        cluster.run(SECOND_US)?;
+        let (is_sold, found) = (!cluster.is_declined(sale)?, cluster.found(walk)?);
+        ensure(found >= Some(is_sold.into()), (start_ms, doubt_ms, found))?;
+        sales += usize::from(is_sold);
+    }
+    ensure((1..50).contains(&sales), sales)
+}
+
 /// Shard 0 grants the lock, and then holds its time for a block that waits for shard 2. Shard 1 grants it after both deadlines.
 #[test]
 fn a_snapshot_does_not_list_a_key_that_is_alive_only_at_a_held_time() -> TestResult {
@@ -496,7 +521,8 @@ fn race_with_failures(seed: u64) -> TestResult<usize> {
         cluster.run(DELAY_US)?;
     }
     restarts.into_iter().for_each(|(_, node)| cluster.world.start(node));
-    cluster.run(3 * SECOND_US)?;
+    // The snapshots of delegates that have crashed keep their places until their leases end.
+    cluster.run(8 * SECOND_US)?;
     let last = cluster.walk("s0b", Walk::all(Some(999)).at_one_instant())?;
     cluster.run(SECOND_US)?;
     let last = cluster.names(last).ok_or("the last walk is refused")?;
@@ -529,6 +555,5 @@ fn no_snapshot_lacks_a_key_that_is_found_alive_later_while_leaders_fail() -> Tes
     for seed in 0..std::env::var("RACES").map_or(Ok(100), |races| races.parse())? {
         between += race_with_failures(seed).map_err(|error| format!("seed {seed}: {error}"))?;
     }
-    eprintln!("BETWEEN {between}");
     ensure(between >= 100, between)
 }
