@@ -323,7 +323,7 @@ fn a_snapshot_does_not_list_a_key_and_lack_one_of_another_shard_that_ends_later(
 #[test]
 fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time() -> TestResult {
     let mut sales = 0;
-    for (start_ms, doubt_ms) in (75..100).flat_map(|ms| [8, 12].map(|doubt_ms| (ms, doubt_ms))) {
+    for (start_ms, doubt_ms) in (60..100).flat_map(|ms| [8, 12].map(|doubt_ms| (ms, doubt_ms))) {
         let mut cluster = TestCluster::new(settings(4))?;
         cluster.run(SECOND_US)?;
         cluster.ask("s0a", "set x0 1 for 100, set seat2 1 for 9000")?;
@@ -340,7 +340,7 @@ fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time(
         ensure(found >= Some(is_sold.into()), (start_ms, doubt_ms, found))?;
         sales += usize::from(is_sold);
     }
-    ensure((1..50).contains(&sales), sales)
+    ensure((1..80).contains(&sales), sales)
 }
 
 /// Shard 0 grants the lock, and then holds its time for a block that waits for shard 2. Shard 1 grants it after both deadlines.
