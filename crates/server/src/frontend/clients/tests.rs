@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
 use skein_config::Config;
-use skein_data::{Answer, KeySource, Output, ValueType, Walk, WalkResult};
+use skein_data::{Answer, KeySource, Op, Output, ValueType, Walk, WalkResult};
 use skein_storage::DataDir;
 use skein_trust::Channel;
 
@@ -143,6 +143,20 @@ fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
         receive(&mut frontend, now_us);
         assert_eq!(frontend.clients[0].session.requests(), left);
         assert!(frontend.clients[0].is_busy);
+    }
+}
+
+#[test]
+fn each_page_of_keys_tells_the_delegate_its_pattern() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let _stream = connect(&mut frontend, "KEYS seat:*\r\n");
+    for next in [1, 2] {
+        let (ticket, attempt) = receive(&mut frontend, 1).remove(0);
+        let Op::Walk(walk) = &attempt.transaction.steps[0].op else { panic!("it is no walk") };
+        assert_eq!(walk.pattern, Some("seat:*".into()));
+        let page = WalkResult { next, source: KeySource::Snapshot(7), ..WalkResult::default() };
+        frontend.reply(ticket, Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(page)))])), 1);
     }
 }
 
