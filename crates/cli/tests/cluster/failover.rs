@@ -64,6 +64,24 @@ fn a_leader_that_is_cut_off_gives_no_stale_read() {
     a_deposed_leader_gives_no_stale_read(Fault::Cut, Fault::Heal);
 }
 
+/// To the node, a connection whose close was lost looks like this one.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_write_that_has_waited_at_a_paused_node_overwrites_no_later_one() {
+    let cluster = Cluster::start(1);
+    let [leader, follower, _] = cluster.replicas(0);
+    let mut client = cluster.connect(&follower);
+    client.call("PING").unwrap();
+    cluster.fault(Fault::Pause, &follower);
+    client.send(&["SET fare old"]).unwrap();
+    thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(cluster.ask(&leader, &["SET fare new"]), ok());
+    cluster.fault(Fault::Resume, &follower);
+    let answer = client.receive().unwrap();
+    assert!(answer.is_error("REFUSED"), "{answer:?}");
+    assert_eq!(cluster.ask(&leader, &["GET fare"]), text("new"));
+}
+
 #[test]
 fn a_leader_that_only_other_shards_cannot_reach_gives_way() {
     let cluster = Cluster::start(3);

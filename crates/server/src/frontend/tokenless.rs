@@ -8,6 +8,8 @@
 //!   overwrite what it has written since. Nothing tells such a connection from one that is half closed, but its silence.
 //! - A close cannot pass the input that waits for room in this node's receive buffer. So a silent connection with much unread
 //!   input is **in doubt**, and starts no such write. Its next reply is a **probe**, since a closed socket answers data with a reset.
+//! - The network may lose the close and the reset. So a client that is **unheard** for a second must acknowledge its next reply before
+//!   its later requests start. Until there is a reply, the time that its input has waited in the kernel counts against a write's time limit.
 
 use std::os::fd::AsFd;
 use std::time::Duration;
@@ -42,7 +44,16 @@ pub(super) struct TokenlessWrites {
     doubt: Option<Doubt>,
     /// When the turn of the last read began, and how much it took, until the connection is next watched.
     read: Option<(u64, usize)>,
+    unheard: Option<Unheard>,
     check_us: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Unheard {
+    /// If its input has waited in the kernel, a write counts as taken up by then.
+    taken_up_us: Option<u64>,
+    /// Set by the first reply. A client that has no room for it sends no acknowledgment, and is waited for only until then.
+    probed_until_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,15 +112,36 @@ impl TokenlessWrites {
         {
             self.doubt = Some(Doubt::Unprobed);
         }
+        self.listen(socket, now_us);
         if now_us < self.check_us {
             return;
         }
         self.check_us = now_us + CHECK_US;
-        if tcp_state::silence(socket) >= Some(SILENCE) {
+        // In this order, so that input which arrives in between does not look old.
+        let unread_bytes = tcp_state::unread_bytes(socket);
+        let Some(ages) = tcp_state::ages(socket) else { return };
+        if let Some(beyond) = ages.heard.checked_sub(SILENCE) {
+            let unheard = self.unheard.get_or_insert_default();
+            if unread_bytes > 0 {
+                unheard.taken_up_us = Some(now_us.saturating_sub(beyond.as_micros() as u64));
+            }
+        }
+        if ages.silence >= SILENCE {
             self.is_abandoned |= tcp_state::is_closed(socket);
-            if !self.is_abandoned && tcp_state::unread_bytes(socket) >= FULL_BYTES {
+            if !self.is_abandoned && unread_bytes >= FULL_BYTES {
                 self.doubt = Some(Doubt::Unprobed);
             }
+        }
+    }
+
+    /// Finds out whether an unheard client has answered.
+    fn listen(&mut self, socket: &impl AsFd, now_us: u64) {
+        let Some(Unheard { probed_until_us, .. }) = self.unheard else { return };
+        let Some(ages) = tcp_state::ages(socket) else { return };
+        let is_over = probed_until_us.is_some_and(|until_us| now_us >= until_us) && !ages.awaits_ack;
+        if ages.heard < SILENCE || is_over {
+            self.unheard = None;
+            self.is_abandoned |= ages.input >= SILENCE && tcp_state::is_closed(socket);
         }
     }
 
@@ -120,9 +152,15 @@ impl TokenlessWrites {
 
     /// A reply is being written. Returns whether it is a probe, and the connection must then be watched again after [`PROBE`].
     pub fn on_reply(&mut self, now_us: u64) -> bool {
-        let is_probe = self.doubt == Some(Doubt::Unprobed);
+        let until_us = now_us + PROBE.as_micros() as u64;
+        let mut is_probe = self.doubt == Some(Doubt::Unprobed);
         if is_probe {
-            self.doubt = Some(Doubt::Probed { until_us: now_us + PROBE.as_micros() as u64 });
+            self.doubt = Some(Doubt::Probed { until_us });
+        }
+        if let Some(Unheard { probed_until_us: unprobed @ None, .. }) = &mut self.unheard {
+            (*unprobed, is_probe) = (Some(until_us), true);
+        }
+        if is_probe {
             // The silence goes on if the client does not read, and it may be waiting for its input to be taken.
             self.check_us = now_us + SILENCE.as_micros() as u64;
         }
@@ -132,6 +170,12 @@ impl TokenlessWrites {
     /// Whether the connection's requests should wait for a probe. Without a reply there is none, until a refusal makes one.
     pub fn awaits_probe(&self, has_reply: bool) -> bool {
         self.doubt.is_some_and(|doubt| has_reply || doubt != Doubt::Unprobed)
+            || self.unheard.is_some_and(|unheard| has_reply || unheard.probed_until_us.is_some())
+    }
+
+    /// When the time limit begins for one that its session gave out at `arrived_us`.
+    pub fn taken_up_us(&self, arrived_us: u64) -> u64 {
+        self.unheard.and_then(|unheard| unheard.taken_up_us).map_or(arrived_us, |at_us| at_us.min(arrived_us))
     }
 
     /// Whether another may be started.

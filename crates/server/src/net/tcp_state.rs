@@ -29,10 +29,20 @@ pub(crate) fn unread_bytes(socket: &impl AsFd) -> u64 {
     rustix::io::ioctl_fionread(socket).unwrap_or(0)
 }
 
-/// How long ago data last arrived or was sent. The kernel goes on receiving while the process is paused.
+/// How long ago a connection last had traffic. The kernel goes on receiving while the process is paused.
+pub(crate) struct Ages {
+    pub input: Duration,
+    /// Of input or output, whichever came last.
+    pub silence: Duration,
+    /// Of input or an acknowledgment, whichever came last.
+    pub heard: Duration,
+    /// Output has been sent and not acknowledged. What waits for room at the other end does not count.
+    pub awaits_ack: bool,
+}
+
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no safe wrapper has TCP_INFO")]
-pub(crate) fn silence(socket: &impl AsFd) -> Option<Duration> {
+pub(crate) fn ages(socket: &impl AsFd) -> Option<Ages> {
     use std::os::fd::AsRawFd;
 
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
@@ -42,11 +52,16 @@ pub(crate) fn silence(socket: &impl AsFd) -> Option<Duration> {
         let (fd, place) = (socket.as_fd().as_raw_fd(), (&raw mut info).cast());
         (libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
     };
-    (status == 0)
-        .then(|| Duration::from_millis(info.tcpi_last_data_recv.min(info.tcpi_last_data_sent).into()))
+    let age = |ms: u32| Duration::from_millis(ms.into());
+    (status == 0).then(|| Ages {
+        input: age(info.tcpi_last_data_recv),
+        silence: age(info.tcpi_last_data_recv.min(info.tcpi_last_data_sent)),
+        heard: age(info.tcpi_last_data_recv.min(info.tcpi_last_ack_recv)),
+        awaits_ack: info.tcpi_unacked > 0,
+    })
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn silence(_: &impl AsFd) -> Option<Duration> {
+pub(crate) fn ages(_: &impl AsFd) -> Option<Ages> {
     None
 }

@@ -282,7 +282,10 @@ impl Clients {
         let mut budget_bytes = quantum_bytes as isize;
         let client = &mut self.clients[key];
         client.write_answers(&mut budget_bytes);
-        if !client.tokenless.awaits_probe(client.has_reply()) {
+        if client.tokenless.awaits_probe(client.has_reply()) {
+            // No event tells of an acknowledgment.
+            self.probed.push((key, client.socket.serial), now_us);
+        } else {
             self.poll(key, now_us, &mut budget_bytes, requests);
         }
         let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);

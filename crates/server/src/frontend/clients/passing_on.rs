@@ -32,12 +32,14 @@ impl Clients {
         let pending = &mut self.tickets[frontends::split_ticket(ticket).1];
         let (key, serial) = pending.client;
         let mut client = self.clients.get_mut(key).filter(|client| client.socket.serial == serial);
+        let mut taken_up_us = pending.arrived_us;
         if request.writes_without_token() {
             let Some(client) = client.as_mut().filter(|client| client.tokenless.may_start()) else {
                 self.reply(ticket, Err(Refusal::Late), now_us);
                 return false;
             };
             client.tokenless.on_started();
+            taken_up_us = client.tokenless.taken_up_us(taken_up_us);
             pending.is_tokenless_write = true;
         }
         if client.is_some_and(|client| std::mem::take(&mut client.is_new))
@@ -45,7 +47,7 @@ impl Clients {
         {
             pending.permit = Some(self.frontends.newcomers.permit());
         }
-        request.set_taken_up(pending.arrived_us);
+        request.set_taken_up(taken_up_us);
         request.set_guards_lapse(pending.guards_lapse_us);
         pending.transaction = Some(request.clone());
         true

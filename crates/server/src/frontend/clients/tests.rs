@@ -443,9 +443,65 @@ fn a_pause_just_before_a_read_does_not_hide_a_close_behind_the_input() {
     assert_eq!((0..100).flat_map(|_| take_up(&mut frontend, 5 * SECOND_US)).count(), 0);
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn an_unheard_client_must_acknowledge_a_reply_before_its_next_write_starts() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let drop_all = [socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
+    let waiting = [false, true].map(|is_open| {
+        let mut frontend = node.clients(0, &poll);
+        let stream = socket2::Socket::from(connect(&mut frontend, "GET k\r\n"));
+        let read = take_up(&mut frontend, 1)[0];
+        frontend.clients[0].take_input(b"SET k v\r\n");
+        stream.attach_filter(&drop_all).unwrap();
+        (frontend, stream, read, is_open)
+    });
+    for (mut frontend, stream, read, is_open) in waiting {
+        wait_for_silence(&frontend);
+        frontend.reply(read, Err(Refusal::Blocked), SECOND_US);
+        assert_eq!((1..10).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count(), 0);
+
+        // The link heals, and the reply gets an acknowledgment or a reset.
+        stream.set_linger(Some(Duration::ZERO)).unwrap();
+        let _stream = is_open.then_some(stream).inspect(|stream| stream.detach_filter().unwrap());
+        while tcp_state::ages(&frontend.clients[0].socket).unwrap().awaits_ack {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let writes = (10..20).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count();
+        assert_eq!(writes, usize::from(is_open));
+    }
+}
+
+/// See `journal/bugs/lost-close-lets-a-write-land-late.md`.
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "the write has its whole time limit")]
+fn later_input_does_not_hide_how_long_a_write_has_waited() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    // Only a stall of this thread needs a second try.
+    for _ in 0..5 {
+        let mut frontend = node.clients(0, &poll);
+        let mut stream = connect(&mut frontend, "");
+        stream.write_all(b"SET k v\r\n").unwrap();
+        wait_for_silence(&frontend);
+        // The network has held these back, and the node wakes just after them.
+        stream.write_all(b"PING\r\n").unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        while !tcp_state::is_closed(&frontend.clients[0].socket) {
+            std::thread::yield_now();
+        }
+        let now_us = 10 * SECOND_US;
+        let is_started = !take_up(&mut frontend, now_us).is_empty();
+        let is_new = is_started && frontend.clients[0].tokenless.taken_up_us(now_us) == now_us;
+        assert!(!is_new, "the write has its whole time limit");
+    }
+}
+
 #[cfg(target_os = "linux")]
 fn wait_for_silence(frontend: &Clients) {
-    while tcp_state::silence(&frontend.clients[0].socket) < Some(Duration::from_millis(1_100)) {
+    while tcp_state::ages(&frontend.clients[0].socket).unwrap().silence < Duration::from_millis(1_100) {
         std::thread::sleep(Duration::from_millis(50));
     }
 }
