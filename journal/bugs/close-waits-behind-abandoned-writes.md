@@ -18,8 +18,7 @@ A connection that has been silent for a second, with 8 KiB or more of unread inp
 A closed socket answers data with a reset. So after its next reply the connection waits for 250 ms,
 and goes on only if it is still open. If there is no reply to send, its next write without a token is refused, which makes one (`server/src/frontend/tokenless.rs`).
 
-What stays: the network can still keep the close or the reset from the node, as a proxy does that goes on taking the replies. The promises used to say that it must keep the write too, which was never so:
-a connection whose close is lost looks like an open one.
+A close or a reset that the network loses is [a bug of its own](lost-close-lets-a-write-land-late.md).
 
 ## Test
 
@@ -35,3 +34,13 @@ That can also hit a script which runs for over a second at the head of a long pi
 ## Attempts that failed
 
 None.
+
+## Review
+
+On real processes, with and without TLS, a paused node got eleven forms of write on connections that then closed: small and large, in blocks, scripts and `ASYNC` units, and before or after 3,000 others. None overwrote a later write.
+Live clients sent 20,000 blocks of two shards through two pauses, one of them half closed, and one with a receive buffer of 4 KiB that it did not read for 6 s. Each block was applied wholly and in order, or refused.
+`redis-cli --pipe` loaded 500,000 keys without an error on a machine with two to three runnable threads for each core.
+
+By reading: with an injected delay, a connection in doubt could wait for ever, if its last delayed output left between its turn and its flush. A connection that waits is now always polled again.
+
+The change had also narrowed promise 4, to leave out a lost close. The promise has its former words again, and [the cases that broke it](lost-close-lets-a-write-land-late.md) are fixed or listed as open.

@@ -40,8 +40,8 @@ impl By {
 
 fn score_boundary(word: &[u8], is_upper: bool) -> Option<Boundary> {
     let (number, is_inclusive) = word.strip_prefix(b"(").map_or((word, true), |number| (number, false));
-    // Redis takes no digits at all for 0.
-    let score = if number.is_empty() { Score::default() } else { any_float(number)? };
+    // Redis takes no digits at all for 0, and skips white space before them.
+    let score = if number.is_empty() { Score::default() } else { any_float(number.trim_ascii_start())? };
     Some(if is_inclusive == is_upper { Boundary::AboveScore(score) } else { Boundary::BelowScore(score) })
 }
 

@@ -117,6 +117,7 @@ macro_rules! transcripts {
 
 transcripts!(
     hashes,
+    scores,
     expiry,
     all_keys,
     strings,
