@@ -443,18 +443,29 @@ fn a_pause_just_before_a_read_does_not_hide_a_close_behind_the_input() {
     assert_eq!((0..100).flat_map(|_| take_up(&mut frontend, 5 * SECOND_US)).count(), 0);
 }
 
+/// Makes a socket drop all packets, by asking for a higher TTL than any has. Unlike a filter, that needs no privilege.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe wrapper has IP_MINTTL")]
+fn set_deaf(socket: &impl std::os::fd::AsRawFd, is_deaf: bool) {
+    let ttl: libc::c_int = if is_deaf { 255 } else { 0 };
+    let (fd, length) = (socket.as_raw_fd(), size_of_val(&ttl) as libc::socklen_t);
+    // SAFETY: the kernel only reads `length` bytes of `ttl`.
+    let status =
+        unsafe { libc::setsockopt(fd, libc::IPPROTO_IP, libc::IP_MINTTL, (&raw const ttl).cast(), length) };
+    assert_eq!(status, 0);
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn an_unheard_client_must_acknowledge_a_reply_before_its_next_write_starts() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
     let node = node(folder.path());
-    let drop_all = [socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
     let waiting = [false, true].map(|is_open| {
         let mut frontend = node.clients(0, &poll);
         let stream = socket2::Socket::from(connect(&mut frontend, "GET k\r\n"));
         let read = take_up(&mut frontend, 1)[0];
         frontend.clients[0].take_input(b"SET k v\r\n");
-        stream.attach_filter(&drop_all).unwrap();
+        set_deaf(&stream, true);
         (frontend, stream, read, is_open)
     });
     for (mut frontend, stream, read, is_open) in waiting {
@@ -464,7 +475,7 @@ fn an_unheard_client_must_acknowledge_a_reply_before_its_next_write_starts() {
 
         // The link heals, and the reply gets an acknowledgment or a reset.
         stream.set_linger(Some(Duration::ZERO)).unwrap();
-        let _stream = is_open.then_some(stream).inspect(|stream| stream.detach_filter().unwrap());
+        let _stream = is_open.then_some(stream).inspect(|stream| set_deaf(stream, false));
         while tcp_state::ages(&frontend.clients[0].socket).unwrap().awaits_ack {
             std::thread::sleep(Duration::from_millis(10));
         }
