@@ -22,7 +22,7 @@ The node asks for a sign of life instead (`server/src/frontend/tokenless.rs`). T
 - The connection's requests wait until its next reply is acknowledged. A closed socket answers with a reset, and a lost one not at all. A client that has no room for the reply is waited for only 250 ms.
 - Until there is a reply, a write that has waited unread counts as taken up a second after the client was last heard. So its time limit ends about two seconds after that.
 
-Both cases now leave `k` at `new`, also for blocks, scripts and `ASYNC` units.
+Both cases now leave `k` at `new`, also for blocks, scripts and `ASYNC` units. The stock clients still pay once through a paused node. The fix has had no second reader.
 
 ## What stays
 
