@@ -161,6 +161,10 @@ fn a_read_that_is_refused_as_a_write_is_sent_again_as_a_read() {
     assert_eq!((refusals, session.output()), (1, &b":0\r\n"[..]));
 }
 
+fn is_refused_when_full(Attempt { transaction, program, .. }: &Attempt) -> bool {
+    program.is_some() || transaction.writes() || Part::from(transaction.clone()).expected_time_ms().is_some()
+}
+
 /// The replies to a block, and how many attempts were refused. A full shard refuses all that count as writes.
 fn block_replies(commands: &[&[&str]], is_full: bool, has_store: bool) -> (String, usize) {
     let (mut memory, mut session, mut refusals) = (Memory::default(), Session::new(1), 0);
@@ -174,11 +178,9 @@ fn block_replies(commands: &[&[&str]], is_full: bool, has_store: bool) -> (Strin
     commands.iter().for_each(|words| session.receive(&encode(words)));
     session.receive(&encode(&["EXEC"]));
     while let Some((id, request)) = session.poll_request(&memory) {
-        if let Request::Run(Attempt { transaction, program, .. }) = &request
+        if let Request::Run(attempt) = &request
             && is_full
-            && (program.is_some()
-                || transaction.writes()
-                || Part::from(transaction.clone()).expected_time_ms().is_some())
+            && is_refused_when_full(attempt)
         {
             refusals += 1;
             session.on_full_shard(id);
@@ -284,4 +286,60 @@ fn a_key_past_its_deadline_is_not_shown_by_the_snapshot_of_a_run_that_was_too_ex
     let script = "for i = 1, 40 do if redis.call('BITCOUNT', '{a}seats') > 0 then break end end
         return redis.call('GET', '{a}hold')";
     assert_eq!(eval(&mut memory, script), "$-1");
+}
+
+/// Between any two attempts, the keys change and time passes. The replies must be those of the instant of the last answer.
+#[test]
+fn a_full_shard_answers_a_block_from_one_instant() {
+    let script = "return {redis.call('PTTL', '{a}seat'), redis.call('GET', '{a}n')}";
+    let others: [&[&str]; 9] = [
+        &["GET", "{a}m"],
+        &["HGETALL", "{a}hash"],
+        &["ZRANGE", "{a}ranks", "500", "502", "WITHSCORES"],
+        &["MGET", "{a}brief", "{a}m", "{a}n"],
+        &["PTTL", "{a}brief"],
+        &["GET", "{b}m"],
+        &["LLEN", "{a}brief"],
+        &["REQUIRE", "{a}m", "=", "0"],
+        &["EVAL_RO", "return redis.call('GET', '{a}m') + redis.call('GET', '{a}brief')", "0"],
+    ];
+    let change = |memory: &mut Memory| {
+        memory.window.now_ms += 100;
+        for key in ["{a}n", "{a}m", "{b}m"] {
+            ask(memory, &["INCR", key]);
+        }
+        ask(memory, &["HINCRBY", "{a}hash", "a", "1"]);
+        ask(memory, &["ZADD", "{a}ranks", "-1", &memory.window.now_ms.to_string()]);
+    };
+    for case in 0..others.len() * others.len() * 4 {
+        let (pair, has_store, lifetime_ms) = (case / 4, case % 2 == 0, ["150", "250"][case / 2 % 2]);
+        let block = [&["MULTI"], others[pair / 9], &["EVAL_RO", script, "0"], others[pair % 9], &["EXEC"]];
+        let (mut memory, mut session, mut sound) = (Memory::default(), Session::new(1), Session::new(2));
+        ask(&mut memory, &["SET", "{a}seat", "ann", "PX", "90000"]);
+        ask(&mut memory, &["SET", "{a}brief", "1", "PX", lifetime_ms]);
+        fill_sorted_set(&mut memory, "{a}ranks", 1);
+        memory.guesses = has_store.then(|| memory.records.clone());
+        block.iter().for_each(|words| session.receive(&encode(words)));
+        while let Some((id, request)) = session.poll_request(&memory) {
+            if let Request::Run(attempt) = &request {
+                change(&mut memory);
+                if is_refused_when_full(attempt) {
+                    session.on_full_shard(id);
+                    session.complete(id, Err("the disks are full"));
+                    continue;
+                }
+            }
+            memory.answer(&mut session, id, request);
+        }
+        block.iter().for_each(|words| sound.receive(&encode(words)));
+        memory.serve(&mut sound);
+        let [replies, expected] = [&session, &sound].map(|it| String::from_utf8_lossy(it.output()));
+        // Another shard, a condition, or a script that fails before any lifetime is read, and so is certified on changing keys.
+        let may_be_refused =
+            block.contains(&others[5]) || block.contains(&others[7]) || block[1] == others[8];
+        assert!(
+            replies == expected || may_be_refused && replies.contains("-REFUSED"),
+            "{block:?}: {replies} {expected}"
+        );
+    }
 }

@@ -76,9 +76,19 @@ impl Scheduler {
             }
             // The throttle lets a large part vote only once the followers have it. An abandon entry would commit no sooner.
             let is_replicating = || open.index > env.group.commit() && self.throttle.holds(id);
+            let is_overdue = || open.may_be_abandoned() && now_us - open.counted_us > refuse_us;
+            // On slow disks, abandoning those that wait at a key would not free it: each keeps its place for another save, and the
+            // next is overdue by then. Its client may give up meanwhile, so reads must not show that it has had no effect.
+            let mut keeps_its_place = || {
+                open.index > env.group.commit()
+                    && open.others().next().is_none()
+                    && open.program.is_none()
+                    && self.conflicts.waits_for(open.lock).is_some()
+                    && self.conflicts.keep_reads_behind(open.lock)
+            };
             if to_abandon.len() == OVERDUE_PER_SWEEP {
                 break;
-            } else if open.may_be_abandoned() && now_us - open.counted_us > refuse_us && !is_replicating() {
+            } else if is_overdue() && !is_replicating() && !keeps_its_place() {
                 to_abandon.push(id);
             } else if open.is_final && self.conflicts.waits_for(open.lock).is_some() {
                 // It needs nothing from the others until its turn comes.

@@ -1,6 +1,6 @@
 //! Shards in which no majority saves within a second.
 
-use skein_data::Answer;
+use skein_data::{Answer, Output};
 use skein_protocol::{Settings, Ticket};
 use skein_sim::world::Device;
 
@@ -270,6 +270,24 @@ fn a_leader_of_five_gives_way_once_a_follower_reaches_the_silent_replicas() -> T
     cluster.committed_after_us(ticket).map(drop)
 }
 
+/// A replica that recovers answers no search, and its fence ends the leader's ballot in the middle of one.
+#[test]
+fn five_replicas_are_quick_again_once_a_silent_one_is_back() -> TestResult {
+    for (slow, back_ms) in [("s0a", 8_000), ("s0a", 9_300), ("s0c", 8_000), ("s0c", 9_300)] {
+        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+        slow_down(&mut cluster, &[slow], 2_000, 370)?;
+        ["s0d", "s0e"].iter().try_for_each(|name| node(name).map(|node| cluster.world.crash(node, 0)))?;
+        cluster.run(back_ms * 1_000)?;
+        cluster.world.start(node("s0d")?);
+        cluster.run(40 * SECOND_US)?;
+        let ticket = cluster.ask("s0b", "set x0 a")?;
+        cluster.run(100 * DELAY_US)?;
+        ensure(has_committed(&cluster, ticket), (slow, back_ms, cluster.world.reply(ticket)))?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
 /// An open bug: `journal/bugs/five-replicas-with-a-broken-link-can-have-no-leader.md`.
 #[test]
 #[should_panic(expected = "too few commits")]
@@ -284,26 +302,63 @@ fn five_replicas_serve_with_a_hung_disk_a_slow_one_and_a_broken_link() {
     assert!(commits().unwrap() >= 7, "too few commits");
 }
 
-/// An open bug: `journal/bugs/writers-of-one-key-starve-on-slow-disks.md`.
+/// Three clients each send `steps` when they have their last answer. Returns how often they committed between 20 s and 60 s.
+fn commits_of_three_writers(save_ms: u64, steps: &str, has_reader: bool) -> TestResult<u64> {
+    let mut cluster = TestCluster::new(settings(2))?;
+    ALL.iter().try_for_each(|name| node(name).map(|node| cluster.world.slow_down(node, save_ms * 1_000)))?;
+    let (mut tickets, mut commits) = ([None; 3], 0);
+    while cluster.world.now_us() < 60 * SECOND_US {
+        for (delegate, ticket) in ALL.into_iter().zip(&mut tickets) {
+            if ticket.is_none_or(|ticket| cluster.world.reply(ticket).is_some()) {
+                let counts = cluster.world.now_us() > 20 * SECOND_US;
+                commits += u64::from(counts && ticket.is_some_and(|it| has_committed(&cluster, it)));
+                *ticket = Some(cluster.ask(delegate, steps)?);
+            }
+        }
+        if has_reader {
+            cluster.ask("s0b", "get x0")?;
+        }
+        cluster.run(SECOND_US / 5)?;
+    }
+    cluster.world.check_history()?;
+    Ok(commits)
+}
+
+#[test]
+fn writers_of_one_key_are_served_on_slow_disks() -> TestResult {
+    for (save_ms, has_reader) in [(900, false), (900, true), (2_000, false), (2_000, true)] {
+        let commits = commits_of_three_writers(save_ms, "set x0 a", has_reader)?;
+        ensure(commits >= 40_000 / (4 * save_ms), (save_ms, has_reader, commits))?;
+    }
+    Ok(())
+}
+
+/// Its client may have given up, and asks whether it has had an effect.
+#[test]
+fn no_read_passes_a_write_that_waits_past_its_deadline_and_then_commits() -> TestResult {
+    for (early_read, late_read) in [("get z0", "get y0"), ("get x0, get y0", "get x0, get y0")] {
+        let mut cluster = TestCluster::new(settings(1))?;
+        stall(&mut cluster, &ALL, 900 * DELAY_US)?;
+        cluster.ask("s0b", "set x0 a")?;
+        let write = cluster.ask("s0b", "set x0 b, set y0 b")?;
+        cluster.run(500 * DELAY_US)?;
+        cluster.ask("s0c", early_read)?;
+        cluster.run(300 * DELAY_US)?;
+        let read = cluster.ask("s0c", late_read)?;
+        cluster.run(SECOND_US)?;
+        let Some(Ok(Answer::Committed(outputs))) = cluster.world.reply(read) else {
+            return ensure(false, cluster.world.reply(read));
+        };
+        let is_seen = outputs.last().is_some_and(|(_, output)| *output != Output::Nil);
+        ensure(is_seen == has_committed(&cluster, write), (late_read, outputs))?;
+    }
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/cross-shard-writers-starve-on-slow-disks.md`.
 #[test]
 #[should_panic(expected = "all writes are refused")]
-fn writers_of_one_key_are_served_on_slow_disks() {
-    let commits_after_20_s = || -> TestResult<u64> {
-        let mut cluster = TestCluster::new(settings(1))?;
-        ALL.iter()
-            .try_for_each(|name| node(name).map(|node| cluster.world.slow_down(node, 2 * SECOND_US)))?;
-        let (mut tickets, mut commits) = ([None; 3], 0);
-        while cluster.world.now_us() < 60 * SECOND_US {
-            for (delegate, ticket) in ALL.into_iter().zip(&mut tickets) {
-                if ticket.is_none_or(|ticket| cluster.world.reply(ticket).is_some()) {
-                    let counts = cluster.world.now_us() > 20 * SECOND_US;
-                    commits += u64::from(counts && ticket.is_some_and(|it| has_committed(&cluster, it)));
-                    *ticket = Some(cluster.ask(delegate, "set x0 a")?);
-                }
-            }
-            cluster.run(SECOND_US / 5)?;
-        }
-        Ok(commits)
-    };
-    assert!(commits_after_20_s().unwrap() > 0, "all writes are refused");
+fn cross_shard_writers_of_one_key_are_served_on_slow_disks() {
+    let commits = commits_of_three_writers(600, "set x0 a, set x1 a", false).unwrap();
+    assert!(commits > 0, "all writes are refused");
 }

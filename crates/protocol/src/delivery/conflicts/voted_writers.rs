@@ -25,6 +25,17 @@ impl Conflicts {
         lock.voted_up_to = lock.voted_up_to.max(Some(clock));
     }
 
+    /// Makes reads wait for a transaction as if it had voted. Returns false, having done nothing, if it is a flush, or if reads
+    /// wait at its keys already, for later ones would join those.
+    pub fn keep_reads_behind(&mut self, id: LockId) -> bool {
+        let lock = &self.locks[id];
+        let is_unread = || lock.written_rows().all(|row| self.queues[row].waiting_reads == 0);
+        if lock.voted_up_to.is_none() && !lock.flushes && is_unread() {
+            self.mark_voted(id, lock.floor.counter);
+        }
+        self.has_voted(id)
+    }
+
     /// Undoes `mark_voted`. When a key's last voted writer leaves, its reads are woken first, before another writer can
     /// vote.
     pub(super) fn clear_voted(&mut self, id: LockId) {
