@@ -207,6 +207,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A hold of a shard's time delays requests that touch no slow shard](holds-delay-other-requests.md)
 - [`KEYS` and `DBSIZE` are refused while many keys expire](keys-is-refused-while-many-keys-expire.md)
 - [Writers of one key refuse each other while most disks take seconds to save](writers-of-one-key-starve-on-slow-disks.md)
+- [Cross-shard writers of one key refuse each other on slow disks](cross-shard-writers-starve-on-slow-disks.md)
 - [A full shard refuses some scripts that only read it](full-shard-refuses-a-reading-script.md)
 - [A script that gave a short lifetime and read it back was always refused](script-with-a-short-lifetime-never-finds-its-time.md)
 - [Some scripts that read a lifetime could never commit](script-never-finds-its-time.md)

@@ -48,3 +48,11 @@ With two replicas down and one disk hung, or one down and two hung, the leader n
 
 **Waiting whenever the slow peers and the leader are a majority.** That served with two slow disks and one dead replica. But with two hung disks and one broken link, the same replica waited for 10 s,
 was a candidate for 10 s, and campaigned again. The three sound replicas, which had served after 3.4 s, never did. A hung disk can stay so for hours, so that was the worse bug.
+
+## Review
+
+A second reader found no fault. From the code: a search passes the same checks of epochs, generations and origins as any message of the group. Learners and recovering replicas do not answer it, and could not vote either.
+A `Found` with an unknown replica is ignored, and a late one only brings back the former rules for half a second. Each step causes only the next, so one search is at most 40 messages.
+Every wait still ends after 10 s without progress, and a leader whose own log hangs does not use the new rule, so it still transfers its leadership.
+
+`five_replicas_are_quick_again_once_a_silent_one_is_back` restarts a replica during the searches, with the slow disk at the leader or at a follower. The sweep was not repeated.

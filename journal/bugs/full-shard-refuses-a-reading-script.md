@@ -43,3 +43,11 @@ On a full shard, such a block takes the refused attempt and then its reads. A sc
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader found no fault in the partial fix. A block is answered only if every record and page that its scripts and commands used came with the last answer, and a leader has vouched for that answer's time.
+A run with observed commands is sent only as a fetch, which is always stale. A write, a token, a condition or a second shard keeps a block off this path, and a full shard's refusal adds at most one retry.
+
+`a_full_shard_answers_a_block_from_one_instant` runs 324 blocks while keys change, pages move and a key expires between any two attempts. Each reply must be that of a sound shard at the last answer.
+A block whose scripts are shown no lifetime is certified, so it is refused if its keys change before every attempt. On a full shard only deletes and expiry change them.
