@@ -52,8 +52,11 @@ pub(crate) fn sync_folder(folder: &Path) -> Result<(), Error> {
 
 /// Makes the contents of a file durable that a start has found. An operator may just have copied it there.
 pub(crate) fn sync_found(path: &Path) -> Result<(), Error> {
-    // Never `DiskFull` either, for a second sync could succeed without the data.
-    sync_folder(path)
+    // After a failure the page cache still shows the data, and a second sync succeeds without writing it. So the next start
+    // must read the disk, and this is never `DiskFull` either.
+    File::open(path)
+        .and_then(|file| file.sync_all().inspect_err(|_| file.evict()))
+        .map_err(|source| Error::Io { path: path.to_owned(), source })
 }
 
 /// Gives `folder/name` these contents, durably. A crash leaves the old contents or the new.

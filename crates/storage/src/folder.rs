@@ -38,6 +38,8 @@ impl OwnFolder {
         let index_path = path.join(index_name);
         let file = File::open(&index_path).at(&index_path)?;
         files::sync_found(&index_path)?;
+        // A sync may have failed in a process that did not evict it.
+        file.evict();
         let checksum = files::checksum_of(&fs::read(&index_path).at(&index_path)?);
         Ok(Arc::new(Self { path: path.to_owned(), index_path, index: Mutex::new(Index { file, checksum }) }))
     }

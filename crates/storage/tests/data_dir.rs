@@ -3,8 +3,9 @@
 #![allow(clippy::unwrap_used, reason = "a test may panic")]
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use skein_data::{Key, Record, Value, Version};
@@ -308,5 +309,58 @@ fn a_backup_that_has_just_been_put_back_survives_a_power_cut() {
             (loaded.stored.hard.clock, loaded.reader.get(&key).unwrap())
         });
         assert_eq!(read.join().unwrap(), (7, Some(record.clone())));
+    }
+}
+
+/// Puts back a backup that has a table, and has the next sync of the first file whose name has this ending fail.
+fn restore_with_failing_sync(disk: &Arc<Disk>, ending: &str) -> (PathBuf, PathBuf) {
+    disk.mount();
+    let (backup, data) = (disk.root().join("backup"), disk.root().join("data"));
+    let record =
+        Record { value: Value::String("sold".into()), version: Version::default(), deadline_ms: None };
+    let (report, reports) = mpsc::channel();
+    let mut loaded = open(&backup).load(0, move |saved| drop(report.send(saved))).unwrap();
+    loaded.writer.write(vec![(Key::data("seat"), Some(record))]);
+    loaded.writer.checkpoint(Checkpoint::default());
+    reports.recv().unwrap().unwrap();
+    drop(loaded);
+
+    copy_unsynced(&backup, &data);
+    let mut files = ["", "log", "store"].into_iter().flat_map(|part| disk.files_in(&data.join(part)));
+    let file = files.find(|file| file.to_string_lossy().ends_with(ending)).expect("the backup has it");
+    disk.fail_next_sync(&file, ErrorKind::StorageFull).unwrap();
+    (data, file)
+}
+
+fn start(data: &Path) -> Result<(), Error> {
+    load(&DataDir::open(data, "c1", 0, "s0a")?).map(drop)
+}
+
+#[test]
+fn a_restart_does_not_go_on_from_a_restored_file_whose_sync_failed() {
+    for ending in ["identity", "segments", ".segment", "manifest", ".table"] {
+        let disk = Disk::new(format!("/failed-{ending}"), 0);
+        let (data, file) = restore_with_failing_sync(&disk, ending);
+        assert!(matches!(start(&data), Err(Error::Io { path, .. }) if path == file), "{ending}");
+        let restart = start(&data);
+        assert!(
+            matches!(restart, Err(Error::Corrupt { .. } | Error::Refused { .. })),
+            "{ending}: {restart:?}"
+        );
+
+        copy_unsynced(&disk.root().join("backup"), &data);
+        start(&data).unwrap();
+    }
+}
+
+/// Linux reports a failed write only once, and that may be to a process that is killed during its sync.
+#[test]
+fn a_start_does_not_go_on_from_a_list_whose_sync_failed_in_another_process() {
+    for ending in ["segments", "manifest"] {
+        let disk = Disk::new(format!("/unreported-{ending}"), 0);
+        let (data, file) = restore_with_failing_sync(&disk, ending);
+        skein_env::fs::File::open(file).unwrap().sync_all().unwrap_err();
+        let started = start(&data);
+        assert!(matches!(started, Err(Error::Corrupt { .. })), "{ending}: {started:?}");
     }
 }
