@@ -18,6 +18,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A log segment that had grown could lose its end unnoticed](grown-log-segment-cut-short.md)
 - [A power cut just after a restore lost the writes since](power-cut-after-restore-loses-writes.md)
 - [After a failed sync, a start counted log blocks that were not on the disk](failed-sync-leaves-frames-in-the-cache.md)
+- [A restart served from a restored file whose sync had failed](restart-serves-from-a-file-whose-sync-failed.md)
 - [A clone that started beside an excluded replica was forgotten with one old disk](clone-beside-excluded-then-old-disk.md)
 - [A successor that started beside an excluded replica was forgotten with one lost disk](replace-beside-excluded-then-lost-disk.md)
 - [A replaced server vouched for an exclusion that had ended](replace-beside-excluded-then-old-disk.md)

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-It was found by reading the code, and shown on the simulated disk. It was not staged on a real kernel.
+It was found by reading the code, and shown on the simulated disk. The review staged it on a real kernel.
 
 - A log segment has just been copied into place, and the start's sync of it fails with `ENOSPC`. The node waits for room, and tries again.
 - On a file system without direct I/O, the sync of a save fails with `EIO`. The node stops, and is started again.
@@ -24,8 +24,7 @@ A failure of that sync stops the node, as it does for every other file that a st
 The other syncs were checked. A save that finds no room writes its whole frame again, and so does the extension of a segment. A table, a snapshot and the draft of a small file are written anew from their first byte.
 A failed sync of a folder stops the node, or ends the preparation of a spare segment, which is then not used.
 
-Tables and the small files are still read through the cache. A node never lists one of its own whose sync has failed. If the sync of a restored copy fails, the node stops: **copy the backup again** before the next start.
-Otherwise what was not written fails its checksum later, or shows an older state.
+A node never lists a table or a small file of its own whose sync has failed. Restored copies of those had [the same bug](restart-serves-from-a-file-whose-sync-failed.md).
 
 ## Test
 
@@ -41,3 +40,14 @@ A start always reads its log from the disk. It mostly did before, because direct
 ## Attempts that failed
 
 None. Stopping alone would not do, because a supervisor's restart is the same retry.
+
+## Review
+
+A second reader found no fault in the fix, and closed [the gap that it left](restart-serves-from-a-file-whose-sync-failed.md).
+
+- On ext4, [a segment's sync was made to fail](restart-serves-from-a-file-whose-sync-failed.md#how-it-showed) before the start. At ec523ab5 the node served, acknowledged a write, and quarantined its log after a remount. Now it finds the damage before it serves.
+- On ext4, tmpfs, XFS and Btrfs that another program had filled, a node started and took a `DEL`, after a kill and on a copy that was not synced yet. No sync at a start failed for lack of room.
+  Btrfs needs room even to overwrite. There the log's first save found none in 1 start of 48, and in 2 of 57 at ec523ab5. The other program had filled the disk again before each start.
+- The order is right: the sync leaves the pages clean, the eviction drops them, and the frames are read afterwards. The call never drops a dirty page or a page of tmpfs. It skips mapped pages, and a node maps no file.
+- A restart with a log of 32 MiB took 0.37 to 0.50 s, and 0.38 to 0.48 s before. Tables stay in the cache.
+- The empty `evict` for other systems was read, and not compiled.
