@@ -238,6 +238,15 @@ The checker now makes the same lookup without the row cache (`Reader::get_uncach
 For [`--lifetimes`](../docs/simulator.md#a-run) two checkers learned new requests, which other seeds never send. `Lifetimes` follows the members of a batch.
 The reference model, whose time stands still, compares only the sign of a `PTTL` outside a script, as it did inside one.
 
+### Review
+
+A second reader ran the three checks in their old and new forms on the same seeds. With each of nine planted bugs, exactly the same seeds failed in the same way.
+With real storage the bugs were: an entry of the expiry index is never struck, or not if it is stale, a compaction drops a live one, and `DeadlineNotIndexed`.
+On the model they were: a lifetime is halved, `PTTL` says -1 or 0 for a live key, `DueKeyLooksAbsent` and `ExpiryIgnoresRenewal`. Seed 15522 fails only with the old lookup.
+Outside `--lifetimes`, no seed, directed test or transcript gives the model a plain `PTTL`, so none has lost an exact comparison.
+
+The 1,000 seeds with `--lifetimes` give the same traces in two processes, and the same counts on one thread and on five. `a_seed_with_many_lifetimes_replays_exactly` now keeps that true.
+
 The checker's hint also lasts through the death of the leader that ran a dated transaction (cddf4b16). A second reader found that this too only orders the guesses.
 
 ## Mutants that holds which move made harmless

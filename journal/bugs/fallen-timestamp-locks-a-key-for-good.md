@@ -32,3 +32,16 @@ None.
 ## Attempts that failed
 
 None.
+
+## Review
+
+A second reader found no fault. The fix clears only the note of what a lock waits for. Floors and lock lists alone decide a turn, so no order, verdict or timestamp can change.
+The note steers status queries, wake-ups, shedding and how long reads wait. If the timestamp rises again, the lock table is asked again.
+
+The rest of what a transaction keeps is either checked against its timestamp and ballot (its vote, its `Locked` message), or set only once the timestamp is final (dates, holds).
+A new leader rebuilds all of it from the log.
+
+Two probes ran in 30,000 seeds, half of them with `--lifetimes`, and in the directed tests. The first looked for a final transaction whose blocker is gone, lies behind it, or would not wake it.
+It fired only in the new test, without the fix. No seed reaches this case, so that test is its only guard.
+The second asked the lock table again after each turn. In 15,000 seeds with `--lifetimes` it objected 21 times, always to an add behind a delivered script or block on the same counter,
+whose kept lock is exclusive by design. The escrow check had settled those adds before.

@@ -47,6 +47,15 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+fn a_seed_with_many_lifetimes_replays_exactly() {
+    assert_replays(
+        0..40,
+        |seed| skein_sim::run_lifetimes(seed, false),
+        |seed, out| skein_sim::trace_lifetimes(seed, false, out),
+    );
+}
+
+#[test]
 fn a_seed_with_real_storage_replays_exactly() {
     assert_replays(0..20, skein_sim::run_storage, skein_sim::trace_storage);
 }
