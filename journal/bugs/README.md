@@ -28,6 +28,8 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [A confirmation rested on a peer that no longer knew of the process](confirmation-rests-on-a-lost-witness.md)
 - [A process that had not finished an unsafe recovery lost a later write](unsafe-recovery-then-twin-loses-write.md)
 - [An unfinished unsafe recovery overlooked the disk that knew of a twin](unsafe-recovery-overlooks-a-later-disk.md)
+- [An unsafe recovery kept less than it said](unsafe-recovery-keeps-less-than-it-says.md)
+- [Interrupted bootstraps initialized two folders of one node](bootstraps-initialize-two-folders.md)
 - [A peer whose disk hung forgot a successor that it had answered](confirm-loses-write-after-hung-disk.md)
 - [A volume that was mounted late passed for a sound disk after a true confirmation](late-mounted-volume-loses-write.md)
 - [At tolerance 0, a volume that was mounted late lost a write unasked](late-mounted-volume-at-tolerance-0.md)

@@ -93,6 +93,12 @@ pub enum Error {
     )]
     NoMajority(ShardId),
     #[error(
+        "the learner {0} has more recent data than any replica that answers, so nothing was done. Bring back the server \
+         that it copied from, or if that is permanently lost, promote the learner with `skein replace --now --force`, \
+         and meanwhile run this again. To give its data up instead, stop it"
+    )]
+    LearnerIsAhead(String),
+    #[error(
         "this cluster has been initialized already, as {witness} shows, but most data folders of shard {shard} are empty \
          and were not there at the time. Nothing was done. Put them back (is a volume not mounted?); only if they are \
          all permanently lost, see `skein bootstrap --lost-shard`"

@@ -110,9 +110,15 @@ impl<'a> UnsafeRecoveryPlan<'a> {
         } else if kept.len() <= shard.nodes.len() / 2 {
             return Err(Error::NoMajority(shard.id));
         }
-        kept.sort_by_key(|node| {
-            Reverse(node.status.as_ref().map(|status| (status.log_ballot, status.log_index)))
-        });
+        let tail =
+            |node: &NodeReport| node.status.as_ref().map(|status| (status.log_ballot, status.log_index));
+        kept.sort_by_key(|node| Reverse(tail(node)));
+        // A learner takes no part, but may have the last copy of some commits.
+        let is_ahead =
+            |node: &&NodeReport| started_status(node).is_ok_and(fits) && tail(node) > tail(kept[0]);
+        if let Some(learner) = shard.learners.iter().find(is_ahead) {
+            return Err(Error::LearnerIsAhead(learner.id.clone()));
+        }
         Ok(Self { kept, left_out })
     }
 }
@@ -149,17 +155,19 @@ impl RemoteCluster {
             if !(is_known_new || statuses().all(|node| node.enrolled) || has_unused_permit(dir)?) {
                 return Err(Error::MayHaveServed);
             }
-            status.nodes().try_for_each(|node| self.post(node, "/enroll").map(drop))?;
+            let origin = Origin::random();
+            status.nodes().try_for_each(|node| self.post(node, &format!("/enroll?{origin}")).map(drop))?;
             mark_permit_as_used(dir)?;
-            status.shards.iter().try_for_each(|shard| self.initialize(shard.nodes.iter()))?;
+            status.shards.iter().try_for_each(|shard| self.initialize(shard.nodes.iter(), origin))?;
             return Ok(false);
         };
         // Every node was enrolled before that one was initialized. So this is an interrupted bootstrap only if those that
-        // are left to do still are.
+        // are left to do still are. An attempt that has initialized nobody may have enrolled other folders of the same nodes.
+        let has_begun = |origin| statuses().any(|node| node.origin == Some(origin));
+        let is_enrolled = |node: &NodeStatus| node.enrolled && node.enrolled_for.is_none_or(has_begun);
         let mut unfinished = Vec::new();
         for shard in status.shards.iter().filter(|shard| !is_initialized(shard)) {
-            let enrolled =
-                shard.nodes.iter().filter(|node| started_status(node).is_ok_and(|status| status.enrolled));
+            let enrolled = shard.nodes.iter().filter(|node| started_status(node).is_ok_and(is_enrolled));
             if enrolled.clone().count() <= shard.nodes.len() / 2 {
                 return Err(Error::NotNew { shard: shard.id, witness: witness.id.clone() });
             }
@@ -168,7 +176,7 @@ impl RemoteCluster {
         if unfinished.is_empty() {
             return mark_as_initialized(dir).map(|()| true);
         }
-        unfinished.into_iter().try_for_each(|nodes| self.initialize(nodes)).map(|()| false)
+        unfinished.into_iter().try_for_each(|nodes| self.initialize(nodes, Origin::random())).map(|()| false)
     }
 
     /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
@@ -187,11 +195,15 @@ impl RemoteCluster {
         Ok(true)
     }
 
-    /// Initializes enrolled replicas of one shard, some of which may have been initialized before.
-    fn initialize<'a>(&self, nodes: impl Iterator<Item = &'a NodeReport> + Clone) -> Result<(), Error> {
+    /// Initializes enrolled replicas of one shard, some of which may have been initialized before. If none has, they get origin `new`.
+    fn initialize<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a NodeReport> + Clone,
+        new: Origin,
+    ) -> Result<(), Error> {
         // An earlier bootstrap may have passed over the first replica. Still its answer decides, so that two concurrent ones agree.
         let given = given_origin(nodes.clone().filter_map(|node| node.status.as_ref()));
-        let mut origin = given.unwrap_or_else(Origin::random).to_string();
+        let mut origin = given.unwrap_or(new).to_string();
         for node in nodes {
             origin = self.post(node, &format!("/initialize/{origin}"))?;
         }
@@ -203,7 +215,11 @@ impl RemoteCluster {
         let left_out = self.replica_numbers(&plan.left_out)?;
         // The best log goes first, so that no majority can recover without it.
         let path = format!("/unsafe-recover/{}?without={left_out}", Origin::random());
-        plan.kept.iter().try_for_each(|node| self.post(node, &path).map(drop))
+        let Some((best, others)) = plan.kept.split_first() else { return Ok(()) };
+        // That node may have restarted on another folder since it reported.
+        let log_index = best.status.as_ref().map_or(0, |status| status.log_index);
+        self.post(best, &format!("{path}&log={log_index}"))?;
+        others.iter().try_for_each(|node| self.post(node, &path).map(drop))
     }
 
     /// The nodes' numbers within their shard, one digit each.

@@ -38,6 +38,8 @@ pub struct NodeStatus {
     pub former_origin: Option<Origin>,
     /// Whether the first `skein bootstrap` has found its folder, and may initialize it.
     pub enrolled: bool,
+    /// The origin with which that attempt at the bootstrap began, if it has said so.
+    pub enrolled_for: Option<Origin>,
     /// Whether it has an origin, or had one before it lost its log.
     pub was_initialized: bool,
     /// Whether its disk has caught up with its peers since it was last empty.

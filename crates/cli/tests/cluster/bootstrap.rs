@@ -182,3 +182,41 @@ fn a_node_does_not_answer_with_an_origin_that_it_has_not_saved() {
     cluster.wait_until_started();
     assert!(cluster.post("s0a", "/initialize/8").ends_with("07"));
 }
+
+/// A first bootstrap enrolls one folder of `s0b`. A second enrolls and initializes another, and a third finds the first again.
+#[test]
+fn interrupted_bootstraps_do_not_initialize_two_folders_of_a_node() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    let post =
+        |ids: &[&str], path| ids.iter().for_each(|id| assert!(cluster.post(id, path).contains(" 200 ")));
+    cluster.make_new();
+    post(&["s0a", "s0b"], "/enroll?6");
+    cluster.unmount(&["s0b"]);
+    cluster.wait_until_started();
+    post(&["s0a", "s0b", "s0c"], "/enroll?7");
+    post(&["s0a", "s0b"], "/initialize/7");
+    cluster.mount("s0b");
+    // It must fill its folder, so that its peers know the other to be out of date. That takes a confirmation.
+    cluster.fault(Fault::Restart, "s0a");
+    let remote = cluster.local.remote();
+    assert!(!remote.bootstrap(&early, &cluster.wait_until_started(), false).unwrap());
+    cluster.confirm_without("s0b");
+    succeeds(&mut skein(&early, "bootstrap --wait 120s"));
+    assert_eq!(cluster.ask("s0b", &["SET seat ada"]), ok());
+}
+
+/// The folders under the mount points were enrolled by a bootstrap that was interrupted. A later one has started the cluster.
+#[test]
+fn folders_that_an_abandoned_bootstrap_has_enrolled_do_not_replace_a_live_shard() {
+    let (cluster, early) = Cluster::with_early_copy(2);
+    cluster.make_new();
+    SECOND_SHARD.iter().for_each(|id| assert!(cluster.post(id, "/enroll?6").contains(" 200 ")));
+    cluster.unmount(&SECOND_SHARD);
+    let again = cluster.scratch.path().join("again");
+    disk::copy(&early, &again).unwrap();
+    succeeds(&mut skein(&again, "bootstrap --wait 120s --accept-data-loss"));
+    SECOND_SHARD.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    SECOND_SHARD.into_iter().for_each(|id| cluster.mount(id));
+    fails_saying(&mut skein(&early, "bootstrap"), "most data folders of shard 1 are empty");
+    cluster.assert_uninitialized(&SECOND_SHARD);
+}

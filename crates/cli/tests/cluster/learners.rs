@@ -6,7 +6,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use skein_cluster::{
-    ClusterStatus, Config, Fault, LearnerState, LocalCluster, Ports, RemoteCluster, Spec, promote_learner,
+    ClusterStatus, Config, Fault, LearnerState, LocalCluster, NodeReport, Ports, RemoteCluster, Spec,
+    promote_learner,
 };
 
 use crate::harness::{
@@ -188,6 +189,56 @@ fn an_interrupted_promotion_must_be_finished_first_and_can_be_repeated() {
     for id in ["s0a", "s0a", "s0b"] {
         assert!(succeeds(&mut skein(dir, &format!("replace {id}"))).contains("has taken over"));
     }
+}
+
+#[test]
+fn an_interrupted_promotion_is_not_finished_while_the_old_server_has_the_last_copy() {
+    let mut cluster = Cluster::start(1);
+    let dir = &cluster.local.dir().to_owned();
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let (learner, peers) = (cluster.add_learner("s0c"), ["s0a", "s0b"]);
+    cluster.unmount(&peers);
+    cluster.wait_until_started();
+    let config = fs::read(cluster.local.config_path()).unwrap();
+    promote_learner(dir, &learner).unwrap();
+    fails_saying(&mut skein(dir, "replace s0c"), "may have the last copy");
+
+    // The other servers still have the config from before.
+    fs::write(cluster.local.config_path(), config).unwrap();
+    peers.into_iter().for_each(|id| cluster.mount(id));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    promote_learner(dir, &learner).unwrap();
+    succeeds(&mut skein(dir, "replace s0c"));
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
+}
+
+#[test]
+fn an_unsafe_recovery_does_not_pass_over_a_learner_that_has_the_last_copy() {
+    let mut cluster = Cluster::start(1);
+    let dir = &cluster.local.dir().to_owned();
+    let learner = cluster.add_learner("s0c");
+    cluster.fault(Fault::Cut, "s0b");
+    assert_eq!(cluster.ask("s0c", &["SET seat ada"]), ok());
+    let index = |node: &NodeReport| node.status.as_ref().map(|status| status.log_index);
+    let at_old_server = |status: &ClusterStatus| index(&status.shards[0].nodes[2]);
+    // A status may be from before the write, but one that has changed since is not.
+    let seen = at_old_server(&cluster.wait_until(|status| at_old_server(status).is_some()));
+    assert_eq!(cluster.ask("s0c", &["SET other 1"]), ok());
+    let written = at_old_server(&cluster.wait_until(|status| at_old_server(status) > seen));
+    cluster.wait_until(|status| index(&status.shards[0].learners[0]) >= written);
+    cluster.unmount(&["s0a", "s0c"]);
+    cluster.fault(Fault::Heal, "s0b");
+    cluster.wait_until_started();
+    let words = "unsafe-recover s0b --accept-data-loss";
+    fails_saying(&mut skein(dir, words), &format!("the learner {learner} has more recent data"));
+
+    let mut replace = skein(dir, "replace s0c --now --force").stdout(Stdio::null()).spawn().unwrap();
+    eventually("the learner to take over", || {
+        cluster.get(&learner, "/status").1.contains("\"learner\":null")
+    });
+    succeeds(&mut skein(dir, words));
+    assert!(replace.wait().unwrap().success());
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
 }
 
 #[test]

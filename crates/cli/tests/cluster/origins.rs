@@ -161,6 +161,30 @@ fn an_unsafe_recovery_that_has_reached_an_empty_disk_can_be_repeated() {
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
 }
 
+/// The command has told the operator whose data it keeps. That node restarts without its volume before the command reaches it.
+#[test]
+fn an_unsafe_recovery_does_not_begin_without_the_log_that_it_has_named() {
+    let cluster = Cluster::start(1);
+    cluster.fault(Fault::Cut, "s0b");
+    assert_eq!(cluster.ask("s0c", &["SET seat ada"]), ok());
+    cluster.fault(Fault::Kill, "s0a");
+    cluster.cut_power(&["s0c"]);
+    cluster.cut_power(&["s0b"]);
+    let status = cluster.wait_until(|status| {
+        status.nodes().skip(1).all(|node| node.status.as_ref().is_some_and(|status| status.has_started()))
+    });
+    let plan = UnsafeRecoveryPlan::plan(&status, cluster.local.config().find("s0c").unwrap().0).unwrap();
+    assert_eq!(plan.kept[0].id, "s0c");
+    cluster.unmount(&["s0c"]);
+    cluster.wait_until_waiting("s0c");
+    let refusal = cluster.local.remote().unsafe_recover(&plan).unwrap_err().to_string();
+    assert!(refusal.contains("its log is shorter"), "{refusal}");
+    cluster.mount("s0c");
+    cluster.wait_until_waiting("s0c");
+    succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0c --accept-data-loss"));
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
+}
+
 #[test]
 fn two_of_three_restart_without_the_third_only_after_a_confirmation() {
     let cluster = Cluster::start(1);

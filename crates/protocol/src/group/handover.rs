@@ -189,7 +189,9 @@ impl Group {
     ) {
         let sender = header.epochs.of(cx.me);
         if sender.generation > cx.settings.generation {
-            if header.origin.is_none_or(|origin| Some(origin) == self.hard.origin) {
+            // An unsafe recovery may still need this disk's log. An empty learner with the new origin would count in its place.
+            let may_pass_origin_on = self.hard.former_origin.is_none();
+            if header.origin.map_or(may_pass_origin_on, |origin| Some(origin) == self.hard.origin) {
                 self.receive_from_successor(sender, message, cx);
             }
         } else if sender.generation < cx.settings.generation && header.origin.is_some() {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use skein_monitoring::Origin;
 use skein_protocol::NodeId;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -20,20 +21,20 @@ pub(crate) enum NotEnrolled {
     Unknown(String),
 }
 
-/// Enrolls the node if all that it asks answer, and none has ever been initialized.
-pub(crate) async fn enroll(node: &Arc<Observer>) -> Result<(), NotEnrolled> {
-    if node.enrollment.is_enrolled() {
-        return Ok(());
-    }
+/// Enrolls the node if all that it asks answer, and none has ever been initialized. If one has, an enrolled node stays as it is.
+pub(crate) async fn enroll(node: &Arc<Observer>, origin: Option<Origin>) -> Result<(), NotEnrolled> {
     let shards = node.membership.config.shards.len();
     let is_asked = |other: &NodeId| {
         (usize::from(other.shard) + shards - usize::from(node.membership.me.shard)) % shards < SHARDS_ASKED
     };
     let others = node.membership.config.nodes().map(|(other, _)| other).filter(is_asked);
     let checks: JoinSet<_> = others.map(|other| check_is_new(node.clone(), other)).collect();
-    checks.join_all().await.into_iter().collect::<Result<(), _>>()?;
+    match checks.join_all().await.into_iter().collect::<Result<(), _>>() {
+        Err(NotEnrolled::Initialized(_)) if node.enrollment.is_enrolled() => return Ok(()),
+        checked => checked?,
+    }
 
-    node.enrollment.save().await.map_err(|error| NotEnrolled::Unknown(error.to_string()))
+    node.enrollment.save(origin).await.map_err(|error| NotEnrolled::Unknown(error.to_string()))
 }
 
 async fn check_is_new(node: Arc<Observer>, other: NodeId) -> Result<(), NotEnrolled> {

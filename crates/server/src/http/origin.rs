@@ -15,9 +15,14 @@ use skein_monitoring::Origin;
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The first phase of a new cluster's bootstrap.
-pub(super) async fn enroll(State(node): State<Arc<Observer>>) -> Result<(), (StatusCode, String)> {
-    enroll::enroll(&node).await.map_err(|why| match why {
+/// The first phase of a new cluster's bootstrap. The query is the origin with which this attempt will begin the second.
+pub(super) async fn enroll(
+    State(node): State<Arc<Observer>>,
+    RawQuery(query): RawQuery,
+) -> Result<(), (StatusCode, String)> {
+    let origin =
+        query.map(|query| query.parse()).transpose().map_err(|why| (StatusCode::BAD_REQUEST, why))?;
+    enroll::enroll(&node, origin).await.map_err(|why| match why {
         NotEnrolled::Initialized(id) => {
             tracing::warn!("refused a bootstrap, because {id} has been initialized already");
             (
@@ -59,18 +64,23 @@ pub(super) async fn reinitialize(
     Ok(origin.to_string())
 }
 
-/// The query `without=02` leaves out the first and the third replica.
+/// The query `without=02` leaves out the first and the third replica. With `&log=17` the node refuses unless its log reaches that index.
 pub(super) async fn unsafe_recover(
     State(node): State<Arc<Observer>>,
     Path(origin): Path<Origin>,
     RawQuery(query): RawQuery,
-) -> StatusCode {
-    let Some(left_out) = query.and_then(|query| parse_left_out(&query)) else {
-        return StatusCode::BAD_REQUEST;
-    };
+) -> Result<(), (StatusCode, &'static str)> {
+    let query = query.unwrap_or_default();
+    let (without, log_index) = query.split_once("&log=").unwrap_or((&query, "0"));
+    let (left_out, log_index) =
+        parse_left_out(without).zip(log_index.parse().ok()).ok_or((StatusCode::BAD_REQUEST, ""))?;
+    if node.status().log_index < log_index {
+        let why = "its log is shorter than a moment ago (is its volume not mounted?), so nothing was done";
+        return Err((StatusCode::CONFLICT, why));
+    }
     node.event_loop.post(Mail::UnsafeRecover(origin.0, left_out));
     tracing::warn!(%origin, ?left_out, "an operator has started an unsafe recovery of this shard, which may lose commits");
-    StatusCode::OK
+    Ok(())
 }
 
 /// Answers with nothing if the replica has taken the statement, and otherwise with the reason.

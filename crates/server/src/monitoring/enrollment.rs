@@ -3,10 +3,11 @@
 //! An empty folder looks the same in a new cluster and on a volume that was not mounted. So the first bootstrap has two
 //! phases: it **enrolls** every node, durably, and only then initializes any. Once some node has an origin, an empty
 //! folder that is not enrolled must therefore have replaced one that was. A node checks that with others before it enrolls.
+//!
+//! Two attempts may enroll different folders of one node. So the note names the origin with which its attempt begins.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
+use parking_lot::Mutex;
+use skein_monitoring::Origin;
 use skein_storage::{DataDir, ORIGIN_NOTE};
 use tokio::task::spawn_blocking;
 
@@ -15,7 +16,8 @@ const ENROLLED: &str = "enrolled";
 
 pub(crate) struct Enrollment {
     dir: DataDir,
-    is_enrolled: AtomicBool,
+    /// The note, if it says that the node is enrolled.
+    note: Mutex<Option<String>>,
     /// The folder had taken part in its shard before this start, though its log may be gone.
     pub had_origin: bool,
 }
@@ -23,20 +25,26 @@ pub(crate) struct Enrollment {
 impl Enrollment {
     pub fn load(dir: DataDir) -> Self {
         let note = dir.note(ORIGIN_NOTE);
-        let is_enrolled = note.as_deref() == Some(ENROLLED);
-        Self { dir, is_enrolled: is_enrolled.into(), had_origin: note.is_some() && !is_enrolled }
+        let had_origin = note.as_ref().is_some_and(|note| !note.starts_with(ENROLLED));
+        Self { dir, note: note.filter(|_| !had_origin).into(), had_origin }
     }
 
     pub fn is_enrolled(&self) -> bool {
-        self.is_enrolled.load(Relaxed)
+        self.note.lock().is_some()
+    }
+
+    /// The origin that it was last enrolled for.
+    pub fn origin(&self) -> Option<Origin> {
+        self.note.lock().as_ref()?.split_once(' ')?.1.parse().ok()
     }
 
     /// Durably marks the node as enrolled.
-    pub async fn save(&self) -> Result<(), skein_storage::Error> {
+    pub async fn save(&self, origin: Option<Origin>) -> Result<(), skein_storage::Error> {
         let dir = self.dir.clone();
-        let saved = spawn_blocking(move || dir.keep_note(ORIGIN_NOTE, ENROLLED)).await;
-        saved.expect("the runtime outlives its tasks")?;
-        self.is_enrolled.store(true, Relaxed);
+        let note = origin.map_or(ENROLLED.to_owned(), |origin| format!("{ENROLLED} {origin}"));
+        let saved = spawn_blocking(move || dir.keep_note(ORIGIN_NOTE, &note).map(|()| note)).await;
+        let note = saved.expect("the runtime outlives its tasks")?;
+        *self.note.lock() = Some(note);
         Ok(())
     }
 }

@@ -69,6 +69,7 @@ impl Observer {
             id: self.membership.own().id.clone(),
             shard: self.membership.me.shard,
             enrolled: self.enrollment.is_enrolled(),
+            enrolled_for: self.enrollment.origin(),
             was_initialized: self.enrollment.had_origin,
             save_us: self.disk.save_us.load(Relaxed),
             ..machine()

@@ -188,3 +188,26 @@ fn a_learner_whose_log_hangs_has_not_caught_up() -> TestResult {
     }
     Ok(())
 }
+
+/// Only `c` has the write. Its learner has lost its disk too, and takes its place before the others have copied the log.
+#[test]
+fn an_unsafe_recovery_does_not_take_an_empty_learner_for_the_best_log() -> TestResult {
+    let (mut shard, c) = (Shard::new(3)?, node("s0c")?);
+    let old = shard.back_up("s0b")?;
+    shard.write("s0a")?;
+    shard.connect(&["c"])?;
+    shard.restart("s0a", true)?;
+    shard.restart_from("s0b", old)?;
+    shard.restart("s0c", false)?;
+    shard.run(100)?;
+    shard.0.world.unsafe_recover(0, Default::default());
+    shard.run(100)?;
+
+    shard.0.world.start_learner(c);
+    shard.run(100)?;
+    shard.0.world.promote_learner(c, [0, 0]);
+    shard.run(3_000)?;
+    shard.connect(&["abc"])?;
+    shard.run(8_000)?;
+    ensure(shard.is_recovering("s0b")?, "a recovery without the write")
+}

@@ -73,6 +73,18 @@ pub fn check_other_successors(status: &ClusterStatus, config: &Config, place: No
     Ok(())
 }
 
+/// Fails if the folder has promoted the learner at `place`, which does not know that yet, and its peers have since come to need
+/// the old server.
+pub fn check_before_resuming(status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> {
+    let is_untold = learner_state(status.node(place)).is_some_and(|state| state != LearnerState::Promoted);
+    let is_recovering = |node: &NodeStatus| node.role == Role::Recovering && node.learner.is_none();
+    let mut replicas = status.shards[usize::from(place.shard)].nodes.iter();
+    if is_untold && replicas.any(|node| is(node, is_recovering)) {
+        check_peers_without(status, place, "the old server")?;
+    }
+    Ok(())
+}
+
 /// Fails if the folder is out of date: somebody may have replaced a node of this shard from another copy of it.
 pub fn check_folder(cluster: &RemoteCluster, status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> {
     let Some(told) = running_config(cluster, status, place) else { return Ok(()) };
@@ -92,6 +104,11 @@ pub fn check_folder(cluster: &RemoteCluster, status: &ClusterStatus, place: Node
 /// of a recovery, in which that disk counts as lost: a node that has been replaced can never rejoin. It holds even if the old
 /// server answers with an empty disk, for its data may be in quarantine or on a volume that is not mounted.
 pub fn check_peers(status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> {
+    check_peers_without(status, place, &status.node(place).id)
+}
+
+/// The same, with what to call the old server.
+fn check_peers_without(status: &ClusterStatus, place: NodeId, name: &str) -> anyhow::Result<()> {
     let (old, replicas) = (status.node(place), &status.shards[usize::from(place.shard)].nodes);
     let peers = replicas.iter().filter(|peer| peer.id != old.id);
     let minority = replicas.len() / 2;
@@ -102,7 +119,7 @@ pub fn check_peers(status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> 
         "no answer from {}, or its disk cannot save, and without {}'s disk too the shard may lack commits; bring back what \
          you can first. If they are only out of reach from here, or all are permanently lost, add --force",
         Vec::from_iter(silent.iter().map(|peer| peer.id.as_str())).join(" or "),
-        old.id,
+        name,
     );
     let origin = commonest_origin(&answering);
     let (lost, complete): (Vec<_>, Vec<_>) = answering
@@ -113,7 +130,7 @@ pub fn check_peers(status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> 
         "the disk of {} is empty or in quarantine, or of another origin, so {} may have the last copy of some commits; let the \
          shard catch up first. If that server is permanently lost, add --force",
         NodeReport::names(&lost),
-        old.id,
+        name,
     );
     let unverified = Vec::from_iter(
         complete.into_iter().filter(|peer| is(peer, |status| status.role == Role::Recovering)),
@@ -128,7 +145,7 @@ pub fn check_peers(status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> 
          catch up first, and if it waits for that server, see `skein confirm-not-restored --help`. If that cannot help and the \
          server is permanently lost, add --force",
         NodeReport::names(&unverified),
-        old.id,
+        name,
     );
     Ok(())
 }

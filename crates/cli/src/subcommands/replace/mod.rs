@@ -11,7 +11,10 @@ use anyhow::{Context, bail, ensure};
 use skein_cluster::{Config, Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn};
 use skein_cluster::{add_successor, cancel_learner, promote_learner, successors_of};
 
-use self::checks::{check_folder, check_not_promoted, check_other_successors, check_peers, learner_state};
+use self::checks::{
+    check_before_resuming, check_folder, check_not_promoted, check_other_successors, check_peers,
+    learner_state,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -66,6 +69,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
         if is_gone {
             say!("{} has already been replaced by {} at {}.", args.node, node.id, node.client);
+        }
+        if !args.force {
+            check_before_resuming(&status, place)?;
         }
         let _lock = lock_folder(&args.dir, place)?;
         return take_over(&args, place, &Turn::new(&cluster, place));
