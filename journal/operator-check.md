@@ -83,3 +83,11 @@ We did not stage a verdict mismatch, a hung disk or an unrepairable store beyond
 - A replica of another origin that keeps running answers `/health` with 200. It does forward its clients' requests, and their answers were right.
 - `replace` accepts a node whose volume is merely not mounted, and that volume can then never come back.
 - `--lost-shard` on a cluster that is new makes plain `bootstrap` refuse the other shards.
+
+## Backup, restore and twins under load
+
+A later check followed the manual's backup and restore on real processes, with three shards and 24 clients. Each transfer had a token, spanned shards at random, and gave lifetimes on both sides.
+All nodes were stopped with transfers in flight: at once or one by one, with SIGTERM or SIGKILL, and also just after one had been killed, cut off or wiped. The folders were copied, in some runs by hard links, and restored twice.
+
+In 24 runs no money was made or lost, no transfer was half applied, and no lifetime was short. Every transfer that was acknowledged before the backup was there, and no later one. Resent tokens took effect once.
+A backup with an empty folder needed a confirmation at each start. Six runs with three twins each, empty or cloned and with clients of their own, passed the same audit. The scripts were not kept, and no machine was rebooted.
