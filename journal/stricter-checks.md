@@ -235,6 +235,10 @@ But the checker's own polls had put it in the row cache, where they kept finding
 The checker now makes the same lookup without the row cache (`Reader::get_uncached`), and the seed passes. An entry that is still in the memtable or in a table counts as before.
 `only_the_row_cache_outlasts_a_dropped_deadline` shows both.
 
+Of seeds 0 to 69,999, seed 29211 broke `Durability`, as it does at ec523ab5. A node ran twice. The second process recovered and acked a block, and then its machine was removed for good.
+The checker then counted the first one's disk as a voter. But the peers ignore that process, and its next one must recover first, as from any old disk. The faults already counted that disk as a bad one.
+Now the check of commits skips that state too, as it does for an old disk, and the seed passes. While the second machine exists, its disk is checked as before.
+
 For [`--lifetimes`](../docs/simulator.md#a-run) two checkers learned new requests, which other seeds never send. `Lifetimes` follows the members of a batch.
 The reference model, whose time stands still, compares only the sign of a `PTTL` outside a script, as it did inside one.
 

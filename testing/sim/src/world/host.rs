@@ -25,7 +25,7 @@ impl World {
         let shard = Vec::from_iter(shard);
         let committed = self.machine(node).disk.position(commit);
         // With a bad disk among them, there is no election before that replica has recovered.
-        if shard.iter().any(|machine| machine.suspect) {
+        if shard.iter().any(|machine| machine.suspect || machine.has_lost_to_duplicate) {
             return Ok(());
         }
         check::durability::check_committed(node, committed, shard.iter().map(|machine| &machine.disk))
