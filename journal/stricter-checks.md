@@ -81,7 +81,7 @@ A second reader compared [the promises](../docs/promises.md) with those of 499dc
 | A leader that waits for slow disks stays for up to 10 s, refuses reads meanwhile, and hands over later to a slow follower | The cost of [a fix](bugs/slow-disks-leave-a-shard-without-a-leader.md#cost) |
 | A failover takes longer after huge open transactions, or if the winner is far behind in applying | The cost of [two](bugs/inherited-transactions-depose-every-leader.md#cost) [fixes](bugs/slow-applier-wins-election-and-stalls-shard.md#cost) |
 | Connecting to an overloaded node may take a second or more | The cost of [a fix](bugs/reconnecting-clients-never-get-an-answer.md#cost) |
-| Two times in one answer, holds, refused scripts that read lifetimes, five replicas with a broken link, and large writes on slow links | [Open bugs](../README.md#known-issues) |
+| Two times in one answer, holds, refused scripts that read lifetimes, five replicas with a broken link, large writes on slow links, and writers of one key on slow disks | [Open bugs](../README.md#known-issues) |
 | A machine that is reverted with its memory can lose commits | It always could, and [no rule can prevent it](reverted-machines.md) |
 | Late expiry after a reboot of all machines, a `FLUSHALL` in doubt, and libraries' resends | They were always so, and are now [listed with their reasons](../docs/promises.md#why-these-limits-cannot-be-lifted) |
 
