@@ -411,6 +411,32 @@ fn a_snapshot_is_refused_only_for_keys_that_match_its_pattern() -> TestResult {
     Ok(())
 }
 
+/// Shard 1 hears late of shard 0's lock, and meanwhile more of its keys end than a chunk reports. `witness0` ends with them, so only
+/// the first snapshot lists it.
+#[test]
+fn a_snapshot_finds_the_one_key_that_matches_among_several_chunks_of_due_keys() -> TestResult {
+    for (pattern, restarts) in
+        [("seat*", false), ("hold0-*", true), ("hold7-*", true), (r"h\old1[9]99-*", true)]
+    {
+        let mut cluster = TestCluster::with_storage(settings(2), 0)?;
+        cluster.run(SECOND_US)?;
+        let holds = (0..2_000).map(|at| format!("set hold{at}-1 a for 300"));
+        let seats = (0..100).map(|at| format!("set seat{at}-1 a"));
+        cluster.ask("s0a", &(Vec::from_iter(holds.chain(seats)).join(", ") + ", set witness0 a for 300"))?;
+        cluster.run(280 * DELAY_US)?;
+        let walk = Walk { pattern: Some(pattern.into()), ..Walk::all(Some(9_000)) };
+        let walk = cluster.walk("s0b", walk.at_one_instant())?;
+        cluster.run(5 * DELAY_US / 2)?;
+        cluster.world.hold(node("s0a")?, node("s1a")?, 30 * DELAY_US);
+        cluster.run(SECOND_US)?;
+        let names = cluster.names(walk).ok_or_else(|| format!("{:?}", cluster.world.reply(walk)))?;
+        let count = |start: &[u8]| names.iter().filter(|name| name.starts_with(start)).count();
+        let counts = [count(b"seat"), count(b"hold"), count(b"witness")];
+        ensure(counts == [100, 0, usize::from(!restarts)], (pattern, counts))?;
+    }
+    Ok(())
+}
+
 /// Keys end one after another on three shards. Blocks move some of them at their deadlines, and others hold the shards' times.
 /// Returns how many walks were answered while only some of the keys had ended.
 fn race(seed: u64) -> TestResult<usize> {
