@@ -56,3 +56,13 @@ These would refuse less, and were not built:
   So no two keys of a shard may end in the same millisecond between its lock and its release. No shard may hold its time in that span, or a later block could find alive what was not counted.
   And the instant can lie after a shard's date, which is all that its next leader is sure to know, so a later time would have to be logged too.
   That is three new rules for an answer that would still be refused at 10,000 a second, or whenever blocks give several keys one lifetime.
+
+## Review
+
+A second reader found no wrong answer in the part that is fixed.
+
+- The delegate and the reply use the same pattern and the same matcher, so a key that is passed over would not have been shown. `KEYS` has no other filter, and `DBSIZE` and `RANDOMKEY` have no pattern.
+- A leader reports the same due keys to every walk, and each delegate judges them by its own pattern. They come from the keys' records, and not from the expiry index.
+- A chunk ends after about 512 due keys, and the next goes on from there, so none is skipped. Nothing tested that with a snapshot.
+  Now `a_snapshot_finds_the_one_key_that_matches_among_several_chunks_of_due_keys` does, on the real store with 2,000 such keys.
+- Matching runs on the delegate's event loop, which may be a leader's. It is linear in the names, of which a chunk has about 1 MB at most. Its time was not measured.

@@ -1116,6 +1116,13 @@ fn a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order() 
     read_distant_shards([20, 20], -30_000).unwrap();
 }
 
+/// The same bug. The error is less than a message takes, so no round trip shows it.
+#[test]
+#[should_panic(expected = "a gap that never was")]
+fn a_wrong_clock_that_the_links_hide_does_not_put_lifetimes_in_the_wrong_order() {
+    read_distant_shards([20, 20], -15_000).unwrap();
+}
+
 /// Shard 0 has granted the block its lock, and then holds its time for another. Shard 1 hears late of the block's timestamp, and lets the mark pass.
 #[test]
 fn a_block_does_not_show_a_held_time_from_before_a_write_that_it_sees() -> TestResult {
