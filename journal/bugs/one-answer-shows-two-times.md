@@ -64,7 +64,7 @@ So a wrong answer needs a wrong wall clock, and also a shard that is further awa
 - A wall clock that was ahead counts as wrong until the common time has fallen back, which takes 1,024 times its error.
 - With such a clock, a read whose leaders hear of the locks at the same moment can now be wrong, and was right before.
 
-### No fix is complete unless it refuses distant shards, or slows their writes
+### No fix is complete unless it refuses distant shards, or slows requests of one shard
 
 Suppose that a shard answers a `SET … PX` within *w*, that messages between shards A and B take *d* > *w* + 2 ms, and that clocks need not agree.
 A client beside each shard sets a key at the same moment, with the same lifetime. Much later, a block at A reads both lifetimes.
@@ -72,15 +72,55 @@ A client beside each shard sets a key at the same moment, with the same lifetime
 Now move all that happens at B later by *s*, with its clocks and its client, where *w* + 2 ms < *s* < *d*. Messages take *d* + *s* one way and *d* − *s* the other. In a second run, move it earlier by *s*.
 Every node sees the same messages at the same readings of its clocks in both runs, so the block gets the same answer. But A's key must have less left in the first run, and more in the second. One answer is wrong, however long the block waits.
 
-So a fix must refuse every such block while the links are slower than a write, or make each write of a lifetime take about as long as the slowest link, or rest on synchronized clocks.
-**This does not show that no fix is possible**, for a refusal is allowed.
-
 A second reader found the argument sound. In its runs the wall clocks differ by *s*, and the links hide that, so no measurement can tell them from a run with right clocks.
 
-### Left to try
+The clients need not learn the deadlines from their `SET`s. A lone `PTTL` does as well, and so does a `GET` that finds the key just after its `SET` was sent. So *w* is the narrowest span in which any requests of one shard can place a deadline.
+The argument assumes that lifetimes are exact. If a read could lengthen them, that would be a weaker promise.
 
-- Offsets from round trips would also make it right with wrong clocks, as long as each link is equally fast both ways. That narrows it further, and was not built.
-- The two complete fixes were not built. One refuses every such read beside a distant shard, which `a_hold_lasts_long_enough_for_a_distant_shard` forbids. The other delays every write of a lifetime by the longest round trip that reads may ever have.
+### Prototypes
+
+Five were built and run in the simulator. None is in the product.
+
+- **Round trips.** A leader probes the other leaders of a transaction, and adds half of the least round trip to the time that it hears.
+- **Round trips if a clock is wrong.** The same, but only if it hears a time that is later than its own wall clock.
+- **Refusal.** A leader abandons a hold if the least round trip to another of its leaders is over 1 ms longer than that to its own nearest node.
+- **Late replies to writes.** The reply to a write of a lifetime waits for 82 ms. That is a constant, since a shard may never have talked to the one that a later block reads.
+- **Late replies to all.** The same for every transaction and read.
+
+Two shards had replicas 1 ms apart. One leader's clock was right, or wrong by 3, 15, 30 or 300 ms either way, and a block read both lifetimes from each of four nodes.
+An answer is wrong if it is more than 2 ms outside what a client knows from `SET`s, lone `PTTL`s or `GET`s. The uneven links took 1 and 41 ms, 41 and 1, and 11 and 71.
+
+| Prototype | Wrong of 36, links of 1 ms | Of 72, links of 21 or 61 ms | Of 108, uneven links | Of the 24 with right clocks | A `SET … PX` takes | Other tests that fail, of 456 |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 0 | 48 | 48 | 0 | 2 ms | 0 |
+| Round trips | 0 | 0 | 108 | 12 | 2 ms | 3 |
+| Round trips if a clock is wrong | 0 | 24 | 80 | 0 | 2 ms | 2 |
+| Refusal | 0 | All refused | All refused | 20 refused | 2 ms | 8 |
+| Late replies to writes | 0 | 48 | 48 | 0 | 84 ms | 7 |
+| Late replies to all | 0 | 0 | 0 | 0 | 84 ms | 111 |
+
+A block took 8 ms on links of 1 ms, and 129 ms on links of 21. Only late replies to all changed that, by their 82 ms.
+The three that probe each fail a test of packet counts and one of load. They probe with every proposal, which a finished version would not.
+
+- **Round trips only move the error.** They are exact on even links, and wrong by half the difference on uneven ones, even with right clocks. That fails `slow_or_uneven_links_do_not_put_the_lifetimes_of_two_shards_in_the_wrong_order`.
+  The second version passes it, but misses a clock error that is less than the delay. And on uneven links it turns an error of 3 ms into one of 21.
+- **Late replies to writes fix nothing,** though this file used to call that a complete fix. The `SET`s no longer show the error, but lone `PTTL`s and `GET`s show it as often. When the `PTTL`s waited too, the `GET`s still did.
+- **The refusal gave no wrong answer,** and no answer at all beside a distant shard, however right the clocks. It applies to blocks that give lifetimes on several shards too. On even links of 20 ms it also refused after a pause of 30 ms.
+  Six tests that require such answers fail, among them `a_hold_lasts_long_enough_for_a_distant_shard`.
+- **Late replies to all gave no wrong answer,** and make a 2 ms request take 84 ms in every cluster of several shards, near or distant.
+
+All but the refusal pass the test with a clock that is 30 ms wrong, so that test alone does not show a fix.
+
+### Whether a fix is left
+
+Take three aims: a healthy cluster answers the block, a request of one shard involves no other, and nothing rests on wall clocks.
+
+- **For links of any length, no fix keeps all three.** Until the block, A and B need exchange no message, so *w* cannot depend on *d*. Some *d* is then too long for it, and the argument's runs have no fault.
+- **For links up to a limit, no fix keeps all three and today's speed.** Requests of one shard must hide a deadline for about as long as that limit. The tests require answers over links of 81 ms, and a write of one shard in 2 ms, so no complete fix does what both require.
+- **It is not shown that no fix is possible at a price.** Two are left to finish, and each removed every wrong answer above. The refusal gives up the first aim for distant shards, and with it [promise 5](../../docs/promises.md#5-unavailable-means-delay-or-refusal).
+  Late replies to all keep the three aims up to their limit, and give up the speed. Neither prototype is proven complete: the first lets a hold pass if no round trip has been measured, and the second lacks a refusal beyond its limit.
+
+Neither was adopted, because both harm clusters whose clocks are right, where this bug does not occur.
 
 ## Test
 
@@ -90,7 +130,7 @@ In `testing/sim/tests/sim/dating.rs`, these fail without the fix:
 - `slow_or_uneven_links_do_not_put_the_lifetimes_of_two_shards_in_the_wrong_order`.
 - `a_block_does_not_show_a_held_time_from_before_a_write_that_it_sees`.
 
-`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` is expected to fail. `one_order_explains_random_requests_while_wall_clocks_jump` and `holds_keep_the_order_when_a_wrong_clock_hides_that_they_began_apart` check that the order rests on no clock. There are four new mutants.
+`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` and `a_wrong_clock_that_the_links_hide_does_not_put_lifetimes_in_the_wrong_order` are expected to fail. `one_order_explains_random_requests_while_wall_clocks_jump` and `holds_keep_the_order_when_a_wrong_clock_hides_that_they_began_apart` check that the order rests on no clock. There are four new mutants.
 
 ## Cost
 
