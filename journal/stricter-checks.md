@@ -262,3 +262,5 @@ Once [holds move to one instant](bugs/one-answer-shows-two-times.md#fix), right 
 - `HoldsCross` is gone with its rule. Its test stays, and passes.
 
 The script that showed the bug on real processes passes, and so has left `testing/known-bugs`.
+
+A second reader checked these. The three plant the same bugs as before, and are caught. The test of `HoldsCross` is unchanged, and still bounds the waits that its rule prevented.

@@ -38,7 +38,7 @@ A transaction could also be dated with a time that was held for another, from lo
 
 The holds [move to one instant](../../crates/protocol/src/delivery/holding.rs), and nothing is refused for it.
 
-- Leaders name instants in a [common time](../../crates/protocol/src/common_clock.rs). It is the wall clock, unless another leader has shown a later time. So two leaders differ by no more than their wall clocks do, nor by more than their fastest recent message took.
+- Leaders name instants in a [common time](../../crates/protocol/src/common_clock.rs). It is the wall clock, unless another leader has shown a later time. So two leaders differ by no more than their wall clocks do, nor by more than their fastest recent message took. A time that was shown is forgotten a minute after it was read from a wall clock.
 - When a transaction is locked everywhere, each leader says which time it wants, which is the present, and which it holds. Once it has heard all, it moves its hold to the latest that is wanted, unless it is within 1 ms of that, and says so again.
 - A date is logged once all hold such a time. No hold moves on from there, so the last holds overlap, and the order rests on no clock. What is logged and voted is unchanged, as are the rules for abandoning.
 - Holds of different times follow each other, a message delay each. So a transaction that finds a hold in progress rounds its time up, by at most 64 ms, and shares the next hold with others.
@@ -61,7 +61,8 @@ The case that first showed it held for 600 tries, where one in five had failed. 
 Two dates are still apart by about 1 ms, plus the lesser of two things: the difference between the leaders' wall clocks, and the delay of their fastest recent message. A client can tell only if that is more than a write takes.
 So a wrong answer needs a wrong wall clock, and also a shard that is further away than its own replicas, or that all recent messages were late.
 
-- A wall clock that was ahead counts as wrong until the common time has fallen back, which takes 1,024 times its error.
+- A wall clock that was ahead counts as wrong for up to a minute after it has been corrected.
+- While the common time jumps, holds do not move, so a pause can still put them apart. It jumps when a leader first hears of a clock that is ahead, and when it falls back. That can take a second.
 - With such a clock, a read whose leaders hear of the locks at the same moment can now be wrong, and was right before.
 
 ### No fix is complete unless it refuses distant shards, or slows requests of one shard
@@ -170,3 +171,20 @@ A limit that suits the links removed the inversions with no refusal. No fixed li
 A limit that follows the time of a write was not built. On an even network a hold lasts up to two message delays, and a follower answers a write one delay after its date. So a sound limit would refuse ordinary reads.
 
 Without the rounding, one run on 16 shards of a starved machine had 148 of 210 blocks refused. Later runs did not repeat that, and were about a tenth faster than with it. It was kept because it limits how many holds follow each other.
+
+## Review
+
+A second reader found one fault, and fixed it. A clock that had been ahead for a single read kept the common time raised for 1,024 times its error, and leaders passed that on to each other.
+So after an error of 30 days, shards 20 ms apart answered every such block wrongly for good, although all clocks were right again: a gap of 22 ms, where the client knew of at most 5.
+
+A reading now says when a count from it ends. As the common time can then fall back, a hold does not move to an instant that is further ahead than any leader can want.
+The tests are `a_clock_that_has_been_corrected_is_forgotten` and `no_request_waits_when_the_common_time_falls_back`, each with a mutant. It costs one more number in each `Locked` message.
+
+These found no second outcome, wrong order, early end, panic or lasting refusal, before that fix or after it:
+
+- Thousands of random races in which wall clocks jumped between 1970 and 200 years ahead, as often as in every message delay. After the fix, counts were also made to end within 20 ms.
+- Blocks and scripts on 2 to 8 simulated shards, with clocks that were right, wrong or corrected. None was refused.
+- Four shards of real processes, with a leader's clock at 1970, then 30 days ahead, then corrected, then with the leader killed, and then with all clocks jumping.
+- `skein sim --lifetimes`: 30,000 seeds before the fix, and 10,000 after it.
+
+Two holds wait for each other only if the common time changes between them, and the first is then given up like any other.

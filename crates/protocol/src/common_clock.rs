@@ -3,26 +3,71 @@
 //! It is the wall clock, unless another leader has shown a later time. Then it counts on from that. So two leaders differ by no
 //! more than their wall clocks do, nor by more than their fastest recent message took. It decides only how close together the dates of
 //! a transaction are. No order, lifetime or outcome rests on it.
+//!
+//! A count ends a minute after it was read from a wall clock, however often it is passed on. So a clock that has been corrected is forgotten.
+
+use serde::{Deserialize, Serialize};
 
 use crate::shard_clock::DRIFT;
+
+/// How long a count lasts. By then it has fallen behind by more than most messages take.
+const LIFETIME_US: u64 = 60_000_000;
+
+/// A count with less than this left is not taken over. It stands still while it travels, so leaders could pass it back and forth for ever.
+const LEAST_LEFT_US: u64 = 1_000_000;
+
+/// A reading of the common time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommonReading {
+    /// The time.
+    pub time_us: u64,
+    /// The time at which a count from it ends.
+    pub end_us: u64,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CommonClock {
     /// The best reading that was heard, and when, on the monotonic clock.
-    heard: Option<(u64, u64)>,
+    heard: Option<(CommonReading, u64)>,
 }
 
 impl CommonClock {
-    /// The count from a reading runs slow, so it never passes the clock that it came from, and falls back to the wall clock in time.
-    pub fn read(&self, monotonic_us: u64, wall_us: u64) -> u64 {
-        let Some((reading_us, at_us)) = self.heard else { return wall_us };
-        let elapsed_us = monotonic_us - at_us;
-        wall_us.max(reading_us.saturating_add(elapsed_us - elapsed_us.div_ceil(DRIFT)))
+    pub fn read(&self, monotonic_us: u64, wall_us: u64) -> CommonReading {
+        let wall = CommonReading { time_us: wall_us, end_us: wall_us.saturating_add(LIFETIME_US) };
+        self.count(monotonic_us).filter(|count| count.time_us > wall_us).unwrap_or(wall)
     }
 
-    pub fn hear(&mut self, reading_us: u64, monotonic_us: u64) {
-        if reading_us > self.read(monotonic_us, 0) {
-            self.heard = Some((reading_us, monotonic_us));
+    pub fn hear(&mut self, reading: CommonReading, monotonic_us: u64) {
+        if reading.end_us.saturating_sub(reading.time_us) >= LEAST_LEFT_US
+            && self.count(monotonic_us).is_none_or(|count| reading.time_us > count.time_us)
+        {
+            self.heard = Some((reading, monotonic_us));
         }
+    }
+
+    /// It runs slow, so it never passes the clock that it came from.
+    fn count(&self, monotonic_us: u64) -> Option<CommonReading> {
+        let (reading, at_us) = self.heard?;
+        let elapsed_us = monotonic_us - at_us;
+        let time_us = reading.time_us.saturating_add(elapsed_us - elapsed_us.div_ceil(DRIFT));
+        (time_us < reading.end_us).then_some(CommonReading { time_us, ..reading })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_count_ends_although_it_is_passed_back_and_forth_without_rest() {
+        const DELAY_US: u64 = 20_000;
+        let mut clocks = [CommonClock::default(); 2];
+        let mut sent = [clocks[0].read(0, 1_000 * LIFETIME_US), clocks[1].read(0, 0)];
+        for now_us in (DELAY_US..LIFETIME_US + LEAST_LEFT_US).step_by(DELAY_US as usize) {
+            clocks[0].hear(sent[1], now_us);
+            clocks[1].hear(sent[0], now_us);
+            sent = clocks.map(|clock| clock.read(now_us, now_us));
+        }
+        assert!(sent.iter().all(|reading| reading.time_us < 2 * LIFETIME_US), "{sent:?}");
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use skein_data::{Map, ShardId};
 
 use crate::clock_skew::PeerClocks;
-use crate::common_clock::CommonClock;
+use crate::common_clock::{CommonClock, CommonReading};
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
@@ -105,7 +105,7 @@ impl Context {
     }
 
     /// The [common time](crate::common_clock).
-    pub fn common_us(&self) -> u64 {
+    pub fn common_time(&self) -> CommonReading {
         self.common_clock.read(self.monotonic_us, self.wall_us)
     }
 

@@ -62,6 +62,7 @@ mod time_limit;
 pub use admission::{Admission, TURN_REQUESTS};
 pub use clock_skew::MAX_CLOCK_SKEW_US;
 pub use committed::{Delivery, Proposed, VerdictMismatch};
+pub use common_clock::CommonReading;
 pub use delivery::Entry;
 pub use disk::{Block, Checkpoint, HardState, Stored};
 pub use effect::{Effect, Event, Refusal, ScanChunk, Ticket};

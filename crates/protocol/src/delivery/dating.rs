@@ -72,7 +72,7 @@ impl Scheduler {
         // Another shard may date it from here on, so reads of its keys must wait.
         self.conflicts.mark_voted(open.lock, timestamp.counter);
         let audience = env.audience(id, &open.proposed.destinations);
-        let locked = Evidence::Locked(id, self.ballot, timestamp, open.dating, env.cx.common_us());
+        let locked = Evidence::Locked(id, self.ballot, timestamp, open.dating, env.cx.common_time());
         env.publish_with_summary(&audience, locked, open.index, |_| true);
     }
 

@@ -34,6 +34,10 @@ pub(super) const TOLERANCE_MS: u64 = 1;
 /// The most that a transaction waits to share a hold.
 const MAX_ROUNDING_MS: u64 = 64;
 
+/// No leader wants a time that is further ahead, unless it was named before the common time fell back. A hold then moves only to
+/// the time that its own leader wants, and counts as being at the other.
+const MAX_AHEAD_MS: u64 = MAX_ROUNDING_MS + 2 * TOLERANCE_MS;
+
 /// The offset of the common time changes only by this much or more, so that noise does not reorder holds.
 const OFFSET_STEP_US: u64 = 200;
 
@@ -63,7 +67,7 @@ impl Holds {
     }
 
     fn update_offset(&mut self, cx: &Context) {
-        let offset_us = cx.common_us().wrapping_sub(cx.leaders_time().time_us) as i64;
+        let offset_us = cx.common_time().time_us.wrapping_sub(cx.leaders_time().time_us) as i64;
         if offset_us.abs_diff(self.offset_us) >= OFFSET_STEP_US {
             self.offset_us = offset_us;
         }
@@ -122,12 +126,14 @@ impl Scheduler {
         let mut at_ms = held_ms.or(awaited_ms).unwrap_or(shown_ms);
         if own.held_us < Some(from_us) {
             if all.is_some() {
-                at_ms = at_ms.max(self.holds.shard_ms(from_us));
+                let from_ms = self.holds.shard_ms(from_us);
+                let is_near = from_ms <= self.time_ms(env.cx) + MAX_AHEAD_MS;
+                at_ms = at_ms.max(if is_near { from_ms } else { wanted_ms.saturating_sub(TOLERANCE_MS) });
             }
             self.holds.set(id, held_ms, at_ms);
             if self.has_come(id, at_ms, env.cx) {
                 env.cx.mark(Mark::TimeHeld);
-                own.held_us = Some(self.holds.common_us(at_ms));
+                own.held_us = Some(self.holds.common_us(at_ms).max(from_us));
             }
         }
         let open = self.open.get_mut(&id).expect("it was just seen");
@@ -136,7 +142,7 @@ impl Scheduler {
             let audience = env.audience(id, &open.proposed.destinations);
             env.publish(
                 &audience,
-                Evidence::Locked(id, self.ballot, timestamp, open.dating, env.cx.common_us()),
+                Evidence::Locked(id, self.ballot, timestamp, open.dating, env.cx.common_time()),
             );
         }
         let all = Dating::Held(own).and(others).hold()?;

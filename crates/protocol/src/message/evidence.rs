@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use skein_data::{ShardId, Timestamp, Verdict};
 use smallvec::SmallVec;
 
-use crate::{Ballot, Index, TxnId};
+use crate::{Ballot, CommonReading, Index, TxnId};
 
 /// The shards that a transaction touches, in ascending order.
 pub type Destinations = SmallVec<[ShardId; 4]>;
@@ -25,7 +25,7 @@ pub enum Evidence {
     Outcome(TxnId, Outcome),
     /// The leader of this ballot has granted the transaction its lock for this timestamp. It votes once all shards have.
     /// The last field is the sender's common time.
-    Locked(TxnId, Ballot, Timestamp, Dating, u64),
+    Locked(TxnId, Ballot, Timestamp, Dating, CommonReading),
 }
 
 /// What a part that has its lock means for the dates of the other shards. Several are [combined](Dating::and).

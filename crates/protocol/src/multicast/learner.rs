@@ -134,8 +134,8 @@ impl Learner {
         match evidence {
             Evidence::Proposal(proposal) => self.hear_proposal(&proposal, cx),
             Evidence::Vote(vote) => self.hear_vote(from, vote, cx),
-            Evidence::Locked(id, ballot, timestamp, dating, common_us) => {
-                cx.common_clock.hear(common_us, cx.monotonic_us);
+            Evidence::Locked(id, ballot, timestamp, dating, common_time) => {
+                cx.common_clock.hear(common_time, cx.monotonic_us);
                 self.hear_locked(from, id, (ballot, timestamp, dating), cx)
             }
             Evidence::Outcome(id, outcome) => self.close(id, outcome, cx),

@@ -1093,6 +1093,10 @@ fn read_distant_shards(extra_ms: [u64; 2], clock_us: i64) -> TestResult {
     cluster.separate_shards(extra_ms);
     cluster.world.set_clock(node("s1a")?, clock_us);
     cluster.run(5 * SECOND_US)?;
+    read_in_every_way(&mut cluster, extra_ms)
+}
+
+fn read_in_every_way(cluster: &mut TestCluster, extra_ms: [u64; 2]) -> TestResult {
     for delegate in ["s0a", "s0b", "s1a", "s1b"] {
         for reader in [Reader::Block, Reader::Pipeline, Reader::Script] {
             let known_ms = cluster.set_early_and_late()?;
@@ -1121,6 +1125,48 @@ fn a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order() 
 #[should_panic(expected = "a gap that never was")]
 fn a_wrong_clock_that_the_links_hide_does_not_put_lifetimes_in_the_wrong_order() {
     read_distant_shards([20, 20], -15_000).unwrap();
+}
+
+/// Shard 1's leader has a clock that is 30 days ahead during one read. The common time falls back about a minute later.
+fn read_once_with_a_clock_ahead(cluster: &mut TestCluster) -> TestResult {
+    cluster.call("s0a", "set seat0 a for 900000, set seat1 a for 900000")?;
+    cluster.world.set_clock(node("s1a")?, 30 * 86_400 * SECOND_US as i64);
+    cluster.call("s0a", "pttl seat0, pttl seat1")?;
+    cluster.world.set_clock(node("s1a")?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_clock_that_has_been_corrected_is_forgotten() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.separate_shards([20, 20]);
+    cluster.run(5 * SECOND_US)?;
+    read_once_with_a_clock_ahead(&mut cluster)?;
+    for _ in 0..61 {
+        cluster.call("s0a", "pttl seat0, pttl seat1")?;
+        cluster.run(SECOND_US)?;
+    }
+    read_in_every_way(&mut cluster, [20, 20])
+}
+
+/// Shard 2 hears of the later time only when it is too late to take it over.
+#[test]
+fn no_request_waits_when_the_common_time_falls_back() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s0a", "set seat2 a for 900000")?;
+    read_once_with_a_clock_ahead(&mut cluster)?;
+    cluster.run(59_500_000)?;
+    let mut reads = Vec::new();
+    for at in 0..400 {
+        let steps = format!("pttl seat{}, pttl seat{}", at % 3, (at + 1) % 3);
+        reads.push(cluster.ask(["s0a", "s1b"][at % 2], &steps)?);
+        cluster.run(2 * DELAY_US)?;
+    }
+    cluster.run(SECOND_US)?;
+    let reads_us =
+        reads.iter().map(|&read| cluster.committed_after_us(read)).collect::<TestResult<Vec<_>>>()?;
+    let longest_us = reads_us.into_iter().max();
+    ensure(longest_us < Some(30 * DELAY_US), longest_us)
 }
 
 /// Shard 0 has granted the block its lock, and then holds its time for another. Shard 1 hears late of the block's timestamp, and lets the mark pass.
