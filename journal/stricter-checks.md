@@ -264,3 +264,4 @@ Once [holds move to one instant](bugs/one-answer-shows-two-times.md#fix), right 
 The script that showed the bug on real processes passes, and so has left `testing/known-bugs`.
 
 A second reader checked these. The three plant the same bugs as before, and are caught. The test of `HoldsCross` is unchanged, and still bounds the waits that its rule prevented.
+`ScriptIsDatedAhead` had also been moved, to where it let every hold begin early, which is easier to catch. It now affects only scripts again.
