@@ -103,6 +103,11 @@ impl Prepared {
         self.taken_up_us = Some(monotonic_us);
     }
 
+    /// See [`set_taken_up`](Self::set_taken_up).
+    pub fn taken_up_us(&self) -> Option<u64> {
+        self.taken_up_us
+    }
+
     /// Says from when its guards could miss a write, on the monotonic clock. It is refused unless it is proposed or read before.
     pub fn set_guards_lapse(&mut self, monotonic_us: Option<u64>) {
         self.guards_lapse_us = monotonic_us;

@@ -82,6 +82,26 @@ fn a_write_that_has_waited_at_a_paused_node_overwrites_no_later_one() {
     assert_eq!(cluster.ask(&leader, &["GET fare"]), text("new"));
 }
 
+/// The kernel tells only the age of a connection's newest input.
+#[test]
+#[cfg(target_os = "linux")]
+fn input_at_the_end_of_a_pause_does_not_let_an_older_write_through() {
+    let cluster = Cluster::start(1);
+    let [leader, follower, _] = cluster.replicas(0);
+    let mut accepted = cluster.connect(&follower);
+    accepted.call("PING").unwrap();
+    cluster.fault(Fault::Pause, &follower);
+    let mut clients = [accepted, cluster.connect(&follower)];
+    clients.iter_mut().for_each(|client| client.send(&["SET fare old"]).unwrap());
+    thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(cluster.ask(&leader, &["SET fare new"]), ok());
+    clients.iter_mut().for_each(|client| client.send(&["PING"]).unwrap());
+    cluster.fault(Fault::Resume, &follower);
+    let answers = clients.map(|mut client| client.receive().unwrap());
+    assert!(answers.iter().all(|answer| answer.is_error("REFUSED")), "{answers:?}");
+    assert_eq!(cluster.ask(&leader, &["GET fare"]), text("new"));
+}
+
 #[test]
 fn a_leader_that_only_other_shards_cannot_reach_gives_way() {
     let cluster = Cluster::start(3);

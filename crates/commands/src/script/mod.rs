@@ -150,6 +150,10 @@ impl Execution {
         }
     }
 
+    pub(crate) fn began_monotonic_us(&self) -> u64 {
+        self.began_monotonic_us
+    }
+
     /// The request as it came.
     pub fn program(&self) -> &Transaction {
         &self.program

@@ -287,6 +287,11 @@ impl Session {
         self.pipeline.guards_lapse_us().filter(|_| self.pipeline_request == Some(id))
     }
 
+    /// If this [`Request::Run`] is one of a script, the monotonic time of that script's first run.
+    pub fn script_began_us(&self, id: RequestId) -> Option<u64> {
+        self.scripts.began_us(id)
+    }
+
     /// Notes that a [`Request::Run`] is about to be [completed](Self::complete) with a refusal by a shard whose disks are full.
     pub fn on_full_shard(&mut self, id: RequestId) {
         self.scripts.on_full_shard(id);

@@ -90,6 +90,10 @@ impl Scripts {
         self.ready.push_back((id, Execution::new(program, node), None));
     }
 
+    pub fn began_us(&self, id: RequestId) -> Option<u64> {
+        self.committing.get(&id).map(Execution::began_monotonic_us)
+    }
+
     /// Runs scripts until one needs something, and takes the work from `budget_bytes`.
     pub fn poll(&mut self, node: &dyn NodeInfo, budget_bytes: &mut isize) -> Option<(RequestId, Need)> {
         loop {

@@ -15,6 +15,9 @@ use crate::replica_handle::ReplicaHandle;
 use crate::stats::hot_keys::Sampler;
 use crate::worker::{Inbox, Token, Worker};
 
+/// A frontend takes a turn this often even if it is idle, so that a longer gap shows a stall.
+const TICK_US: u64 = 250_000;
+
 /// What a frontend uses of the rest of the node.
 #[derive(Clone)]
 pub(crate) struct Handles {
@@ -57,6 +60,7 @@ impl Frontend {
     /// Handles its mail, reads the sockets that are ready, and writes the replies. Returns when to do so again.
     pub fn serve(&mut self) -> u64 {
         let now_us = clock::monotonic_us();
+        self.clients.note_time(now_us);
         for mail in self.inbox.take() {
             self.open(mail, now_us);
         }
@@ -64,6 +68,7 @@ impl Frontend {
         // The quiet connections' requests and replies go out before any work for the busy ones begins.
         for queue in [Queue::Quiet, Queue::Busy] {
             let now_us = clock::monotonic_us();
+            self.clients.note_time(now_us);
             let requests = self.clients.receive(queue, now_us);
             if !requests.is_empty() {
                 self.pass_on(requests, now_us);
@@ -77,7 +82,7 @@ impl Frontend {
             frontends.on_over_budget(self.number);
         }
         *frontends.traffic[self.number].lock() = self.clients.traffic();
-        wake_us
+        wake_us.min(now_us + TICK_US)
     }
 
     fn open(&mut self, mail: FrontendMail, now_us: u64) {

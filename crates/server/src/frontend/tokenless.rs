@@ -10,6 +10,9 @@
 //!   input is **in doubt**, and starts no such write. Its next reply is a **probe**, since a closed socket answers data with a reset.
 //! - The network may lose the close and the reset. So a client that is **unheard** for a second must acknowledge its next reply before
 //!   its later requests start. Until there is a reply, the time that its input has waited in the kernel counts against a write's time limit.
+//! - New input hides the age of the old, and may be what a closed socket still had to resend. So a connection whose input may have
+//!   been **held up** for two seconds is in doubt however lately it was heard, and until its probe is acknowledged.
+//! - A script has no reply to probe with until it ends. So its time limit begins a second after its first run, at the latest.
 
 use std::os::fd::AsFd;
 use std::time::Duration;
@@ -18,6 +21,12 @@ use crate::net::tcp_state;
 
 /// A closed connection that has been silent both ways for this long is **abandoned**.
 const SILENCE: Duration = Duration::from_secs(1);
+
+/// Input that may have waited this long, for the node or for an earlier request, has been held up.
+pub(super) const HELD_UP_US: u64 = 2_000_000;
+
+/// A script may take this long before the time limit of its write begins.
+pub(super) const SCRIPT_US: u64 = 1_000_000;
 
 /// A receive buffer may be full with this much unread input. No system's first window is smaller.
 const FULL_BYTES: u64 = 8 << 10;
@@ -42,6 +51,8 @@ pub(super) struct TokenlessWrites {
     linger_until_us: u64,
     is_abandoned: bool,
     doubt: Option<Doubt>,
+    /// Its doubt lasts until the probe is acknowledged.
+    was_held_up: bool,
     /// When the turn of the last read began, and how much it took, until the connection is next watched.
     read: Option<(u64, usize)>,
     unheard: Option<Unheard>,
@@ -101,8 +112,10 @@ impl TokenlessWrites {
 
     /// Must be called before the connection is read or written, because a reply ends its silence.
     pub fn watch(&mut self, socket: &impl AsFd, now_us: u64) {
-        if matches!(self.doubt, Some(Doubt::Probed { until_us }) if now_us >= until_us) {
-            self.doubt = None;
+        if matches!(self.doubt, Some(Doubt::Probed { until_us }) if now_us >= until_us)
+            && !(self.was_held_up && tcp_state::ages(socket).is_some_and(|ages| ages.awaits_ack))
+        {
+            (self.doubt, self.was_held_up) = (None, false);
             self.is_abandoned |= tcp_state::is_closed(socket);
         }
         // A pause may have come just before that read, which has let more input in and so ended the silence.
@@ -138,10 +151,25 @@ impl TokenlessWrites {
     fn listen(&mut self, socket: &impl AsFd, now_us: u64) {
         let Some(Unheard { probed_until_us, .. }) = self.unheard else { return };
         let Some(ages) = tcp_state::ages(socket) else { return };
-        let is_over = probed_until_us.is_some_and(|until_us| now_us >= until_us) && !ages.awaits_ack;
-        if ages.heard < SILENCE || is_over {
+        // Input alone does not answer a probe, since a closed socket goes on resending it.
+        if probed_until_us.is_some() && ages.awaits_ack {
+            return;
+        }
+        if ages.heard < SILENCE || probed_until_us.is_some_and(|until_us| now_us >= until_us) {
             self.unheard = None;
             self.is_abandoned |= ages.input >= SILENCE && tcp_state::is_closed(socket);
+        }
+    }
+
+    pub fn on_held_up(&mut self) {
+        (self.doubt, self.was_held_up) = (Some(Doubt::Unprobed), true);
+    }
+
+    /// A new connection may have waited to be accepted.
+    pub fn on_adopted(&mut self, socket: &impl AsFd) {
+        let is_old = tcp_state::ages(socket).is_some_and(|ages| ages.output.as_micros() >= HELD_UP_US.into());
+        if is_old && tcp_state::unread_bytes(socket) > 0 {
+            self.on_held_up();
         }
     }
 

@@ -32,6 +32,8 @@ pub(crate) fn unread_bytes(socket: &impl AsFd) -> u64 {
 /// How long ago a connection last had traffic. The kernel goes on receiving while the process is paused.
 pub(crate) struct Ages {
     pub input: Duration,
+    /// Or of the connection, if it has had none.
+    pub output: Duration,
     /// Of input or output, whichever came last.
     pub silence: Duration,
     /// Of input or an acknowledgment, whichever came last.
@@ -55,6 +57,7 @@ pub(crate) fn ages(socket: &impl AsFd) -> Option<Ages> {
     let age = |ms: u32| Duration::from_millis(ms.into());
     (status == 0).then(|| Ages {
         input: age(info.tcpi_last_data_recv),
+        output: age(info.tcpi_last_data_sent),
         silence: age(info.tcpi_last_data_recv.min(info.tcpi_last_data_sent)),
         heard: age(info.tcpi_last_data_recv.min(info.tcpi_last_ack_recv)),
         awaits_ack: info.tcpi_unacked > 0,

@@ -25,11 +25,12 @@ use super::mail::{Closing, Completion, Reply};
 use super::newcomers::{Newcomer, Permit};
 use super::open_walk::OpenWalk;
 use super::session_host::SessionHost;
-use super::tokenless::{PROBE, TokenlessWrites};
+use super::tokenless::{HELD_UP_US, PROBE, TokenlessWrites};
 use crate::clock;
 use crate::net::delay::DelayLine;
 use crate::net::open_files;
 use crate::net::socket::{READ_BYTES, Socket};
+use crate::net::tcp_state;
 use crate::replica_handle::Mail;
 use crate::stats::ClientTraffic;
 use crate::worker::{Mailbox, Token};
@@ -81,6 +82,8 @@ pub(super) struct Clients {
     delayed_output: DelayLine<(ClientId, Vec<u8>)>,
     /// The connections that wait for a [probe](super::tokenless).
     probed: DelayLine<ClientId>,
+    /// When [`Clients::note_time`] was last called.
+    awake_us: Option<u64>,
     /// Requests for the slot map. The first `ready_maps` can be answered, and the rest wait for the leaders to be
     /// found.
     map_requests: VecDeque<(ClientId, RequestId)>,
@@ -102,6 +105,8 @@ struct Pending {
     client: ClientId,
     request_id: RequestId,
     arrived_us: u64,
+    /// When its script first ran.
+    script_began_us: Option<u64>,
     guards_lapse_us: Option<u64>,
     is_tokenless_write: bool,
     /// Only a new connection's request holds one.
@@ -123,6 +128,7 @@ impl Clients {
             delayed_input: DelayLine::new(host.membership.config.delay),
             delayed_output: DelayLine::new(host.membership.config.delay),
             probed: DelayLine::new(PROBE),
+            awake_us: None,
             evictor: Evictor::new(open_files::shares().unauthenticated.div_ceil(frontends.count())),
             is_over_budget: false,
             needs_other_frontends: false,
@@ -158,6 +164,8 @@ impl Clients {
         let Ok(socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
         let activity = self.evictor.track(session.awaits_login(), clock::monotonic_us());
         let (input_ended, polling, flushing) = (false, false, false);
+        let mut tokenless = TokenlessWrites::default();
+        tokenless.on_adopted(&socket);
         self.clients.insert(Client {
             socket,
             session,
@@ -173,7 +181,7 @@ impl Clients {
             is_busy: false,
             refused_us: None,
             close_by_us: None,
-            tokenless: TokenlessWrites::default(),
+            tokenless,
             permit: Some(permit),
             is_new: true,
             _counted: counted,
@@ -188,6 +196,17 @@ impl Clients {
                 self.clients[key].end_input();
             }
             self.poll_soon(key);
+        }
+    }
+
+    /// Finds out whether the frontend has been stalled. So it must also be called a few times a second while that is idle.
+    pub fn note_time(&mut self, now_us: u64) {
+        if self.awake_us.replace(now_us).is_some_and(|awake_us| now_us >= awake_us + HELD_UP_US) {
+            for (_, client) in &mut self.clients {
+                if !client.is_idle() || tcp_state::unread_bytes(&client.socket) > 0 {
+                    client.tokenless.on_held_up();
+                }
+            }
         }
     }
 
@@ -340,11 +359,13 @@ impl Clients {
         {
             let walk = self.open_walk(key, request_id, &request);
             let guards_lapse_us = self.clients[key].session.guards_lapse_us(request_id);
+            let script_began_us = self.clients[key].session.script_began_us(request_id);
             let ticket = || {
                 let pending = Pending {
                     client: id,
                     request_id,
                     arrived_us: now_us,
+                    script_began_us,
                     guards_lapse_us,
                     is_tokenless_write: false,
                     permit: None,
@@ -387,6 +408,11 @@ impl Clients {
         }
         let Pending { client, request_id, arrived_us, is_tokenless_write, walk, .. } = pending;
         let wait_us = now_us.saturating_sub(arrived_us);
+        if wait_us >= HELD_UP_US
+            && let Some(client) = self.find(client).filter(|client| client.session.has_queued_commands())
+        {
+            client.tokenless.on_held_up();
+        }
         if let Completion::Reply(reply) = &completion {
             self.count(reply, client, wait_us, now_us);
             if let Some(client) = self.find(client).filter(|_| is_tokenless_write) {

@@ -6,6 +6,7 @@ use skein_protocol::{Prepared, Refusal, Ticket};
 use super::{Clients, Pending};
 use crate::frontend::connection::QUIET_BYTES;
 use crate::frontend::frontends;
+use crate::frontend::tokenless::SCRIPT_US;
 
 /// A first request that has waited this long is stuck, as behind a locked key, and no longer keeps new connections out.
 const PERMIT_US: u64 = 1_000_000;
@@ -40,6 +41,8 @@ impl Clients {
             };
             client.tokenless.on_started();
             taken_up_us = client.tokenless.taken_up_us(taken_up_us);
+            taken_up_us =
+                pending.script_began_us.map_or(taken_up_us, |at_us| taken_up_us.min(at_us + SCRIPT_US));
             pending.is_tokenless_write = true;
         }
         if client.is_some_and(|client| std::mem::take(&mut client.is_new))

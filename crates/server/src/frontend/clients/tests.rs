@@ -484,30 +484,105 @@ fn an_unheard_client_must_acknowledge_a_reply_before_its_next_write_starts() {
     }
 }
 
+/// A connection whose client has lost its link, and whose `SET` waits behind the returned read.
+#[cfg(target_os = "linux")]
+fn connect_and_lose_link(frontend: &mut Clients) -> (TcpStream, Ticket) {
+    let stream = connect(frontend, "GET k\r\n");
+    let read = take_up(frontend, 1)[0];
+    frontend.clients[0].take_input(b"SET k v\r\n");
+    frontend.poll_soon(0);
+    assert!(take_up(frontend, 1).is_empty());
+    set_deaf(&stream, true);
+    (stream, read)
+}
+
+/// Makes the client look as if it had just been heard.
+#[cfg(target_os = "linux")]
+fn send_more(frontend: &Clients, stream: &mut TcpStream) {
+    let unread_bytes = tcp_state::unread_bytes(&frontend.clients[0].socket);
+    stream.write_all(b"PING\r\n").unwrap();
+    while tcp_state::unread_bytes(&frontend.clients[0].socket) == unread_bytes {
+        std::thread::yield_now();
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn later_input_does_not_hide_how_long_a_write_has_waited() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let mut stream = connect(&mut frontend, "");
+    frontend.note_time(1);
+    stream.write_all(b"SET k v\r\n").unwrap();
+    wait_for_silence(&frontend);
+    // The network has held this back, and the node wakes just after it.
+    send_more(&frontend, &mut stream);
+    frontend.note_time(10 * SECOND_US);
+    assert_eq!((10..20).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count(), 0);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_write_behind_a_stuck_request_waits_for_an_acknowledgment_however_new_the_last_input() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let (mut stream, read) = connect_and_lose_link(&mut frontend);
+    send_more(&frontend, &mut stream);
+    frontend.reply(read, Err(Refusal::Blocked), 5 * SECOND_US);
+    assert_eq!((5..10).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count(), 0);
+
+    set_deaf(&stream, false);
+    while tcp_state::ages(&frontend.clients[0].socket).unwrap().awaits_ack {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!((10..20).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count(), 1);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn input_does_not_answer_a_probe() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let (mut stream, read) = connect_and_lose_link(&mut frontend);
+    wait_for_silence(&frontend);
+    frontend.reply(read, Err(Refusal::Blocked), SECOND_US);
+    assert!(take_up(&mut frontend, SECOND_US).is_empty());
+    send_more(&frontend, &mut stream);
+    assert_eq!((2..10).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count(), 0);
+}
+
+#[test]
+fn a_late_round_of_a_script_gets_no_new_time_limit() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let _stream = connect(&mut frontend, "EVAL \"redis.call('SET', 'k', 'v')\" 0\r\n");
+    // The script reads the real clock, so by this one its first run is an hour old.
+    let now_us = clock::monotonic_us() + 3_600 * SECOND_US;
+    let ticket = (0..10).flat_map(|_| take_up(&mut frontend, now_us)).next().unwrap();
+    let write = frontend.tickets[frontends::split_ticket(ticket).1].transaction.as_ref().unwrap();
+    assert!(write.taken_up_us().unwrap() <= clock::monotonic_us() + SECOND_US);
+}
+
 /// See `journal/bugs/lost-close-lets-a-write-land-late.md`.
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "the write has its whole time limit")]
-fn later_input_does_not_hide_how_long_a_write_has_waited() {
+#[should_panic(expected = "the write has started")]
+fn a_client_that_has_no_room_for_a_probe_does_not_pass_for_a_live_one() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
-    let node = node(folder.path());
-    // Only a stall of this thread needs a second try.
-    for _ in 0..5 {
-        let mut frontend = node.clients(0, &poll);
-        let mut stream = connect(&mut frontend, "");
-        stream.write_all(b"SET k v\r\n").unwrap();
-        wait_for_silence(&frontend);
-        // The network has held these back, and the node wakes just after them.
-        stream.write_all(b"PING\r\n").unwrap();
-        stream.shutdown(Shutdown::Write).unwrap();
-        while !tcp_state::is_closed(&frontend.clients[0].socket) {
-            std::thread::yield_now();
-        }
-        let now_us = 10 * SECOND_US;
-        let is_started = !take_up(&mut frontend, now_us).is_empty();
-        let is_new = is_started && frontend.clients[0].tokenless.taken_up_us(now_us) == now_us;
-        assert!(!is_new, "the write has its whole time limit");
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let (stream, read) = connect_and_lose_link(&mut frontend);
+    // Earlier replies have filled the client's receive buffer.
+    set_deaf(&stream, false);
+    let socket = &mut frontend.clients[0].socket;
+    while socket.backlog_bytes() == 0 || tcp_state::ages(socket).unwrap().awaits_ack {
+        socket.write(&vec![0; if socket.backlog_bytes() == 0 { 1 << 16 } else { 0 }]).unwrap();
+        std::thread::sleep(Duration::from_millis(1));
     }
+    wait_for_silence(&frontend);
+    set_deaf(&stream, true);
+    frontend.reply(read, Err(Refusal::Blocked), 5 * SECOND_US);
+    let writes = (5..20).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count();
+    assert_eq!(writes, 0, "the write has started");
 }
 
 #[cfg(target_os = "linux")]
