@@ -265,3 +265,8 @@ The script that showed the bug on real processes passes, and so has left `testin
 
 A second reader checked these. The three plant the same bugs as before, and are caught. The test of `HoldsCross` is unchanged, and still bounds the waits that its rule prevented.
 `ScriptIsDatedAhead` had also been moved, to where it let every hold begin early, which is easier to catch. It now affects only scripts again.
+
+## A write that later input made look new
+
+`later_input_does_not_hide_how_long_a_write_has_waited` was expected to fail, and [now passes](bugs/lost-close-lets-a-write-land-late.md#fix). It tells the frontend the time of its turns, as a node does.
+It is stricter: its client no longer closes the connection, and the write may not start at all.

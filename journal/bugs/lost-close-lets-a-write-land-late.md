@@ -2,7 +2,7 @@
 
 Status: open.
 
-The common cases are fixed. [Three rarer ones](#what-stays) are not.
+The common cases are fixed. [A client that passes for a live one](#what-stays) is not.
 
 ## How it showed
 
@@ -22,31 +22,55 @@ The node asks for a sign of life instead (`server/src/frontend/tokenless.rs`). T
 - The connection's requests wait until its next reply is acknowledged. A closed socket answers with a reset, and a lost one not at all. A client that has no room for the reply is waited for only 250 ms.
 - Until there is a reply, a write that has waited unread counts as taken up a second after the client was last heard. So its time limit ends about two seconds after that.
 
-Both cases now leave `k` at `new`, also for blocks, scripts and `ASYNC` units. The stock clients still pay once through a paused node. The fix has had no second reader.
+Both cases now leave `k` at `new`, also for blocks, scripts and `ASYNC` units. The stock clients still pay once through a paused node.
+
+The [review](#review) added three rules:
+
+- The kernel tells only the age of the newest input, and a closed socket goes on resending. So input no longer answers a probe.
+- A connection's input may have been **held up** for two seconds: its frontend took no turn for that long, it waited that long to be accepted, or a request took that long with others behind it.
+  It is then [in doubt](close-waits-behind-abandoned-writes.md#fix), however lately it was heard, until a reply is acknowledged.
+- A script has no reply to probe with, and a live client is as silent as a lost one. So the time limit of its write begins a second after its first run, at the latest.
 
 ## What stays
 
-The first is shown by a test. The others were found by reading.
+A write that waits behind other requests still starts if its client passes for a live one.
 
-- The kernel tells only the age of the newest input. If the link heals and delivers more input in the second before a stall ends, the older write looks new.
-- A request that the node has read has no reply to probe with until it ends. So a script that runs for seconds, or is stalled between two of its rounds, starts its write however long its client has been unheard.
-- A proxy, or a client with a full receive buffer, can pass for a live client after the close.
+- The client's receive buffer is full, so no probe can be sent. Shown on real processes, and by a test.
+- A proxy has lost its client, and goes on taking the replies. Shown on real processes with a connection that stays open, which is all that the node sees. No probe can tell that from a live client.
+- The client acknowledged the probe before it closed, and the network delivers that acknowledgment late, but not the close. By reading only.
+
+Two fixes are left to try, and neither covers everything. One is the count of window probes [below](#attempts-that-failed). The other, not built, is to refuse every write without a token that a held-up connection has sent so far.
+That would also cover a proxy, but not behind a long pipeline of quick requests. Only an age limit on every write covers that, and it would refuse the end of every bulk load.
 
 ## Test
 
 - `crates/cli/tests/cluster/failover.rs`: `a_write_that_has_waited_at_a_paused_node_overwrites_no_later_one`.
 - `crates/server/src/frontend/clients/tests.rs`: `an_unheard_client_must_acknowledge_a_reply_before_its_next_write_starts`. Both fail without the fix.
-- Expected to fail, in the same file: `later_input_does_not_hide_how_long_a_write_has_waited`.
+- For the review's rules, `input_at_the_end_of_a_pause_does_not_let_an_older_write_through` in the first file. In the second, `later_input_does_not_hide_how_long_a_write_has_waited`,
+  `a_write_behind_a_stuck_request_waits_for_an_acknowledgment_however_new_the_last_input`, `input_does_not_answer_a_probe` and `a_late_round_of_a_script_gets_no_new_time_limit`. All fail without those rules.
+- Expected to fail, in the second file: `a_client_that_has_no_room_for_a_probe_does_not_pass_for_a_live_one`.
 
 ## Cost
 
 A live client whose write without a token has waited at a stalled node for about two seconds gets `REFUSED`, and can send it again. It used to commit.
 After a request that took over a second, the rest of a pipeline waits up to 250 ms longer. A connection in use costs four more system calls a second. No format changes.
 
+A connection that was held up waits 250 ms. If no reply is due, its next write without a token is refused, however new. If it is half closed, all are. An idle frontend wakes four times a second.
+A script without a token that needs over two seconds to reach its write is refused every time. With 15 ms on each link, 40 dependent reads of another shard still commit (2.1 s), and 150 need a token (7.7 s).
+
 ## Attempts that failed
 
-These were given up on paper.
+- Receive timestamps (`SO_TIMESTAMPNS`), to learn the age of the oldest input. The kernel merges segments and keeps the newest time: a byte that had waited for 2 s showed 50 ms.
+- Waiting for all output to be acknowledged, sent or not. It stops the write of a client with a full buffer. But a live client that sent 30,000 writes before it read any reply hung after a pause of its node.
+- Waiting while a window probe is unanswered (`tcpi_probes`). It stopped that write too, and that client finished. It was left out: window probes back off to two minutes,
+  so by reading it misses a link that fails between two of them, and one lost packet can stall a live client for as long.
+- On paper only: a TCP keepalive needs no reply to send. But a closed socket acknowledges it like an open one, until its close gets through.
 
-- Counting every write's limit from when its client was last heard would cover the scripts. But a live client is silent while it waits, so a script that needs two seconds could never write, and the limits allow that.
-- Counting it from the write's own arrival would cover all three cases. But it would also refuse the end of every pipeline that takes two seconds, as in a bulk load.
-- A TCP keepalive needs no reply to send. But a closed socket acknowledges it like an open one, until its close gets through.
+## Review
+
+On real processes, a second reader made `old` overwrite `new` in five more ways, which are now fixed: a `PING` arrived just before a pause ended, on an accepted connection or on a waiting one;
+it arrived just before a stuck request ended; the node was paused during a script; and a script needed 150 rounds.
+
+Live clients sent 3,000 blocks of two shards through a pause of 3 s, with 1 ms and 40 ms of injected delay: reading at once, reading 7 s later, or half closed. Each block was applied wholly and in order, or refused and not applied.
+An open connection had at most one refused. A pipeline over TLS, on a node without I/O threads, did the same.
+On a healthy cluster, idle connections, and pipelines whose replies were not read for up to 10 s, had no refusal. A node that waited for an acknowledgment used no more CPU than its peer, and went on when the link healed.
