@@ -158,25 +158,35 @@ impl RemoteCluster {
             let origin = Origin::random();
             status.nodes().try_for_each(|node| self.post(node, &format!("/enroll?{origin}")).map(drop))?;
             mark_permit_as_used(dir)?;
-            status.shards.iter().try_for_each(|shard| self.initialize(shard.nodes.iter(), origin))?;
+            status
+                .shards
+                .iter()
+                .try_for_each(|shard| self.initialize(shard.nodes.iter(), Some(origin), origin))?;
             return Ok(false);
         };
         // Every node was enrolled before that one was initialized. So this is an interrupted bootstrap only if those that
         // are left to do still are. An attempt that has initialized nobody may have enrolled other folders of the same nodes.
         let has_begun = |origin| statuses().any(|node| node.origin == Some(origin));
-        let is_enrolled = |node: &NodeStatus| node.enrolled && node.enrolled_for.is_none_or(has_begun);
         let mut unfinished = Vec::new();
         for shard in status.shards.iter().filter(|shard| !is_initialized(shard)) {
-            let enrolled = shard.nodes.iter().filter(|node| started_status(node).is_ok_and(is_enrolled));
-            if enrolled.clone().count() <= shard.nodes.len() / 2 {
-                return Err(Error::NotNew { shard: shard.id, witness: witness.id.clone() });
-            }
-            unfinished.push(enrolled);
+            // One attempt enrolls only one folder of a node, so a shard takes those of one attempt.
+            let enrolled_for = |attempt| {
+                let fits = move |status: &NodeStatus| status.enrolled && status.enrolled_for == attempt;
+                shard.nodes.iter().filter(move |node| started_status(node).is_ok_and(fits))
+            };
+            let attempt = (shard.nodes.iter().filter_map(|node| Some(node.status.as_ref()?.enrolled_for)))
+                .filter(|attempt| attempt.is_none_or(has_begun))
+                .find(|&attempt| enrolled_for(attempt).count() > shard.nodes.len() / 2)
+                .ok_or_else(|| Error::NotNew { shard: shard.id, witness: witness.id.clone() })?;
+            unfinished.push((enrolled_for(attempt), attempt));
         }
         if unfinished.is_empty() {
             return mark_as_initialized(dir).map(|()| true);
         }
-        unfinished.into_iter().try_for_each(|nodes| self.initialize(nodes, Origin::random())).map(|()| false)
+        for (nodes, attempt) in unfinished {
+            self.initialize(nodes, attempt, Origin::random())?;
+        }
+        Ok(false)
     }
 
     /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
@@ -196,16 +206,19 @@ impl RemoteCluster {
     }
 
     /// Initializes enrolled replicas of one shard, some of which may have been initialized before. If none has, they get origin `new`.
+    /// A node refuses if it has since restarted on a folder that `attempt` has not enrolled.
     fn initialize<'a>(
         &self,
         nodes: impl Iterator<Item = &'a NodeReport> + Clone,
+        attempt: Option<Origin>,
         new: Origin,
     ) -> Result<(), Error> {
         // An earlier bootstrap may have passed over the first replica. Still its answer decides, so that two concurrent ones agree.
         let given = given_origin(nodes.clone().filter_map(|node| node.status.as_ref()));
         let mut origin = given.unwrap_or(new).to_string();
+        let query = attempt.map(|attempt| format!("?{attempt}")).unwrap_or_default();
         for node in nodes {
-            origin = self.post(node, &format!("/initialize/{origin}"))?;
+            origin = self.post(node, &format!("/initialize/{origin}{query}"))?;
         }
         Ok(())
     }

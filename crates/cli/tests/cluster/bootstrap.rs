@@ -50,6 +50,31 @@ impl Cluster {
         response
     }
 
+    fn post_to_each(&self, ids: &[&str], path: &str) {
+        ids.iter().for_each(|id| assert!(self.post(id, path).contains(" 200 ")));
+    }
+
+    /// Restarts a node on the other of its two folders. That is an empty one at first.
+    fn change_folder(&self, id: &str) {
+        let (data, other) = (self.local.data_dir(id), self.scratch.path().join(format!("{id}.other")));
+        let moving = self.scratch.path().join("moving");
+        self.fault(Fault::Kill, id);
+        fs::create_dir_all(&other).unwrap();
+        for (from, to) in [(&data, &moving), (&other, &data), (&moving, &other)] {
+            fs::rename(from, to).unwrap();
+        }
+        self.fault(Fault::Restart, id);
+    }
+
+    /// Waits until all nodes have started, and node `id` says that it has an origin.
+    fn wait_for_origin(&self, id: &str) -> ClusterStatus {
+        let place = self.local.config().find(id).unwrap().0;
+        self.wait_until(|status| {
+            status.nodes().all(|node| node.status.as_ref().is_some_and(|status| status.has_started()))
+                && status.node(place).status.as_ref().is_some_and(|status| status.origin.is_some())
+        })
+    }
+
     fn assert_uninitialized(&self, ids: &[&str]) {
         let status = self.wait_until_started();
         let mut nodes = status.nodes().filter(|node| ids.contains(&node.id.as_str()));
@@ -187,14 +212,12 @@ fn a_node_does_not_answer_with_an_origin_that_it_has_not_saved() {
 #[test]
 fn interrupted_bootstraps_do_not_initialize_two_folders_of_a_node() {
     let (cluster, early) = Cluster::with_early_copy(1);
-    let post =
-        |ids: &[&str], path| ids.iter().for_each(|id| assert!(cluster.post(id, path).contains(" 200 ")));
     cluster.make_new();
-    post(&["s0a", "s0b"], "/enroll?6");
+    cluster.post_to_each(&["s0a", "s0b"], "/enroll?6");
     cluster.unmount(&["s0b"]);
     cluster.wait_until_started();
-    post(&["s0a", "s0b", "s0c"], "/enroll?7");
-    post(&["s0a", "s0b"], "/initialize/7");
+    cluster.post_to_each(&["s0a", "s0b", "s0c"], "/enroll?7");
+    cluster.post_to_each(&["s0a", "s0b"], "/initialize/7");
     cluster.mount("s0b");
     // It must fill its folder, so that its peers know the other to be out of date. That takes a confirmation.
     cluster.fault(Fault::Restart, "s0a");
@@ -219,4 +242,68 @@ fn folders_that_an_abandoned_bootstrap_has_enrolled_do_not_replace_a_live_shard(
     SECOND_SHARD.into_iter().for_each(|id| cluster.mount(id));
     fails_saying(&mut skein(&early, "bootstrap"), "most data folders of shard 1 are empty");
     cluster.assert_uninitialized(&SECOND_SHARD);
+}
+
+/// `s0b` is back on a folder from an earlier attempt when the second phase reaches it, and that is interrupted too.
+#[test]
+fn a_folder_that_is_changed_between_the_two_phases_is_not_initialized() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    let remote = cluster.local.remote();
+    cluster.make_new();
+    cluster.post_to_each(&["s0a", "s0b"], "/enroll?6");
+    cluster.change_folder("s0b");
+    cluster.post_to_each(&cluster.ids(), "/enroll?7");
+    cluster.post_to_each(&["s0a"], "/initialize/7");
+    let status = cluster.wait_for_origin("s0a");
+    cluster.change_folder("s0b");
+    cluster.wait_until_started();
+    cluster.fault(Fault::Kill, "s0c");
+    assert!(remote.bootstrap(&early, &status, false).is_err());
+
+    cluster.change_folder("s0b");
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.wait_until_started();
+    cluster.fault(Fault::Cut, "s0c");
+    assert!(!remote.bootstrap(&early, &cluster.wait_until_started(), false).unwrap());
+    cluster.fault(Fault::Kill, "s0c");
+    cluster.confirm_without("s0c");
+    assert_eq!(cluster.ask("s0b", &["SET seat ada"]), ok());
+
+    // Neither of the folders that run now has the write.
+    cluster.fault(Fault::Kill, "s0a");
+    cluster.change_folder("s0b");
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.wait_until_waiting("s0b");
+    cluster.wait_until_waiting("s0c");
+    fails_saying(&mut skein(cluster.local.dir(), "confirm-not-restored 0"), "no majority of intact disks");
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.change_folder("s0b");
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
+}
+
+/// Each of two attempts has initialized a folder of `s0a`. A third finds that of the first, and must not mix their folders elsewhere.
+#[test]
+fn a_shard_is_initialized_on_the_folders_of_one_attempt() {
+    let (cluster, early) = Cluster::with_early_copy(2);
+    cluster.make_new();
+    cluster.post_to_each(&cluster.ids(), "/enroll?6");
+    cluster.post_to_each(&["s0a"], "/initialize/6");
+    ["s0a", "s1b"].into_iter().for_each(|id| cluster.change_folder(id));
+    cluster.post_to_each(&cluster.ids(), "/enroll?7");
+    cluster.post_to_each(&["s0a", "s0b", "s0c", "s1a", "s1b"], "/initialize/7");
+    ["s0a", "s1b"].into_iter().for_each(|id| cluster.change_folder(id));
+    assert!(!cluster.local.remote().bootstrap(&early, &cluster.wait_for_origin("s1a"), false).unwrap());
+    // A folder that was initialized would serve by now. This one must be filled, which takes a confirmation.
+    cluster.confirm_without("s1b");
+}
+
+/// Neither of two simultaneous attempts was the last to enroll at every node.
+#[test]
+fn a_bootstrap_goes_on_although_another_has_enrolled_some_nodes_after_it() {
+    let cluster = Cluster::start(1);
+    cluster.make_new();
+    cluster.post_to_each(&cluster.ids(), "/enroll?6");
+    cluster.post_to_each(&["s0b", "s0c"], "/enroll?7");
+    cluster.post_to_each(&cluster.ids(), "/initialize/6");
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
 }

@@ -35,15 +35,21 @@ pub(super) async fn enroll(
 }
 
 /// The second phase: as [`reinitialize`], but only for a node that has been through the first.
+/// The query is the origin with which that attempt began, if it is not the one to be given.
 pub(super) async fn initialize(
     node: State<Arc<Observer>>,
     origin: Path<Origin>,
+    RawQuery(query): RawQuery,
 ) -> Result<String, (StatusCode, &'static str)> {
+    let attempt = query.map_or(Ok(origin.0), |query| query.parse()).or(Err((StatusCode::BAD_REQUEST, "")))?;
     if !node.enrollment.is_enrolled() {
         return Err((
             StatusCode::CONFLICT,
             "its data folder was not enrolled in a new cluster, and may be in place of lost data",
         ));
+    } else if !node.enrollment.is_for(attempt) {
+        // The command then looks at all nodes again.
+        return Err((StatusCode::SERVICE_UNAVAILABLE, "its data folder was enrolled by another bootstrap"));
     }
     reinitialize(node, origin).await
 }

@@ -18,6 +18,8 @@ pub(crate) struct Enrollment {
     dir: DataDir,
     /// The note, if it says that the node is enrolled.
     note: Mutex<Option<String>>,
+    /// All attempts that this process has enrolled for. Two may run at once, and the note names only the last.
+    attempts: Mutex<Vec<Origin>>,
     /// The folder had taken part in its shard before this start, though its log may be gone.
     pub had_origin: bool,
 }
@@ -26,7 +28,7 @@ impl Enrollment {
     pub fn load(dir: DataDir) -> Self {
         let note = dir.note(ORIGIN_NOTE);
         let had_origin = note.as_ref().is_some_and(|note| !note.starts_with(ENROLLED));
-        Self { dir, note: note.filter(|_| !had_origin).into(), had_origin }
+        Self { dir, note: note.filter(|_| !had_origin).into(), attempts: Mutex::default(), had_origin }
     }
 
     pub fn is_enrolled(&self) -> bool {
@@ -38,12 +40,18 @@ impl Enrollment {
         self.note.lock().as_ref()?.split_once(' ')?.1.parse().ok()
     }
 
+    /// Whether the attempt that began with this origin has enrolled this very folder, as far as the note can tell.
+    pub fn is_for(&self, attempt: Origin) -> bool {
+        self.origin().is_none_or(|last| last == attempt) || self.attempts.lock().contains(&attempt)
+    }
+
     /// Durably marks the node as enrolled.
     pub async fn save(&self, origin: Option<Origin>) -> Result<(), skein_storage::Error> {
         let dir = self.dir.clone();
         let note = origin.map_or(ENROLLED.to_owned(), |origin| format!("{ENROLLED} {origin}"));
         let saved = spawn_blocking(move || dir.keep_note(ORIGIN_NOTE, &note).map(|()| note)).await;
         let note = saved.expect("the runtime outlives its tasks")?;
+        self.attempts.lock().extend(origin);
         *self.note.lock() = Some(note);
         Ok(())
     }
