@@ -37,7 +37,7 @@ elects a leader and takes writes, and shard 1 is empty.
 So an empty folder that is not enrolled, in a cluster where some node has an origin, has replaced one that was. The enrollment is kept in the note that holds the origin
 later, so it cannot outlive the node's first catching up, and a folder whose log is in quarantine still says that it has served.
 
-An enrollment also names the origin with which its attempt begins, and counts only once some node has that. [Two attempts can enroll two folders of one node](bugs/bootstraps-initialize-two-folders.md).
+An enrollment also names the origin with which its attempt begins, and counts only once some node has that. A shard starts on the folders of one attempt. [Two attempts can enroll two folders of one node](bugs/bootstraps-initialize-two-folders.md).
 
 The command checks all nodes. Each node also asks for itself before it enrolls, but only the replicas of eight shards, since all pairs would be a million connections
 at a thousand nodes. All of those must answer, so a firewall between shards now stops the bootstrap, with a message that names the two nodes.

@@ -20,7 +20,7 @@ An enrollment did not say which attempt had made it. An initialized disk is comp
 ## Fix
 
 Each attempt draws the origin that it will give to the shards, and every node saves that with its enrollment. A bootstrap that goes on from an earlier one initializes only folders whose origin some node has.
-Any other folder is an empty disk, and is filled as usual. The shards of a new cluster now mostly share one origin. Nothing compares the origins of different shards.
+Any other folder is an empty disk, and is filled as usual. The shards of a new cluster now mostly share one origin.
 
 ## Test
 
@@ -35,5 +35,18 @@ A repeated first phase asks the peers and saves the note again. A shard beside s
 
 None was built. Recording the first recovery as a fill would not do, since a replica that is down then has no record.
 
-The command makes the check, and the node does not. So a node that changes its folder between the two phases of one attempt is still initialized on an earlier attempt's folder.
-Two folders under one origin then take yet another interrupted bootstrap, and a change back. That was not staged.
+## Review
+
+A second reader found three gaps, and closed them. Each test fails without its repair.
+
+- **Only the command made the check.** A node that changed its folder between the two phases was initialized on an earlier attempt's folder. After one more interruption and a change back,
+  an acknowledged write was lost on real processes. The second phase now names its attempt, and a node refuses unless that has enrolled this folder. The command then looks at all nodes again.
+  A process remembers every attempt that it has enrolled for, so that two at once do not shut each other out. The tests are `a_folder_that_is_changed_between_the_two_phases_is_not_initialized`
+  and, for what must still work, `a_bootstrap_goes_on_although_another_has_enrolled_some_nodes_after_it`.
+- **Two attempts can both have begun**, on different folders of one node. The folders of both then counted in every other shard. A shard now starts only on those of one attempt
+  (`a_shard_is_initialized_on_the_folders_of_one_attempt`).
+- **The quarantine told another shard's files by their origin.** If they were moved in by hand while a rebuild was due, they could now be deleted. It compares the shard too
+  (`a_copy_of_another_shard_that_was_moved_in_by_hand_is_kept`, in `crates/disk/src/quarantine.rs`). Labels, notes, snapshots, repairs and transaction ids already name the shard.
+
+By reading, an interrupted bootstrap cannot be finished as it is if the nodes that it has initialized have all lost that origin, or if simultaneous attempts have left a shard without a majority
+that was last enrolled by one that has begun. The command then refuses, and a shard that has no origin yet starts with `--lost-shard`. If one of its replicas has, `skein unsafe-recover` does it.

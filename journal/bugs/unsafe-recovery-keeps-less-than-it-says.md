@@ -39,3 +39,12 @@ A new learner waits until an unsafe recovery has ended. Both commands refuse in 
 
 None. A successor that the folder has put in place still shuts out the old server when it starts, whatever the peers have lost since the check. The shard then waits, and the old server keeps its folder.
 A further unsafe recovery names the replica that it goes on from.
+
+## Review
+
+A second reader found nothing wrong. The run of the mutants catches `EmptyLearnerJoinsAnUnsafeRecovery`.
+
+No refusal is final. A learner that is ahead can be promoted or stopped, a request that names too long a log is planned anew when the command is repeated, and `--force` resumes a replacement.
+An empty learner is answered again after its predecessor's first append from a leader, also on an idle shard.
+
+A resumed `skein replace` makes no check if the learner does not answer at that moment. That is the case above: the shard waits, and the old server keeps its folder.

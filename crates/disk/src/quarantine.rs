@@ -68,13 +68,15 @@ fn settle(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader, origin: Origin) 
 }
 
 /// A shard with a new origin may have lost commits that a quarantined copy has, so those are left to the operator. So is a
-/// copy of another origin that was moved into the folder since the note was written.
+/// copy of another origin or shard that was moved into the folder since the note was written.
 fn has_copies_to_release(dir: &DataDir, origin: Origin) -> Result<bool, Error> {
     let (quarantine, note) = (dir.quarantine(), origin.to_string());
     quarantine.empty_trash()?;
-    let is_of_other_origin =
-        |copy: &Quarantined| !copy.is_kept && copy.origin().is_some_and(|its| its != origin);
-    if dir.note(ORIGIN_NOTE).as_ref() != Some(&note) || quarantine.copies()?.iter().any(is_of_other_origin) {
+    let is_stranger = |copy: &Quarantined| {
+        !copy.is_kept
+            && (copy.is_of_other_shard(dir.shard()) || copy.origin().is_some_and(|its| its != origin))
+    };
+    if dir.note(ORIGIN_NOTE).as_ref() != Some(&note) || quarantine.copies()?.iter().any(is_stranger) {
         quarantine.keep_all()?;
         dir.keep_note(ORIGIN_NOTE, &note)?;
     }
@@ -127,6 +129,21 @@ mod tests {
         assert!(matches!(dir.load(0, drop), Err(Error::Corrupt { .. })));
         rebuild(&dir, NEW);
         assert!(!has_copies_to_release(&dir, NEW).unwrap());
+    }
+
+    /// The shards of a cluster mostly have the same origin.
+    #[test]
+    fn a_copy_of_another_shard_that_was_moved_in_by_hand_is_kept() {
+        for part in ["log", "store"] {
+            let root = format!("/other-{part}");
+            let dir = reinitialized(&root);
+            let other = DataDir::open(&Path::new(&root).join("other"), "c", 1, "m").unwrap();
+            rebuild(&other, NEW);
+            fs::remove_dir_all(format!("{root}/data/{part}")).unwrap();
+            fs::rename(format!("{root}/other/{part}"), format!("{root}/data/{part}")).unwrap();
+            rebuild(&dir, NEW);
+            assert!(!has_copies_to_release(&dir, NEW).unwrap());
+        }
     }
 
     #[test]

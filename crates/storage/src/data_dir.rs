@@ -161,6 +161,11 @@ impl DataDir {
         files::sync_folder(folder)
     }
 
+    /// The shard of the node that it belongs to.
+    pub fn shard(&self) -> ShardId {
+        self.owner.shard
+    }
+
     /// Its earlier logs and stores.
     pub fn quarantine(&self) -> Quarantine {
         Quarantine { folder: self.path.join(QUARANTINE) }

@@ -13,6 +13,7 @@
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 
+use skein_data::ShardId;
 use skein_env::fs;
 use skein_protocol::{History, Origin};
 
@@ -48,6 +49,12 @@ impl Quarantined {
     /// The origin of its data, if its log or else its store can still tell. This reads the whole log.
     pub fn origin(&self) -> Option<Origin> {
         log::last_origin(&self.path.join(LOG)).or_else(|| store::label_in(&self.path.join(STORE))?.origin)
+    }
+
+    /// Whether its log or its store can still be seen to be of another shard. That may well have the same origin.
+    pub fn is_of_other_shard(&self, own: ShardId) -> bool {
+        let labels = [log::label_in(&self.path.join(LOG)), store::label_in(&self.path.join(STORE))];
+        labels.into_iter().flatten().any(|label| label.owner.shard != own)
     }
 
     /// Whether its log or its store can still be seen to have a committed block that `history` lacks. This reads the whole log.

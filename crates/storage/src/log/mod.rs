@@ -29,6 +29,7 @@ use skein_protocol::{Block, Origin, Save, Stored};
 
 use self::frame::{Body, Header};
 use self::pool::Pool;
+pub(crate) use self::pool::label_in;
 pub(crate) use self::recover::{last_committed, last_origin};
 use self::segment::Segment;
 use crate::files::Pages;

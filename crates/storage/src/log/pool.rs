@@ -44,6 +44,11 @@ pub(super) fn salt_in(folder: &Path) -> Result<u64, Error> {
     files::read_sealed(&folder.join(LIST)).map(|list: List| list.salt)
 }
 
+/// The label of the log in `folder`, which is not open, unless its list is damaged.
+pub(crate) fn label_in(folder: &Path) -> Option<Label> {
+    files::read_sealed(&folder.join(LIST)).ok().map(|list: List| list.label)
+}
+
 /// Replaces a segment by a copy if it has a second link. That is somebody's backup, and segments are overwritten in place.
 fn unshare(folder: &OwnFolder, number: u64) -> Result<(), Error> {
     let path = Segment::path(folder.path(), number);
