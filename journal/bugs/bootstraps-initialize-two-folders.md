@@ -48,5 +48,6 @@ A second reader found three gaps, and closed them. Each test fails without its r
 - **The quarantine told another shard's files by their origin.** If they were moved in by hand while a rebuild was due, they could now be deleted. It compares the shard too
   (`a_copy_of_another_shard_that_was_moved_in_by_hand_is_kept`, in `crates/disk/src/quarantine.rs`). Labels, notes, snapshots, repairs and transaction ids already name the shard.
 
-By reading, an interrupted bootstrap cannot be finished as it is if the nodes that it has initialized have all lost that origin, or if simultaneous attempts have left a shard without a majority
-that was last enrolled by one that has begun. The command then refuses, and a shard that has no origin yet starts with `--lost-shard`. If one of its replicas has, `skein unsafe-recover` does it.
+Simultaneous bootstraps have a cost. In 139 starts with four at once, the cluster always came up. But 36 of the 556 commands failed while another was still at work, saying that most folders of a shard
+"were not there at the time". If the one that goes ahead is interrupted just then, a repeated command says the same. `skein unsafe-recover` then starts a shard of which some replica has an origin,
+and `--lost-shard` any other. That was staged too.
