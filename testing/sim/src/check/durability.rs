@@ -15,12 +15,13 @@ use crate::disk::Disk;
 pub(crate) fn check_committed<'a>(
     node: NodeId,
     committed: Position,
-    shard: impl ExactSizeIterator<Item = &'a Disk> + Clone,
+    replicas: usize,
+    disks: impl Iterator<Item = &'a Disk> + Clone,
 ) -> CheckResult {
-    for rival in shard.clone().filter(|disk| !disk.reaches(committed)) {
+    for rival in disks.clone().filter(|disk| !disk.reaches(committed)) {
         let tail = rival.tail();
-        let voters = shard.clone().filter(|voter| voter.tail() <= tail).count();
-        let loses = voters <= shard.len() / 2;
+        let voters = disks.clone().filter(|voter| voter.tail() <= tail).count();
+        let loses = voters <= replicas / 2;
         ensure!(
             loses,
             Invariant::Durability,

@@ -25,10 +25,12 @@ impl World {
         let shard = Vec::from_iter(shard);
         let committed = self.machine(node).disk.position(commit);
         // With a bad disk among them, there is no election before that replica has recovered.
-        if shard.iter().any(|machine| machine.suspect || machine.has_lost_to_duplicate) {
+        if shard.iter().any(|machine| machine.suspect) {
             return Ok(());
         }
-        check::durability::check_committed(node, committed, shard.iter().map(|machine| &machine.disk))
+        // A machine whose twin has taken over has no vote until it recovers, but the others can elect without it.
+        let voters = shard.iter().filter(|machine| !machine.has_lost_to_duplicate);
+        check::durability::check_committed(node, committed, shard.len(), voters.map(|machine| &machine.disk))
     }
 
     pub(super) fn carry_out(&mut self, node: NodeId, effect: Effect) -> CheckResult {
