@@ -333,6 +333,30 @@ fn writers_of_one_key_are_served_on_slow_disks() -> TestResult {
     Ok(())
 }
 
+/// The reads make the writers vote late, so those wait for their proposals and not for a lock.
+#[test]
+fn writers_of_a_key_that_is_being_read_are_served_on_slow_disks() -> TestResult {
+    for (save_ms, writers) in [(900, 1), (900, 3), (2_000, 1), (2_000, 3)] {
+        let mut cluster = TestCluster::new(settings(1))?;
+        slow_down(&mut cluster, &ALL, save_ms, 0)?;
+        let (mut tickets, mut commits) = (vec![None; writers], 0);
+        while cluster.world.now_us() < 60 * SECOND_US {
+            for (delegate, ticket) in ALL.into_iter().zip(&mut tickets) {
+                if ticket.is_none_or(|ticket| cluster.world.reply(ticket).is_some()) {
+                    let counts = cluster.world.now_us() > 20 * SECOND_US;
+                    commits += u64::from(counts && ticket.is_some_and(|it| has_committed(&cluster, it)));
+                    *ticket = Some(cluster.ask(delegate, "set x0 a")?);
+                }
+            }
+            cluster.run(SECOND_US / 20)?;
+            cluster.ask("s0c", "get x0")?;
+        }
+        ensure(commits >= 40_000 / (4 * save_ms), (save_ms, writers, commits))?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
 /// Its client may have given up, and asks whether it has had an effect.
 #[test]
 fn no_read_passes_a_write_that_waits_past_its_deadline_and_then_commits() -> TestResult {
@@ -353,6 +377,32 @@ fn no_read_passes_a_write_that_waits_past_its_deadline_and_then_commits() -> Tes
         ensure(is_seen == has_committed(&cluster, write), (late_read, outputs))?;
     }
     Ok(())
+}
+
+#[test]
+fn no_read_passes_a_write_that_votes_late_past_its_deadline() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.ask("s0b", "set x0 a")?;
+    cluster.run(DELAY_US)?;
+    // It meets that write's vote.
+    cluster.ask("s0a", "get x0")?;
+    cluster.run(10 * DELAY_US)?;
+    stall(&mut cluster, &ALL, 900 * DELAY_US)?;
+    let write = cluster.ask("s0b", "set x0 b, set y0 b")?;
+    let mut early_read = write;
+    for _ in 0..8 {
+        let read = cluster.ask("s0c", "get x0")?;
+        cluster.run(100 * DELAY_US)?;
+        early_read = if has_committed(&cluster, read) { read } else { early_read };
+    }
+    let late_read = cluster.ask("s0c", "get y0")?;
+    cluster.run(SECOND_US)?;
+    let is_seen =
+        matches!(cluster.world.reply(late_read), Some(Ok(Answer::Committed(it))) if it[0].1 != Output::Nil);
+    ensure(
+        early_read != write && has_committed(&cluster, write) && is_seen,
+        (early_read, cluster.world.reply(write), cluster.world.reply(late_read)),
+    )
 }
 
 /// An open bug: `journal/bugs/cross-shard-writers-starve-on-slow-disks.md`.
