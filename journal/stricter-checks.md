@@ -237,7 +237,9 @@ The checker now makes the same lookup without the row cache (`Reader::get_uncach
 
 Of seeds 0 to 69,999, seed 29211 broke `Durability`, as it does at ec523ab5. A node ran twice. The second process recovered and acked a block, and then its machine was removed for good.
 The checker then counted the first one's disk as a voter. But the peers ignore that process, and its next one must recover first, as from any old disk. The faults already counted that disk as a bad one.
-Now the check of commits skips that state too, as it does for an old disk, and the seed passes. While the second machine exists, its disk is checked as before.
+Now the check of commits leaves that disk out, and the seed passes. While the second machine exists, its disk is checked as before.
+A second reader traced the seed and agrees. Two of the five replicas still had the block, and the other three could elect only with the first process. The twin's recovery needed saved answers from three of its four peers, so any majority has one that ignores that process.
+Its restart needs three answers too, and so one from a replica with the block. But the first repair skipped the whole check in that state. Now the other disks are still checked, against a majority of all replicas.
 
 For [`--lifetimes`](../docs/simulator.md#a-run) two checkers learned new requests, which other seeds never send. `Lifetimes` follows the members of a batch.
 The reference model, whose time stands still, compares only the sign of a `PTTL` outside a script, as it did inside one.

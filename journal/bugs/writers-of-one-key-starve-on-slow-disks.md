@@ -16,7 +16,7 @@ which takes one or two saves more. By then the next write has come, has waited b
 
 ## Fix
 
-A transaction of one shard that waits for a lock is not abandoned as overdue before its proposal has committed, since its refusal would commit no sooner. By then the writes ahead of it
+A transaction of one shard that waits for a lock, or votes late because its keys are being read, is not abandoned as overdue before its proposal has committed, since its refusal would commit no sooner. By then the writes ahead of it
 are usually done, and it votes. If not, it is abandoned as before. See `query_overdue`, in `crates/protocol/src/delivery/status.rs`. The rules for locks and votes are the same.
 
 Its client may give up meanwhile, and read the keys to see whether it has had an effect. So from its deadline on, reads wait for it as for a write that has been voted on.
@@ -28,7 +28,8 @@ With saves of 2 s, three writers now commit 30 to 45 times a minute, and twelve 
 ## Test
 
 In `testing/sim/tests/sim/slow_disks.rs`: `writers_of_one_key_are_served_on_slow_disks` and `no_read_passes_a_write_that_waits_past_its_deadline_and_then_commits`.
-The mutants are `WaitersStarveOnSlowDisks`, `ReadsPassAnOverdueWrite` and `ReadsJoinAheadOfAnOverdueWrite`.
+For late votes, `writers_of_a_key_that_is_being_read_are_served_on_slow_disks` and `no_read_passes_a_write_that_votes_late_past_its_deadline`.
+The mutants are `WaitersStarveOnSlowDisks`, `LateVotersStarveOnSlowDisks`, `ReadsPassAnOverdueWrite` and `ReadsJoinAheadOfAnOverdueWrite`.
 
 ## Cost
 
@@ -37,3 +38,23 @@ Nothing changes while entries commit within 0.7 s. Otherwise reads of such a wri
 ## Attempts that failed
 
 Sparing only a write that waits behind one that is being abandoned also ends the starvation, but served far fewer. Adding that rule to the fix changed nothing.
+
+## Review
+
+A second reader found no wrong answer, and one gap, which is closed. While a key is being read, its writers vote late. They then wait for no lock, so the fix did not cover them, and all were still refused.
+
+On real processes, with each synced write delayed, three clients set one key. These are their commits in about 35 s:
+
+| Save | Reader | Before | The first fix | With late votes |
+| --- | --- | --- | --- | --- |
+| 2 s | none | 0 | 18 | not run |
+| 2 s | five reads a second | 0 | 8 | 14 |
+| 0.9 s | five reads a second | 0 | 0 | 15 |
+
+In the last case a quarter of the reads were refused, against 1% while no write got through. With saves of 2 s it was four fifths, against half. Every outcome matched the data, and no read missed a write that was 1.5 s old and then committed.
+
+A kept write has its timestamp already, so later writes, scripts and snapshots queue behind it. Reads and chunks of scans wait as for a vote, and that mark goes with the lock. It is abandoned once its proposal has committed, if it still waits.
+A new leader inherits it, as it did when the entry that abandoned it was lost.
+
+Over 2,000 simulated runs mixed writes, counters, lifetimes, scripts and reads on slow and stalled disks, half of them with leaders that were killed, paused or replaced. None broke the history, or left a key stuck.
+In six, a read missed a write that had been sent 1.9 s before and then committed. Each had been taken up or proposed late, because of a pause or an election, and had not reached its leader's deadline.
