@@ -2,7 +2,7 @@
 
 Status: open.
 
-It is fixed for pauses, late messages and slow links. [What is left](#what-is-left) takes wall clocks that disagree, as well as links that are slower than a write.
+It is fixed for pauses, late messages and slow links while wall clocks agree. [What is left](#what-is-left) takes wall clocks that disagree, or did a minute ago. It also takes links that are slower than a write, a pause after a lull, or a request at the moment when a wrong clock is forgotten.
 
 This is about `PTTL`. `KEYS` and `DBSIZE` have [a file of their own](keys-shows-two-times.md).
 
@@ -59,11 +59,21 @@ The case that first showed it held for 600 tries, where one in five had failed. 
 ## What is left
 
 Two dates are still apart by about 1 ms, plus the lesser of two things: the difference between the leaders' wall clocks, and the delay of their fastest recent message. A client can tell only if that is more than a write takes.
-So a wrong answer needs a wrong wall clock, and also a shard that is further away than its own replicas, or that all recent messages were late.
+So a wrong answer needs a wrong wall clock, and also a shard that is further away than its own replicas, or one of the cases on fast links below.
 
 - A wall clock that was ahead counts as wrong for up to a minute after it has been corrected.
-- While the common time jumps, holds do not move, so a pause can still put them apart. It jumps when a leader first hears of a clock that is ahead, and when it falls back. That can take a second.
 - With such a clock, a read whose leaders hear of the locks at the same moment can now be wrong, and was right before.
+
+These were reproduced in the simulator on links of 1 ms. The client knew that the gap between the two lifetimes was from −1 to 5 ms, and a pause took 30 ms.
+
+| Case | When | Gap shown |
+| --- | --- | --- |
+| A pause after a lull, with a clock that stays wrong. A count loses 1 ms a second, and the pause makes the next reading late. | The first transaction that the two leaders date after the lull | −2 ms after 3 s, −9 after 10 s, −27 after 30 s or more |
+| A pause as a count ends. The instant that was named is now too far ahead, so the holds stay as far apart as they began. | If the count ends during the pause | −27 or 31 ms |
+| No pause, as a count ends that is less than 66 ms ahead, so after an error of about 60 to 125 ms. One hold moves ahead by the fall. | If the read begins within about a millisecond of the end | −38 or 41 ms after an error of 100 ms |
+
+A count ends a minute after the clock that was ahead was last read for a transaction, whether or not it has been corrected. While its leader takes part in such transactions, the count is renewed, and nothing jumps.
+The last two cases came with [the end of counts](#review). That was kept, since a corrected clock otherwise caused wrong answers for 1,024 times its error.
 
 ### No fix is complete unless it refuses distant shards, or slows requests of one shard
 
@@ -116,12 +126,14 @@ All but the refusal pass the test with a clock that is 30 ms wrong, so that test
 
 Take three aims: a healthy cluster answers the block, a request of one shard involves no other, and nothing rests on wall clocks.
 
-- **For links of any length, no fix keeps all three.** Until the block, A and B need exchange no message, so *w* cannot depend on *d*. Some *d* is then too long for it, and the argument's runs have no fault.
-- **For links up to a limit, no fix keeps all three and today's speed.** Requests of one shard must hide a deadline for about as long as that limit. The tests require answers over links of 81 ms, and a write of one shard in 2 ms, so no complete fix does what both require.
-- **It is not shown that no fix is possible at a price.** Two are left to finish, and each removed every wrong answer above. The refusal gives up the first aim for distant shards, and with it [promise 5](../../docs/promises.md#5-unavailable-means-delay-or-refusal).
+- **Beside a distant shard, no fix keeps all three and today's speed.** The argument's runs have no fault, so requests of one shard must hide a deadline for about *d*.
+- **No fixed delay keeps all three for links of any length,** as some *d* is too long for it. But a shard could be told *d*, or measure round trips in the background, and delay its replies by that much.
+  The argument does not rule that out, and a cluster of near shards would keep most of its speed. It was not built. It would need a rule for links that have become slower since they were measured.
+- **The argument says nothing of the three cases on fast links.** No fix for them is shown to be impossible, and the prototypes were not run against them.
+- **It is not shown that no fix is possible at a price.** Two prototypes are left to finish, and each gave no wrong answer in its row of the table. The refusal gives up the first aim for distant shards, and with it [promise 5](../../docs/promises.md#5-unavailable-means-delay-or-refusal).
   Late replies to all keep the three aims up to their limit, and give up the speed. Neither prototype is proven complete: the first lets a hold pass if no round trip has been measured, and the second lacks a refusal beyond its limit.
 
-Neither was adopted, because both harm clusters whose clocks are right, where this bug does not occur.
+Neither was adopted, because both harm clusters whose clocks are always right, where this bug does not occur.
 
 ## Test
 
@@ -131,7 +143,10 @@ In `testing/sim/tests/sim/dating.rs`, these fail without the fix:
 - `slow_or_uneven_links_do_not_put_the_lifetimes_of_two_shards_in_the_wrong_order`.
 - `a_block_does_not_show_a_held_time_from_before_a_write_that_it_sees`.
 
-`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` and `a_wrong_clock_that_the_links_hide_does_not_put_lifetimes_in_the_wrong_order` are expected to fail. `one_order_explains_random_requests_while_wall_clocks_jump` and `holds_keep_the_order_when_a_wrong_clock_hides_that_they_began_apart` check that the order rests on no clock. There are four new mutants.
+`a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` and `a_wrong_clock_that_the_links_hide_does_not_put_lifetimes_in_the_wrong_order` are expected to fail.
+So are the three cases on fast links: `a_wrong_clock_and_a_pause_after_a_lull_do_not_put_lifetimes_in_the_wrong_order`, `a_pause_as_the_common_time_falls_back_does_not_put_lifetimes_in_the_wrong_order` and `a_small_fall_of_the_common_time_does_not_put_lifetimes_in_the_wrong_order`.
+
+`one_order_explains_random_requests_while_wall_clocks_jump` and `holds_keep_the_order_when_a_wrong_clock_hides_that_they_began_apart` check that the order rests on no clock. There are four new mutants.
 
 ## Cost
 
@@ -188,3 +203,12 @@ These found no second outcome, wrong order, early end, panic or lasting refusal,
 - `skein sim --lifetimes`: 30,000 seeds before the fix, and 10,000 after it.
 
 Two holds wait for each other only if the common time changes between them, and the first is then given up like any other.
+
+A third reader attacked the end of counts, and found that it had caused a wrong answer on fast links with no pause. A leader did not take over a count in its last second, but still moved its hold to an instant that was named by it.
+So 59 s after a clock had been 70 to 120 ms ahead, blocks and scripts showed gaps of −9 to −59 ms for most of a second, and one block got no answer with lifetimes. A leader now turns down only a count that has already ended there.
+That leaves the moment of the end itself, [as above](#what-is-left). The test is `a_count_that_is_about_to_end_does_not_put_lifetimes_in_the_wrong_order`, and there is no cost.
+
+- By reading, the last holds still overlap. A leader reports the agreed instant only once its own hold has come, and never moves it afterwards, whether it went to that instant or not.
+- A clock that stayed wrong, by 100 ms to 285 years, gave no wrong answer or refusal in 130 s of blocks or scripts on links of 1 ms, with a pause in each.
+- Four leaders that pass on counts with different ends still forget them. Time in transit does not count, so a message that is held up prolongs a count by as much.
+- "Whether a fix is left" claimed that no fix serves links of any length, and that none could pass the tests of both distant shards and fast writes. Both overlooked a delay that follows the links, and were corrected.

@@ -13,8 +13,9 @@ use crate::shard_clock::DRIFT;
 /// How long a count lasts. By then it has fallen behind by more than most messages take.
 const LIFETIME_US: u64 = 60_000_000;
 
-/// A count with less than this left is not taken over. It stands still while it travels, so leaders could pass it back and forth for ever.
-const LEAST_LEFT_US: u64 = 1_000_000;
+/// Once a count has ended, a reading from this long before its end is not taken over. A reading stands still while it travels, so
+/// leaders could pass it back and forth for ever. Any other is taken over however little is left, as its sender names instants by it.
+const LAST_STRETCH_US: u64 = 1_000_000;
 
 /// A reading of the common time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub struct CommonReading {
 pub(crate) struct CommonClock {
     /// The best reading that was heard, and when, on the monotonic clock.
     heard: Option<(CommonReading, u64)>,
+    /// The end of the last count that has run out.
+    ended_us: u64,
 }
 
 impl CommonClock {
@@ -38,9 +41,13 @@ impl CommonClock {
     }
 
     pub fn hear(&mut self, reading: CommonReading, monotonic_us: u64) {
-        if reading.end_us.saturating_sub(reading.time_us) >= LEAST_LEFT_US
-            && self.count(monotonic_us).is_none_or(|count| reading.time_us > count.time_us)
-        {
+        let count = self.count(monotonic_us);
+        if let (Some((ended, _)), None) = (self.heard, count) {
+            self.ended_us = ended.end_us;
+        }
+        let has_ended =
+            (reading.end_us..reading.time_us.saturating_add(LAST_STRETCH_US)).contains(&self.ended_us);
+        if !has_ended && count.is_none_or(|count| reading.time_us > count.time_us) {
             self.heard = Some((reading, monotonic_us));
         }
     }
@@ -63,11 +70,27 @@ mod tests {
         const DELAY_US: u64 = 20_000;
         let mut clocks = [CommonClock::default(); 2];
         let mut sent = [clocks[0].read(0, 1_000 * LIFETIME_US), clocks[1].read(0, 0)];
-        for now_us in (DELAY_US..LIFETIME_US + LEAST_LEFT_US).step_by(DELAY_US as usize) {
+        for now_us in (DELAY_US..LIFETIME_US + LAST_STRETCH_US).step_by(DELAY_US as usize) {
             clocks[0].hear(sent[1], now_us);
             clocks[1].hear(sent[0], now_us);
             sent = clocks.map(|clock| clock.read(now_us, now_us));
         }
         assert!(sent.iter().all(|reading| reading.time_us < 2 * LIFETIME_US), "{sent:?}");
+    }
+
+    /// Each hears all others, and each began with another reading of the wrong clock.
+    #[test]
+    fn counts_with_different_ends_do_not_keep_each_other_alive() {
+        for delay_us in [1_000, 20_000, 300_000] {
+            let mut clocks = [CommonClock::default(); 4];
+            let mut sent = [0, 1, 700, 900_000].map(|us| clocks[0].read(0, 1_000 * LIFETIME_US + us));
+            for now_us in (delay_us..LIFETIME_US + 5 * LAST_STRETCH_US).step_by(delay_us as usize) {
+                for (to, from) in (0..4).flat_map(|to| (1..4).map(move |step| (to, (to + step) % 4))) {
+                    clocks[to].hear(sent[from], now_us);
+                }
+                sent = clocks.map(|clock| clock.read(now_us, now_us));
+            }
+            assert!(sent.iter().all(|reading| reading.time_us < 2 * LIFETIME_US), "{delay_us}: {sent:?}");
+        }
     }
 }

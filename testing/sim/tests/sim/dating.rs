@@ -1149,7 +1149,90 @@ fn a_clock_that_has_been_corrected_is_forgotten() -> TestResult {
     read_in_every_way(&mut cluster, [20, 20])
 }
 
-/// Shard 2 hears of the later time only when it is too late to take it over.
+impl TestCluster {
+    /// Sets the clock of `leader` ahead during one read with shard 0. Returns when that began.
+    fn show_a_clock_ahead(&mut self, leader: &str, ahead_ms: i64) -> TestResult<u64> {
+        let (leader, shard) = (node(leader)?, node(leader)?.shard);
+        self.call("s0a", &format!("set seat0 a for 900000, set seat{shard} a for 900000"))?;
+        self.world.set_clock(leader, ahead_ms * 1_000);
+        let start_us = self.world.now_us();
+        self.call("s0a", &format!("pttl seat0, pttl seat{shard}"))?;
+        self.world.set_clock(leader, 0);
+        Ok(start_us)
+    }
+
+    /// Reads both lifetimes in a block. With `pause_after_us`, shard 1's leader is paused for 30 ms from then.
+    fn check_gap(&mut self, known_ms: &RangeInclusive<i64>, pause_after_us: Option<u64>) -> TestResult {
+        let read = self.read_early_and_late("s0a", Reader::Block)?;
+        if let Some(after_us) = pause_after_us {
+            self.run(after_us)?;
+            self.world.pause(node("s1a")?, 30 * DELAY_US);
+        }
+        let gap_ms = self.gap_ms(read)?;
+        ensure(known_ms.contains(&gap_ms), ("a gap that never was", gap_ms))
+    }
+}
+
+/// Shard 1 first hears of the later time in the last second of shard 0's count, when that is 11, 41 or 61 ms ahead.
+#[test]
+fn a_count_that_is_about_to_end_does_not_put_lifetimes_in_the_wrong_order() -> TestResult {
+    for ahead_ms in [70, 100, 120] {
+        let mut cluster = TestCluster::new(settings(3))?;
+        let start_us = cluster.show_a_clock_ahead("s2a", ahead_ms)?;
+        cluster.run(59_200_000)?;
+        let known_ms = cluster.set_early_and_late()?;
+        while cluster.world.now_us() < start_us + 60 * SECOND_US {
+            cluster.check_gap(&known_ms, None)?;
+        }
+    }
+    Ok(())
+}
+
+/// Begins a read at each millisecond around the end of a count, which takes 60,059 ms as it runs slow. The links take 1 ms.
+fn read_as_the_common_time_falls_back(ahead_ms: i64, pause_after_us: Option<u64>) -> TestResult {
+    for at_ms in 60_056..60_064 {
+        let mut cluster = TestCluster::new(settings(2))?;
+        let start_us = cluster.show_a_clock_ahead("s1a", ahead_ms)?;
+        cluster.run(59_900_000)?;
+        let known_ms = cluster.set_early_and_late()?;
+        cluster.check_gap(&known_ms, None).map_err(|_| "it is wrong before the count ends")?;
+        cluster.run(start_us + at_ms * 1_000 - cluster.world.now_us())?;
+        cluster.check_gap(&known_ms, pause_after_us)?;
+    }
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/one-answer-shows-two-times.md`. The holds do not move, and stay as far apart as they began.
+#[test]
+#[should_panic(expected = "a gap that never was")]
+fn a_pause_as_the_common_time_falls_back_does_not_put_lifetimes_in_the_wrong_order() {
+    read_as_the_common_time_falls_back(5_000, Some(5 * DELAY_US / 2)).unwrap();
+}
+
+/// The same bug, with no pause. One hold moves to an instant that was named before the fall of 41 ms.
+#[test]
+#[should_panic(expected = "a gap that never was")]
+fn a_small_fall_of_the_common_time_does_not_put_lifetimes_in_the_wrong_order() {
+    read_as_the_common_time_falls_back(100, None).unwrap();
+}
+
+/// The same bug. The count has lost 10 ms during the lull, and the pause makes the next reading late.
+#[test]
+#[should_panic(expected = "a gap that never was")]
+fn a_wrong_clock_and_a_pause_after_a_lull_do_not_put_lifetimes_in_the_wrong_order() {
+    let read = || -> TestResult {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.world.set_clock(node("s1a")?, -300_000);
+        let known_ms = cluster.set_early_and_late()?;
+        cluster.check_gap(&known_ms, None).map_err(|_| "it is wrong before the lull")?;
+        cluster.run(10 * SECOND_US)?;
+        let known_ms = cluster.set_early_and_late()?;
+        cluster.check_gap(&known_ms, Some(DELAY_US))
+    };
+    read().unwrap();
+}
+
+/// Shard 2 hears of the later time only just before it ends.
 #[test]
 fn no_request_waits_when_the_common_time_falls_back() -> TestResult {
     let mut cluster = TestCluster::new(settings(3))?;
