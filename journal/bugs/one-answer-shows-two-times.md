@@ -207,6 +207,7 @@ Two holds wait for each other only if the common time changes between them, and 
 A third reader attacked the end of counts, and found that it had caused a wrong answer on fast links with no pause. A leader did not take over a count in its last second, but still moved its hold to an instant that was named by it.
 So 59 s after a clock had been 70 to 120 ms ahead, blocks and scripts showed gaps of −9 or −39 ms for most of a second, and one block got no answer with lifetimes. A leader now turns down only a count that has already ended there.
 That leaves the moment of the end itself, [as above](#what-is-left). The test is `a_count_that_is_about_to_end_does_not_put_lifetimes_in_the_wrong_order`, with a mutant. It costs nothing.
+`no_request_waits_when_the_common_time_falls_back` is unchanged, but no longer catches its mutant. `a_hold_does_not_move_to_an_instant_from_before_a_large_fall_of_the_common_time` does.
 
 - By reading, the last holds still overlap. A leader reports the agreed instant only once its own hold has come, and never moves it afterwards, whether it went to that instant or not.
 - A clock that stayed wrong, by 100 ms to 285 years, gave no wrong answer or refusal in 130 s of blocks or scripts on links of 1 ms, with a pause in each.

@@ -1198,8 +1198,15 @@ fn read_as_the_common_time_falls_back(ahead_ms: i64, pause_after_us: Option<u64>
         cluster.check_gap(&known_ms, None).map_err(|_| "it is wrong before the count ends")?;
         cluster.run(start_us + at_ms * 1_000 - cluster.world.now_us())?;
         cluster.check_gap(&known_ms, pause_after_us)?;
+        let took_us = cluster.world.now_us() - start_us - at_ms * 1_000;
+        ensure(pause_after_us.is_some() || took_us < 15 * DELAY_US, ("it has waited", at_ms, took_us))?;
     }
     Ok(())
+}
+
+#[test]
+fn a_hold_does_not_move_to_an_instant_from_before_a_large_fall_of_the_common_time() -> TestResult {
+    read_as_the_common_time_falls_back(5_000, None)
 }
 
 /// An open bug: `journal/bugs/one-answer-shows-two-times.md`. The holds do not move, and stay as far apart as they began.
