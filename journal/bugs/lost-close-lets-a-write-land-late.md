@@ -39,6 +39,8 @@ A write that waits behind other requests still starts if its client passes for a
 - A proxy has lost its client, and goes on taking the replies. Shown on real processes with a connection that stays open, which is all that the node sees. No probe can tell that from a live client.
 - The client acknowledged the probe before it closed, and the network delivers that acknowledgment late, but not the close. By reading only.
 
+Also by reading: pipelined scripts that share a transaction, and are refused as too slow, start again one by one with new time limits. There is no reply before the first of them, and so no probe.
+
 Two fixes are left to try, and neither covers everything. One is the count of window probes [below](#attempts-that-failed). The other, not built, is to refuse every write without a token that a held-up connection has sent so far.
 That would also cover a proxy, but not behind a long pipeline of quick requests. Only an age limit on every write covers that, and it would refuse the end of every bulk load.
 
@@ -56,7 +58,7 @@ A live client whose write without a token has waited at a stalled node for about
 After a request that took over a second, the rest of a pipeline waits up to 250 ms longer. A connection in use costs four more system calls a second. No format changes.
 
 A connection that was held up waits 250 ms. If no reply is due, its next write without a token is refused, however new. If it is half closed, all are. An idle frontend wakes four times a second.
-A script without a token that needs over two seconds to reach its write is refused every time. With 15 ms on each link, 40 dependent reads of another shard still commit (2.1 s), and 150 need a token (7.7 s).
+A script without a token that needs over two seconds to reach its write is [refused every time](slow-script-without-a-token-is-always-refused.md). With 15 ms on each link, 40 dependent reads of another shard still commit (2.1 s), and 150 need a token (7.7 s).
 
 ## Attempts that failed
 

@@ -104,6 +104,11 @@ impl From<Transaction> for Attempt {
 }
 
 impl Attempt {
+    /// Whether it ends in a script's error, which undoes its writes, and no leader may replace it by another run.
+    pub fn is_bound_to_fail(&self) -> bool {
+        self.program.is_none() && matches!(self.transaction.steps.last(), Some(Step { op: Op::Fail(_), .. }))
+    }
+
     /// The shards whose times in a stale answer are exact. A leader sees to that for a step that reads a lifetime, and for
     /// a read of its shard alone.
     fn timed_shards(&self, slots: &SlotMap) -> BTreeSet<ShardId> {

@@ -105,7 +105,7 @@ struct Pending {
     client: ClientId,
     request_id: RequestId,
     arrived_us: u64,
-    /// When its script first ran.
+    /// When its script first ran, unless this run is bound to fail.
     script_began_us: Option<u64>,
     guards_lapse_us: Option<u64>,
     is_tokenless_write: bool,
@@ -359,7 +359,9 @@ impl Clients {
         {
             let walk = self.open_walk(key, request_id, &request);
             let guards_lapse_us = self.clients[key].session.guards_lapse_us(request_id);
-            let script_began_us = self.clients[key].session.script_began_us(request_id);
+            // A runaway script must get its error however long it took. A refusal would have it sent again.
+            let fails = matches!(&request, Request::Run(attempt) if attempt.is_bound_to_fail());
+            let script_began_us = self.clients[key].session.script_began_us(request_id).filter(|_| !fails);
             let ticket = || {
                 let pending = Pending {
                     client: id,

@@ -510,15 +510,24 @@ fn send_more(frontend: &Clients, stream: &mut TcpStream) {
 #[cfg(target_os = "linux")]
 fn later_input_does_not_hide_how_long_a_write_has_waited() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
-    let mut frontend = node(folder.path()).clients(0, &poll);
-    let mut stream = connect(&mut frontend, "");
-    frontend.note_time(1);
-    stream.write_all(b"SET k v\r\n").unwrap();
-    wait_for_silence(&frontend);
-    // The network has held this back, and the node wakes just after it.
-    send_more(&frontend, &mut stream);
-    frontend.note_time(10 * SECOND_US);
-    assert_eq!((10..20).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count(), 0);
+    let node = node(folder.path());
+    for closes in [false, true] {
+        let mut frontend = node.clients(0, &poll);
+        let mut stream = connect(&mut frontend, "");
+        frontend.note_time(1);
+        stream.write_all(b"SET k v\r\n").unwrap();
+        wait_for_silence(&frontend);
+        // The network has held these back, and the node wakes just after them.
+        send_more(&frontend, &mut stream);
+        if closes {
+            stream.shutdown(Shutdown::Write).unwrap();
+            while !tcp_state::is_closed(&frontend.clients[0].socket) {
+                std::thread::yield_now();
+            }
+        }
+        frontend.note_time(10 * SECOND_US);
+        assert_eq!((10..20).flat_map(|turn| take_up(&mut frontend, turn * SECOND_US)).count(), 0);
+    }
 }
 
 #[test]
@@ -561,6 +570,23 @@ fn a_late_round_of_a_script_gets_no_new_time_limit() {
     let ticket = (0..10).flat_map(|_| take_up(&mut frontend, now_us)).next().unwrap();
     let write = frontend.tickets[frontends::split_ticket(ticket).1].transaction.as_ref().unwrap();
     assert!(write.taken_up_us().unwrap() <= clock::monotonic_us() + SECOND_US);
+}
+
+#[test]
+fn a_late_script_gets_its_error_unless_a_leader_could_still_make_it_write() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let now_us = clock::monotonic_us() + 3_600 * SECOND_US;
+    // A leader may run a script again that has read its shard.
+    let is_late = ["", "redis.call('GET', 'k')"].map(|read| {
+        let mut frontend = node.clients(0, &poll);
+        let script = format!("EVAL \"{read} redis.call('SET', 'k', 'v') error()\" 0\r\n");
+        let _stream = connect(&mut frontend, &script);
+        let ticket = (0..10).flat_map(|_| take_up(&mut frontend, now_us)).next().unwrap();
+        let write = frontend.tickets[frontends::split_ticket(ticket).1].transaction.as_ref().unwrap();
+        write.taken_up_us().unwrap() < now_us
+    });
+    assert_eq!(is_late, [false, true]);
 }
 
 /// See `journal/bugs/lost-close-lets-a-write-land-late.md`.

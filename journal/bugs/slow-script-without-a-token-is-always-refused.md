@@ -1,0 +1,36 @@
+# A slow script without a token is always refused
+
+Status: open.
+
+## How it showed
+
+On an idle cluster with 15 ms on each link, a script followed 150 links between two shards and then wrote a key. It got `REFUSED` after 4.9 s. At 499dc03 it committed in that time.
+It is well within [the limits](../../docs/scripts.md#limits) of 1,024 rounds and 2 s of CPU time. Nothing is applied, but sending it again does not help. With a `ONCE` token it commits.
+
+- `ASYNC` scripts of one connection take turns for their slow runs, and that wait counts. Of 200 that took 50 ms each, 165 were refused. At 499dc03 none was.
+- Pipelined scripts that are too slow together are sent again one by one. All of 128 committed, but in 23 s instead of 6 to 8.
+- By reading, it also holds for the commands that run like scripts, such as `SUNIONSTORE`.
+
+## Cause
+
+[The fix for a lost close](lost-close-lets-a-write-land-late.md#fix). A script has no reply to probe its client with, and a live client is as silent as one that has given up. So the write gets about two seconds from the script's first run.
+
+## Fix
+
+None. That fix stays, because without it such a script overwrote later writes. The refusal says to use a token.
+
+One case is fixed. A script that wrote and then ran away got `REFUSED` instead of its error if it took two seconds, as on a node that is short of CPU. So a client would have sent it for ever.
+A run that ends in an error writes nothing, and is now exempt, unless a leader may run it again.
+
+## Test
+
+- Expected to fail: [`testing/known-bugs/slow-script-without-a-token-is-always-refused.py`](../../testing/known-bugs/slow-script-without-a-token-is-always-refused.py).
+- `a_late_script_gets_its_error_unless_a_leader_could_still_make_it_write` in `crates/server/src/frontend/clients/tests.rs` fails without the exemption.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+On paper only. A TCP keepalive is acknowledged by a closed socket too. An early first byte of the reply would be a probe, but it tells the reply's type, which is not known until the commit.
