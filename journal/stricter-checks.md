@@ -273,4 +273,6 @@ A second reader checked these. The three plant the same bugs as before, and are 
 `later_input_does_not_hide_how_long_a_write_has_waited` was expected to fail, and [now passes](bugs/lost-close-lets-a-write-land-late.md#fix). It tells the frontend the time of its turns, as a node does.
 It is stricter: its client no longer closes the connection, and the write may not start at all.
 
+A second reader checked it. Leaving out the close had dropped a case, so it now runs with and without. It fails without the rule. Its stall is 10 s by the frontend's clock: one of under 2 s can still be hidden.
+
 Since a leader takes over a count of the common time in its last second, `no_request_waits_when_the_common_time_falls_back` no longer catches `HoldMovesFarAhead`. The test and the mutant are unchanged. A new test, which reads at each millisecond around the fall, catches it.

@@ -76,3 +76,9 @@ it arrived just before a stuck request ended; the node was paused during a scrip
 Live clients sent 3,000 blocks of two shards through a pause of 3 s, with 1 ms and 40 ms of injected delay: reading at once, reading 7 s later, or half closed. Each block was applied wholly and in order, or refused and not applied.
 An open connection had at most one refused. A pipeline over TLS, on a node without I/O threads, did the same.
 On a healthy cluster, idle connections, and pipelines whose replies were not read for up to 10 s, had no refusal. A node that waited for an acknowledgment used no more CPU than its peer, and went on when the link healed.
+
+Another reader attacked those three rules. The one for scripts [refuses slow scripts of live clients](slow-script-without-a-token-is-always-refused.md), and took a runaway script's error away, which is fixed. The other two held:
+
+- Eight pipelines of 60,000 `SET`s, with all six nodes on one core, had no refusal. Nor had four through a leader's pause of 3 s. With values of 50 kB that core was overloaded, and these rules refused none.
+- redis-py still pays once through a refusal, a paused node and a killed one, in both modes.
+- An `EVAL_RO` that fetches 8 MiB is often refused on a starved core, at its deadline. That is so without these rules too: 15 of 36 in each build, none for lack of a token.
