@@ -343,6 +343,35 @@ fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time(
     ensure((1..80).contains(&sales), sales)
 }
 
+/// The same on links so fast that all of it fits into the millisecond by which a date may be early. The sale then shares the hold,
+/// whether it shows the time of one shard or of two, and only the snapshot's wait for that hold keeps the key listed.
+#[test]
+fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_a_millisecond_earlier() -> TestResult {
+    const LINK_US: u64 = 50;
+    for steps in ["require x0 = 1, pttl x0, set y1 1", "require x0 = 1, pttl x0, set y1 1 for 9000"] {
+        let mut sales = 0;
+        for start_us in (98_000..102_000).step_by(100) {
+            let mut cluster = TestCluster::with_delay(settings(4), LINK_US)?;
+            cluster.run(SECOND_US)?;
+            cluster.ask("s0a", "set x0 1 for 100, set seat2 1 for 9000")?;
+            cluster.run(start_us)?;
+            cluster.world.hold(node("s3a")?, node("s0a")?, 12 * LINK_US);
+            cluster.ask("s0a", "delete z0, delete z3")?;
+            let walk = cluster.walk("s0a", first_of_two_shards())?;
+            let sale = cluster.ask("s0a", steps)?;
+            cluster.ask("s0a", "pttl x0, pttl seat2")?;
+            cluster.run(5 * LINK_US / 2)?;
+            cluster.world.hold(node("s2a")?, node("s0a")?, 40 * LINK_US);
+            cluster.run(SECOND_US)?;
+            let (is_sold, found) = (!cluster.is_declined(sale)?, cluster.found(walk)?);
+            ensure(found >= Some(is_sold.into()), (steps, start_us, found))?;
+            sales += usize::from(is_sold);
+        }
+        ensure((1..40).contains(&sales), (steps, sales))?;
+    }
+    Ok(())
+}
+
 /// Shard 0 grants the lock, and then holds its time for a block that waits for shard 2. Shard 1 grants it after both deadlines.
 #[test]
 fn a_snapshot_does_not_list_a_key_that_is_alive_only_at_a_held_time() -> TestResult {
