@@ -268,6 +268,9 @@ The script that showed the bug on real processes passes, and so has left `testin
 A second reader checked these. The three plant the same bugs as before, and are caught. The test of `HoldsCross` is unchanged, and still bounds the waits that its rule prevented.
 `ScriptIsDatedAhead` had also been moved, to where it let every hold begin early, which is easier to catch. It now affects only scripts again.
 
+`SnapshotIgnoresHolds` is unchanged, but has a new test. In `a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time`, which stays, a second rule now protects the sale:
+its date is at most a millisecond before it was locked everywhere (`DatedWithAnOldHold`). That test fails only without both rules. The new one has links of 50 µs, so that the millisecond matters.
+
 ## A write that later input made look new
 
 `later_input_does_not_hide_how_long_a_write_has_waited` was expected to fail, and [now passes](bugs/lost-close-lets-a-write-land-late.md#fix). It tells the frontend the time of its turns, as a node does.

@@ -49,11 +49,14 @@ It also started again for every key that had come due since the oldest open tran
 A second reader found no wrong answer. Without the removed check, three things keep a key that was left out from being found alive:
 
 - A transaction is dated while it holds all its locks. The server reads its clock after it has taken a turn's messages, so no date is older than a lock that it rests on.
-- The snapshot's lock waits for holds, so no held time is before its grant. Nothing tested that. Now `a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time` does, with the mutant `SnapshotIgnoresHolds`.
+- The snapshot's lock waits for holds, so no held time is before its grant. Nothing tested that. Now `a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_a_millisecond_earlier` does, with the mutant `SnapshotIgnoresHolds`.
 - Its date is committed before its vote, also on one shard, and a new leader counts on from there. If a leader changes before the delivery, that shard has no snapshot.
 
 `no_snapshot_lacks_a_key_that_is_found_alive_later_while_leaders_fail` races snapshots of one and three shards with `PERSIST`s, blocks that read a key at its deadline, holds and failing leaders. CI runs 100, and 3,000 passed.
 On real processes, 1,363 `KEYS` raced a `PERSIST` or a move at a key's deadline, while leaders were killed or paused 31 times. None was wrong.
+
+Holds have since begun to [move and to be rounded up](one-answer-shows-two-times.md#fix). That only makes held times later, and no date is logged before its time has come, so these arguments stand.
+A block's date may still be a millisecond before it was locked everywhere, so the snapshot must still wait for holds.
 
 No tool needs these commands to be answered: `skein check`, the audits and `skein status` send none of them, and the fuzzer accepts a refusal.
 The refusal gave a wrong reason, and keys that did not match the pattern caused it. [Both are fixed](keys-is-refused-while-many-keys-expire.md#fix).
