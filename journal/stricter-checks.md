@@ -240,6 +240,9 @@ The checker then counted the first one's disk as a voter. But the peers ignore t
 Now the check of commits leaves that disk out, and the seed passes. While the second machine exists, its disk is checked as before.
 A second reader traced the seed and agrees. Two of the five replicas still had the block, and the other three could elect only with the first process. The twin's recovery needed saved answers from three of its four peers, so any majority has one that ignores that process.
 Its restart needs three answers too, and so one from a replica with the block. But the first repair skipped the whole check in that state. Now the other disks are still checked, against a majority of all replicas.
+Another reader checked that form. It is the check of 4cd8c6f6 unless a machine has lost to a twin that is now gone, and then it omits only that disk, until the machine recovers.
+With both forms side by side, that state never came up in seeds 0 to 2,999. In seed 29211 they agreed on seven such commits, and differed only on the false alarm.
+The 17 mutants about twins and replaced servers are still caught, and so are ten about acks, elections and restarts, five of them by `Durability`.
 
 For [`--lifetimes`](../docs/simulator.md#a-run) two checkers learned new requests, which other seeds never send. `Lifetimes` follows the members of a batch.
 The reference model, whose time stands still, compares only the sign of a `PTTL` outside a script, as it did inside one.
