@@ -282,3 +282,4 @@ It is stricter: its client no longer closes the connection, and the write may no
 A second reader checked it. Leaving out the close had dropped a case, so it now runs with and without. It fails without the rule. Its stall is 10 s by the frontend's clock: one of under 2 s can still be hidden.
 
 Since a leader takes over a count of the common time in its last second, `no_request_waits_when_the_common_time_falls_back` no longer catches `HoldMovesFarAhead`. The test and the mutant are unchanged. A new test, which reads at each millisecond around the fall, catches it.
+A second reader checked this. The old test keeps its limit of 30 ms, and the new one allows 15 ms and checks the answer too. With the mutant, a read takes 74 ms in it.

@@ -61,7 +61,7 @@ The case that first showed it held for 600 tries, where one in five had failed. 
 Two dates are still apart by about 1 ms, plus the lesser of two things: the difference between the leaders' wall clocks, and the delay of their fastest recent message. A client can tell only if that is more than a write takes.
 So a wrong answer needs a wrong wall clock, and also a shard that is further away than its own replicas, or one of the cases on fast links below.
 
-- A wall clock that was ahead counts as wrong for up to a minute after it has been corrected.
+- A wall clock that was ahead counts as wrong for about a minute after it has been corrected. Time in transit does not count, so leaders whose messages take hundreds of milliseconds can pass it on for much longer.
 - With such a clock, a read whose leaders hear of the locks at the same moment can now be wrong, and was right before.
 
 These were reproduced in the simulator on links of 1 ms. The client knew that the gap between the two lifetimes was from −1 to 5 ms, and a pause took 30 ms.
@@ -71,9 +71,10 @@ These were reproduced in the simulator on links of 1 ms. The client knew that th
 | A pause after a lull, with a clock that stays wrong. A count loses 1 ms a second, and the pause makes the next reading late. | The first transaction that the two leaders date after the lull | −2 ms after 3 s, −9 after 10 s, −27 after 30 s or more |
 | A pause as a count ends. The instant that was named is now too far ahead, so the holds stay as far apart as they began. | If the count ends during the pause | −27 or 31 ms |
 | No pause, as a count ends that is less than 66 ms ahead, so after an error of about 60 to 125 ms. One hold moves ahead by the fall. | If the read begins within about a millisecond of the end | −38 or 41 ms after an error of 100 ms |
+| The same, if one leader heard of the count late and has not heard of it since. Its count ends later by as much. | Between the two ends | 44 ms after an error of 130 ms, and a pause a minute before the read |
 
 A count ends a minute after the clock that was ahead was last read for a transaction, whether or not it has been corrected. While its leader takes part in such transactions, the count is renewed, and nothing jumps.
-The last two cases came with [the end of counts](#review). That was kept, since a corrected clock otherwise caused wrong answers for 1,024 times its error.
+The cases at the end of a count came with [the end of counts](#review). That was kept, since a corrected clock otherwise caused wrong answers for 1,024 times its error.
 
 ### No fix is complete unless it refuses distant shards, or slows requests of one shard
 
@@ -129,7 +130,7 @@ Take three aims: a healthy cluster answers the block, a request of one shard inv
 - **Beside a distant shard, no fix keeps all three and today's speed.** The argument's runs have no fault, so requests of one shard must hide a deadline for about *d*.
 - **No fixed delay keeps all three for links of any length,** as some *d* is too long for it. But a shard could be told *d*, or measure round trips in the background, and delay its replies by that much.
   The argument does not rule that out, and a cluster of near shards would keep most of its speed. It was not built. It would need a rule for links that have become slower since they were measured.
-- **The argument says nothing of the three cases on fast links.** No fix for them is shown to be impossible, and the prototypes were not run against them.
+- **The argument says nothing of the cases on fast links.** No fix for them is shown to be impossible, and the prototypes were not run against them.
 - **It is not shown that no fix is possible at a price.** Two prototypes are left to finish, and each gave no wrong answer in its row of the table. The refusal gives up the first aim for distant shards, and with it [promise 5](../../docs/promises.md#5-unavailable-means-delay-or-refusal).
   Late replies to all keep the three aims up to their limit, and give up the speed. Neither prototype is proven complete: the first lets a hold pass if no round trip has been measured, and the second lacks a refusal beyond its limit.
 
@@ -144,7 +145,7 @@ In `testing/sim/tests/sim/dating.rs`, these fail without the fix:
 - `a_block_does_not_show_a_held_time_from_before_a_write_that_it_sees`.
 
 `a_wrong_clock_on_a_distant_shard_does_not_put_lifetimes_in_the_wrong_order` and `a_wrong_clock_that_the_links_hide_does_not_put_lifetimes_in_the_wrong_order` are expected to fail.
-So are the three cases on fast links: `a_wrong_clock_and_a_pause_after_a_lull_do_not_put_lifetimes_in_the_wrong_order`, `a_pause_as_the_common_time_falls_back_does_not_put_lifetimes_in_the_wrong_order` and `a_small_fall_of_the_common_time_does_not_put_lifetimes_in_the_wrong_order`.
+So are the first three cases on fast links, of which the last stands for the fourth too: `a_wrong_clock_and_a_pause_after_a_lull_do_not_put_lifetimes_in_the_wrong_order`, `a_pause_as_the_common_time_falls_back_does_not_put_lifetimes_in_the_wrong_order` and `a_small_fall_of_the_common_time_does_not_put_lifetimes_in_the_wrong_order`.
 
 `one_order_explains_random_requests_while_wall_clocks_jump` and `holds_keep_the_order_when_a_wrong_clock_hides_that_they_began_apart` check that the order rests on no clock. There are four new mutants.
 
@@ -213,3 +214,10 @@ That leaves the moment of the end itself, [as above](#what-is-left). The test is
 - A clock that stayed wrong, by 100 ms to 285 years, gave no wrong answer or refusal in 130 s of blocks or scripts on links of 1 ms, with a pause in each.
 - Four leaders that pass on counts with different ends still forget them. Time in transit does not count, so a message that is held up prolongs a count by as much.
 - "Whether a fix is left" claimed that no fix serves links of any length, and that none could pass the tests of both distant shards and fast writes. Both overlooked a delay that follows the links, and were corrected.
+
+A fourth reader attacked the rule for a count's last second, and found no panic, hang, wrong order or second outcome. The product was not changed.
+
+- Five million readings with extreme values overflowed nothing. A fresh reading of a wall clock is never turned down. `skein sim --lifetimes` passed 15,000 seeds, and the three mutants about the end of counts are caught.
+- The moment of the end is longer if a leader heard of the count late. After a pause of 30 ms, reads that began 10 and 25 ms after the first leader's end were wrong, and right without that pause. This is the fourth case in the table. Pauses of 60 to 800 ms did not show it.
+- In a model of `CommonClock` alone, 2 to 16 leaders passed on counts with different ends. With delays of up to 200 ms, all forgot them within a second of the last end. From 600 ms a count could last for minutes, as it could before this rule.
+  At 300 ms that is new, and was seen only with several counts and leaders that mostly pass a reading on at once: a leader remembers only one end. Neither was tried with whole shards.
