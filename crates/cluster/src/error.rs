@@ -100,8 +100,9 @@ pub enum Error {
     LearnerIsAhead(String),
     #[error(
         "this cluster has been initialized already, as {witness} shows, but most data folders of shard {shard} are empty \
-         and were not there at the time. Nothing was done. Put them back (is a volume not mounted?); only if they are \
-         all permanently lost, see `skein bootstrap --lost-shard`"
+         and are not known to have been there at the time. Nothing was done. If another `skein bootstrap` is running, \
+         let it finish. Otherwise put them back (is a volume not mounted?); only if they are all permanently lost, or \
+         the shard has never served, see `skein bootstrap --lost-shard`"
     )]
     NotNew { shard: ShardId, witness: String },
     #[error(

@@ -158,10 +158,8 @@ impl RemoteCluster {
             let origin = Origin::random();
             status.nodes().try_for_each(|node| self.post(node, &format!("/enroll?{origin}")).map(drop))?;
             mark_permit_as_used(dir)?;
-            status
-                .shards
-                .iter()
-                .try_for_each(|shard| self.initialize(shard.nodes.iter(), Some(origin), origin))?;
+            // If another attempt gets to the first node before this one, its origin is passed on, and only its folders take that.
+            self.initialize(status.shards.iter().flat_map(|shard| &shard.nodes), None, origin)?;
             return Ok(false);
         };
         // Every node was enrolled before that one was initialized. So this is an interrupted bootstrap only if those that
@@ -178,13 +176,17 @@ impl RemoteCluster {
                 .filter(|attempt| attempt.is_none_or(has_begun))
                 .find(|&attempt| enrolled_for(attempt).count() > shard.nodes.len() / 2)
                 .ok_or_else(|| Error::NotNew { shard: shard.id, witness: witness.id.clone() })?;
-            unfinished.push((enrolled_for(attempt), attempt));
+            // A replica that the attempt has initialized is passed over if another has enrolled it too. Its origin still holds.
+            let given =
+                given_origin(shard.nodes.iter().flat_map(|node| &node.status).filter(|it| it.enrolled));
+            let origin = given.filter(|_| given == attempt).unwrap_or_else(Origin::random);
+            unfinished.push((enrolled_for(attempt), attempt, origin));
         }
         if unfinished.is_empty() {
             return mark_as_initialized(dir).map(|()| true);
         }
-        for (nodes, attempt) in unfinished {
-            self.initialize(nodes, attempt, Origin::random())?;
+        for (nodes, attempt, origin) in unfinished {
+            self.initialize(nodes, attempt, origin)?;
         }
         Ok(false)
     }
@@ -205,8 +207,8 @@ impl RemoteCluster {
         Ok(true)
     }
 
-    /// Initializes enrolled replicas of one shard, some of which may have been initialized before. If none has, they get origin `new`.
-    /// A node refuses if it has since restarted on a folder that `attempt` has not enrolled.
+    /// Initializes enrolled replicas, some of which may have been initialized before. If none has, they get origin `new`.
+    /// A node refuses on a folder that `attempt` has not enrolled. By default that is the one whose origin it is given.
     fn initialize<'a>(
         &self,
         nodes: impl Iterator<Item = &'a NodeReport> + Clone,

@@ -1,12 +1,12 @@
 //! Plain `skein bootstrap` finishes a first bootstrap, and never starts a shard a second time.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 
 use skein_check::disk;
-use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
+use skein_cluster::{ClusterStatus, Fault, NodeReport, RemoteCluster, Spec};
 
 use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
 
@@ -306,4 +306,53 @@ fn a_bootstrap_goes_on_although_another_has_enrolled_some_nodes_after_it() {
     cluster.post_to_each(&["s0b", "s0c"], "/enroll?7");
     cluster.post_to_each(&cluster.ids(), "/initialize/6");
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+}
+
+/// Between the two phases another attempt has initialized `s0a`, and perhaps other folders of its peers. The test answers for `s0a`.
+#[test]
+fn a_bootstrap_that_was_overtaken_does_not_give_the_other_origin_to_its_own_folders() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    cluster.make_new();
+    let stand_in = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (file, real) = (early.join("cluster.toml"), cluster.node("s0a").http.to_string());
+    let config = fs::read_to_string(&file).unwrap();
+    assert!(config.contains(&real));
+    fs::write(file, config.replace(&real, &stand_in.local_addr().unwrap().to_string())).unwrap();
+    std::thread::spawn(move || {
+        for mut stream in stand_in.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n7").unwrap();
+        }
+    });
+    let (remote, status) = (RemoteCluster::load(&early).unwrap(), cluster.wait_until_started());
+    eventually("the second phase", || {
+        let error = remote.bootstrap(&early, &status, true).expect_err("the folders were initialized");
+        error.to_string().contains("enrolled by another bootstrap")
+    });
+    cluster.assert_uninitialized(&["s0b", "s0c"]);
+}
+
+/// An open bug: `journal/bugs/simultaneous-bootstraps-cannot-be-resumed.md`.
+#[test]
+#[should_panic(expected = "NotNew")]
+fn simultaneous_bootstraps_that_are_both_interrupted_can_be_finished() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    cluster.make_new();
+    cluster.post_to_each(&cluster.ids(), "/enroll?6");
+    cluster.post_to_each(&["s0a", "s0b"], "/enroll?7");
+    cluster.post_to_each(&["s0a"], "/initialize/6");
+    cluster.local.remote().bootstrap(&early, &cluster.wait_for_origin("s0a"), false).unwrap();
+}
+
+/// Another attempt was the last to enroll `s0a`, which is all that the interrupted one has initialized.
+#[test]
+fn a_bootstrap_goes_on_with_the_origin_of_a_replica_that_another_has_enrolled() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    cluster.make_new();
+    cluster.post_to_each(&cluster.ids(), "/enroll?6");
+    cluster.post_to_each(&["s0a"], "/enroll?7");
+    cluster.post_to_each(&["s0a"], "/initialize/6");
+    assert!(!cluster.local.remote().bootstrap(&early, &cluster.wait_for_origin("s0a"), false).unwrap());
+    assert!(cluster.post("s0b", "/initialize/6").ends_with("0000000000000006"));
+    succeeds(&mut skein(&early, "bootstrap --wait 120s"));
 }
