@@ -48,6 +48,12 @@ A second reader found three gaps, and closed them. Each test fails without its r
 - **The quarantine told another shard's files by their origin.** If they were moved in by hand while a rebuild was due, they could now be deleted. It compares the shard too
   (`a_copy_of_another_shard_that_was_moved_in_by_hand_is_kept`, in `crates/disk/src/quarantine.rs`). Labels, notes, snapshots, repairs and transaction ids already name the shard.
 
-Simultaneous bootstraps have a cost. In 139 starts with four at once, the cluster always came up. But 36 of the 556 commands failed while another was still at work, saying that most folders of a shard
-"were not there at the time". If the one that goes ahead is interrupted just then, a repeated command says the same. `skein unsafe-recover` then starts a shard of which some replica has an origin,
-and `--lost-shard` any other. That was staged too.
+A review of those repairs found three more gaps, and closed them. Each test fails without its repair.
+
+- **An attempt that was overtaken between its phases gave the other's origin to its own folders.** With a change of folders, two of one node could share an origin again.
+  It now goes on only with the other's folders, in all shards (`a_bootstrap_that_was_overtaken_does_not_give_the_other_origin_to_its_own_folders`). The test shows the origin being given. The loss itself was not staged.
+- **One command that was killed and repeated at once was refused for good**, in 4 of 26 starts with ten shards. It saw no origin yet, enrolled distant shards anew, and was then turned away by the first node.
+  That node now answers with its origin, and none of 54 starts failed (`a_bootstrap_that_is_repeated_at_once_finishes_the_interrupted_one`).
+- **A resumed bootstrap gave a shard two origins** if another attempt had been the last to enroll its one initialized replica (`a_bootstrap_goes_on_with_the_origin_of_a_replica_that_another_has_enrolled`).
+
+It found nothing wrong with the quarantine, by reading. `skein up` started 60 shards of 3 replicas. One cost remains: [simultaneous bootstraps cannot always be resumed](simultaneous-bootstraps-cannot-be-resumed.md).

@@ -356,3 +356,16 @@ fn a_bootstrap_goes_on_with_the_origin_of_a_replica_that_another_has_enrolled() 
     assert!(cluster.post("s0b", "/initialize/6").ends_with("0000000000000006"));
     succeeds(&mut skein(&early, "bootstrap --wait 120s"));
 }
+
+/// The repeated command looked before `s0a` showed its origin. It must not stop there, since it may have enrolled distant shards anew.
+#[test]
+fn a_bootstrap_that_is_repeated_at_once_finishes_the_interrupted_one() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    cluster.make_new();
+    cluster.post_to_each(&cluster.ids(), "/enroll?6");
+    let stale = cluster.wait_until_started();
+    cluster.post_to_each(&["s0a"], "/initialize/6");
+    cluster.wait_for_origin("s0a");
+    eventually("the bootstrap", || cluster.local.remote().bootstrap(&early, &stale, true).is_ok());
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+}

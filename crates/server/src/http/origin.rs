@@ -41,6 +41,9 @@ pub(super) async fn initialize(
     origin: Path<Origin>,
     RawQuery(query): RawQuery,
 ) -> Result<String, (StatusCode, &'static str)> {
+    // An attempt that comes too late learns the origin of the one that has begun, and finishes that.
+    let status = node.status();
+    let origin = status.origin.filter(|_| status.complete && query.is_none()).map_or(origin, Path);
     let attempt = query.map_or(Ok(origin.0), |query| query.parse()).or(Err((StatusCode::BAD_REQUEST, "")))?;
     if !node.enrollment.is_enrolled() {
         return Err((
