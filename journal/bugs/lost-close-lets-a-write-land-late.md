@@ -27,7 +27,7 @@ Both cases now leave `k` at `new`, also for blocks, scripts and `ASYNC` units. T
 The [review](#review) added three rules:
 
 - The kernel tells only the age of the newest input, and a closed socket goes on resending. So input no longer answers a probe.
-- A connection's input may have been **held up** for two seconds: its frontend took no turn for that long, it waited that long to be accepted, or a request took that long with others behind it.
+- A connection's input may have been **held up** for two seconds: its frontend took no turn for that long, it waited that long to be accepted, or a request took that long with others behind it. For merged scripts all rounds count.
   It is then [in doubt](close-waits-behind-abandoned-writes.md#fix), however lately it was heard, until a reply is acknowledged.
 - A script has no reply to probe with, and a live client is as silent as a lost one. So the time limit of its write begins a second after its first run, at the latest.
 
@@ -38,8 +38,6 @@ A write that waits behind other requests still starts if its client passes for a
 - The client's receive buffer is full, so no probe can be sent. Shown on real processes, and by a test.
 - A proxy has lost its client, and goes on taking the replies. Shown on real processes with a connection that stays open, which is all that the node sees. No probe can tell that from a live client.
 - The client acknowledged the probe before it closed, and the network delivers that acknowledgment late, but not the close. By reading only.
-
-Also by reading: pipelined scripts that share a transaction, and are refused as too slow, start again one by one with new time limits. There is no reply before the first of them, and so no probe.
 
 Two fixes are left to try, and neither covers everything. One is the count of window probes [below](#attempts-that-failed). The other, not built, is to refuse every write without a token that a held-up connection has sent so far.
 That would also cover a proxy, but not behind a long pipeline of quick requests. Only an age limit on every write covers that, and it would refuse the end of every bulk load.
@@ -57,7 +55,7 @@ That would also cover a proxy, but not behind a long pipeline of quick requests.
 A live client whose write without a token has waited at a stalled node for about two seconds gets `REFUSED`, and can send it again. It used to commit.
 After a request that took over a second, the rest of a pipeline waits up to 250 ms longer. A connection in use costs four more system calls a second. No format changes.
 
-A connection that was held up waits 250 ms. If no reply is due, its next write without a token is refused, however new. If it is half closed, all are. An idle frontend wakes four times a second.
+A connection that was held up waits 250 ms. If no reply is due, its next write without a token is refused, however new. If it is half closed, all are. So the first write of pipelined scripts that take two seconds together is refused, however quick it is. An idle frontend wakes four times a second.
 A script without a token that needs over two seconds to reach its write is [refused every time](slow-script-without-a-token-is-always-refused.md). With 15 ms on each link, 40 dependent reads of another shard still commit (2.1 s), and 150 need a token (7.7 s).
 
 ## Attempts that failed
@@ -82,3 +80,8 @@ Another reader attacked those three rules. The one for scripts [refuses slow scr
 - Eight pipelines of 60,000 `SET`s, with all six nodes on one core, had no refusal. Nor had four through a leader's pause of 3 s. With values of 50 kB that core was overloaded, and these rules refused none.
 - redis-py still pays once through a refusal, a paused node and a killed one, in both modes.
 - An `EVAL_RO` that fetches 8 MiB is often refused on a starved core, at its deadline. That is so without these rules too: 15 of 36 in each build, none for lack of a token.
+
+A third reader attacked the exemption for a script that fails. The attempt itself cannot write: one shard's verdict is always the error or stale, nobody may run it again without its program, and the next run is judged afresh.
+A block with writes around such a script changed nothing. But merged scripts that failed or were refused started again one by one, with new time limits and no probe.
+On real processes, a quick `SET` in front of a script of 150 rounds overwrote a write made 3 s later, with or without the error. Their connection now counts as held up, and that `SET` is refused.
+`merged_scripts_that_were_slow_together_do_not_start_again_without_a_probe` fails without that.

@@ -8,7 +8,7 @@ On an idle cluster with 15 ms on each link, a script followed 150 links between 
 It is well within [the limits](../../docs/scripts.md#limits) of 1,024 rounds and 2 s of CPU time. Nothing is applied, but sending it again does not help. With a `ONCE` token it commits.
 
 - `ASYNC` scripts of one connection take turns for their slow runs, and that wait counts. Of 200 that took 50 ms each, 165 were refused. At 499dc03 none was.
-- Pipelined scripts that are too slow together are sent again one by one. All of 128 committed, but in 23 s instead of 6 to 8.
+- Pipelined scripts that are too slow together are sent again one by one, and the first is refused. Before that refusal was added, 128 took 23 s instead of 6 to 8.
 - By reading, it also holds for the commands that run like scripts, such as `SUNIONSTORE`.
 
 ## Cause
@@ -20,7 +20,7 @@ It is well within [the limits](../../docs/scripts.md#limits) of 1,024 rounds and
 None. That fix stays, because without it such a script overwrote later writes. The refusal says to use a token.
 
 One case is fixed. A script that wrote and then ran away got `REFUSED` instead of its error if it took two seconds, as on a node that is short of CPU. So a client would have sent it for ever.
-A run that ends in an error writes nothing, and is now exempt, unless a leader may run it again.
+A run that ends in an error writes nothing, and is now exempt, unless a leader may run it again or it has [held up](lost-close-lets-a-write-land-late.md#fix) a pipeline.
 
 ## Test
 

@@ -292,6 +292,11 @@ impl Session {
         self.scripts.began_us(id)
     }
 
+    /// The same, if it is one of several merged scripts. Unless those commit, each starts again before there is any reply.
+    pub fn merged_scripts_began_us(&self, id: RequestId) -> Option<u64> {
+        self.scripts.merged_began_us(id)
+    }
+
     /// Notes that a [`Request::Run`] is about to be [completed](Self::complete) with a refusal by a shard whose disks are full.
     pub fn on_full_shard(&mut self, id: RequestId) {
         self.scripts.on_full_shard(id);

@@ -94,6 +94,11 @@ impl Scripts {
         self.committing.get(&id).map(Execution::began_monotonic_us)
     }
 
+    pub fn merged_began_us(&self, id: RequestId) -> Option<u64> {
+        let execution = self.committing.get(&id)?;
+        execution.program().scripts().next()?.is_merged.then(|| execution.began_monotonic_us())
+    }
+
     /// Runs scripts until one needs something, and takes the work from `budget_bytes`.
     pub fn poll(&mut self, node: &dyn NodeInfo, budget_bytes: &mut isize) -> Option<(RequestId, Need)> {
         loop {

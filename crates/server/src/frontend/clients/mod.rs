@@ -410,8 +410,8 @@ impl Clients {
         }
         let Pending { client, request_id, arrived_us, is_tokenless_write, walk, .. } = pending;
         let wait_us = now_us.saturating_sub(arrived_us);
-        if wait_us >= HELD_UP_US
-            && let Some(client) = self.find(client).filter(|client| client.session.has_queued_commands())
+        if let Some(client) = self.find(client).filter(|client| client.session.has_queued_commands())
+            && now_us >= client.session.merged_scripts_began_us(request_id).unwrap_or(arrived_us) + HELD_UP_US
         {
             client.tokenless.on_held_up();
         }

@@ -5,6 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
 use skein_config::Config;
+use skein_data::script::{Cause, ScriptFailure};
 use skein_data::{Answer, KeySource, Op, Output, ValueType, Walk, WalkResult};
 use skein_storage::DataDir;
 use skein_trust::Channel;
@@ -587,6 +588,19 @@ fn a_late_script_gets_its_error_unless_a_leader_could_still_make_it_write() {
         write.taken_up_us().unwrap() < now_us
     });
     assert_eq!(is_late, [false, true]);
+}
+
+#[test]
+fn merged_scripts_that_were_slow_together_do_not_start_again_without_a_probe() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut frontend = node(folder.path()).clients(0, &poll);
+    let scripts = "EVAL \"redis.call('SET', 'k', 'old')\" 0\r\nEVAL \"error()\" 0\r\n";
+    let _stream = connect(&mut frontend, scripts);
+    let now_us = clock::monotonic_us() + 3_600 * SECOND_US;
+    let merged = (0..10).find_map(|_| take_up(&mut frontend, now_us).pop()).unwrap();
+    let failure = ScriptFailure { position: 0, cause: Cause::Error("ERR".into()) };
+    frontend.reply(merged, Ok(Answer::ScriptFailed(Box::new(failure))), now_us);
+    assert_eq!((0..10).flat_map(|_| take_up(&mut frontend, now_us)).count(), 0);
 }
 
 /// See `journal/bugs/lost-close-lets-a-write-land-late.md`.
