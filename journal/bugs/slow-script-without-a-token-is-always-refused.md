@@ -34,3 +34,8 @@ None.
 ## Attempts that failed
 
 On paper only. A TCP keepalive is acknowledged by a closed socket too. An early first byte of the reply would be a probe, but it tells the reply's type, which is not known until the commit.
+
+## Review
+
+A second reader [attacked the exemption](lost-close-lets-a-write-land-late.md#review). With debug builds the expected-failure test showed the bug in all of 28 runs, 12 of them on one core shared with 4 or 16 busy loops.
+Its injected delay alone is nearly twice the time limit, so a faster machine cannot make it pass.
