@@ -164,7 +164,13 @@ impl RemoteCluster {
         };
         // Every node was enrolled before that one was initialized. So this is an interrupted bootstrap only if those that
         // are left to do still are. An attempt that has initialized nobody may have enrolled other folders of the same nodes.
-        let has_begun = |origin| statuses().any(|node| node.origin == Some(origin));
+        // So may one that has initialized a replica whose peers have another origin.
+        let has_begun = |attempt| {
+            status.shards.iter().any(|shard| {
+                let mut origins = shard.nodes.iter().filter_map(|node| node.status.as_ref()?.origin);
+                origins.next() == Some(attempt) && origins.all(|origin| origin == attempt)
+            })
+        };
         let mut unfinished = Vec::new();
         for shard in status.shards.iter().filter(|shard| !is_initialized(shard)) {
             // One attempt enrolls only one folder of a node, so a shard takes those of one attempt.

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 
 use skein_check::disk;
-use skein_cluster::{ClusterStatus, Fault, NodeReport, RemoteCluster, Spec};
+use skein_cluster::{ClusterStatus, Error, Fault, NodeReport, RemoteCluster, Spec};
 
 use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
 
@@ -368,4 +368,55 @@ fn a_bootstrap_that_is_repeated_at_once_finishes_the_interrupted_one() {
     cluster.wait_for_origin("s0a");
     eventually("the bootstrap", || cluster.local.remote().bootstrap(&early, &stale, true).is_ok());
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+}
+
+/// Two attempts overlap, and each begins on its own folder of `s0a`. Both folders of `s1b` would get the origin of the first.
+#[test]
+fn a_resumed_bootstrap_does_not_give_another_origin_to_the_folders_of_one_that_was_overtaken() {
+    let (cluster, early) = Cluster::with_early_copy(2);
+    let change_folders = || {
+        ["s0a", "s1b"].into_iter().for_each(|id| cluster.change_folder(id));
+        cluster.wait_until_started();
+    };
+    cluster.make_new();
+    cluster.post_to_each(&cluster.ids(), "/enroll?6");
+    change_folders();
+    cluster.post_to_each(&cluster.ids(), "/enroll?7");
+    cluster.post_to_each(&["s0a"], "/initialize/7");
+    change_folders();
+    cluster.post_to_each(&["s0a", "s0b", "s0c", "s1a", "s1b"], "/initialize/6");
+    change_folders();
+    ["s0a", "s0b"].into_iter().for_each(|id| drop(cluster.wait_for_origin(id)));
+    let resumed = cluster.local.remote().bootstrap(&early, &cluster.wait_for_origin("s1a"), false);
+    assert!(matches!(resumed, Err(Error::NotNew { .. })), "{resumed:?}");
+    cluster.assert_uninitialized(&["s1b", "s1c"]);
+}
+
+/// An attempt initializes `s0a` and is interrupted. Then `moved` change their folders, a second starts the cluster, and they change back.
+fn resume_an_abandoned_bootstrap_beside_a_live_cluster(shards: u16, moved: &[&str]) {
+    let (cluster, early) = Cluster::with_early_copy(shards);
+    cluster.make_new();
+    cluster.post_to_each(&cluster.ids(), "/enroll?6");
+    cluster.post_to_each(&["s0a"], "/initialize/6");
+    moved.iter().for_each(|id| cluster.change_folder(id));
+    cluster.post_to_each(&cluster.ids(), "/enroll?7");
+    cluster.post_to_each(&cluster.ids(), "/initialize/7");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask("s1a", &[format!("SET {} ada", cluster.key(1, "seat"))]), ok());
+    moved.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    moved.iter().for_each(|id| cluster.change_folder(id));
+    let resumed = cluster.local.remote().bootstrap(&early, &cluster.wait_for_origin("s0a"), false);
+    assert!(matches!(resumed, Err(Error::NotNew { .. })), "the shard was started again: {resumed:?}");
+}
+
+#[test]
+fn an_abandoned_bootstrap_that_has_begun_does_not_replace_a_live_shard() {
+    resume_an_abandoned_bootstrap_beside_a_live_cluster(2, &["s0a", "s1a", "s1b", "s1c"]);
+}
+
+/// An open bug: `journal/bugs/two-bootstraps-that-have-both-begun.md`.
+#[test]
+#[should_panic(expected = "the shard was started again: Ok")]
+fn an_abandoned_bootstrap_does_not_replace_a_live_shard_if_the_first_is_missing_too() {
+    resume_an_abandoned_bootstrap_beside_a_live_cluster(3, &["s0a", "s0b", "s0c", "s1a", "s1b", "s1c"]);
 }
