@@ -30,6 +30,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [An unfinished unsafe recovery overlooked the disk that knew of a twin](unsafe-recovery-overlooks-a-later-disk.md)
 - [An unsafe recovery kept less than it said](unsafe-recovery-keeps-less-than-it-says.md)
 - [Interrupted bootstraps initialized two folders of one node](bootstraps-initialize-two-folders.md)
+- [After two bootstraps have both begun, a third can start a live shard again](two-bootstraps-that-have-both-begun.md)
 - [A peer whose disk hung forgot a successor that it had answered](confirm-loses-write-after-hung-disk.md)
 - [A volume that was mounted late passed for a sound disk after a true confirmation](late-mounted-volume-loses-write.md)
 - [At tolerance 0, a volume that was mounted late lost a write unasked](late-mounted-volume-at-tolerance-0.md)

@@ -57,3 +57,5 @@ A review of those repairs found three more gaps, and closed them. Each test fail
 - **A resumed bootstrap gave a shard two origins** if another attempt had been the last to enroll its one initialized replica (`a_bootstrap_goes_on_with_the_origin_of_a_replica_that_another_has_enrolled`).
 
 It found nothing wrong with the quarantine, by reading. `skein up` started 60 shards of 3 replicas. One cost remains: [simultaneous bootstraps cannot always be resumed](simultaneous-bootstraps-cannot-be-resumed.md).
+
+Another reader found no fault in those three repairs. But [two attempts that have both begun](two-bootstraps-that-have-both-begun.md) could still lose a write, or start a live shard again. That is fixed only in part.

@@ -85,3 +85,4 @@ A third reader attacked the exemption for a script that fails. The attempt itsel
 A block with writes around such a script changed nothing. But merged scripts that failed or were refused started again one by one, with new time limits and no probe.
 On real processes, a quick `SET` in front of a script of 150 rounds overwrote a write made 3 s later, with or without the error. Their connection now counts as held up, and that `SET` is refused.
 `merged_scripts_that_were_slow_together_do_not_start_again_without_a_probe` fails without that.
+A fourth reader found no fault in that change, by reading. It affects only merged scripts that have taken two seconds.
