@@ -66,6 +66,21 @@ The runs that missed the bound of 50 ms came one after another, in both builds, 
 In that time 866422c was about 4 ms slower in the median and 13 ms at the 99th percentile. Otherwise it was less than 1 ms slower. It took 1 to 5% more CPU.
 What transactions that meet a deadline now cost is [recorded separately](dating.md#cost).
 
+## Again, on the last code
+
+499dc03 and a265909 ran the first two commands in turn, three times each. Every booking was answered, and every audit was clean. Only the bootstrap command has changed since.
+
+| | Build | p99 | Cross-shard p99 | CPU for a booking, µs | Held |
+| --- | --- | --- | --- | --- | --- |
+| 60,000 a second | 499dc03 | 51, 29, 57 | 56, 31, 62 | 219, 211, 220 | 1 of 3 |
+| | a265909 | 28, 34, 87 | 30, 36, 90 | 212, 221, 219 | 2 of 3 |
+| The same, with a paused leader | 499dc03 | 349, 34, 52 | 355, 36, 55 | 210, 211, 215 | 2 of 3 |
+| | a265909 | 30, 70, 91 | 32, 76, 95 | 212, 228, 222 | 1 of 3 |
+
+The shard committed again after 83, 91 and 86 ms at 499dc03, and after 83, 89 and 87 ms at a265909.
+
+In the median, a265909 took as much CPU with no fault, and 5% more with a paused leader. Each build held in three runs of six. The tails varied more from run to run than between the builds, so these runs show no difference in them, and exclude no small one.
+
 ## Large clusters
 
 eaf7099 ran once each for 30 s, with 1 ms links, on another quiet machine of 32 cores. 499dc03 was not run beside it. Every booking was answered, and every audit was clean.
