@@ -35,6 +35,8 @@ The [review](#review) added three rules:
 
 A write that waits behind other requests still starts if its client passes for a live one.
 
+- The node's own machine cannot send to the client, as it has no route or its packet filter drops the output. The probe stays unsent, which the node takes for a full receive buffer.
+  [The check of the promises](../promise-check.md#the-late-write) showed it on real processes, with six pipelined `SET`s. It has no test of its own. The client's window is open here, so `tcpi_snd_wnd` might tell the two apart. That was not tried.
 - The client's receive buffer is full, so no probe can be sent. Shown on real processes, and by a test.
 - A proxy has lost its client, and goes on taking the replies. Shown on real processes with a connection that stays open, which is all that the node sees. No probe can tell that from a live client.
 - The client acknowledged the probe before it closed, and the network delivers that acknowledgment late, but not the close. By reading only.
