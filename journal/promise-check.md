@@ -1,10 +1,50 @@
-# The check of the promises, at ec523ab5
+# The check of the promises, at a2659099
 
-Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. **No lost write or crash was seen.** The run on this build found [one wrong answer](bugs/one-answer-shows-two-times.md), which is open.
+Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. The run on this build saw no crash and one wrong result:
+**[an abandoned write without a token overwrote an acknowledged one](#the-late-write).** That bug was known and is open, but this way to it was not known. No other write was lost.
 
-A promise counts as broken if any open bug breaks it, whether or not the check met that bug. So **13 are broken**: three by that wrong answer, and ten by delays, refusals or exits.
-**60 held,** among them P55, although one restart had a long wait that was probably the disk's. A clean record does not show that there is no bug: reviews found lost writes and wrong answers by schedules that the check did not meet.
-[The earlier checks](promise-check-earlier.md) have their own page. The runs on 5d8bf20, 3b40752 and c888f7ba are below, and the three wrong answers that they describe have been fixed.
+A promise counts as broken if any of the 23 open bugs breaks it, whether or not the check met that bug. So **17 are broken**: five by the two wrong answers (P1, P19, P20, P23 and P35), and twelve by delays, refusals or exits.
+**56 held:** 51 in this run, and five that are carried over from ec523ab5 (P14, P32, P55, P57 and P73). [The table](#each-promise) has each.
+At ec523ab5 the count was 13. P1, P10, P35 and P51 are new in it, because of bugs that were found since or are now counted more strictly.
+
+A clean record does not show that there is no bug: reviews found lost writes and wrong answers by schedules that the check did not meet.
+[The earlier checks](promise-check-earlier.md) have their own page. The runs on ec523ab5, c888f7ba, 3b40752 and 5d8bf20 are below. The wrong answers that they describe are fixed, except for [what is left](bugs/one-answer-shows-two-times.md#what-is-left) of one.
+
+## The run on a2659099
+
+It took eleven minutes on 2 January 2027, at a load average of up to 58 on 32 cores. Except for the record, most folders were in memory. Each check ran once.
+
+| Check | Size | Result |
+| --- | --- | --- |
+| The record | 8 rounds, one with five replicas, and 749 faults. An order was sought for 193,262 requests, and 20,627 transactions were compared with Redis | Held |
+| Time against order | 123,502 transactions, 24 changes of leader, shards' wall clocks up to about 260 ms apart | Held for each shard and across shards. 6 `KEYS` or `DBSIZE` were refused |
+| Transfers among accounts with lifetimes | 16,726 transfers, 782 audits | Held |
+| The scripts | All 111. The check of power cuts kept 27,301 transactions through 56 cuts | 109 held. **2 were broken,** the open bugs `last-live-copy-damaged` and `pipelined-neighbour-locks-a-healthy-key` |
+| `skein check` | Seed 379977403: 140 faults, 31,110 commits, 30,737 reads | Clean |
+| The timed `skein fuzz --duration 60s` | 20 attacks | Clean. The longest wait was 95 ms, with no election |
+| [Combined faults](#combined-faults-on-ec523ab5-2-january-2027) | Two runs of 70 s, 5,624 commits. One had large values and damaged tables | Held. No node exited without cause, and every shard healed |
+| `KEYS` and `PTTL`s of two shards, with a leader paused for 30 ms in each | 2,055 reads by `KEYS`, blocks and scripts, on links of 1 and 5 ms. Half had wall clocks that were stepped 204 times, to within 200 ms of the right time | None wrong or refused. [The open cases](bugs/one-answer-shows-two-times.md#what-is-left) were not staged |
+| Writes without a token at a node that is paused for 3 to 5 s | 22 pauses, seven forms of write. 616 connections were closed or reset, 308 lost their route, and 264 stayed | **Broken:** 22 of those without a route [overwrote a later write](#the-late-write). The rest held. Of those that stayed 220 were refused, and each reply was true |
+| Bootstraps that are killed at a random time | 55 new clusters, 130 kills, one command at a time. In half of the clusters a node could change between two folders, also after a write | Held. All served, none lost a write, and each refused a later bootstrap |
+| Forced recoveries under load | 12 of `unsafe-recover` and 6 of `bootstrap --lost-shard`, 62,096 requests | Held. Only transactions of the recovered shard were lost or half applied, as the commands warn |
+
+The large clusters, the timed restarts and the other directed cases were not part of this run.
+
+### The late write
+
+A client pipelines some `SET`s to a paused node, the last of them `SET k old`. The route between them is lost, and the client closes the connection. Five seconds later it sets `k` to `new` through another node.
+The first node wakes, still without a route to the client, and within a second `k` is `old`. That happened to all 22 such pipelines. None did it if the route came back first.
+
+It was traced with these cases, once each:
+
+| The node's packets to the client | The probe, by `ss` | `k`, with the write alone | Behind 5 or 300 others |
+| --- | --- | --- | --- |
+| Are sent, and dropped on arrival | Sent and unacknowledged | `new` | `new` |
+| Have no route | Not sent | `new` | **`old`** |
+| Are dropped by its own output filter | Not sent | `new` | **`old`** |
+
+The node waits for a probe's acknowledgment only while the kernel has sent it (`tcpi_unacked`). Otherwise it takes the client for one with a full receive buffer, and goes on after 250 ms.
+So this is [the open bug](bugs/lost-close-lets-a-write-land-late.md#what-stays), but it needs no full buffer and no proxy. 499dc03 has it too.
 
 ## The run on ec523ab5
 
@@ -171,80 +211,80 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 
 ## Each promise
 
-The results count the bugs that are open at ec523ab5. Checks that were not repeated on it are of 3b40752.
+The results count the bugs that are open at a2659099. The second column is what ran on that build. The third is carried over from the build that it names.
 
-| # | Checked by | Result at ec523ab5 |
-| --- | --- | --- |
-| P1 | Record, Redis, scripts | held. Fixed since 3b40752: [power-cut-after-restore-loses-writes](bugs/power-cut-after-restore-loses-writes.md) |
-| P2 | Record (no acknowledgment while most disks hang), power cuts, script | held |
-| P3 | Record. Clients cannot see timestamps | held |
-| P4 | Record (also crashes at each step of a start), power cuts | held |
-| P5 | Record (also spoiled files), scripts | held |
-| P6 | Record (within the tolerance, also in turn), scripts | held |
-| P7 | Record, script | held. Fixed since 3b40752: [unsafe-recovery-overlooks-a-later-disk](bugs/unsafe-recovery-overlooks-a-later-disk.md) |
-| P8 | Record, scripts | held |
-| P9 | Record, scripts | held. Fixed since 3b40752: [confirmation-rests-on-a-lost-witness](bugs/confirmation-rests-on-a-lost-witness.md) |
-| P10 | Scripts | held |
-| P11 | 9 forced recoveries under load, scripts | held |
-| P12 | Record, scripts | No damage was served. Repair is **broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md) |
-| P13 | Record (a peer's log or store), script | held |
-| P14 | Ten kinds of transaction, on a replica with an altered value | held |
-| P15 | Record (full disks), three discards, scripts | held |
-| P16 | Six changed configs, eight mixes of tolerances, record, script | held |
-| P17 | One run, script | held. Fixed since 5d8bf20: [hard-linked-backup-is-overwritten](bugs/hard-linked-backup-is-overwritten.md) |
-| P18 | Script | held |
-| P19 | Record, Redis, time against order, scripts | **Broken**: [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md). Fixed since 3b40752: [ttl-rises-between-overlapping-blocks](bugs/ttl-rises-between-overlapping-blocks.md), [key-is-seen-alive-after-a-later-one-expired](bugs/key-is-seen-alive-after-a-later-one-expired.md) |
-| P20 | Record, scripts | **Broken**: a paused leader brings on the bug of P19 |
-| P21 | Record, script | held |
-| P22 | Record, Redis, script | held |
-| P23 | Record, Redis | **Broken**: by the code, pipelined `PTTL`s of two shards have the bug of P19 too |
-| P24 | Record, Redis, script | held |
-| P25 | Record | held. Fixed since 5d8bf20: [old-flush-aborts-a-watch](bugs/old-flush-aborts-a-watch.md) |
-| P26 | Record | held |
-| P27 | Record, Redis, 720 long watches, scripts | held. Fixed since 5d8bf20: [watch-misses-a-trim-of-nothing](bugs/watch-misses-a-trim-of-nothing.md) |
-| P28 | Record, Redis | held |
-| P29 | Record, Redis, scripts | held. Fixed since 3b40752: [script-sees-the-ttl-of-its-run](bugs/script-sees-the-ttl-of-its-run.md). What scripts share with blocks is counted under P19 |
-| P30 | Redis, scripts | held |
-| P31 | Record (also `HSCAN`, `SSCAN` and `ZSCAN`) | held |
-| P32 | Record | held |
-| P33 | Record (also across reboots), script | held |
-| P34 | Record (lateness only between faults), Redis, scripts | held. Fixed since 5d8bf20: [keys-shows-a-key-that-another-keys-saw-expired](bugs/keys-shows-a-key-that-another-keys-saw-expired.md) |
-| P35 | Record, scripts | held |
-| P36 | Record, script | held. Fixed since 3b40752: [client-says-rejected-for-a-commit](bugs/client-says-rejected-for-a-commit.md) |
-| P37 | Record, Redis, scripts | held |
-| P38 | Record (`EVAL` and `EVALSHA` in place of each other), script | held |
-| P39 | Record, scripts | held. Fixed since 3b40752: [block-commits-after-expired](bugs/block-commits-after-expired.md) |
-| P40 | Record, script | held |
-| P41 | Record | held |
-| P42 | One run with 3,000 commands | held |
-| P43 | Record (stops), one run of the ignored signals | held |
-| P44 | Record, scripts | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md), [five-replicas-with-a-slow-minority-have-no-leader](bugs/five-replicas-with-a-slow-minority-have-no-leader.md). Sound shards also refuse some scripts: [script-misses-its-time](bugs/script-misses-its-time.md), [scripts-with-ttls-of-two-shards-are-refused](bugs/scripts-with-ttls-of-two-shards-are-refused.md) |
-| P45 | 65 of the 70 cells, record, scripts | held |
-| P46 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), and the first four of P44 |
-| P47 | Record, script | held. Fixed since 5d8bf20: [twin-of-a-former-origin-releases-a-request](bugs/twin-of-a-former-origin-releases-a-request.md) |
-| P48 | Record, six timed runs, scripts | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md). Later refusals took at most 7 ms |
-| P49 | Record, scripts | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md), [holds-delay-other-requests](bugs/holds-delay-other-requests.md) |
-| P50 | One run: two shards commit while all of a third is dead | held |
-| P51 | Record, ten timed runs, scripts | held. The handover took 1.0 to 2.1 s, and 3.2 s for hung reads. A node that could read no table at all exited, as the manual says |
-| P52 | Record, scripts | held |
-| P53 | Script | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) |
-| P54 | Record, scripts | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [full-shard-refuses-a-reading-script](bugs/full-shard-refuses-a-reading-script.md) |
-| P55 | Rolling restarts on an idle machine. Replacements were not timed again | held. The longest wait was 9 ms at a stop and about 20 ms at a start in the median. One of 160 ms was not traced, and two of about 60 ms came with a slow sync. Fixed since 3b40752: [restart-pauses-a-shard-for-70-ms](bugs/restart-pauses-a-shard-for-70-ms.md) |
-| P56 | Cuts, a dead shard, a hung disk and a recovery; script | held. Fixed since 5d8bf20: [status-gives-up-on-an-overloaded-node](bugs/status-gives-up-on-an-overloaded-node.md) |
-| P57 | 12 steps of 0.6 s to 30 days, either way | held. Handovers took at most 1.2 s. Fixed since 5d8bf20: [periodic-load-hides-a-wrong-clock](bugs/periodic-load-hides-a-wrong-clock.md) |
-| P58 | Record, scripts, fuzzer | **Broken**: [total-order-goodput-falls-with-many-nodes](bugs/total-order-goodput-falls-with-many-nodes.md), [load-seeds-miss-their-bounds](bugs/load-seeds-miss-their-bounds.md), [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |
-| P59 | Record, scripts | **Broken**: [abandoned-folder-stops-a-lagging-node](bugs/abandoned-folder-stops-a-lagging-node.md). No node exited in the record without cause |
-| P60 | Scripts, fuzzer | held |
-| P61 | 27 kinds of large transaction, script | **Broken**: [large-write-on-slow-link-delays-others](bugs/large-write-on-slow-link-delays-others.md). On fast links the longest wait in 81 tries was 158 ms, with no election |
-| P62 | One run of three cases, script | held |
-| P63 | Script | held |
-| P64 | Record, script | held |
-| P65 | Scripts | held |
-| P66 | The script for access, scripts | held |
-| P67 | The script for access | held |
-| P68 | The script for access | held |
-| P69 | The script for access | held |
-| P70 | The script for access, script | held |
-| P71 | Script | held |
-| P72 | The script for access | held |
-| P73 | One run of five methods | held |
+| # | Checked in this run by | Carried over | Result at a2659099 |
+| --- | --- | --- | --- |
+| P1 | Record, Redis, scripts, paused nodes | | **Broken**: [lost-close-lets-a-write-land-late](bugs/lost-close-lets-a-write-land-late.md), seen in this run. The late write overwrites an acknowledged one. No commit is dropped from a log |
+| P2 | Record (no acknowledgment while most disks hang), power cuts, script | | held |
+| P3 | Record. Clients cannot see timestamps | | held |
+| P4 | Record (also crashes at each step of a start), power cuts | | held |
+| P5 | Record (also spoiled files), scripts | | held |
+| P6 | Record (within the tolerance, also in turn), scripts | | held |
+| P7 | Record, script | | held |
+| P8 | Record, scripts | | held |
+| P9 | Record, scripts | | held |
+| P10 | Scripts, 55 interrupted bootstraps | | **Broken**: [simultaneous-bootstraps-cannot-be-resumed](bugs/simultaneous-bootstraps-cannot-be-resumed.md), so a bootstrap may not work even once. No shard started from empty disks |
+| P11 | 18 forced recoveries under load, scripts | | held |
+| P12 | Record, scripts | | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) (seen in this run), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md). Both are of repair, and no damage was served |
+| P13 | Record (a peer's log or store), script | | held |
+| P14 | | Ten kinds of transaction, on a replica with an altered value (ec523ab5) | held, carried over |
+| P15 | Record (full disks), scripts | Two discards (ec523ab5) | held |
+| P16 | Record, script | Six changed configs, eight mixes of tolerances (ec523ab5) | held |
+| P17 | Script, one backup by hard links | 123 backups (ec523ab5) | held |
+| P18 | Script | | held |
+| P19 | Record, Redis, time against order, stepped clocks, scripts | | **Broken**: [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md) |
+| P20 | Record, scripts, paused nodes | | **Broken**: [lost-close-lets-a-write-land-late](bugs/lost-close-lets-a-write-land-late.md) (seen in this run), [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md) |
+| P21 | Record, script | | held |
+| P22 | Record, Redis, script | | held |
+| P23 | Record, Redis | | **Broken**: [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md), in pipelined `PTTL`s. A quick script is refused for the slow ones in its pipeline: [slow-script-without-a-token-is-always-refused](bugs/slow-script-without-a-token-is-always-refused.md) |
+| P24 | Record, Redis, script | | held |
+| P25 | Record | | held |
+| P26 | Record | | held |
+| P27 | Record, Redis, scripts | 720 long watches (3b40752) | held |
+| P28 | Record, Redis | | held |
+| P29 | Record, Redis, scripts | | held. What scripts share with blocks is counted under P19 |
+| P30 | Redis, scripts | | held |
+| P31 | Record (also `HSCAN`, `SSCAN` and `ZSCAN`) | | held. It allows the refusals of [keys-is-refused-while-many-keys-expire](bugs/keys-is-refused-while-many-keys-expire.md) |
+| P32 | | Record, 628 flushes (ec523ab5) | held, carried over |
+| P33 | Record (also across reboots), script | | held |
+| P34 | Record (lateness only between faults), time against order, scripts | | held |
+| P35 | Record, stepped clocks, scripts | | **Broken**: [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md). A wrong clock changes the `PTTL`s by which a script may decide what it writes. No lifetime is changed |
+| P36 | Record, script | | held. A write without a reply that lands late is counted under P1 and P20 |
+| P37 | Record, Redis, scripts | | held |
+| P38 | Record (`EVAL` and `EVALSHA` in place of each other), script | | held |
+| P39 | Record, scripts | | held |
+| P40 | Record, script | | held |
+| P41 | Record | | held |
+| P42 | Record (streams of commands) | One run with 3,000 commands (ec523ab5) | held |
+| P43 | Record (stops, one SIGHUP) | The ignored signals (ec523ab5) | held |
+| P44 | Record, scripts | | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) (seen in this run), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), [five-replicas-with-a-broken-link-can-have-no-leader](bugs/five-replicas-with-a-broken-link-can-have-no-leader.md). Shards that serve also refuse some requests: [cross-shard-writers-starve-on-slow-disks](bugs/cross-shard-writers-starve-on-slow-disks.md), [script-misses-its-time](bugs/script-misses-its-time.md), [slow-script-without-a-token-is-always-refused](bugs/slow-script-without-a-token-is-always-refused.md), [keys-is-refused-while-many-keys-expire](bugs/keys-is-refused-while-many-keys-expire.md), [holds-delay-other-requests](bugs/holds-delay-other-requests.md) |
+| P45 | Record, scripts | 65 of the 70 cells (3b40752) | held |
+| P46 | Record, scripts | | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [simultaneous-bootstraps-cannot-be-resumed](bugs/simultaneous-bootstraps-cannot-be-resumed.md), and the first five of P44 |
+| P47 | Record, script | | held |
+| P48 | Record, scripts | Six timed runs (3b40752) | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md) |
+| P49 | Record, scripts | | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md) (seen in this run), [holds-delay-other-requests](bugs/holds-delay-other-requests.md) |
+| P50 | Record (served while only other shards had failed) | Two shards commit while all of a third is dead (ec523ab5) | held |
+| P51 | Record, scripts | Ten timed runs (3b40752) | **Broken**: [five-replicas-with-a-broken-link-can-have-no-leader](bugs/five-replicas-with-a-broken-link-can-have-no-leader.md), in which a sound majority does not serve beside a hung disk and a slow one |
+| P52 | Record, scripts | | held |
+| P53 | Script | | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md), seen in this run |
+| P54 | Record, scripts | | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [full-shard-refuses-a-reading-script](bugs/full-shard-refuses-a-reading-script.md) |
+| P55 | | Rolling restarts on an idle machine (ec523ab5) | held, carried over. One wait of 160 ms was not traced |
+| P56 | Script | Cuts, a dead shard, a hung disk and a recovery (3b40752) | held |
+| P57 | | 12 steps of 0.6 s to 30 days, either way (ec523ab5) | held, carried over |
+| P58 | Record, scripts, fuzzer | | **Broken**: [total-order-goodput-falls-with-many-nodes](bugs/total-order-goodput-falls-with-many-nodes.md), [load-seeds-miss-their-bounds](bugs/load-seeds-miss-their-bounds.md), [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |
+| P59 | Record, scripts | | **Broken**: [abandoned-folder-stops-a-lagging-node](bugs/abandoned-folder-stops-a-lagging-node.md). No node exited without cause in this run |
+| P60 | Scripts, fuzzer | | held |
+| P61 | Script | 27 kinds of large transaction (3b40752) | **Broken**: [large-write-on-slow-link-delays-others](bugs/large-write-on-slow-link-delays-others.md) |
+| P62 | Script | One run of three cases (ec523ab5) | held |
+| P63 | Script | | held |
+| P64 | Record, script | | held |
+| P65 | Scripts | | held |
+| P66 | The script for access, scripts | | held |
+| P67 | The script for access | | held |
+| P68 | The script for access | | held |
+| P69 | The script for access | | held |
+| P70 | The script for access, script | | held |
+| P71 | Script | | held |
+| P72 | The script for access | | held |
+| P73 | | One run of five methods (ec523ab5) | held, carried over |
