@@ -10,6 +10,10 @@ const CLOSED: PollFlags = PollFlags::RDHUP;
 #[cfg(not(target_os = "linux"))]
 const CLOSED: PollFlags = PollFlags::HUP;
 
+/// The state after a reset or a timeout. The kernel has dropped the unsent output, but still counts it.
+#[cfg(target_os = "linux")]
+const TCP_CLOSE: u8 = 7;
+
 fn is_ready(socket: &impl AsFd, flags: PollFlags) -> bool {
     poll(&mut [PollFd::new(socket, flags)], Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
@@ -38,7 +42,7 @@ pub(crate) struct Ages {
     pub silence: Duration,
     /// Of input or an acknowledgment, whichever came last.
     pub heard: Duration,
-    /// Output has been sent and not acknowledged. What waits for room at the other end does not count.
+    /// Output has not been acknowledged. What waits for room at the other end does not count.
     pub awaits_ack: bool,
 }
 
@@ -60,11 +64,55 @@ pub(crate) fn ages(socket: &impl AsFd) -> Option<Ages> {
         output: age(info.tcpi_last_data_sent),
         silence: age(info.tcpi_last_data_recv.min(info.tcpi_last_data_sent)),
         heard: age(info.tcpi_last_data_recv.min(info.tcpi_last_ack_recv)),
-        awaits_ack: info.tcpi_unacked > 0,
+        awaits_ack: awaits_ack(&info),
     })
+}
+
+/// Output also stays unsent if this machine has no route to the other end, or filters its packets. The window then has room
+/// for the next segment. A smaller window counts as full, since the kernel does not split a segment to fill it.
+///
+/// Linux before 5.4 returns a shorter `tcp_info`. That leaves the window at zero, so only sent output counts.
+#[cfg(target_os = "linux")]
+fn awaits_ack(info: &libc::tcp_info) -> bool {
+    let next_segment = info.tcpi_notsent_bytes.min(info.tcpi_snd_mss);
+    let could_send = info.tcpi_state != TCP_CLOSE && next_segment > 0 && next_segment <= info.tcpi_snd_wnd;
+    info.tcpi_unacked > 0 || could_send
 }
 
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn ages(_: &impl AsFd) -> Option<Ages> {
     None
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use super::*;
+
+    /// An established connection on loopback, with nothing in flight.
+    #[allow(unsafe_code, reason = "`tcp_info` has no constructor")]
+    fn connection(unsent_bytes: u32, window: u32) -> libc::tcp_info {
+        // SAFETY: `tcp_info` has only integers, for which zero is valid.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        (info.tcpi_state, info.tcpi_snd_mss) = (1, 65_483);
+        (info.tcpi_notsent_bytes, info.tcpi_snd_wnd) = (unsent_bytes, window);
+        info
+    }
+
+    #[test]
+    fn output_that_stays_unsent_though_the_window_has_room_awaits_an_acknowledgment() {
+        for (unsent_bytes, window) in [(5, 65_536), (5, 5), (1 << 20, 65_483)] {
+            assert!(awaits_ack(&connection(unsent_bytes, window)), "{unsent_bytes} {window}");
+        }
+    }
+
+    #[test]
+    fn output_that_waits_for_room_or_was_dropped_awaits_no_acknowledgment() {
+        for (unsent_bytes, window) in [(0, 0), (0, 65_536), (5, 0), (5, 4), (1 << 20, 65_482)] {
+            assert!(!awaits_ack(&connection(unsent_bytes, window)), "{unsent_bytes} {window}");
+        }
+        let mut reset = connection(5, 65_536);
+        reset.tcpi_state = TCP_CLOSE;
+        assert!(!awaits_ack(&reset));
+    }
 }
