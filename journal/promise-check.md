@@ -1,7 +1,7 @@
 # The check of the promises, at a2659099
 
 Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. The run on this build saw no crash and one wrong result:
-**[an abandoned write without a token overwrote an acknowledged one](#the-late-write).** That bug was known and is open, but this way to it was not known. No other write was lost.
+**[an abandoned write without a token overwrote an acknowledged one](#the-late-write).** That bug was known and is open, but this way to it was not known. It has [since been closed](bugs/lost-close-lets-a-write-land-late.md#fix). No other write was lost.
 
 A promise counts as broken if any of the 23 open bugs breaks it, whether or not the check met that bug. So **17 are broken**: five by the two wrong answers (P1, P19, P20, P23 and P35), and twelve by delays, refusals or exits.
 **56 held:** 51 in this run, and five that are carried over from ec523ab5 (P14, P32, P55, P57 and P73). [The table](#each-promise) has each.
@@ -43,8 +43,8 @@ It was traced with these cases, once each:
 | Have no route | Not sent | `new` | **`old`** |
 | Are dropped by its own output filter | Not sent | `new` | **`old`** |
 
-The node waits for a probe's acknowledgment only while the kernel has sent it (`tcpi_unacked`). Otherwise it takes the client for one with a full receive buffer, and goes on after 250 ms.
-So this is [the open bug](bugs/lost-close-lets-a-write-land-late.md#what-stays), but it needs no full buffer and no proxy. 499dc03 has it too.
+The node waited for a probe's acknowledgment only if the kernel had sent it (`tcpi_unacked`). Otherwise it took the client for one with a full receive buffer, and went on after 250 ms.
+So this is [the open bug](bugs/lost-close-lets-a-write-land-late.md#what-stays), but it needed no full buffer and no proxy. 499dc03 has it too. It was [fixed](bugs/lost-close-lets-a-write-land-late.md#fix) after this check, for Linux 5.4 and later.
 
 ## The run on ec523ab5
 

@@ -31,13 +31,17 @@ The [review](#review) added three rules:
   It is then [in doubt](close-waits-behind-abandoned-writes.md#fix), however lately it was heard, until a reply is acknowledged.
 - A script has no reply to probe with, and a live client is as silent as a lost one. So the time limit of its write begins a second after its first run, at the latest.
 
+[The check of the promises](../promise-check.md#the-late-write) found one more way, with six pipelined `SET`s. If the node's own machine has no route to the client, or its packet filter drops the output, the probe stays unsent.
+The node took that for a full receive buffer. It now also waits while output is unsent and the client's window has room for the next segment (`server/src/net/tcp_state.rs`).
+A smaller window does not count, as the kernel holds a segment back that does not fit. Nor does a connection that was reset, whose dropped output the kernel still counts as unsent.
+On real processes `k` now stays `new` in both cases, behind 5 and 300 writes. Six clients that sent 30,000 writes through a pause before they read any reply all finished, with various receive buffers, at an MTU of 1,500 and of 65,536.
+
 ## What stays
 
 A write that waits behind other requests still starts if its client passes for a live one.
 
-- The node's own machine cannot send to the client, as it has no route or its packet filter drops the output. The probe stays unsent, which the node takes for a full receive buffer.
-  [The check of the promises](../promise-check.md#the-late-write) showed it on real processes, with six pipelined `SET`s. It has no test of its own. The client's window is open here, so `tcpi_snd_wnd` might tell the two apart. That was not tried.
-- The client's receive buffer is full, so no probe can be sent. Shown on real processes, and by a test.
+- The client's receive buffer is full, so no probe can be sent. Shown on real processes, and by a test. It counts as full if its window has no room for the next segment.
+- The node's own machine cannot send to the client, and runs Linux before 5.4, which does not report the window. By reading only.
 - A proxy has lost its client, and goes on taking the replies. Shown on real processes with a connection that stays open, which is all that the node sees. No probe can tell that from a live client.
 - The client acknowledged the probe before it closed, and the network delivers that acknowledgment late, but not the close. By reading only.
 
@@ -50,12 +54,15 @@ That would also cover a proxy, but not behind a long pipeline of quick requests.
 - `crates/server/src/frontend/clients/tests.rs`: `an_unheard_client_must_acknowledge_a_reply_before_its_next_write_starts`. Both fail without the fix.
 - For the review's rules, `input_at_the_end_of_a_pause_does_not_let_an_older_write_through` in the first file. In the second, `later_input_does_not_hide_how_long_a_write_has_waited`,
   `a_write_behind_a_stuck_request_waits_for_an_acknowledgment_however_new_the_last_input`, `input_does_not_answer_a_probe` and `a_late_round_of_a_script_gets_no_new_time_limit`. All fail without those rules.
-- Expected to fail, in the second file: `a_client_that_has_no_room_for_a_probe_does_not_pass_for_a_live_one`.
+- For the unsent probe, `output_that_stays_unsent_though_the_window_has_room_awaits_an_acknowledgment` in `crates/server/src/net/tcp_state.rs`, which fails without that rule. It uses made-up kernel numbers, since removing a route takes privileges.
+- Expected to fail, in `clients/tests.rs`: `a_client_that_has_no_room_for_a_probe_does_not_pass_for_a_live_one`.
 
 ## Cost
 
 A live client whose write without a token has waited at a stalled node for about two seconds gets `REFUSED`, and can send it again. It used to commit.
 After a request that took over a second, the rest of a pipeline waits up to 250 ms longer. A connection in use costs four more system calls a second. No format changes.
+
+A live client to which the node's machine cannot send now fares like one whose packets are lost on the way: its pipeline waits until the probe gets through, and writes without a token that are too old by then are refused.
 
 A connection that was held up waits 250 ms. If no reply is due, its next write without a token is refused, however new. If it is half closed, all are. So the first write of pipelined scripts that take two seconds together is refused, however quick it is. An idle frontend wakes four times a second.
 A script without a token that needs over two seconds to reach its write is [refused every time](slow-script-without-a-token-is-always-refused.md). With 15 ms on each link, 40 dependent reads of another shard still commit (2.1 s), and 150 need a token (7.7 s).
