@@ -38,3 +38,8 @@ A resumed bootstrap is refused while its attempt's origin is found only in shard
 ## Attempts that failed
 
 None was built. Refusing wherever any node has another origin would also refuse a bootstrap that is resumed twice, or after `--lost-shard`. Origins would have to name their attempt.
+
+## Review
+
+A second reader found no fault in the rule that an origin counts only in a shard where no replica has another. At most one attempt has a majority of a shard's folders, so the rule can only turn a start into a refusal.
+A first bootstrap gives one origin to all of the first shard, and a resumed one passes that on. So it refuses no ordinary, interrupted or repeated bootstrap.
