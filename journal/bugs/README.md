@@ -191,6 +191,7 @@ Each file's status line says whether the bug is fixed, and [the README](../../RE
 - [Five replicas have no leader if three are down or slow, and only one or two of those are slow](five-replicas-with-a-slow-minority-have-no-leader.md)
 - [Five replicas can have no leader if a link is broken, and two are down or slow](five-replicas-with-a-broken-link-can-have-no-leader.md)
 - [Simultaneous bootstraps that are all interrupted cannot always be resumed](simultaneous-bootstraps-cannot-be-resumed.md)
+- [A bootstrap that is interrupted twice can be refused](bootstrap-interrupted-twice-is-refused.md)
 
 ## A failed shard held up healthy ones
 

@@ -23,21 +23,31 @@ A resumed bootstrap goes on with the folders of any attempt whose origin some no
 
 Partial. An origin now counts only in a shard where no replica has another. Both cases above are refused.
 
-They remain if every node of the first shard has changed folders too. The first was shown so, and the second follows by reading. In the first the shard gets a new origin, so its real folders are not overwritten.
+Nor is an attempt resumed while any node has a log whose origin the attempt is not known to have given. It has given its own, and those of the nodes that still say that it has enrolled them.
+So one node with a log of the other attempt is enough to refuse, even if the whole first shard has changed folders.
+
+What is left:
+
+- **No node shows a log of the later attempt**, as when all volumes are missing. The nodes then look exactly as the first attempt left them, so no rule in the command can tell. The shards start empty, and their real folders are not overwritten.
+- **The attempts overlapped, and the whole first shard has changed folders.** If the other attempt has no log in sight, or its origin is on a folder that this one has enrolled after it, that origin passes for one that a resumed bootstrap has drawn.
+  Two folders of a node can then share it, and a write can be lost as above. This follows by reading, and was not staged.
+
 If volumes were mounted after an interrupted bootstrap, empty the folders under their mount points. Once the cluster has served, delete `uninitialized` from every copy of the operator's folder.
 
 ## Test
 
 In `crates/cli/tests/cluster/bootstrap.rs`, `an_abandoned_bootstrap_that_has_begun_does_not_replace_a_live_shard` and `a_resumed_bootstrap_does_not_give_another_origin_to_the_folders_of_one_that_was_overtaken` fail without the fix.
-`an_abandoned_bootstrap_does_not_replace_a_live_shard_if_the_first_is_missing_too` is expected to fail.
+So does `an_abandoned_bootstrap_does_not_replace_a_live_shard_if_the_first_is_missing_too` without the rule about logs. `a_bootstrap_that_is_interrupted_twice_can_be_finished` shows what must still work.
+`an_abandoned_bootstrap_does_not_replace_a_live_shard_if_all_volumes_are_missing` is expected to fail.
 
 ## Cost
 
-A resumed bootstrap is refused while its attempt's origin is found only in shards with two origins. No format changes.
+A resumed bootstrap is refused while its attempt's origin is found only in shards with two origins. [One that is interrupted twice can be refused](bootstrap-interrupted-twice-is-refused.md) too. No format changes.
 
 ## Attempts that failed
 
-None was built. Refusing wherever any node has another origin would also refuse a bootstrap that is resumed twice, or after `--lost-shard`. Origins would have to name their attempt.
+The rule about logs was the attempt at the rest, and closes only a part of it. Refusing wherever any node has another origin was not built: it would refuse every bootstrap that is resumed twice, and even one that looks again before all nodes show their new origins.
+To close the overlapping case, origins would have to name their attempt.
 
 ## Review
 

@@ -171,6 +171,13 @@ impl RemoteCluster {
                 origins.next() == Some(attempt) && origins.all(|origin| origin == attempt)
             })
         };
+        // A log of an origin that the attempt is not known to have given may be that of another, which has started every shard.
+        let explains_all_logs = |attempt| {
+            let enrolled = statuses().filter(|node| node.enrolled_for == Some(attempt));
+            let given: Vec<_> = enrolled.filter_map(|node| node.origin).chain([attempt]).collect();
+            let with_logs = statuses().filter(|node| node.log_index > 0);
+            with_logs.filter_map(|node| node.origin).all(|origin| given.contains(&origin))
+        };
         let mut unfinished = Vec::new();
         for shard in status.shards.iter().filter(|shard| !is_initialized(shard)) {
             // One attempt enrolls only one folder of a node, so a shard takes those of one attempt.
@@ -179,7 +186,7 @@ impl RemoteCluster {
                 shard.nodes.iter().filter(move |node| started_status(node).is_ok_and(fits))
             };
             let attempt = (shard.nodes.iter().filter_map(|node| Some(node.status.as_ref()?.enrolled_for)))
-                .filter(|attempt| attempt.is_none_or(has_begun))
+                .filter(|attempt| attempt.is_none_or(has_begun) && attempt.is_none_or(explains_all_logs))
                 .find(|&attempt| enrolled_for(attempt).count() > shard.nodes.len() / 2)
                 .ok_or_else(|| Error::NotNew { shard: shard.id, witness: witness.id.clone() })?;
             // A replica that the attempt has initialized is passed over if another has enrolled it too. Its origin still holds.

@@ -414,9 +414,50 @@ fn an_abandoned_bootstrap_that_has_begun_does_not_replace_a_live_shard() {
     resume_an_abandoned_bootstrap_beside_a_live_cluster(2, &["s0a", "s1a", "s1b", "s1c"]);
 }
 
+#[test]
+fn an_abandoned_bootstrap_does_not_replace_a_live_shard_if_the_first_is_missing_too() {
+    resume_an_abandoned_bootstrap_beside_a_live_cluster(3, &["s0a", "s0b", "s0c", "s1a", "s1b", "s1c"]);
+}
+
 /// An open bug: `journal/bugs/two-bootstraps-that-have-both-begun.md`.
 #[test]
 #[should_panic(expected = "the shard was started again: Ok")]
-fn an_abandoned_bootstrap_does_not_replace_a_live_shard_if_the_first_is_missing_too() {
-    resume_an_abandoned_bootstrap_beside_a_live_cluster(3, &["s0a", "s0b", "s0c", "s1a", "s1b", "s1c"]);
+fn an_abandoned_bootstrap_does_not_replace_a_live_shard_if_all_volumes_are_missing() {
+    resume_an_abandoned_bootstrap_beside_a_live_cluster(2, &["s0a", "s0b", "s0c", "s1a", "s1b", "s1c"]);
+}
+
+/// A first command has started shard 0, and a second shard 1, with an origin of its own. Then `restarted` restart, and a third runs.
+fn resume_a_bootstrap_twice(restarted: &[&str]) {
+    let (cluster, early) = Cluster::with_early_copy(3);
+    cluster.make_new();
+    cluster.post_to_each(&cluster.ids(), "/enroll?6");
+    cluster.post_to_each(&["s0a", "s0b", "s0c"], "/initialize/6");
+    cluster.post_to_each(&SECOND_SHARD, "/initialize/9?6");
+    assert_eq!(cluster.ask("s1a", &[format!("SET {} ada", cluster.key(1, "seat"))]), ok());
+    cluster.wait_until(|status| status.shards[1].nodes.iter().all(NodeReport::is_active));
+    for id in restarted {
+        let note = || fs::read(cluster.local.data_dir(id).join("origin.note")).unwrap();
+        eventually("the note of the origin", || !String::from_utf8_lossy(&note()).contains("enrolled"));
+        cluster.fault(Fault::Restart, id);
+    }
+    let resumed = cluster.local.remote().bootstrap(&early, &cluster.wait_for_origin("s0a"), false);
+    if resumed.is_err() {
+        succeeds(&mut skein(&early, "bootstrap --lost-shard 2 --accept-data-loss"));
+    }
+    cluster.wait_until(ClusterStatus::is_healthy);
+    succeeds(&mut skein(&early, "bootstrap --wait 120s"));
+    assert_eq!(cluster.ask("s2a", &[format!("GET {}", cluster.key(1, "seat"))]), text("ada"));
+    resumed.unwrap();
+}
+
+#[test]
+fn a_bootstrap_that_is_interrupted_twice_can_be_finished() {
+    resume_a_bootstrap_twice(&["s1a", "s1b"]);
+}
+
+/// An open bug: `journal/bugs/bootstrap-interrupted-twice-is-refused.md`.
+#[test]
+#[should_panic(expected = "NotNew")]
+fn a_bootstrap_that_is_interrupted_twice_can_be_finished_after_a_whole_shard_has_restarted() {
+    resume_a_bootstrap_twice(&SECOND_SHARD);
 }
