@@ -68,7 +68,7 @@ What transactions that meet a deadline now cost is [recorded separately](dating.
 
 ## Again, on the last code
 
-499dc03 and a265909 ran the first two commands in turn, three times each. Every booking was answered, and every audit was clean. Only the bootstrap command has changed since.
+499dc03 and a265909 ran the first two commands in turn, three times each. Every booking was answered, and every audit was clean. Only the bootstrap command and one check of stalled connections have changed since.
 
 | | Build | p99 | Cross-shard p99 | CPU for a booking, µs | Held |
 | --- | --- | --- | --- | --- | --- |
@@ -92,3 +92,13 @@ eaf7099 ran once each for 30 s, with 1 ms links, on another quiet machine of 32 
 | 333 × 3 at 2,000 a second | Leader killed | 35 | 42 | 34 | yes |
 
 In the first run the misses were also outside the fault, and the load generator itself ran 142 ms late at the 99th percentile. That was not traced. The second run is the case that had collapsed in two runs of six before the fixes; one run does not show that it cannot.
+
+a265909 ran on a machine of 32 cores on which some builds and tests ran too. Every audit was clean.
+
+| | Fault | Cross-shard p99 | Commits again after | Held |
+| --- | --- | --- | --- | --- |
+| 60 × 3 at 3,000 a second, for 15 s | Leader killed | 31 | 46 | yes |
+| 333 × 3 at 500 a second, for 15 s | Leader killed | 25 | 199 | yes |
+| 60 × 3 at 20,000 a second, one request on each connection, six runs of 30 s | Leader paused | 232, 53, 235, 302, 50, 46 | 83 to 115 | 0 of 6 |
+
+None of the last six collapsed: each committed 19,201 bookings a second. But none held its bounds on latency. Bookings of the paused shard had a p99 of 540 to 560 ms, and in the three slowest runs the load generator itself was 44 to 84 ms late.

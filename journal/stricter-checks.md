@@ -88,7 +88,7 @@ A second reader compared [the promises](../docs/promises.md) with those of 499dc
 ## The collapse at 60 × 3
 
 Before the fixes, with one request on each connection at 20,000 a second, a paused leader set off a lasting collapse in two runs of six. **Its cause was [not found](one-way-to-run.md#stock-clients).** It resembles
-[a bug that is fixed](bugs/reconnecting-clients-never-get-an-answer.md). The case [ran once more](cost-of-the-fixes.md#large-clusters), at eaf7099, and held. No test covers it, since it takes a quiet machine of 32 cores:
+[a bug that is fixed](bugs/reconnecting-clients-never-get-an-answer.md). The case [ran once more](cost-of-the-fixes.md#large-clusters), at eaf7099, and held. At a265909 it ran six times without a collapse, but missed its bounds on latency each time. No test covers it, since it takes a quiet machine of 32 cores:
 
 ```sh
 scripts/measure --shards 60 --rate 20000 --client plain --fault pause --duration 30s --repeat 6
