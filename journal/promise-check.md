@@ -1,14 +1,28 @@
-# The check of the promises, at a2659099
+# The check of the promises, at 7f165a15
 
-Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. The run on this build saw no crash and one wrong result:
-**[an abandoned write without a token overwrote an acknowledged one](#the-late-write).** That bug was known and is open, but this way to it was not known. It has [since been closed](bugs/lost-close-lets-a-write-land-late.md#fix). No other write was lost.
+Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. The short run on this build saw no wrong result and no new bug.
+The longer run on a2659099, three small changes earlier, saw [an abandoned write without a token overwrite an acknowledged one](#the-late-write). That way to it is closed, but [the bug](bugs/lost-close-lets-a-write-land-late.md#what-stays) is open.
 
-A promise counts as broken if any of the 23 open bugs breaks it, whether or not the check met that bug. So **17 are broken**: five by the two wrong answers (P1, P19, P20, P23 and P35), and twelve by delays, refusals or exits.
-**56 held:** 51 in this run, and five that are carried over from ec523ab5 (P14, P32, P55, P57 and P73). [The table](#each-promise) has each.
-At ec523ab5 the count was 13. P1, P10, P35 and P51 are new in it, because of bugs that were found since or are now counted more strictly.
+A promise counts as broken if any of the 25 open bugs breaks it, whether or not the check met that bug. So **21 are broken**: ten by the three wrong answers (P1, P5, P9, P10, P11, P19, P20, P21, P23 and P35), and eleven by delays, refusals or exits.
+**52 held:** 47 on a2659099, of which the run on this build repeated a part, and five that are carried over from ec523ab5 (P14, P32, P55, P57 and P73). [The table](#each-promise) has each.
+The count was 13 at ec523ab5 and 17 at a2659099. P5, P9, P11 and P21 are new in it, all because of [the bootstrap that can start a live shard again](bugs/two-bootstraps-that-have-both-begun.md), which a review found.
 
 A clean record does not show that there is no bug: reviews found lost writes and wrong answers by schedules that the check did not meet.
-[The earlier checks](promise-check-earlier.md) have their own page. The runs on ec523ab5, c888f7ba, 3b40752 and 5d8bf20 are below. The wrong answers that they describe are fixed, except for [what is left](bugs/one-answer-shows-two-times.md#what-is-left) of one.
+[The earlier checks](promise-check-earlier.md) have their own page. The runs on a2659099, ec523ab5, c888f7ba, 3b40752 and 5d8bf20 are below. The wrong answers that they describe are fixed, except for what is left of [one answer at two times](bugs/one-answer-shows-two-times.md#what-is-left) and of the late write.
+
+## The run on 7f165a15
+
+It took eleven minutes on 2 January 2027, at a load average of up to 71 on 32 cores. Except for the record, most folders were in memory. Each check ran once.
+
+| Check | Size | Result |
+| --- | --- | --- |
+| The record | 6 rounds, two with five replicas, and 469 faults. An order was sought for 157,023 requests | Held |
+| The scripts | All 111. The check of power cuts kept 34,148 transactions through 57 cuts | 109 held. **2 were broken,** the open bugs `last-live-copy-damaged` and `pipelined-neighbour-locks-a-healthy-key` |
+| Writes without a token at a paused node | 24 pauses. 672 connections were closed or reset, 336 lost their route, and 288 stayed | Held. Of those that stayed 240 were refused, and each reply was true. All nine cases of [the late write](#the-late-write) left `k` at `new` |
+| Bootstraps that are killed at a random time | 60 new clusters, 147 kills, with changes of folder as below | None lost a write, and 59 served. In the other no node had any data, and not all folders were enrolled, so the command asked for `--accept-data-loss`, as designed |
+
+The reviews of [the unsent probe](bugs/lost-close-lets-a-write-land-late.md#review) and of [the rule about logs](bugs/two-bootstraps-that-have-both-begun.md#review) used this build too. What stays open of the three wrong answers was not staged.
+The other checks were not repeated. [The large clusters](cost-of-the-fixes.md#large-clusters) last ran on a2659099, with clean audits. They held at 3,000 and 500 bookings a second, but 60 × 3 at 20,000 missed its bounds on latency in all six runs.
 
 ## The run on a2659099
 
@@ -211,21 +225,21 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 
 ## Each promise
 
-The results count the bugs that are open at a2659099. The second column is what ran on that build. The third is carried over from the build that it names.
+The results count the bugs that are open at 7f165a15. The second column is what ran on a2659099. Of that, the scripts, the record, the paused nodes and the bootstraps ran again on 7f165a15. The third is carried over from the build that it names.
 
-| # | Checked in this run by | Carried over | Result at a2659099 |
+| # | Checked by | Carried over | Result at 7f165a15 |
 | --- | --- | --- | --- |
-| P1 | Record, Redis, scripts, paused nodes | | **Broken**: [lost-close-lets-a-write-land-late](bugs/lost-close-lets-a-write-land-late.md), seen in this run. The late write overwrites an acknowledged one. No commit is dropped from a log |
+| P1 | Record, Redis, scripts, paused nodes | | **Broken**: [lost-close-lets-a-write-land-late](bugs/lost-close-lets-a-write-land-late.md) (seen on a2659099), in which a late write overwrites an acknowledged one, and [two-bootstraps-that-have-both-begun](bugs/two-bootstraps-that-have-both-begun.md) |
 | P2 | Record (no acknowledgment while most disks hang), power cuts, script | | held |
 | P3 | Record. Clients cannot see timestamps | | held |
 | P4 | Record (also crashes at each step of a start), power cuts | | held |
-| P5 | Record (also spoiled files), scripts | | held |
+| P5 | Record (also spoiled files), scripts | | **Broken**: [two-bootstraps-that-have-both-begun](bugs/two-bootstraps-that-have-both-begun.md). A shard serves from empty folders, without its commits |
 | P6 | Record (within the tolerance, also in turn), scripts | | held |
 | P7 | Record, script | | held |
 | P8 | Record, scripts | | held |
-| P9 | Record, scripts | | held |
-| P10 | Scripts, 55 interrupted bootstraps | | **Broken**: [simultaneous-bootstraps-cannot-be-resumed](bugs/simultaneous-bootstraps-cannot-be-resumed.md), so a bootstrap may not work even once. No shard started from empty disks |
-| P11 | 18 forced recoveries under load, scripts | | held |
+| P9 | Record, scripts | | **Broken**: [two-bootstraps-that-have-both-begun](bugs/two-bootstraps-that-have-both-begun.md). By reading, a write can still be lost after true confirmations |
+| P10 | Scripts, 55 interrupted bootstraps | | **Broken**: [two-bootstraps-that-have-both-begun](bugs/two-bootstraps-that-have-both-begun.md), in which a live shard starts again from empty disks. A bootstrap may also not work even once: [simultaneous-bootstraps-cannot-be-resumed](bugs/simultaneous-bootstraps-cannot-be-resumed.md), [bootstrap-interrupted-twice-is-refused](bugs/bootstrap-interrupted-twice-is-refused.md) |
+| P11 | 18 forced recoveries under load, scripts | | **Broken**: [two-bootstraps-that-have-both-begun](bugs/two-bootstraps-that-have-both-begun.md). A plain `skein bootstrap` can hide or lose writes |
 | P12 | Record, scripts | | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) (seen in this run), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md). Both are of repair, and no damage was served |
 | P13 | Record (a peer's log or store), script | | held |
 | P14 | | Ten kinds of transaction, on a replica with an altered value (ec523ab5) | held, carried over |
@@ -233,9 +247,9 @@ The results count the bugs that are open at a2659099. The second column is what 
 | P16 | Record, script | Six changed configs, eight mixes of tolerances (ec523ab5) | held |
 | P17 | Script, one backup by hard links | 123 backups (ec523ab5) | held |
 | P18 | Script | | held |
-| P19 | Record, Redis, time against order, stepped clocks, scripts | | **Broken**: [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md) |
-| P20 | Record, scripts, paused nodes | | **Broken**: [lost-close-lets-a-write-land-late](bugs/lost-close-lets-a-write-land-late.md) (seen in this run), [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md) |
-| P21 | Record, script | | held |
+| P19 | Record, Redis, time against order, stepped clocks, scripts | | **Broken**: [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md), [two-bootstraps-that-have-both-begun](bugs/two-bootstraps-that-have-both-begun.md) |
+| P20 | Record, scripts, paused nodes | | **Broken**: [lost-close-lets-a-write-land-late](bugs/lost-close-lets-a-write-land-late.md) (seen on a2659099), [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md), [two-bootstraps-that-have-both-begun](bugs/two-bootstraps-that-have-both-begun.md) |
+| P21 | Record, script | | **Broken**: [two-bootstraps-that-have-both-begun](bugs/two-bootstraps-that-have-both-begun.md). Reads of the shard that has started again miss acknowledged writes |
 | P22 | Record, Redis, script | | held |
 | P23 | Record, Redis | | **Broken**: [one-answer-shows-two-times](bugs/one-answer-shows-two-times.md), in pipelined `PTTL`s. A quick script is refused for the slow ones in its pipeline: [slow-script-without-a-token-is-always-refused](bugs/slow-script-without-a-token-is-always-refused.md) |
 | P24 | Record, Redis, script | | held |
@@ -260,7 +274,7 @@ The results count the bugs that are open at a2659099. The second column is what 
 | P43 | Record (stops, one SIGHUP) | The ignored signals (ec523ab5) | held |
 | P44 | Record, scripts | | **Broken**: [last-live-copy-damaged](bugs/last-live-copy-damaged.md) (seen in this run), [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md), [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md), [five-replicas-with-a-broken-link-can-have-no-leader](bugs/five-replicas-with-a-broken-link-can-have-no-leader.md). Shards that serve also refuse some requests: [cross-shard-writers-starve-on-slow-disks](bugs/cross-shard-writers-starve-on-slow-disks.md), [script-misses-its-time](bugs/script-misses-its-time.md), [slow-script-without-a-token-is-always-refused](bugs/slow-script-without-a-token-is-always-refused.md), [keys-is-refused-while-many-keys-expire](bugs/keys-is-refused-while-many-keys-expire.md), [holds-delay-other-requests](bugs/holds-delay-other-requests.md) |
 | P45 | Record, scripts | 65 of the 70 cells (3b40752) | held |
-| P46 | Record, scripts | | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [simultaneous-bootstraps-cannot-be-resumed](bugs/simultaneous-bootstraps-cannot-be-resumed.md), and the first five of P44 |
+| P46 | Record, scripts | | **Broken**: [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), [simultaneous-bootstraps-cannot-be-resumed](bugs/simultaneous-bootstraps-cannot-be-resumed.md), [bootstrap-interrupted-twice-is-refused](bugs/bootstrap-interrupted-twice-is-refused.md), and the first five of P44 |
 | P47 | Record, script | | held |
 | P48 | Record, scripts | Six timed runs (3b40752) | **Broken**: [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md) |
 | P49 | Record, scripts | | **Broken**: [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md) (seen in this run), [holds-delay-other-requests](bugs/holds-delay-other-requests.md) |

@@ -95,3 +95,6 @@ A block with writes around such a script changed nothing. But merged scripts tha
 On real processes, a quick `SET` in front of a script of 150 rounds overwrote a write made 3 s later, with or without the error. Their connection now counts as held up, and that `SET` is refused.
 `merged_scripts_that_were_slow_together_do_not_start_again_without_a_probe` fails without that.
 A fourth reader found no fault in that change, by reading. It affects only merged scripts that have taken two seconds.
+
+A fifth reader could not make the rule for unsent probes hang a live client. On real processes, 96 clients each sent 1,500 writes through a pause before they read any reply, with various receive buffers, segment sizes and MTUs. Half also lost their route for 5.5 s.
+All finished, and every reply was true. The cost showed: those without a route had up to 297 writes refused, against at most one before the rule. With a receive buffer of 1 kB, the kernel then took 20 s to send those refusals.
