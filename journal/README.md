@@ -4,6 +4,8 @@ One entry for each decision: the problem, the options with their numbers, the ch
 entry describes things as they stood when it was written. [The design](../docs/design.md) describes them as they are, and [a table](#old-and-new-names) translates the older entries' words.
 [The bugs](bugs/README.md) have a file each, and an index by harm.
 
+AI models wrote Skein and this journal. "I" and "we" are those models, and every review and check recorded here was made by a model.
+
 A few words come up everywhere:
 
 - A **booking** is the transaction of [the benchmark](../docs/benchmark.md). A rate **holds** if 99% of bookings are answered within 50 ms
@@ -67,7 +69,7 @@ A few words come up everywhere:
 
 - [Which threads a node has](threads.md)
 - [One way to run: fixed threads, and batching that clocks itself](one-way-to-run.md)
-- [Reading the code as a newcomer](reading-the-code.md)
+- [Model reviews of the code](reading-the-code.md)
 - [Plain names, with no change of behaviour](plain-names.md)
 
 ## Storage
@@ -117,7 +119,7 @@ A few words come up everywhere:
 - [Testing scripts](testing-scripts.md)
 - [Racing commands at the limits](races.md)
 - [Checking real processes under faults](fault-check.md)
-- [An independent check](independent-check.md)
+- [An independent check by models](independent-check.md)
 - [The list of promises](promise-list.md)
 - [The check of the promises](promise-check.md), and [the earlier ones](promise-check-earlier.md)
 - [What the fixes cost the main job](cost-of-the-fixes.md)

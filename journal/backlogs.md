@@ -81,7 +81,7 @@ late, so at 60 × 3 more than 1% of those reads were sent back until they were r
 
 ## What it costs a healthy cluster
 
-An independent check ran closed-loop clients that all `MSET` the same two keys on two shards. The old code served 128 of them with a p99 of 188 ms. The new
+A model's independent check ran closed-loop clients that all `MSET` the same two keys on two shards. The old code served 128 of them with a p99 of 188 ms. The new
 one refused 28% of their requests, and 8% with 64 clients. And a window that such a burst had narrowed then throttled `INCR`s of the same key, which need
 no other shard: 500 of 1,000 were refused.
 

@@ -69,7 +69,7 @@ The machine had other work, at a load of 100 to 240 on 32 cores, so no run kept 
 
 ### Again, beside 499dc03
 
-A second reader repeated this at 8 × 3 with the build from before the fixes beside it, to see whether any new limit refuses what was served before. The load average was 35 to 210, so the waits say little.
+A model review repeated this at 8 × 3 with the build from before the fixes beside it, to see whether any new limit refuses what was served before. The load average was 35 to 210, so the waits say little.
 A **bystander** has no key on the dead shard. First with `skein bench`, whose client retries:
 
 | Run | 499dc03 | Now |

@@ -77,7 +77,7 @@ On real processes, the [random check of time against order](promise-check.md#tim
 
 ## Review
 
-A second reader found two bugs by reading, each of which gave a transaction two outcomes. Both are fixed:
+A model review found two bugs by reading, each of which gave a transaction two outcomes. Both are fixed:
 [a deposed leader delivered without the date](bugs/deposed-leader-delivers-without-date.md), and [a dated flush released its keys early](bugs/dated-flush-releases-keys-early.md).
 It found nothing wrong with stale or lost announcements, abandoning, passing a delivered transaction, adds, tokens, replays or full disks.
 
@@ -91,7 +91,7 @@ These seeds are a weak test of a deposed leader, which must learn an outcome bef
 
 On real processes, 70,975 transactions with 57 changes of leader showed nothing wrong but `PTTL`s in scripts, before those were fixed, and `skein check` was clean.
 
-Another reader then checked those two fixes, and found no third bug. It read for votes that rest on a write or date that can be lost: adds that pass each other, tokens, deletion records, scans, inherited parts, and a proposal, date and delivery that commit apart.
+Another model review then checked those two fixes, and found no third bug. It read for votes that rest on a write or date that can be lost: adds that pass each other, tokens, deletion records, scans, inherited parts, and a proposal, date and delivery that commit apart.
 
 - **Deposed leaders.** 20,000 random variants of the first bug's case passed, with batches, scripts, tokens and adds. Without the fix, 125 of 3,000 fail.
 - **Seeds.** With holds and scripts' expected times, the same workload ran 160,000 plain seeds, 18,000 with small disks and 1,400 with real storage, with about 190,000 dates. In half of them a batch could give lifetimes, which the usual workload never does.

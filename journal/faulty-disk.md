@@ -25,7 +25,7 @@ lost a save before the second fix and has not since. Both were [traced later](#t
 After these fixes (`57e7074`), **seeds 0 to 160,000 all passed**. They had 1.1 million power cuts, 550,000 kills, 40,000 lost or misdirected writes, 580,000 flipped bits and 400,000 repairs of a table. So did 323,000 more; another batch was stopped early, with no failure.
 
 Seeds 0 to 100,000 passed again once flushes [shared filters](bytes-written.md) and spaces had [a second horizon](repair.md#a-repair-that-stood-still). Of five new rules that I broke
-by hand, 600 seeds noticed two. Each now has a test of its own.
+on purpose, 600 seeds noticed two. Each now has a test of its own.
 
 In about one seed in 800 the disk dropped the log's last writes after confirming them, and the log took that for an earlier crash. No log can tell the two apart. It is the rolled-back disk of [the promises](../docs/promises.md), which the peers cover.
 
@@ -50,7 +50,7 @@ seven seeds then stop at the folder that is in the way, and still none loses a s
 
 ## Does it notice?
 
-I broke fifteen rules by hand, one at a time, and ran 600 seeds.
+I broke fifteen rules on purpose, one at a time, and ran 600 seeds.
 
 | Broken | Seeds that failed |
 | --- | --- |

@@ -24,7 +24,7 @@ abandons the part as it does under overload, so no verdict and nothing in the lo
 
 ## What a full shard accepts
 
-At first it refused only what plainly adds data. An independent check then used up the reserve with what was left, on three disks of 160 MiB: six reads of
+At first it refused only what plainly adds data. A model's independent check then used up the reserve with what was left, on three disks of 160 MiB: six reads of
 3 MB under `ONCE`, some thousand `OUTCOME`s of new 4,000-byte tokens, or 2,400 `EXPIRE`s. `DEL` then hung or was refused, after the tokens even across a restart. The wrong
 guesses were that tokens are small, and that a command which adds no live data writes little. A token saves the whole answer, `EXPIRE` stores the value again, and
 the log holds every output of every shard.
@@ -70,7 +70,7 @@ No store of many gigabytes was tried.
 - **128 MiB for all three never did either.** A burst passed the margin between two looks at the disk, 100 ms apart, and left three checkpoints of 20 MiB with
   19 MiB free. Now the log asks for a look as it writes, and checkpoints come sooner as the disk fills.
 - **On a shared disk, the replica that still had its reserve reclaimed nothing.** It now does whenever most of its shard is full.
-- **With one replica away, a flood of large `DEL`s used up the reserve**, in two runs of nine of an independent check. Its peers kept up to 256 MiB of log for
+- **With one replica away, a flood of large `DEL`s used up the reserve**, in two runs of nine of a model's independent check. Its peers kept up to 256 MiB of log for
   it. A full disk now keeps 1 MiB, and the replica that was away copies a snapshot. That copy can only finish once the deletes slow down or the disk has room.
 - **One of three equal disks ran out while the others had room**, in 3 of 18 runs of `nothing_that_a_full_shard_accepts_uses_up_its_reserve` on a crowded machine. In the two that we looked into, that replica had been
   merging. A merge could tie up half of the free space, and frees small inputs only at its end. If writes filled the disk first, the replica was some 12 MiB fuller than its peers, which went on taking data until its

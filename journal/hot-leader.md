@@ -28,7 +28,7 @@ number of separate moments at which they are touched.
 | Whole-program optimisation, and one code unit | 4897cc8, removed in d82abc3 | No gain above the noise (p99 at 125,000 a second: 53, 335 and 76 ms against 143 and 44), and a build of 175 s instead of 30 |
 
 The simulator failed 20 seeds of the first 3,872 after the fourth change. The protocol was right and the checker was not: it had
-assumed that some node *learns* an outcome before any replica *applies* it. The mended checker was reviewed independently.
+assumed that some node *learns* an outcome before any replica *applies* it. The mended checker had a model review.
 
 ## Stalls
 

@@ -1,7 +1,7 @@
-# An independent check
+# An independent check by models
 
 The simulator, `skein check` and the booking audit were written beside the code that they judge, and share its types
-and its ideas. So an independent check took the promises from the documents, and wrote its own client and judge before
+and its ideas. So a model's independent check took the promises from the documents, and wrote its own client and judge before
 reading any source. It uses raw sockets and the public commands only, and is not part of this repository. Afterwards it
 read the audit, and the changes that had been made to fault tests. The machine was shared and overloaded throughout.
 
@@ -53,7 +53,7 @@ replicas, one replica, and total order. They had 223 faults, and 1.4 million tra
 
 ## The check repeated
 
-After the last changes for speed, the same client and judge were run on 297edb6, by somebody who had written neither them
+After the last changes for speed, the same client and judge were run on 297edb6, by a model that had written neither them
 nor the server. The machine was overloaded again.
 
 | Run on three shards | Faults | Transactions in the graph | Result |
@@ -132,15 +132,15 @@ On the code of c5a3f2f, the check was run once more with its default settings, a
 the final read: 40 faults, over 300,000 transactions, all nine planted lies caught, 31 of 31 checks of the command line, and no violation.
 The case of the shut window no longer refuses reads on real processes, and a fresh million simulator seeds (4,000,000 to 5,000,000) pass.
 
-## A second reviewer
+## A second model review
 
-A second reviewer, who had written none of it, read all that changed between dcf2605 and ad17a60: fetched records, polls, doors, recovery of
+A second model, which had written none of it, read all that changed between dcf2605 and ad17a60: fetched records, polls, doors, recovery of
 five, complaints, summaries, snapshots that leave out tables, and the rest.
 
 | Finding | Done |
 | --- | --- |
 | **A key could end long before its time.** A leader whose clock is off its shard's time shifts a client's Unix times by the difference. After a fence it proposed anew the part that it had already shifted, and shifted it again. With a clock an hour ahead, an acknowledged key with half an hour to live was gone at once. Neither the seeds nor any client's record had shown it. | 63cbe40, with a play that failed first. |
-| With a leader and one follower out of another shard's reach, the first commit took 818 ms. The new test had been given 900 for that case, instead of 500. | The limit is 500 again, and the system meets it: whoever has to ask twice gets a summary (31d8c0f). That fix is the reviewer's own, and has had no second reader. |
+| With a leader and one follower out of another shard's reach, the first commit took 818 ms. The new test had been given 900 for that case, instead of 500. | The limit is 500 again, and the system meets it: whoever has to ask twice gets a summary (31d8c0f). The reviewing model wrote that fix, and no other has reviewed it. |
 
 **The check** gained what is new, and now runs seven clusters of three shards side by side, in three minutes. On 31d8c0f, on a shared machine, it had
 177 faults and 830,000 transactions in its graphs, caught eleven planted lies, and found **no violation**. Nor had it on ad17a60. The 31 behaviours of the command line held.
@@ -168,20 +168,20 @@ Shards that a fault spares were refused only with total order, four times, as pr
 | Genuineness allows `Missing` and `Following` | Yes. They are probes and their answers, name no transaction, and may go only where `WhoLeads` could. |
 | A replica that replays its log keeps its disk in the storm | Yes. It takes part already, and was spared before too, as a follower. |
 
-## A third reviewer
+## A third model review
 
 On 3b96679, on a shared machine, the check ran its seven clusters and an eighth with replicas on three loopback addresses, which so had the timers of a node with cores of its own: 208 faults,
 820,000 transactions, **no violation**, eleven planted lies caught, and 31 of 31 for the command line. Only 13 processes ever started a link thread, so it also ran on a build that lends its links every 14 ms and has the mend below: 45 faults, 200,000 transactions, no violation.
 Reading 31d8c0f, the interrupts, the link thread and the memory holder found no way to a wrong answer, but one lost wake-up in 15ccf46: the link thread could be told of a ready socket before it had the links, and what waited there stayed unread
 until that peer sent more. Staged with 181 connections, it happened in 19 of 20 loans, and in none with the link thread's lock held during the move (c6450d5). And 3b52c7b is stricter on the whole run, but looser on the 5 s after a handover, which it no longer judges by themselves.
 
-09932d8 judges the time after a handover by itself again. A further reader found that quick bookings in that time could still dilute a failing calm, so 7a7742f judges the calm without it too. The black-box check was repeated after the link thread's mend, and was clean.
+09932d8 judges the time after a handover by itself again. A further model review found that quick bookings in that time could still dilute a failing calm, so 7a7742f judges the calm without it too. The black-box check was repeated after the link thread's mend, and was clean.
 
-Somebody who wrote neither commit then read both. A run now holds only if it would have held both before 3b52c7b and after it: the old checks of the event and of the time outside all events are
+A model that wrote neither commit then read both. A run now holds only if it would have held both before 3b52c7b and after it: the old checks of the event and of the time outside all events are
 back unchanged, beside the new one. Five tests pin this, and some of them failed for each of five ways of undoing a step. As ever, handovers are events only with `--fault outside`. In other runs their
 time is plain calm, and is not judged by itself.
 
-## A fourth reviewer
+## A fourth model review
 
 On e17d47e, on a shared machine, the check ran its eight clusters and a ninth for `skein vouch` and `skein replace`, whose old servers were alive, dead, paused or cut off while clients
 went on using them: 236 faults, 976,000 transactions, **no violation**, eleven planted lies caught, and 31 of 31 for the command line.
@@ -209,7 +209,7 @@ end-of-run checkers judge exactly as before, and the tests of handovers only add
 
 ## After the last fix
 
-Somebody who wrote none of 2f4745d read it, and repeated the check on it, on a shared machine. The eight clusters had 175 faults and 955,000 transactions, with **no violation** of the five
+A model that wrote none of 2f4745d read it, and repeated the check on it, on a shared machine. The eight clusters had 175 faults and 955,000 transactions, with **no violation** of the five
 promises, eleven planted lies caught, and 31 of 31 for the command line. The reading found no way to a wrong answer from saving `whole` earlier, and no test weakened.
 
 | Trial on real processes | Result |
@@ -225,7 +225,7 @@ promises, eleven planted lies caught, and 31 of 31 for the command line. The rea
 
 ## Origins, exclusion, repair and the limits
 
-An independent check with a new client and judge ran on d4dd577 and again on fbc13a5, on a shared machine. It replayed the eight kinds of failure that had been
+A model's independent check with a new client and judge ran on d4dd577 and again on fbc13a5, on a shared machine. It replayed the eight kinds of failure that had been
 reported against 424658b, and **each is mended as reported**. A 15 s lifetime lasted 15.02 and 15.05 s across a rolling restart, and no expensive request held up another client for
 more than 126 ms. On 424658b the same client finds the seat sold twice, and keys that end early.
 
@@ -259,7 +259,7 @@ Reading found no hole in the argument for exclusion. But variations that came fr
 
 ## Backlogs, and the fixes to origins and full disks
 
-Another independent check read the protocol's changes since fbc13a5, and ran the scenarios above and new ones on 1ff77cc, b7e075a and bec9c7e, on a shared machine. On bec9c7e, three shards of three
+Another model read the protocol's changes since fbc13a5, and ran the scenarios above and new ones on 1ff77cc, b7e075a and bec9c7e, on a shared machine. On bec9c7e, three shards of three
 had 156 faults under the new workloads: kills, short and long pauses, cuts, and clocks that differed between nodes by up to two hours. There was **no violation** in 62,000 answers on nine hot keys (26,000 of them
 reads of several keys), 9,800 guarded transfers near both bounds, or 1,000 reads of keys that were expiring or large. Nor was there one in 57,000 transactions with wiped, old and damaged disks. No connection's commands were reordered.
 But these workloads do not catch a build whose delegates answer a read from the votes, so that rule rests on reading and on the simulator.
@@ -285,7 +285,7 @@ But these workloads do not catch a build whose delegates answer a read from the 
 
 ## Measured timers, late votes and filters
 
-Another independent check read all changes to the code from 0dcd8ee to d18c0e4, and ran a new client and judge on a shared machine. Each `ADD` owns a digit of its counter, so a read names the writes that it saw, and
+Another model read all changes to the code from 0dcd8ee to d18c0e4, and ran a new client and judge on a shared machine. Each `ADD` owns a digit of its counter, so a read names the writes that it saw, and
 the judge looks for a cycle among dependencies, pipelines and real time. It also covers hot pairs of counters, guarded transfers, `WATCH`, `ASYNC`, resends, `OUTCOME`, `SCAN`, and large values and hashes. Besides the faults of
 `skein fault` and wiped, old and damaged disks, it held, delayed and reset single links through a proxy, slowed syncs, moved clocks by up to a day, and cut the power by shutting ext4 down without flushing its journal.
 
@@ -329,7 +329,7 @@ power is cut during slow syncs, which the last runs therefore do. It did not cat
 
 ## Scripts, stalled disks and token lifetimes
 
-Another independent check read the changes to tests and checkers from bcd9f09 to c69f673, and ran a new client and judge on a shared, overloaded machine. Every value names the writes that made it.
+Another model read the changes to tests and checkers from bcd9f09 to c69f673, and ran a new client and judge on a shared, overloaded machine. Every value names the writes that made it.
 What a script appends also carries a checksum of what it had read, so a reply and a write that come from different runs disagree. Scripts ran on one shard and several, through every node, pipelined,
 under `ASYNC` and `WATCH`, and in blocks beside plain commands. They used hot strings, paged hashes, counters, keys with lifetimes, and fares that plain `SET`s kept changing.
 

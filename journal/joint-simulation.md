@@ -56,7 +56,7 @@ Its first version was run on the last commit before [health was judged by progre
 
 A disk that is filled once, so that the node gets its reserve back, never failed. The other program has to keep taking.
 
-We also broke the storage code by hand, one line at a time, and played up to 2,000 seeds:
+We also broke the storage code on purpose, one line at a time, and played up to 2,000 seeds:
 
 | Mistake | First seed that fails |
 | --- | --- |

@@ -65,7 +65,7 @@ nothing was lost.
 That made the command one call for the shard. It names the replicas to go on without, instead of waiting a second for each, tells the
 best log first, and refuses if no complete copy answers.
 
-## What the independent checks found
+## What the checks by other models found
 
 - **A second initialization could take over the old origin**, and the real disks were then overwritten after all. So that an interrupted
   first one can be completed, a replica answers with the origin that it has, and the others are given that. But a wiped replica saves

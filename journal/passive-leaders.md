@@ -27,7 +27,7 @@ generator sorted each cross-shard booking by the slice in which it was due. A me
 
 Half of all bookings over 50 ms belonged to the busiest shard, whose reads took 19 ms against 5 elsewhere. Yet bookings that only paid there were hardly slower than others, so
 the cause lay between that leader and its client. The node had taken the client's one connection for a flood, and moved it to a thread of low priority, which starves on two busy cores. No run
-on eight-core machines could show that. The second run had that priority put back by hand.
+on eight-core machines could show that. The second run had that priority put back for that run.
 
 | Second run, 45 s | Median | p90 | p99 |
 | --- | --- | --- | --- |

@@ -16,7 +16,7 @@ dump; the audit reads the dump in place of a cluster. A RESP proxy in front of e
 untouched, but charged the peers for a hop, and was not built.
 
 The clients live in `peers/`, outside the default build. etcd's ready-made Rust clients need `protoc`, so the few
-messages are declared by hand and sent with `h2`.
+messages are declared in our own code and sent with `h2`.
 
 ## In the peers' favour
 

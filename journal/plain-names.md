@@ -3,7 +3,7 @@
 ## The problem
 
 The code had well over a hundred private words for things that have standard names, and import cycles in most crates. [The index](README.md) has the table of old and new names.
-Renaming and moving that much by hand can change behaviour without any test noticing.
+Renaming and moving that much code can change behaviour without any test noticing.
 
 ## How we know that it did not
 
@@ -36,9 +36,9 @@ A rename did break at least two tests, each of which looked for an old name insi
 The compiler is pinned, so that a new release's lints cannot fail CI. `cargo deny` checks licences, sources and bans in `.ci/run`. Security advisories need a database from the network, so only
 the hosted workflow asks for them. That workflow has never run, because the project has no host yet.
 
-## What still stopped a newcomer
+## What still stopped a model new to the code
 
-Somebody who knew databases and had not seen the code did three tasks from the repository alone. All three succeeded.
+A model that had not seen the code did three tasks from the repository alone. All three succeeded.
 
 | Task | What stopped them | Now |
 | --- | --- | --- |

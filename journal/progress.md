@@ -65,7 +65,7 @@ No acknowledged write was missing in either. The 55 had no shard that stopped fo
 
 - **Equally slow disks made the lead go round.** A leader whose store was late gave way to any follower whose store had moved in the last second. With every sync of the store delayed by up to 1.5 s,
   under a flood of 16 kB writes, that made 46 elections in one run where the old code had none. The heir must now have caught up, which is the difference between `Behind` and `Able`. The same
-  run then had none. Delays of up to 0.1, 0.3, 0.6 and 0.8 s made none even before. This was measured by hand, and no test holds it.
+  run then had none. Delays of up to 0.1, 0.3, 0.6 and 0.8 s made none even before. This was measured once, and no test holds it.
 - **The seven seconds of exclusion began again with each leader.** The joint simulation found it: a peer was dead for ten seconds and still blocked a restart. The counts now travel in appends.
 - **A checkpoint that found no room did not make the disk count as full**, so the reserve could be held while the log used up the rest. Two older tests of full disks failed in 2 of 8 runs on a crowded machine
   before any of this work, each with one replica out of room. They passed in 16 of 16 with that mended. A full replica can still be outrun by two that have room.

@@ -1,6 +1,6 @@
 # The earlier checks of the promises, up to eaf7099
 
-Three people who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. **No lost write or wrong answer was seen.**
+Three models that wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. **No lost write or wrong answer was seen.**
 Eleven promises are broken, by a delay, a refusal or a node's exit, and each cause is among the README's known issues. The 20 ms of P55 could not be measured. The other 61 held, some only in the part that the table names.
 On eaf7099 only the record, the crashes with damage, the large reads and the known bugs' scripts were run. Later commits are not covered.
 
@@ -48,7 +48,7 @@ After 9c3ebec, recovery with five replicas, the repair of overlapping damage and
 Two more rounds held, but are not counted: their recorders were then stopped to free cores. These faults are random, and did not aim at the schedules of
 [the twin](bugs/twin-recovers-during-the-first-round.md), [the two old disks](bugs/old-disks-in-turn-repeat-a-fence.md) or [the overlapping holes](bugs/overlapping-holes-after-crash.md). They show that the fixes broke nothing else that was tried, not that they work.
 
-A developer then ran the rest on eaf7099. On a quiet machine the scripts gave the same result as on 9c3ebec: 108 held, the same two were broken, and the same one was not staged.
+A model that had worked on the code then ran the rest on eaf7099. On a quiet machine the scripts gave the same result as on 9c3ebec: 108 held, the same two were broken, and the same one was not staged.
 In the simulator, 10,000 fresh storage seeds passed. So did 999,998 of the million seeds from 70,000,000. The other two ended with a shard that waits for an operator, and neither lost anything:
 
 - **70462436** is [an open bug](bugs/unfinished-fill-outdates-a-sound-disk.md). A fill was cut short, the node recovered on its volume, and that was later given up beside a peer's outdated disk.

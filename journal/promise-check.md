@@ -1,6 +1,6 @@
 # The check of the promises, at 7f165a15
 
-Somebody who wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. The short run on this build saw no wrong result and no new bug.
+A model that wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. The short run on this build saw no wrong result and no new bug.
 The longer run on a2659099, three small changes earlier, saw [an abandoned write without a token overwrite an acknowledged one](#the-late-write). That way to it is closed, but [the bug](bugs/lost-close-lets-a-write-land-late.md#what-stays) is open.
 
 A promise counts as broken if any of the 25 open bugs breaks it, whether or not the check met that bug. So **21 are broken**: ten by the three wrong answers (P1, P5, P9, P10, P11, P19, P20, P21, P23 and P35), and eleven by delays, refusals or exits.
@@ -110,7 +110,7 @@ It does not judge latency, the reasons for declines, or the exact value of a `PT
 | --- | --- | --- | --- | --- |
 | 5d8bf20 | 83 | 2,820,041 | 7,098 | 5 |
 | bab98d4, the record only | 32 | 914,051 | 2,907 | 0 |
-| 2271f13, the record and the scripts, run by a developer | 35 | 1,180,036 | 3,227 | 0 |
+| 2271f13, the record and the scripts, run by a model that had worked on the code | 35 | 1,180,036 | 3,227 | 0 |
 | **3b40752** | 36 | 1,512,756 | 3,158 | 0 |
 
 A round lasts about a minute. The load average, on 32 cores, was 50 to 270 for 5d8bf20, and up to about 50 for 3b40752.

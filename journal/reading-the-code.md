@@ -1,7 +1,7 @@
-# Reading the code as a newcomer
+# Model reviews of the code
 
 **Problem.** Work on speed and on faults leaves things where they were needed at the time. So the code was read through once, along the
-path of one booking, by somebody who had not written it, with a map of which file imports which.
+path of one booking, by a model that had not written it, with a map of which file imports which.
 
 ## What was found
 
@@ -23,7 +23,7 @@ Two of the eight circles remained. In the server, the shared struct holds the ma
 thread its own list of handles, which is longer and says no more. In the simulator, the world shows everything to the checkers, and some
 checkers look into the world.
 
-## Written by hand, and kept
+## Written without a library, and kept
 
 The `skein` binary was built from 163 crates. Each candidate was added with its default features off, and the new crates counted.
 
@@ -63,7 +63,7 @@ Simulator seeds 0 to 1,999 gave the same counts of events, branches and faults b
 
 ## A reading for wrong answers
 
-Somebody who had written none of it read the path of a request line by line: the session and its pipelines, batches, watches, tokens, script runs and their validation, collections,
+A model that had written none of it read the path of a request line by line: the session and its pipelines, batches, watches, tokens, script runs and their validation, collections,
 walks, the frontend, the Lua sandbox and its libraries, and the Rust client. That found [one bug](bugs/client-says-rejected-for-a-commit.md), in the client. These experiments on real processes, which were not kept, found none:
 
 - 50,000 random commands, blocks, watches, tokens and scripts went in pipelines to three shards, and one at a time to a single node. All replies were the same. Collections had many pages, and indexes were extreme.
@@ -74,13 +74,13 @@ walks, the frontend, the Lua sandbox and its libraries, and the Rust client. Tha
 
 ## A reading of what is forgotten
 
-Another reader followed a token to its end (its date, the floors, batches, changes of leader, checkpoints), and a transaction's record to its own (horizons, `TooOld`, `AskEnded`, late parts and status queries).
+Another model review followed a token to its end (its date, the floors, batches, changes of leader, checkpoints), and a transaction's record to its own (horizons, `TooOld`, `AskEnded`, late parts and status queries).
 That found [one bug](bugs/block-commits-after-expired.md): `EXPIRED` was not final. It found no way for a late or repeated message to apply a transaction twice, or on one shard only. Only the bug was staged.
 Restores, unsafe recovery and the discarding of stores were not examined.
 
 ## A reading for lost data
 
-Somebody who had written none of it read the log, the store, repair, snapshots, quarantine and discarding line by line, with the disk threads, the pages of collections, and the commands that touch folders.
+A model that had written none of it read the log, the store, repair, snapshots, quarantine and discarding line by line, with the disk threads, the pages of collections, and the commands that touch folders.
 That found [one bug](bugs/power-cut-after-restore-loses-writes.md). These experiments on real processes, which were not kept, found none:
 
 - One client ran strings and collections against a model, with flushes, for about half an hour in all. File calls were cut short, failed with `ENOSPC`, `EIO` or `EMFILE`, or killed their process. Reads failed or were garbled,
@@ -91,7 +91,7 @@ Only once did these runs replace a store that was beyond repair, so that still r
 
 ## A reading of recovery and membership
 
-A reader who had written none of it went through `group/`, the operator's commands and the handshake. For each guard it wrote down what that relies on, and looked for a schedule within the [limits](../docs/promises.md#what-they-rest-on) that breaks it.
+A model that had written none of it went through `group/`, the operator's commands and the handshake. For each guard it wrote down what that relies on, and looked for a schedule within the [limits](../docs/promises.md#what-they-rest-on) that breaks it.
 
 Two did break, and both excuse a process from the census: [the confirmation](bugs/confirmation-rests-on-a-lost-witness.md) and [the unsafe recovery](bugs/unsafe-recovery-overlooks-a-later-disk.md).
 Each trusted a peer to remember something, without asking whether its disk was the one that counts. Each loss needs a node that runs twice, and a wall clock that was wrong.

@@ -29,7 +29,7 @@ there for clients that want to save a hop.
 
 To check the likeness, 117,535 random string, key and transaction commands, valid and invalid, went both to a
 session over a map in memory and to Redis 7.0.15, half in RESP2 and half in RESP3. No reply differed by a byte.
-(The blocks in that run had no command that fails as it runs, where we differ on purpose.) Of 31 hand-picked
+(The blocks in that run had no command that fails as it runs, where we differ on purpose.) Of 31 model-picked
 oddities four differed: three in the words of an error, and we accept a length with a leading zero.
 
 ## Conditions and tokens travel inside the transaction

@@ -54,7 +54,7 @@ For the other fresh seeds no rate held even without a fault, mostly on one machi
 - **Very small windows** ended the elections at once, but made batches small, and so halved the goodput. A delay-based window cannot tell a queue of its own making from a machine that retries have made slow.
 - **Warning of a hot key sooner**, at 34 or 17 ms instead of 51. At ten times the capacity on 32 cores, `tight-accounts` went from 76, 78 and 78% to 77, 80 and 77, and to 77, 83 and 84. We did not measure what it costs a busy healthy cluster, and left it.
 
-Our first versions had four mistakes. Kept refusals were not counted against the delegate's room, which the simulator caught. `WATCH` and `MGET` in one pipeline were each kept for 150 ms. And an independent check
+Our first versions had four mistakes. Kept refusals were not counted against the delegate's room, which the simulator caught. `WATCH` and `MGET` in one pipeline were each kept for 150 ms. And a model's independent check
 found that a burst of clients who only half-close was dropped, when the queue was judged by its length and not its age, and that a `PONG` waited behind a blocked `SET`.
 
 ## What is still missed

@@ -39,7 +39,7 @@ remember their transitions, and a state of the cluster is six pointers and a que
 | --- | ---: | ---: | ---: | --- |
 | Second transaction and change of leader at any point | 111,174 | 7,542 | seconds | `cargo test` |
 | And one link stalls at any point | 7,733,349 | 144,416 | 40 s | CI |
-| And resumes at any point | 33,835,895 | 265,275 | 170 s | by hand |
+| And resumes at any point | 33,835,895 | 265,275 | 170 s | on demand |
 
 ## Bugs that it found in the protocol
 

@@ -43,7 +43,7 @@ At 30,000 bookings a second for 25 s; each row adds to the one above:
 | Our tables (**chosen**) | 19.0 µs | 393 MiB |
 | Also loading each locator's next line | 19.0 µs | 426 MiB |
 | 8 stripes of memory instead of 32, a row cache of 1 MiB instead of 8 | 18.8 µs | 415 MiB |
-| A hand-written hash index instead of hashbrown (`4bfc324`, removed in `e125f77`) | 18.5 µs | 437 MiB |
+| Our own hash index instead of hashbrown (`4bfc324`, removed in `e125f77`) | 18.5 µs | 437 MiB |
 | Blocks of 400 bytes | 17.8 µs | 422 MiB |
 
 The first step saves 53 µs a booking over three replicas, for about 550 lines. The others were not worth keeping; small
@@ -87,5 +87,5 @@ disk at 210 MB/s. [Whole nodes](more-data-than-memory.md) have since been run wi
 
 ## Do the tests notice?
 
-I broke eight rules by hand, one at a time: about merging, filling the cache, installing a snapshot and reusing log
+I broke eight rules on purpose, one at a time: about merging, filling the cache, installing a snapshot and reusing log
 segments. Seven were caught. The eighth, a merge that reads keys which its input had given up, now has its own test.

@@ -34,7 +34,7 @@ The checkers are unchanged. In the seeds 0..200000 a twin prevailed 15 times. Th
 
 ### Review
 
-A second reader saw that test fail too, and ran the seeds 0..40000 with the rule and without it. Both runs had the same 155,576,045 events, and the same count of every fault.
+A model review saw that test fail too, and ran the seeds 0..40000 with the rule and without it. Both runs had the same 155,576,045 events, and the same count of every fault.
 The rule is that of [the promises](../docs/promises.md#what-they-rest-on): a node that is started twice counts as a bad disk until the process that remains has recovered.
 
 ## The reference model and old watches
@@ -50,14 +50,14 @@ Storage seed 3204 at 58af5782 broke strict serializability, and the checker was 
 
 Its tests hold made-up histories on both sides of each limit. The five-minute test in `watches.rs` now checks its history, which the old model rejects. The new mutant `WatchLapsesEarly` gives the answer too soon, and the seeds catch it.
 
-A second reader found the change no looser than the manual. Storage seed 5006019 at e8466337, whose `WATCH` leaves out a deletion that is ten minutes old, also fails without it and passes with it.
+A model review found the change no looser than the manual. Storage seed 5006019 at e8466337, whose `WATCH` leaves out a deletion that is ten minutes old, also fails without it and passes with it.
 
 Two more alarms were suspected, and both could be staged in `watches.rs`:
 
 - **A `WATCH` that waited for five minutes** in a paused node left out a deletion that came after it was asked. The model allowed that, and then rejected the guard. A guard may now pass over what its `WATCH` may leave out, judged by when that ran.
 - **A flush outlasted the record of a later deletion.** The guard's abort was [a true alarm](bugs/old-flush-aborts-a-watch.md). A flush no longer does that, so the model is unchanged.
 
-Made-up histories hold the limit to the second. A second reader found that the model still lets no guard pass over a write that must have come after its `WATCH`.
+Made-up histories hold the limit to the second. A model review found that the model still lets no guard pass over a write that must have come after its `WATCH`.
 
 ## Promises that were weakened
 
@@ -71,7 +71,7 @@ Made-up histories hold the limit to the second. A second reader found that the m
 
 ### Since 499dc03
 
-A second reader compared [the promises](../docs/promises.md) with those of 499dc03. These are the places where they now say less.
+A model review compared [the promises](../docs/promises.md) with those of 499dc03. These are the places where they now say less.
 
 | What they now allow | Why |
 | --- | --- |
@@ -139,13 +139,13 @@ a simulated operator makes a true statement or starts the peer, and the shard mu
 
 It failed once, on a machine that ran other tests too: a node got an I/O error from a disk that had just been mounted again. The same error comes whenever another program makes a mount namespace while the disk is mounted,
 since that keeps the file system which was shut down alive. That is the likely cause, though the other program was not identified. The test now removes the mount point after each cut, which unmounts it in every namespace. Its cuts, load and checks are the same.
-A second reader found it as strict as before: the mount point goes only after the file system is shut down and unmounted, so that syncs nothing, and no check is skipped or retried.
+A model review found it as strict as before: the mount point goes only after the file system is shut down and unmounted, so that syncs nothing, and no check is skipped or retried.
 
 ## A storage seed that meets an open bug
 
 Changes to the protocol reshuffled the storage seeds, and seed 1441 ended in [a known wait](bugs/unfinished-fill-outdates-a-sound-disk.md), whose fix lost writes twice. For a few commits CI expected that seed to fail. An unrelated change then reshuffled the seeds again, so that it passes, and the exception was removed. The bug is not fixed.
 
-A second reader traced the seed at 32ac09ae. `s1c` starts without its volume, and only `s1b` saves the fence of a fill that never ends. `s1c` gets its volume back, recovers while `s1b` is down, and later leads. `s1a` copies the record from `s1b`.
+A model review traced the seed at 32ac09ae. `s1c` starts without its volume, and only `s1b` saves the fence of a fill that never ends. `s1c` gets its volume back, recovers while `s1b` is down, and later leads. `s1a` copies the record from `s1b`.
 With `s1b` dead, `s1c` restarts and gives up a disk that has every commit. That is the known bug. The wait ended that run before its last requests were checked for strict serializability. They now are, and those of that run pass.
 At 4f25de92 the seed met the same bug earlier, beside an empty `s1a`. It then broke Liveness.
 
@@ -170,7 +170,7 @@ under 2 MB. Nothing was changed.
 A restart watches the node for only half a second, and two tests took it for started after that. `a_node_starts_empty_long_after_a_peer_has_died` then found its port closed, once on a busy machine.
 `of_two_successors_from_two_copies_of_the_config_one_ends` overwrote a config that the node had yet to read. Both fail every time if each node is made to start 0.8 s late, and no other test does.
 The harness now waits until a restarted node listens or has exited, and the second test waits likewise. Their checks and limits are the same.
-A second reader found both as strict as before. A restart already returned only once the node had answered, if that took less than half a second, so only slow starts wait longer. A node that never listens fails the wait,
+A model review found both as strict as before. A restart already returned only once the node had answered, if that took less than half a second, so only slow starts wait longer. A node that never listens fails the wait,
 and one that exits is treated as it was. The two successors still start from the same old config, and no assertion has changed.
 
 ## Tests on a shared disk
@@ -183,7 +183,7 @@ timed out, or lost the state that they had set up. None saw a wrong answer, and 
 
 Seed 1643 failed once in CI, and passed when it was run alone: a script in the reference model had "run too long". Besides its steps, a script is limited by its thread's processor time, which was read from the real clock in simulations too.
 Either the machine stalled, or it was the one script that builds thousands of strings whose hashes collide, on a busy core. Which of the two was not traced. A simulation's thread now ignores that clock, so a seed cannot depend on it. The limits on steps and memory stay,
-and so does the limit on time in a server. `a_thread_that_ignores_cpu_time_is_limited_only_by_steps` shows both sides. A second reader found no test less strict, and no other way for a clock to reach a script.
+and so does the limit on time in a server. `a_thread_that_ignores_cpu_time_is_limited_only_by_steps` shows both sides. A model review found no test less strict, and no other way for a clock to reach a script.
 
 ## Confirmations that a node does not take at once
 
@@ -191,21 +191,21 @@ A node now [refuses a confirmation](bugs/confirm-then-clone-loses-write.md) unti
 and stop when a twin starts, so a true statement stays true. No checker or assertion has changed.
 
 `a_fill_outdates_a_volume_that_has_recovered_during_its_first_round` and `a_clock_is_acked_and_then_lost_with_its_disk` had confirmed nodes that nobody had heard. They now run at tolerance 0.
-A second reader found both as strict as before. At that tolerance the census counts every complete disk as if it were confirmed, so the replicas recover at least as readily, and the faults and assertions are the same.
+A model review found both as strict as before. At that tolerance the census counts every complete disk as if it were confirmed, so the replicas recover at least as readily, and the faults and assertions are the same.
 Each still catches its mutant (`OnlyUnverifiedAnswersAreRechecked`, `RestartIgnoresClocks`), and so do the other tests whose operator now asks again.
 
 ## Confirmations that need a second request
 
 A node now [asks its peers again](bugs/confirmation-rests-on-a-lost-witness.md) before it takes a confirmation. Some tests in `duplicate_nodes.rs` cut the links first, so their statement was no longer taken. They now make it one round trip before the cut, and again after it.
 `a_former_process_cannot_complete_a_recovery` runs as before, and at tolerance 0 too. `UnsafeRecoveryOutlastsATwin` got a new test, and its former one stays.
-A second reader found them all as strict as before. No assertion or limit has changed, and each catches its mutant.
+A model review found them all as strict as before. No assertion or limit has changed, and each catches its mutant.
 
-That reader's [own fix](bugs/unsafe-recovery-overlooks-a-later-disk.md#review) hid `UnsafeRecoveryOutlastsATwin` again. So `nor_a_clone_whose_write_is_on_no_disk_that_answers` keeps its schedule, and adds one in which the empty disk is already copying.
-Another reader found that as strict as before. The former schedule has the same steps and one more assertion, and the added one loses the write with the mutant.
+That review's [own fix](bugs/unsafe-recovery-overlooks-a-later-disk.md#review) hid `UnsafeRecoveryOutlastsATwin` again. So `nor_a_clone_whose_write_is_on_no_disk_that_answers` keeps its schedule, and adds one in which the empty disk is already copying.
+Another model review found that as strict as before. The former schedule has the same steps and one more assertion, and the added one loses the write with the mutant.
 
 ## Tests that changed with the dates
 
-A second reader checked the tests that [dating](dating.md) changed, and found them as strict as before.
+A model review checked the tests that [dating](dating.md) changed, and found them as strict as before.
 
 - Two in `time.rs` demand exactly 997 and 839 ms in place of exactly 1,000. Each is what is left at the date, and more than was given still fails. The first catches the mutant `NeverDated`.
 - Two in `walks.rs` demand a decline and an empty snapshot. Their old commit was itself the bug. A new test has the block that commits. They no longer need the snapshot's check of open transactions, which dates should make needless.
@@ -217,12 +217,12 @@ The checker of strict serializability now tries a dated transaction first where 
 
 ## Overlapping holes beside a lost disk
 
-A second reader found c888f7ba's change to `power_cut.rs` stricter: only an empty replica ahead now excuses a wait, where any empty replica did. Seeds, rounds and limits are the same, and the operator's new statement is true and made only where a node asks for it beside a lost disk.
+A model review found c888f7ba's change to `power_cut.rs` stricter: only an empty replica ahead now excuses a wait, where any empty replica did. Seeds, rounds and limits are the same, and the operator's new statement is true and made only where a node asks for it beside a lost disk.
 
 ## A limit that was loosened
 
-ec523ab5 changed `a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly`. A `SET … PX` on a healthy shard had to take exactly 2 message delays, and may now take up to 24. Its author measured 19.
-A second reader found the test **less strict than before**. The former limit was not a mistake: it stated a property that the system had, and that the [fix of a wrong answer](bugs/lifetime-begins-after-a-later-time.md) gave up.
+ec523ab5 changed `a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly`. A `SET … PX` on a healthy shard had to take exactly 2 message delays, and may now take up to 24. The model that wrote it measured 19.
+A model review found the test **less strict than before**. The former limit was not a mistake: it stated a property that the system had, and that the [fix of a wrong answer](bugs/lifetime-begins-after-a-later-time.md) gave up.
 So the former limits are back, in `a_paused_leader_holds_up_no_write_of_another_shard`, which is expected to fail, and the wait is an [open bug](bugs/holds-delay-other-requests.md). The changed test stays beside it, to bound that wait.
 
 The workload, the fault and the other three limits are the same. Without the pause, `holds_that_overlap_delay_only_what_shows_the_time_and_that_not_for_long` still demands exactly 2.
@@ -238,9 +238,9 @@ The checker now makes the same lookup without the row cache (`Reader::get_uncach
 Of seeds 0 to 69,999, seed 29211 broke `Durability`, as it does at ec523ab5. A node ran twice. The second process recovered and acked a block, and then its machine was removed for good.
 The checker then counted the first one's disk as a voter. But the peers ignore that process, and its next one must recover first, as from any old disk. The faults already counted that disk as a bad one.
 Now the check of commits leaves that disk out, and the seed passes. While the second machine exists, its disk is checked as before.
-A second reader traced the seed and agrees. Two of the five replicas still had the block, and the other three could elect only with the first process. The twin's recovery needed saved answers from three of its four peers, so any majority has one that ignores that process.
+A model review traced the seed and agreed. Two of the five replicas still had the block, and the other three could elect only with the first process. The twin's recovery needed saved answers from three of its four peers, so any majority has one that ignores that process.
 Its restart needs three answers too, and so one from a replica with the block. But the first repair skipped the whole check in that state. Now the other disks are still checked, against a majority of all replicas.
-Another reader checked that form. It is the check of 4cd8c6f6 unless a machine has lost to a twin that is now gone, and then it omits only that disk, until the machine recovers.
+Another model review checked that form. It is the check of 4cd8c6f6 unless a machine has lost to a twin that is now gone, and then it omits only that disk, until the machine recovers.
 With both forms side by side, that state never came up in seeds 0 to 2,999. In seed 29211 they agreed on seven such commits, and differed only on the false alarm.
 The 17 mutants about twins and replaced servers are still caught, and so are ten about acks, elections and restarts, five of them by `Durability`.
 
@@ -249,14 +249,14 @@ The reference model, whose time stands still, compares only the sign of a `PTTL`
 
 ### Review
 
-A second reader ran the three checks in their old and new forms on the same seeds. With each of nine planted bugs, exactly the same seeds failed in the same way.
+A model review ran the three checks in their old and new forms on the same seeds. With each of nine planted bugs, exactly the same seeds failed in the same way.
 With real storage the bugs were: an entry of the expiry index is never struck, or not if it is stale, a compaction drops a live one, and `DeadlineNotIndexed`.
 On the model they were: a lifetime is halved, `PTTL` says -1 or 0 for a live key, `DueKeyLooksAbsent` and `ExpiryIgnoresRenewal`. Seed 15522 fails only with the old lookup.
 Outside `--lifetimes`, no seed, directed test or transcript gives the model a plain `PTTL`, so none has lost an exact comparison.
 
 The 1,000 seeds with `--lifetimes` give the same traces in two processes, and the same counts on one thread and on five. `a_seed_with_many_lifetimes_replays_exactly` now keeps that true.
 
-The checker's hint also lasts through the death of the leader that ran a dated transaction (cddf4b16). A second reader found that this too only orders the guesses.
+The checker's hint also lasts through the death of the leader that ran a dated transaction (cddf4b16). A model review found that this too only orders the guesses.
 
 ## Mutants that holds which move made harmless
 
@@ -268,7 +268,7 @@ Once [holds move to one instant](bugs/one-answer-shows-two-times.md#fix), right 
 
 The script that showed the bug on real processes passes, and so has left `testing/known-bugs`.
 
-A second reader checked these. The three plant the same bugs as before, and are caught. The test of `HoldsCross` is unchanged, and still bounds the waits that its rule prevented.
+A model review checked these. The three plant the same bugs as before, and are caught. The test of `HoldsCross` is unchanged, and still bounds the waits that its rule prevented.
 `ScriptIsDatedAhead` had also been moved, to where it let every hold begin early, which is easier to catch. It now affects only scripts again.
 
 `SnapshotIgnoresHolds` is unchanged, but has a new test. In `a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time`, which stays, a second rule now protects the sale:
@@ -279,7 +279,7 @@ its date is at most a millisecond before it was locked everywhere (`DatedWithAnO
 `later_input_does_not_hide_how_long_a_write_has_waited` was expected to fail, and [now passes](bugs/lost-close-lets-a-write-land-late.md#fix). It tells the frontend the time of its turns, as a node does.
 It is stricter: its client no longer closes the connection, and the write may not start at all.
 
-A second reader checked it. Leaving out the close had dropped a case, so it now runs with and without. It fails without the rule. Its stall is 10 s by the frontend's clock: one of under 2 s can still be hidden.
+A model review checked it. Leaving out the close had dropped a case, so it now runs with and without. It fails without the rule. Its stall is 10 s by the frontend's clock: one of under 2 s can still be hidden.
 
 Since a leader takes over a count of the common time in its last second, `no_request_waits_when_the_common_time_falls_back` no longer catches `HoldMovesFarAhead`. The test and the mutant are unchanged. A new test, which reads at each millisecond around the fall, catches it.
-A second reader checked this. The old test keeps its limit of 30 ms, and the new one allows 15 ms and checks the answer too. With the mutant, a read takes 74 ms in it.
+A model review checked this. The old test keeps its limit of 30 ms, and the new one allows 15 ms and checks the answer too. With the mutant, a read takes 74 ms in it.

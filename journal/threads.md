@@ -13,7 +13,7 @@ Only the last was built (e944458), so this table is reasoning.
 | Design | Why not |
 | --- | --- |
 | A tokio task for each connection, and a channel to the replica | A wake-up and a queue for each message, and a write for each unless the batching is built on top. Its timers would make 1 ms of delay anything up to 2. |
-| One poller for everything | Handshakes, TLS, name lookups and HTTP would have to be written by hand as state machines, on the thread that can least afford them. |
+| One poller for everything | Handshakes, TLS, name lookups and HTTP would have to be written as state machines, on the thread that can least afford them. |
 | **Pollers (mio) where the traffic is, and tokio for the rest** | Chosen. The price is two ways of doing I/O in one crate. |
 
 The event loop takes all the input there is, lets the replica work once, and writes once to each socket. So batches grow with the load

@@ -47,7 +47,7 @@ Even that would not reach [a replica that has been down since the backup](abando
 
 ## Review
 
-A second reader went through the manual's way out. Its condition, a replacement "after the copies were taken", also fitted one made after the restore, and the higher generation would then shut out the server
+A model review went through the manual's way out. Its condition, a replacement "after the copies were taken", also fitted one made after the restore, and the higher generation would then shut out the server
 that has the later commits. It also told the operator to start the successor empty, if that was the node with the abandoned folder. Both are corrected. That was before the fix.
 
 Another read the fix, and found no fault in the list. No vote or read depends on it. A successor names itself in every handshake, so no recovery waits for a withheld address. A node still turns the old server away, and one whose own folder

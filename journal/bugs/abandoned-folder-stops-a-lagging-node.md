@@ -38,7 +38,7 @@ And a former process would no longer stop on the word of its only living peer, w
 
 ## Review
 
-Two readers each got a stale read from that attempt. At a tolerance of 0, a clone of `A` committed beside `C`, and `C` restarted. Without the attempt its first question stops `A`.
+Two model reviews each got a stale read from that attempt. At a tolerance of 0, a clone of `A` committed beside `C`, and `C` restarted. Without the attempt its first question stops `A`.
 
 - A leader counted as catching up, so it dropped the question for ever, and its next write forked the shard. That was mended: a replica with a commit since its own start doubted nobody.
 - `A` and `B` had just recovered, and had no such commit. While they dropped the question they elected a leader. Its first block forked the shard, so they never believed `C`, and went on serving.
@@ -46,4 +46,4 @@ Two readers each got a stale read from that attempt. At a tolerance of 0, a clon
 Clones are outside the promises at that tolerance, but a wait is the lesser bug. So the attempt and its mend were undone, and the tests that needed them went too.
 `a_leader_that_has_a_twin_stops_at_once_on_the_word_of_a_restarted_peer` and `so_does_a_process_that_has_a_twin_and_no_commit_since_its_start` keep the two cases. Each failed with the attempt.
 
-A third reader compared `protocol/src/group` with its state before the attempt. Nothing of the attempt is left: what differs belongs to the fixes of confirmations and unsafe recoveries.
+A further model review compared `protocol/src/group` with its state before the attempt. Nothing of the attempt is left: what differs belongs to the fixes of confirmations and unsafe recoveries.

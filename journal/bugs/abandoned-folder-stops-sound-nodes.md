@@ -26,7 +26,7 @@ Where no two committed logs contradict each other, every message is accepted or 
 
 `testing/sim/tests/sim/histories.rs`: `an_abandoned_folder_stops_no_process`. It catches the mutants `OtherHistorysEpochsCount` and `SupersededBeforeAnyComparison`, one for each of the first two rules.
 `nor_does_it_stop_one_through_a_peer_that_is_copying` catches `FetchForAFormerProcessIsServed`, for the third.
-The other tests of that file used to lower the abandoned folder's epochs by hand, and no longer do.
+The other tests of that file used to lower the abandoned folder's epochs directly, and no longer do.
 Also passed: 100,000 fresh seeds, 1,000 with the real storage, and 2,000 more of `forks.rs`.
 
 ## Cost
@@ -54,4 +54,4 @@ One gap was found, and closed by the third rule. `s0b` was copying from `s0c` wh
 The changed tests in `histories.rs` are stricter: they no longer edit the folder's epochs, restart stopped processes or confirm disks.
 The expected failure that left that file became a script for [the replacements](abandoned-folder-spreads-its-replacements.md), which showed its bug in ten runs of ten on a busy machine, with a debug build.
 
-A third reader read the rule for fetches. It only drops a message, which the protocol must bear anyway.
+Another model review covered the rule for fetches. It only drops a message, which the protocol must bear anyway.

@@ -41,7 +41,7 @@ Two changes to the leader alone were thought through, and not built. Neither clo
 
 ## Review
 
-A second reader broke the first fix. Every `EXPIRED` wrote the record anew, from its own `SENT` and floor, so a copy with an earlier `SENT` lowered the bound. On real processes, 70 blocks of 70 then committed
+A model review broke the first fix. Every `EXPIRED` wrote the record anew, from its own `SENT` and floor, so a copy with an earlier `SENT` lowered the bound. On real processes, 70 blocks of 70 then committed
 after their `EXPIRED`. Where the record had replaced that of a forgotten commit, a delayed copy could even run a second time. Both need one name with two values of `SENT`.
 
 Now only a token that no record answers gets the verdict `TokenTooOld`, which is saved. A saved `EXPIRED` is repeated like any other answer, without a write. The tests, which fail without this, are
@@ -53,4 +53,4 @@ Now only a token that no record answers gets the verdict `TokenTooOld`, which is
   It follows from the verdicts and the logged window, so a replay in memory writes the same. A [date](../dating.md) changes no floor.
 - Also by reading: a full disk refuses a token that has no record, as before. A flood of old tokens takes room for `keep_tokens`, like one of new tokens.
 
-The second fix (f055e1ce) was read by one more reader, without experiments.
+The second fix (f055e1ce) had one more model review, without experiments.

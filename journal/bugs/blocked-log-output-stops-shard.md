@@ -32,5 +32,5 @@ None.
 Whoever reads a running node's log may now miss its last lines, and a kill loses them. All readers in the project were gone through. The cluster tests and `scripts/message-delays`
 now wait for the lines that they need. `skein check` decides by the log whether a killed node had caught up, so it first cuts the node off, and waits until that is logged.
 
-A second reader checked the changed tests. Each waits for the words that it used to demand at once, and no other limit has changed. The reads that do not wait are of nodes that have ended, and so have written their logs,
+A model review checked the changed tests. Each waits for the words that it used to demand at once, and no other limit has changed. The reads that do not wait are of nodes that have ended, and so have written their logs,
 or look for a line that must be absent. Three of those could miss a line that is still queued (`power_cuts.rs`, `strangers.rs`, `learners.rs`), but it would have been logged well before.

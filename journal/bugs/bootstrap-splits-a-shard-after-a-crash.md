@@ -38,9 +38,9 @@ A bootstrap now begins with any origin that an enrolled replica has. The test is
 
 After `/unsafe-recover`, replicas can also go on without one that was kept, but only if the ordinary census holds. They would have done so without the command.
 
-A second reader checked that change. It also took the origin of an enrolled disk that was only about to copy a history, and so could declare empty disks complete under an origin that has commits.
+A model review checked that change. It also took the origin of an enrolled disk that was only about to copy a history, and so could declare empty disks complete under an origin that has commits.
 That takes a majority of enrolled folders without a log after the shard has served, as after `--lost-shard` beside volumes that were not mounted. It was found by reading, and not staged.
 Only a complete disk now passes on its origin (`a_disk_that_was_about_to_copy_passes_on_no_origin`, in `crates/cluster/src/origin.rs`).
 `--lost-shard` itself always draws a new origin. An old marker reaches only enrolled nodes, and a node refuses another cluster's or node's folder.
 
-A third reader found nothing wrong with that. The test fails without the filter. A status shows the saved origin, and a disk is saved as complete together with the origin that initializes it, so the filter hides no such disk.
+A further model review found nothing wrong with that. The test fails without the filter. A status shows the saved origin, and a disk is saved as complete together with the origin that initializes it, so the filter hides no such disk.

@@ -37,7 +37,7 @@ None was built. Recording the first recovery as a fill would not do, since a rep
 
 ## Review
 
-A second reader found three gaps, and closed them. Each test fails without its repair.
+A model review found three gaps, and closed them. Each test fails without its repair.
 
 - **Only the command made the check.** A node that changed its folder between the two phases was initialized on an earlier attempt's folder. After one more interruption and a change back,
   an acknowledged write was lost on real processes. The second phase now names its attempt, and a node refuses unless that has enrolled this folder. The command then looks at all nodes again.
@@ -58,4 +58,4 @@ A review of those repairs found three more gaps, and closed them. Each test fail
 
 It found nothing wrong with the quarantine, by reading. `skein up` started 60 shards of 3 replicas. One cost remains: [simultaneous bootstraps cannot always be resumed](simultaneous-bootstraps-cannot-be-resumed.md).
 
-Another reader found no fault in those three repairs. But [two attempts that have both begun](two-bootstraps-that-have-both-begun.md) could still lose a write, or start a live shard again. That is fixed only in part.
+Another model review found no fault in those three repairs. But [two attempts that have both begun](two-bootstraps-that-have-both-begun.md) could still lose a write, or start a live shard again. That is fixed only in part.

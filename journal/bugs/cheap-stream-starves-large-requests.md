@@ -31,5 +31,5 @@ None.
 
 ## Review
 
-A second reader saw both tests fail with the fix taken out, and found no fault by reading. The change only decides when a request is run. If the noted block is never written, the old limit applies.
+A model review saw both tests fail with the fix taken out, and found no fault by reading. The change only decides when a request is run. If the noted block is never written, the old limit applies.
 A new leader has noted none, so it may do one turn's expensive work beside a log that it has inherited.

@@ -73,7 +73,7 @@ What they lacked was that the leader waits for the forgetting.
 
 ## Review
 
-A second reader found no risk to a commit. A segment is cut back only to the size in the saved list, since no error after the list's rename counts as a full disk. Only spares become surplus, and their files go after a list without them is durable.
+A model review found no risk to a commit. A segment is cut back only to the size in the saved list, since no error after the list's rename counts as a full disk. Only spares become surplus, and their files go after a list without them is durable.
 Discarding still needs a majority of peers with checkpoints beyond the replica's log, so replicas cannot discard on each other's word. It does happen more often, on disks of any size, and costs a copy of the store.
 The pause for each reply ends after a second at most. The same change also put off deliveries without a limit, which [was undone](inherited-replies-use-up-the-reserve.md#review). The table above was measured with that.
 Without it, in ten more runs of those loads, at least 192 KiB stayed free, and `DEL` and `FLUSHALL` went through afterwards.
@@ -84,7 +84,7 @@ The refused `FLUSHALL` stays unexplained. That run's writes and deletes probed o
 `a_replica_whose_disk_is_full_of_its_log_catches_up` is new with this fix. Before it was committed, its last wait was changed to go on writing until the store is discarded. That is needed, because the peers must save a checkpoint beyond the
 replica's log, and it asserts no less: without the change to `discard.rs` it failed in three runs of three. But it depended on timing. If the replica stood still for 4 s while its log filled, the log never ran out of room, and the test failed.
 The writes now wait for the replica. It passes with pauses of 4 and 8 s, and with three copies on two cores.
-A third reader found that change as strict: no assertion differs, and the log cannot fill before all 400 keys are written.
+A further model review found that change as strict: no assertion differs, and the log cannot fill before all 400 keys are written.
 
 **A counter that was one too high.** In one run with tokens and failovers, a client's last three commits returned one more than it had counted, on both shards alike. The script then took an `OUTCOME` that stayed refused for an abort,
 and that run had two of those. A commit behind one of them explains it. The log does not name their clients, so that is not proven. It also lacks the mismatch at the final read, which the script skips if it is refused, as that run's `FLUSHALL` was.

@@ -35,7 +35,7 @@ The first fix listed the errors not to believe: `NOPERM` and a `SENT` in the fut
 
 ## Review
 
-A second reader broke the first fix. The client answers `NOSCRIPT` by sending the source, but has none for an `EVALSHA` that its caller wrote out. With the script loaded only at the leader, and that paused during the call,
+A model review broke the first fix. The client answers `NOSCRIPT` by sending the source, but has none for an `EVALSHA` that its caller wrote out. With the script loaded only at the leader, and that paused during the call,
 the next leader said `NOSCRIPT`, the client said "rejected, and not applied", and the first copy committed when its node woke: four times in four. Nor can a list be completed, since an error that the token has saved
 reads like one that a node of another release finds in the words. So the rule was turned round. The same experiment now leaves the key unwritten, four times in four.
 
@@ -51,7 +51,7 @@ Read, and found right:
 - The delegate refuses a write only while no attempt is in flight, and ends an attempt only by its outcome, or when no copy of one part has left the node.
 - The load generators and `skein check` report an unexpected error as a violation. The other examples stop with the error, and claim no outcome.
 
-A third reader read the second fix, ran nothing against it, and found no false `Refused`, `Rejected` or success:
+Another model review examined the second fix, ran nothing against it, and found no false `Refused`, `Rejected` or success:
 
 - `ABORTED` is saved under the token, so it holds for the copies of other calls too. If that reply is lost, the next resend gets a null, and the call ends as `Conflict`, which is as true.
 - After `COMMITTED` the client only resends, so a success is always the block's own saved reply. `EVAL` and `EVALSHA` have one fingerprint, so a change between them is not taken for other commands.

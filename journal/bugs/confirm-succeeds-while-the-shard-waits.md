@@ -30,7 +30,7 @@ None.
 
 ## Review
 
-A second reader found nothing wrong. No script depends on the exit code. A test can newly fail only if a node refuses the statement for five seconds or still asks for it, and the shard also does not serve for ten more.
+A model review found nothing wrong. No script depends on the exit code. A test can newly fail only if a node refuses the statement for five seconds or still asks for it, and the shard also does not serve for ten more.
 
 One test confirms a shard that cannot serve yet: `a_store_is_not_discarded_while_only_one_peer_has_a_better_one`. Both waiting nodes are in touch with a running peer there, so they take the statement within a round trip.
 Neither can ask again in a later round, since only a confirmed disk or a running one is complete. The cluster tests that call the command passed on a machine with over twice as many busy threads as cores.

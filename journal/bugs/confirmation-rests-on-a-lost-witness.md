@@ -47,7 +47,7 @@ None was built. Dropping a witness when its epoch rises is not enough: its next 
 
 ## Review
 
-A second reader could not break it. The invariant is that no other process of a confirmed replica can recover without meeting its epoch.
+A model review could not break it. The invariant is that no other process of a confirmed replica can recover without meeting its epoch.
 
 - **Losses, by reading.** It tried witnesses that are outdated volumes, twins or former processes, that are rolled back or rebuilt afterwards, or that an unsafe recovery leaves out. In each, a disk that the clone needs still has the epoch.
 - **Waits, in the simulator.** 718 random shards of three and five asked for a confirmation after restarts, late volumes, cuts and wrong clocks, and had a majority of complete disks. One statement was enough for each. The search was not kept.

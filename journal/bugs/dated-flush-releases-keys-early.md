@@ -31,4 +31,4 @@ None.
 
 ## Review
 
-A second reader found nothing wrong. The kept lock also loses the mark of a vote, but reads and scans then wait for the delivery's block instead.
+A model review found nothing wrong. The kept lock also loses the mark of a vote, but reads and scans then wait for the delivery's block instead.

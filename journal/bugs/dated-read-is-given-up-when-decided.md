@@ -29,5 +29,5 @@ None.
 
 ## Review
 
-A second reader found nothing wrong, by reading. The timer is put off once for an attempt, so repeated outcomes cannot keep a lost reply from being retried.
+A model review found nothing wrong, by reading. The timer is put off once for an attempt, so repeated outcomes cannot keep a lost reply from being retried.
 The deadline for a refusal is checked before that timer, and does not depend on it.

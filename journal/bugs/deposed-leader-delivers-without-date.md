@@ -33,4 +33,4 @@ None. Never delivering such a transaction was rejected, since an unsafe recovery
 
 ## Review
 
-A second reader found nothing wrong. The rule for batches had no test. It is needed: a batch may be dated for a rejected member alone, and give a lifetime in another.
+A model review found nothing wrong. The rule for batches had no test. It is needed: a batch may be dated for a rejected member alone, and give a lifetime in another.

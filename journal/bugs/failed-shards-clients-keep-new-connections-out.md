@@ -31,6 +31,6 @@ With that rule 4,723 of 24,000 had booked after 20 s. Without it, all had within
 
 ## Review
 
-A second reader found that mistake, and that the refusal still counted as an overload. Each part of the fix was then taken out alone, and its test failed.
+A model review found that mistake, and that the refusal still counted as an overload. Each part of the fix was then taken out alone, and its test failed.
 
 On real processes, 3,000 reconnecting clients of a paused shard did not delay a bystander's new connections: all 30 were answered, with a median of 0.02 s.

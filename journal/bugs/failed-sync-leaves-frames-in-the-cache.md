@@ -43,7 +43,7 @@ None. Stopping alone would not do, because a supervisor's restart is the same re
 
 ## Review
 
-A second reader found no fault in the fix, and closed [the gap that it left](restart-serves-from-a-file-whose-sync-failed.md).
+A model review found no fault in the fix, and closed [the gap that it left](restart-serves-from-a-file-whose-sync-failed.md).
 
 - On ext4, [a segment's sync was made to fail](restart-serves-from-a-file-whose-sync-failed.md#how-it-showed) before the start. At ec523ab5 the node served, acknowledged a write, and quarantined its log after a remount. Now it finds the damage before it serves.
 - On ext4, tmpfs, XFS and Btrfs that another program had filled, a node started and took a `DEL`, after a kill and on a copy that was not synced yet. No sync at a start failed for lack of room.

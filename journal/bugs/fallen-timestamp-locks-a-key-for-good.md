@@ -35,7 +35,7 @@ None.
 
 ## Review
 
-A second reader found no fault. The fix clears only the note of what a lock waits for. Floors and lock lists alone decide a turn, so no order, verdict or timestamp can change.
+A model review found no fault. The fix clears only the note of what a lock waits for. Floors and lock lists alone decide a turn, so no order, verdict or timestamp can change.
 The note steers status queries, wake-ups, shedding and how long reads wait. If the timestamp rises again, the lock table is asked again.
 
 The rest of what a transaction keeps is either checked against its timestamp and ballot (its vote, its `Locked` message), or set only once the timestamp is final (dates, holds).

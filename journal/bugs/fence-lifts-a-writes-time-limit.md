@@ -29,7 +29,7 @@ None.
 
 ## Review
 
-A second reader asked, by reading, whether the kept limit can refuse a write that commits. It cannot.
+A model review asked, by reading, whether the kept limit can refuse a write that commits. It cannot.
 
 - The queued part takes the path of any copy that arrives late. The new scheduler starts only once the whole inherited log is applied, and `is_new` comes before the limit. So a part that was logged after all gets its status.
 - A vote on an unlogged proposal never counted, for that needs a majority to hold the proposal under the same ballot. Nor did a delivery ahead of the log.

@@ -16,7 +16,7 @@ The workspace's default members have three binaries, as they had at 499dc03.
 
 ## Test
 
-`check_default_binary` in `.ci/run`. The command itself was run by hand.
+`check_default_binary` in `.ci/run`. The command itself was run once, outside the tests.
 
 ## Cost
 

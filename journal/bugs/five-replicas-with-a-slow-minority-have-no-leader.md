@@ -51,7 +51,7 @@ was a candidate for 10 s, and campaigned again. The three sound replicas, which 
 
 ## Review
 
-A second reader found no fault. From the code: a search passes the same checks of epochs, generations and origins as any message of the group. Learners and recovering replicas do not answer it, and could not vote either.
+A model review found no fault. From the code: a search passes the same checks of epochs, generations and origins as any message of the group. Learners and recovering replicas do not answer it, and could not vote either.
 A `Found` with an unknown replica is ignored, and a late one only brings back the former rules for half a second. Each step causes only the next, so one search is at most 40 messages.
 Every wait still ends after 10 s without progress, and a leader whose own log hangs does not use the new rule, so it still transfers its leadership.
 

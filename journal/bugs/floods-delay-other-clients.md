@@ -64,7 +64,7 @@ Frontends once had a low priority, which [slowed honest clients](../one-way-to-r
 
 ## Review
 
-A second reader found two faults in the fix, and mended both.
+A model review found two faults in the fix, and mended both.
 
 - **A stream of barely large answers could starve large requests.** The allowance counted a read's values, but the rest went by the size of the whole answer. A read just between the two was served during a rest, and prolonged it.
   In the simulator, 40,000 of them a second held up a read of 100 kB until they ended, and not for 5 ms. Such a read now waits at the throttle too: `a_stream_of_barely_large_answers_does_not_starve_a_large_read`.

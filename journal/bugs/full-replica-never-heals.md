@@ -39,6 +39,6 @@ The simulator's new exception was too wide, for it held at any crash in a save o
 which depends on where the last write ended. That replica's log now lies on another file system. The test's writes, waits and assertions are the same, and its twin covers a log that stalls.
 
 The failure was then staged by itself, with the log on the full disk: in one of four runs the log ran out of room. Nothing was discarded. A store that cannot save lets no log be trimmed,
-and a replica that restarts beside a stalled log [waits for it or for an operator](../counting-every-replica.md). So the test was wrong, and a second reader found its replacement as strict.
+and a replica that restarts beside a stalled log [waits for it or for an operator](../counting-every-replica.md). So the test was wrong, and a model review found its replacement as strict.
 
 A second reading found that narrower exception to be a subset of the former. The marker for a discarding [could delete other files](old-marker-discards-moved-in-files.md), which is fixed.

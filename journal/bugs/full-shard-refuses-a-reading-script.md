@@ -46,7 +46,7 @@ None.
 
 ## Review
 
-A second reader found no fault in the partial fix. A block is answered only if every record and page that its scripts and commands used came with the last answer, and a leader has vouched for that answer's time.
+A model review found no fault in the partial fix. A block is answered only if every record and page that its scripts and commands used came with the last answer, and a leader has vouched for that answer's time.
 A run with observed commands is sent only as a fetch, which is always stale. A write, a token, a condition or a second shard keeps a block off this path, and a full shard's refusal adds at most one retry.
 
 `a_full_shard_answers_a_block_from_one_instant` runs 324 blocks while keys change, pages move and a key expires between any two attempts. Each reply must be that of a sound shard at the last answer.

@@ -44,7 +44,7 @@ These were considered, and not built:
 
 ## Review
 
-A second reader found no wrong answer in the put-off delivery. Only the leader decided it, and the transaction kept its locks. But the locks spread. In the simulator, a full shard's new leader inherited four blocks that appended
+A model review found no wrong answer in the put-off delivery. Only the leader decided it, and the transaction kept its locks. But the locks spread. In the simulator, a full shard's new leader inherited four blocks that appended
 to the same two large keys, and each set a key on a healthy shard. No node but the old leader was down. The second waited for room, so the last two got no vote. For as long as the shard stayed full:
 
 - the healthy shard, with disks of any size, could not read its keys of those two;
@@ -56,5 +56,5 @@ The test that was expected to fail showed only the wait's own locks. The present
 
 Waiting only for replies that their delegate has not released would end with the delegate's return. It was not tried, and would spread locks in the same way until then.
 
-A third reader checked the replaced tests. They had lost two assertions that still hold, and those are back: the full shard takes a delete after the large replies, and all four inherited writes are delivered.
+A further model review checked the replaced tests. They had lost two assertions that still hold, and those are back: the full shard takes a delete after the large replies, and all four inherited writes are delivered.
 The bound on the checkpoint while the delegate is away is now the expected failure. What else went described only the wait.

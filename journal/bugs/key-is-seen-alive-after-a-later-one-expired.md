@@ -35,4 +35,4 @@ None.
 
 ## Review
 
-A second reader could not bring this bug back, but found two new ones in the fix. Both are [fixed](../dating.md#review).
+A model review could not bring this bug back, but found two new ones in the fix. Both are [fixed](../dating.md#review).

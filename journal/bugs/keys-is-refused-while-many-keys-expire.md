@@ -59,7 +59,7 @@ These would refuse less, and were not built:
 
 ## Review
 
-A second reader found no wrong answer in the part that is fixed.
+A model review found no wrong answer in the part that is fixed.
 
 - The delegate and the reply use the same pattern and the same matcher, so a key that is passed over would not have been shown. `KEYS` has no other filter, and `DBSIZE` and `RANDOMKEY` have no pattern.
 - A leader reports the same due keys to every walk, and each delegate judges them by its own pattern. They come from the keys' records, and not from the expiry index.

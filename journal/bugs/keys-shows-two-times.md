@@ -46,7 +46,7 @@ It also started again for every key that had come due since the oldest open tran
 
 ## Review
 
-A second reader found no wrong answer. Without the removed check, three things keep a key that was left out from being found alive:
+A model review found no wrong answer. Without the removed check, three things keep a key that was left out from being found alive:
 
 - A transaction is dated while it holds all its locks. The server reads its clock after it has taken a turn's messages, so no date is older than a lock that it rests on.
 - The snapshot's lock waits for holds, so no held time is before its grant. Nothing tested that. Now `a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_a_millisecond_earlier` does, with the mutant `SnapshotIgnoresHolds`.

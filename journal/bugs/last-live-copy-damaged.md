@@ -29,7 +29,7 @@ None.
 **A snapshot with holes.** The sender sent its damaged tables, marked as such, and the block checksums gave the receiver the same holes. The receiver took them only if the shard had no majority
 without it, and if it could not supply a patch even after applying all of its log. It first left a copy of its log and store in quarantine. The shard then served its other keys after about 5 s, and the dead replica's return healed the rest.
 
-A second reader broke it, in the storage simulation. The shard moves on while the last sound copy is away, and a patch is good only from the [horizon](../repair.md) on. Either of these raises both live replicas' horizons past the dead one:
+A model review broke it, in the storage simulation. The shard moves on while the last sound copy is away, and a patch is good only from the [horizon](../repair.md) on. Either of these raises both live replicas' horizons past the dead one:
 
 - Their disks are full for 5 s, so that they purge a table. That is likely in the end, since a space with a damaged table collects no garbage.
 - Each has one more flipped bit in a newer table, and repairs it from the other.

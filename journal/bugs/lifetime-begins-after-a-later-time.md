@@ -43,7 +43,7 @@ Keeping blocks from joining a hold was not built: the block of the first case be
 
 ## Review
 
-A second reader found no way for this fix, or for the [longer limits of a hold](ttls-of-two-shards-count-from-two-instants.md#review), to split a commit or change a vote. Neither changes whether a part needs a date, nor its verdict at a given date.
+A model review found no way for this fix, or for the [longer limits of a hold](ttls-of-two-shards-count-from-two-instants.md#review), to split a commit or change a vote. Neither changes whether a part needs a date, nor its verdict at a given date.
 They change when a leader gives a part its turn, dates it or abandons it. It still abandons a part for a hold only if that lacks the date that it needs, and so has no vote that counts.
 
 Real processes (4 × 3 on four cores of a busy machine) had 32 clients, each pipelining 8 keys of its own. These are medians in ms, from one run of 3 s each. 3b40752 has no dates or holds at all. Nothing was refused.

@@ -49,4 +49,4 @@ No wall clock is read. A delegate that lacks the shard's time asks for it.
 But the node's own check broke the promise of `ONCE`. A resend whose first attempt had committed got `EXECABORT` if its watch was over 305 s old, as after a long outage, and its client could then book again.
 Such a block now asks its token: `a_resend_gets_its_tokens_answer_however_old_its_watch_is` fails without that.
 
-The guards that cannot hold were read by somebody else. They are adjacent and on one key, so one of them fails whatever the block does.
+The guards that cannot hold had a model review. They are adjacent and on one key, so one of them fails whatever the block does.

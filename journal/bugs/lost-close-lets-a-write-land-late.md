@@ -77,24 +77,24 @@ A script without a token that needs over two seconds to reach its write is [refu
 
 ## Review
 
-On real processes, a second reader made `old` overwrite `new` in five more ways, which are now fixed: a `PING` arrived just before a pause ended, on an accepted connection or on a waiting one;
+On real processes, a model review made `old` overwrite `new` in five more ways, which are now fixed: a `PING` arrived just before a pause ended, on an accepted connection or on a waiting one;
 it arrived just before a stuck request ended; the node was paused during a script; and a script needed 150 rounds.
 
 Live clients sent 3,000 blocks of two shards through a pause of 3 s, with 1 ms and 40 ms of injected delay: reading at once, reading 7 s later, or half closed. Each block was applied wholly and in order, or refused and not applied.
 An open connection had at most one refused. A pipeline over TLS, on a node without I/O threads, did the same.
 On a healthy cluster, idle connections, and pipelines whose replies were not read for up to 10 s, had no refusal. A node that waited for an acknowledgment used no more CPU than its peer, and went on when the link healed.
 
-Another reader attacked those three rules. The one for scripts [refuses slow scripts of live clients](slow-script-without-a-token-is-always-refused.md), and took a runaway script's error away, which is fixed. The other two held:
+Another model review attacked those three rules. The one for scripts [refuses slow scripts of live clients](slow-script-without-a-token-is-always-refused.md), and took a runaway script's error away, which is fixed. The other two held:
 
 - Eight pipelines of 60,000 `SET`s, with all six nodes on one core, had no refusal. Nor had four through a leader's pause of 3 s. With values of 50 kB that core was overloaded, and these rules refused none.
 - redis-py still pays once through a refusal, a paused node and a killed one, in both modes.
 - An `EVAL_RO` that fetches 8 MiB is often refused on a starved core, at its deadline. That is so without these rules too: 15 of 36 in each build, none for lack of a token.
 
-A third reader attacked the exemption for a script that fails. The attempt itself cannot write: one shard's verdict is always the error or stale, nobody may run it again without its program, and the next run is judged afresh.
+A further model review attacked the exemption for a script that fails. The attempt itself cannot write: one shard's verdict is always the error or stale, nobody may run it again without its program, and the next run is judged afresh.
 A block with writes around such a script changed nothing. But merged scripts that failed or were refused started again one by one, with new time limits and no probe.
 On real processes, a quick `SET` in front of a script of 150 rounds overwrote a write made 3 s later, with or without the error. Their connection now counts as held up, and that `SET` is refused.
 `merged_scripts_that_were_slow_together_do_not_start_again_without_a_probe` fails without that.
-A fourth reader found no fault in that change, by reading. It affects only merged scripts that have taken two seconds.
+A further model review found no fault in that change, by reading. It affects only merged scripts that have taken two seconds.
 
-A fifth reader could not make the rule for unsent probes hang a live client. On real processes, 96 clients each sent 1,500 writes through a pause before they read any reply, with various receive buffers, segment sizes and MTUs. Half also lost their route for 5.5 s.
+A further model review could not make the rule for unsent probes hang a live client. On real processes, 96 clients each sent 1,500 writes through a pause before they read any reply, with various receive buffers, segment sizes and MTUs. Half also lost their route for 5.5 s.
 All finished, and every reply was true. The cost showed: those without a route had up to 297 writes refused, against at most one before the rule. With a receive buffer of 1 kB, the kernel then took 20 s to send those refusals.

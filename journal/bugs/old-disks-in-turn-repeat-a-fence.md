@@ -38,7 +38,7 @@ None was built. Taking back the rule under review also passes the test. But the 
 
 ## Review
 
-A second reader broke the first form of this fix, which asked again only if the census relied on the tolerance: [a node that ran twice](twin-recovers-during-the-first-round.md) still took a lower fence, and lost a write.
+A model review broke the first form of this fix, which asked again only if the census relied on the tolerance: [a node that ran twice](twin-recovers-during-the-first-round.md) still took a lower fence, and lost a write.
 The round is now always repeated, and the rule that turned a low fence into a loss is taken back. So the test also compares the incarnations.
 
 Old copies within the tolerance, clones, successors, unsafe recovery, early confirmations, three replicas and clocks that are set back were only read. That found no other low fence, and no recovery that never ends:

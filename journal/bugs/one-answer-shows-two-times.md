@@ -84,7 +84,7 @@ A client beside each shard sets a key at the same moment, with the same lifetime
 Now move all that happens at B later by *s*, with its clocks and its client, where *w* + 2 ms < *s* < *d*. Messages take *d* + *s* one way and *d* − *s* the other. In a second run, move it earlier by *s*.
 Every node sees the same messages at the same readings of its clocks in both runs, so the block gets the same answer. But A's key must have less left in the first run, and more in the second. One answer is wrong, however long the block waits.
 
-A second reader found the argument sound. In its runs the wall clocks differ by *s*, and the links hide that, so no measurement can tell them from a run with right clocks.
+A model review found the argument sound. In its runs the wall clocks differ by *s*, and the links hide that, so no measurement can tell them from a run with right clocks.
 
 The clients need not learn the deadlines from their `SET`s. A lone `PTTL` does as well, and so does a `GET` that finds the key just after its `SET` was sent. So *w* is the narrowest span in which any requests of one shard can place a deadline.
 The argument assumes that lifetimes are exact. If a read could lengthen them, that would be a weaker promise.
@@ -190,7 +190,7 @@ Without the rounding, one run on 16 shards of a starved machine had 148 of 210 b
 
 ## Review
 
-A second reader found one fault, and fixed it. A clock that had been ahead for a single read kept the common time raised for 1,024 times its error, and leaders passed that on to each other.
+A model review found one fault, and fixed it. A clock that had been ahead for a single read kept the common time raised for 1,024 times its error, and leaders passed that on to each other.
 So after an error of 30 days, shards 20 ms apart answered every such block wrongly for good, although all clocks were right again: a gap of 22 ms, where the client knew of at most 5.
 
 A reading now says when a count from it ends. As the common time can then fall back, a hold does not move to an instant that is further ahead than any leader can want.
@@ -205,7 +205,7 @@ These found no second outcome, wrong order, early end, panic or lasting refusal,
 
 Two holds wait for each other only if the common time changes between them, and the first is then given up like any other.
 
-A third reader attacked the end of counts, and found that it had caused a wrong answer on fast links with no pause. A leader did not take over a count in its last second, but still moved its hold to an instant that was named by it.
+A further model review attacked the end of counts, and found that it had caused a wrong answer on fast links with no pause. A leader did not take over a count in its last second, but still moved its hold to an instant that was named by it.
 So 59 s after a clock had been 70 to 120 ms ahead, blocks and scripts showed gaps of −9 or −39 ms for most of a second, and one block got no answer with lifetimes. A leader now turns down only a count that has already ended there.
 That leaves the moment of the end itself, [as above](#what-is-left). The test is `a_count_that_is_about_to_end_does_not_put_lifetimes_in_the_wrong_order`, with a mutant. It costs nothing.
 `no_request_waits_when_the_common_time_falls_back` is unchanged, but no longer catches its mutant. `a_hold_does_not_move_to_an_instant_from_before_a_large_fall_of_the_common_time` does.
@@ -215,7 +215,7 @@ That leaves the moment of the end itself, [as above](#what-is-left). The test is
 - Four leaders that pass on counts with different ends still forget them. Time in transit does not count, so a message that is held up prolongs a count by as much.
 - "Whether a fix is left" claimed that no fix serves links of any length, and that none could pass the tests of both distant shards and fast writes. Both overlooked a delay that follows the links, and were corrected.
 
-A fourth reader attacked the rule for a count's last second, and found no panic, hang, wrong order or second outcome. The product was not changed.
+A further model review attacked the rule for a count's last second, and found no panic, hang, wrong order or second outcome. The product was not changed.
 
 - Five million readings with extreme values overflowed nothing. A fresh reading of a wall clock is never turned down. `skein sim --lifetimes` passed 15,000 seeds, and the three mutants about the end of counts are caught.
 - The moment of the end is longer if a leader heard of the count late. After a pause of 30 ms, reads that began 10 and 25 ms after the first leader's end were wrong, and right without that pause. This is the fourth case in the table. Pauses of 60 to 800 ms did not show it.

@@ -39,7 +39,7 @@ Letting the applier skip what it cannot read ends the wait, but loses acknowledg
 
 ## Review
 
-A second reader found no wrong patch, and no lost write. The fix stands without [snapshots with holes](last-live-copy-damaged.md).
+A model review found no wrong patch, and no lost write. The fix stands without [snapshots with holes](last-live-copy-damaged.md).
 
 - **Read:** the store stands still while its backlog is shown, also when an install fails. Each delivery is one sequence number. Only `MSETNX`, a flush and the point at which an expiry batch stops depend on other keys, and each is refused or taken from the vote.
 - **Changed:** a store that contradicted a logged verdict was replayed key by key, as if it were damaged. It now gives no patch (`a_store_that_contradicts_a_verdict_tells_nothing`). And a long replay no longer holds up other requests for patches.
@@ -47,5 +47,5 @@ A second reader found no wrong patch, and no lost write. The fix stands without 
   With the replayed writes left out of the patch, 2 seeds of 100 fail, so such patches are really used.
 - **On real processes:** the first case held 13 times of 13. So did a damaged list, a damaged page of a hash, and a read error that passed during the replay, once each.
 
-Another reader checked those two changes and the new phase, and found nothing wrong. A request that finds the backlog locked gets the answer of a replica that is not stuck, which is a true patch or "later".
+Another model review checked those two changes and the new phase, and found nothing wrong. A request that finds the backlog locked gets the answer of a replica that is not stuck, which is a true patch or "later".
 A sound store must not contradict a verdict, or patches would be refused for nothing. The simulator's comparison would not notice that, so an assertion was added for one sweep. It held in 2,000 storage seeds, with 7,775 replays for peers.

@@ -52,7 +52,7 @@ No way to two outcomes was found: the new abandons have the guard that all other
 - An attempt may find the size of only one shard's reply, and each was followed by a longer pause. So a request with large replies from many shards could miss its deadline every time. An attempt that has found a size is now repeated at once.
   Test: `replies_that_are_announced_one_by_one_do_not_use_up_the_deadline`.
 
-Another reader checked that repeat. It follows only an attempt that can never commit, and has a new id, so nothing runs twice. It cannot loop: each takes a leader's answer, and is sent only before the request's one deadline.
+Another model review checked that repeat. It follows only an attempt that can never commit, and has a new id, so nothing runs twice. It cannot loop: each takes a leader's answer, and is sent only before the request's one deadline.
 
 No random seed had a small disk. `no_seed_with_small_disks_fails` now runs seeds that do, with about one such abandon each, and these found the second fault. They do not reach the limit on awaited replies.
 When requests compete for that limit on two small shards, they can displace each other. In 72 simulated bursts of six, one to six committed before the deadline.

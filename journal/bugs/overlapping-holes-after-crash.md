@@ -68,7 +68,7 @@ Nor was counting the hash index's entries for a damaged block, to prove that all
 
 ### Before patches had gaps
 
-A second reader tried to make the first part of the fix lose or change a value, and failed.
+A model review tried to make the first part of the fix lose or change a value, and failed.
 
 - No run holds a row older than its `since`. A flush takes it from the last checkpoint, a compaction takes the least of its inputs, and a repair lowers it to the patch's.
   A purge only removes rows, and a snapshot copies it. A sound peer whose checkpoint is at `since` has always sent just such a patch.
@@ -88,7 +88,7 @@ These experiments were not kept:
 
 ### With gaps
 
-Another reader tried to make gaps, local patches and the longer replay lose, change or bring back a value, and failed.
+Another model review tried to make gaps, local patches and the longer replay lose, change or bring back a value, and failed.
 
 - A key that is in the gaps of all answers always lies in a shared range or belongs to a shared owner, so a local patch sees it.
 - A local patch trusts the hash index only as far as any lookup does. A bucket that fails its checksum counts as "may have had it".
@@ -108,7 +108,7 @@ A reply is trusted once its checksum holds. A peer that made up rows or gaps on 
 
 ### A flush that is only in memory
 
-A third reader tried to make these patches lose, change or bring back a value, and failed.
+A further model review tried to make these patches lose, change or bring back a value, and failed.
 
 - For a space that a flush empties, the patch is the one that the peer would send had it saved a checkpoint at that number. So the replica that asks meets nothing new.
 - The window ends where that replica stands, so one that is before the flush gets no such patch. One that has applied it and not saved it drops the damaged run before the patch could go to disk.

@@ -33,7 +33,7 @@ None.
 
 ## Review
 
-A second reader found no fault. A hole keeps its patch only if it has the same blocks, and so the same range. The storage runs' [power cut](one-bit-on-each-replica-after-crash.md#review) damages every replica, a sole one too, and later undoes that. Every store must then heal.
+A model review found no fault. A hole keeps its patch only if it has the same blocks, and so the same range. The storage runs' [power cut](one-bit-on-each-replica-after-crash.md#review) damages every replica, a sole one too, and later undoes that. Every store must then heal.
 
 The replaced cluster test is at least as strict about the data. It no longer accepts a dead connection for a refusal, requires the table to stay byte for byte, and requires every key back without a restart. Putting back a quarantined copy is still tested
 by two others in that file. But the old test was the only one in which a *running* node gave up its store. `a_running_replica_that_no_snapshot_fits_is_rebuilt_only_once_a_read_waits` now does that in the simulator. No test does it with real processes.

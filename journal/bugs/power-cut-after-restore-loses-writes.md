@@ -32,7 +32,7 @@ None. One `syncfs` would also wait for what other programs have written. Nothing
 
 ## Review
 
-A second reader found no fault.
+A model review found no fault.
 
 - A start was traced on a plain copy, on hard links, with read-only tables, with a symbolic link for the folder or the store, and with a `restore` folder. It synced every file of the log and the store.
 - It does not sync `reserve` or the notes. No commit depends on them, and a damaged note counts as missing. Nor does it sync `cluster.toml` or the certificates, without which a node does not start.

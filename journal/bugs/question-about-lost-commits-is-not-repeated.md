@@ -31,7 +31,7 @@ None.
 
 ## Review
 
-A second reader found, by reading, no false report and no excess of messages. A third staged the loss of the second question, and of its answer. No report came while the node left the shard alone. Hence the timer.
+A model review found, by reading, no false report and no excess of messages. Another staged the loss of the second question, and of its answer. No report came while the node left the shard alone. Hence the timer.
 
 The timer was reviewed by reading only. The question goes only to a shard whose acks the node has counted and that has since shown a later ballot, and it wakes no idle shard. The first answer ends it.
 While that shard has no leader above the block's ballot it never ends, at one small message a second to each replica.

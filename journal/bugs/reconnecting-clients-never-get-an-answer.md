@@ -67,4 +67,4 @@ again after every overload. Of 26,000 writes without a token, sent while the acc
 None was lost or applied twice, or landed over 0.1 s after its connection's close. That was on loopback. On a real network a full queue can drop the end of a handshake, and so hold back
 [a write and its close alike](abandoned-write-overwrites-later-ones.md).
 
-A third reader read those two changes, and found no fault.
+Another model review covered those two changes, and found no fault.

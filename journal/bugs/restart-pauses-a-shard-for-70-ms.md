@@ -49,7 +49,7 @@ None.
 
 ## Review
 
-A second reader found no fault in the fix.
+A model review found no fault in the fix.
 
 - `NotLeader` and `Leading` change only the directory. A delegate refuses a write by itself only if its host gives back every copy, and it resends under the same id, as after a timeout. Over 150 restarts, 12,114 `INCR`s returned each number once.
 - A step-down costs each delegate a fixed number of messages. The probes and resends that follow are those of any change of leader.
@@ -69,7 +69,7 @@ So the script's limit measured the machine.
 The sweeps have the tighter limit, but had only three replicas where the script had five. They now have both, over a longer span. The longest wait is 18 message delays with three and 21 with five, whose limit is 22 because a candidate asks twice.
 In 750 simulated restarts with the long timers and uneven links, no request waited for a timer either. With links that reorder messages, which TCP does not, some did, and a few writes took a second even with no restart. That was not pursued.
 
-Another reader found the wider sweeps as strict as before. Three replicas keep their limit of 20. If a leader tells no delegate when it steps down, both sweeps fail with three and with five: reads, scripts and walks then take 63 to 67 delays, so the limit of 22 hides no timeout.
+Another model review found the wider sweeps as strict as before. Three replicas keep their limit of 20. If a leader tells no delegate when it steps down, both sweeps fail with three and with five: reads, scripts and walks then take 63 to 67 delays, so the limit of 22 hides no timeout.
 
 On an idle machine, with a release build of ec523ab5, the removed script ran three times, for at most 65 s of its 150 restarts. Two runs had no wait over 26 ms in 100 restarts each. **The third failed:** a request waited 160 ms at the seventh stop, after one of 42 ms at the start before it.
 To tell a slow disk from a timeout, six clusters then ran side by side for 100 s without the limit, two on disk and four in memory, beside a process that timed its own syncs.

@@ -38,5 +38,5 @@ None. Dropping every table at every start would make each restart a cold one.
 
 ## Review
 
-A second reader found nothing, by reading and with the tests. Eviction drops only clean pages, and follows a sync, so it cannot lose a write that could still have reached the disk. No file is mapped, which would keep its pages.
+A model review found nothing, by reading and with the tests. Eviction drops only clean pages, and follows a sync, so it cannot lose a write that could still have reached the disk. No file is mapped, which would keep its pages.
 The error is of the same kind as before. If two tables fail, the start stops at the first, and the next start finds that one damaged or is told of the second. The run on a real kernel was not repeated.

@@ -39,7 +39,7 @@ None.
 
 ## Review
 
-A second reader found nothing wrong, by reading:
+A model review found nothing wrong, by reading:
 
 - A time that is far off only sends the script the way of a vote. It then gets the present time and is stale. The wait is still chosen once, for 50 ms at most, so its locks are held for one more round of replication and no longer.
 - The second run happens at most once for an attempt, also if it moves to a background thread. It counts from a guess, so it is never answered from its records.

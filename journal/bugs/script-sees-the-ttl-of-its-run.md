@@ -59,7 +59,7 @@ Dating alone did not reach this case. These were not built:
 
 ## Review
 
-A second reader found no wrong answer, by reading:
+A model review found no wrong answer, by reading:
 
 - A date in the past lies within the holding of all locks. A key that ends after it is deleted only behind the script, and reads of its writes wait from its turn on.
 - A guessed value reaches no client uncertified, not in an error either. Each one leaves an `Expected::Left`, and a run with one is never answered from its records.

@@ -32,7 +32,7 @@ None.
 
 ## Review
 
-A second reader found no fault. The change decides only whether a stale run counts as a conflict, and at most six runs are excused. No run commits that was stale before.
+A model review found no fault. The change decides only whether a stale run counts as a conflict, and at most six runs are excused. No run commits that was stale before.
 Replicas do not work out a stale verdict again, so logs of earlier builds replay as they did.
 
 On real processes, 1,375 scripts with lifetimes of 1 to 600 ms committed while leaders were killed or paused 13 times. Each was applied once. No deadline was less than its lifetime after the request,

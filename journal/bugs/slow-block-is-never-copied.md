@@ -30,4 +30,4 @@ None.
 
 The wait was 32 s and not the minute that was stated, and a block that took longer was still never copied. Hence the doubling, which was tested only in the simulator. Each test fails without its part of the fix.
 
-A second reader saw the last test fail without the doubling, and found nothing more by reading.
+A model review saw the last test fail without the doubling, and found nothing more by reading.

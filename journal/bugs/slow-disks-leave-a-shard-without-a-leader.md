@@ -78,7 +78,7 @@ It also kept a leader without a majority for up to five times as long, and [the 
 
 ## Review
 
-A second reader found no way to a wrong answer. A report reaches no count of acks, promises or confirmed reads, and `NotLeader` only makes a node look for the leader and send again, so it refuses no write that was sent.
+A model review found no way to a wrong answer. A report reaches no count of acks, promises or confirmed reads, and `NotLeader` only makes a node look for the leader and send again, so it refuses no write that was sent.
 In the simulator, 783 runs with stalls of most disks, slow disks, restarts, pauses and cuts left no request unanswered and met no loop. The history was checked in the two thirds that had no deadlines.
 The scripts of 18 earlier bugs with hung, slow, lost or full disks, or with long elections, still pass.
 
@@ -86,7 +86,7 @@ The scripts of 18 earlier bugs with hung, slow, lost or full disks, or with long
 a sound follower, the shard had served after 3.4 s, and now did not: the leader and the hung followers were a majority, so it waited for them, as leader and then as candidate, again and again.
 Now it does not wait if a quick peer answers and the quick disks may be a majority. The test is `nobody_waits_for_two_hung_disks_of_five_if_another_leader_would_not_need_them`.
 So two slow disks beside a dead replica again left five without a leader, as before the fix. [That was fixed later](five-replicas-with-a-slow-minority-have-no-leader.md), together with the case that the fix had listed as a limit.
-This change (045c192b) was read by one more reader, without experiments.
+This change (045c192b) had one more model review, without experiments.
 
 The promises now also name the two costs that only this file had: the later transfer, and the 10 s before a node counts as cut off.
 
@@ -95,5 +95,5 @@ A mutant of an earlier draft looped and took all of the machine's memory. Each r
 **The wait for a confirmation.** The first run's log was not kept. The review found two ways to such a wait under stalls of 6 s. Both are as the manual says, and this fix has no part in either.
 
 - `confirm-not-restored` asks for 5 s, and a recovering node takes it only once its peers' disks have answered. Within a stall, only a node that had already recovered took it. The command named the others but succeeded, and the shard went on waiting.
-  That hung `a_wiped_replica_and_a_sleeper_wait_for_the_leader`. When the command was repeated by hand, the shard served at once and the test passed.
+  That hung `a_wiped_replica_and_a_sleeper_wait_for_the_leader`. When the command was repeated from a shell, the shard served at once and the test passed.
 - If one disk stalls as a whole shard restarts, the other two wait for it, and name that command. `skein up` and the tests' own start report that after 5 s. The shard serves by itself once the stall ends.

@@ -37,5 +37,5 @@ On paper only. A TCP keepalive is acknowledged by a closed socket too. An early 
 
 ## Review
 
-A second reader [attacked the exemption](lost-close-lets-a-write-land-late.md#review). With debug builds the expected-failure test showed the bug in all of 28 runs, 12 of them on one core shared with 4 or 16 busy loops.
+A model review [attacked the exemption](lost-close-lets-a-write-land-late.md#review). With debug builds the expected-failure test showed the bug in all of 28 runs, 12 of them on one core shared with 4 or 16 busy loops.
 Its injected delay alone is nearly twice the time limit, so a faster machine cannot make it pass.

@@ -30,7 +30,7 @@ None.
 
 ## Review
 
-A second reader met the same fault independently and wrote the same fix. Nothing more was found.
+A reviewing model met the same fault independently and wrote the same fix. Nothing more was found.
 
 The test fails without the fix. The read writes nothing, and returns only a saved answer that is committed, so it can neither run a block again nor say `ABORTED` of a commit.
 In 324 simulated runs a block raced three resends, an `OUTCOME` and a write that made it too large, mostly with a leader paused. It ran once or never, all answers but refusals agreed, and no copy of a commit was refused for the small disk.

@@ -34,4 +34,4 @@ It did not run again, since `SENT` is required. Hence the present fix, without w
 
 Such a load also [kept the leader from comparing](periodic-load-hides-a-wrong-clock.md) that follower's wall clock with its own.
 
-A third reader read the change to acks, and found no fault.
+Another model review covered the change to acks, and found no fault.

@@ -41,5 +41,5 @@ The least window was 4 at first. With 30 nodes and links of 10 ms, 400 clients t
 On real processes that case went from 5 to 78 a second. Without any delay, on a busy machine, 400 clients at six nodes committed 5 to 55% fewer in five runs, and more were refused.
 The tests' cluster gained `with_delay`. Its `new` passes the former delay, so no other test has changed.
 
-A second reader saw that test fail with a least window of 4. Writes of one shard may pass a full window, so it was suspected that they now starve the others. They do not: with up to 120 such clients beside 400 that
+A model review saw that test fail with a least window of 4. Writes of one shard may pass a full window, so it was suspected that they now starve the others. They do not: with up to 120 such clients beside 400 that
 span shards, those committed within 4% of what they do alone. The tests' changes weaken nothing: the older test has the same nodes in the same order, the same delay and the same limit, and `TestCluster::key` tries its new tags only after all the old.

@@ -49,5 +49,5 @@ After an overload a node takes a few answers to stop pausing. Requests of one sh
 
 ## Review
 
-A second reader saw both tests fail without the pause, and found the edits to their harness harmless: they only allow more than ten shards. A pause needs no answer to end, because each sweep reopens the queue.
+A model review saw both tests fail without the pause, and found the edits to their harness harmless: they only allow more than ten shards. A pause needs no answer to end, because each sweep reopens the queue.
 After an overload of 30 nodes with links of 40 ms, every request was answered. Three nodes' next requests took up to 357 ms, in place of 120, for at most four requests.

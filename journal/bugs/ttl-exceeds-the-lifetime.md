@@ -45,7 +45,7 @@ These were rejected by reasoning, and not built:
 
 ## Review
 
-A second reader found no way to a verdict mismatch, or to a key that does not expire.
+A model review found no way to a verdict mismatch, or to a key that does not expire.
 
 - A replay runs only after a yes, which has every output in order. So the count of earlier outputs finds the voted number, also in a script's validation and in a batch's member.
 - The entry of a key's present deadline is the last one written under its name, and compaction drops only stale ones. So a new leader finds the same time. Nothing else reads an entry's value.
@@ -55,10 +55,10 @@ It had one new bug. Unlike pages and deletion records, the entry was not prefetc
 and a repair may need that loop for a checkpoint. The entry is now prefetched, so only the request waits. `lifetimes.rs` checks that the vote needs nothing else.
 On real processes, with that entry damaged on all three replicas, a block with `TTL` hung the leader, and writes to another key went unanswered or were refused. Now only the block is refused, as damaged, and the leader stays.
 
-A third reader found that this missed a value of more than 16 KiB. The prefetcher only warms such a record, so it did not learn the deadline, and the leader hung as before on real processes.
+A further model review found that this missed a value of more than 16 KiB. The prefetcher only warms such a record, so it did not learn the deadline, and the leader hung as before on real processes.
 It now copies the record, once for each request. Its cluster test [went with that fix](../stricter-checks.md#tests-that-changed-with-the-dates).
 The prefetch changes no verdict. As with any record, the loop still reads the entry itself for a part that it has inherited, or that the prefetcher has passed on under overload.
 
 What is left is a breach of promise 2 that no document had allowed, so it was listed as [another bug](ttl-rises-between-overlapping-blocks.md).
 
-The copy of a large record in `fetch_expensive` was read by somebody else. It only warms the cache, changes no verdict, and stops at the request's limit on cost.
+The copy of a large record in `fetch_expensive` had a model review. It only warms the cache, changes no verdict, and stops at the request's limit on cost.

@@ -48,4 +48,4 @@ These were rejected by reasoning, and not built:
 
 ## Review
 
-A second reader could not bring this bug back, but found two new ones in the fix. Both are [fixed](../dating.md#review).
+A model review could not bring this bug back, but found two new ones in the fix. Both are [fixed](../dating.md#review).

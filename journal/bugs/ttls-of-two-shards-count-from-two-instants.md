@@ -75,18 +75,18 @@ Showing the held time to others instead of making them wait was not built. A lif
 
 ## Review
 
-A second reader looked for a transaction with two outcomes, and found none. Whether a part needs a date follows from its logged time and from data that its lock protects, so it is the same under every leader.
+A model review looked for a transaction with two outcomes, and found none. Whether a part needs a date follows from its logged time and from data that its lock protects, so it is the same under every leader.
 That includes runs that stop at a token, a rejection or a due key. A vote on a part that needs one waits until the date has committed, and a hold is given up only before a date is logged.
 
 - `a_new_leader_abandons_no_block_that_its_predecessor_has_voted_on` lets only the delegate hear a vote, at each step.
 - `a_block_that_may_be_abandoned_for_a_hold_takes_effect_everywhere_or_nowhere` fails leaders at random. About 4,000 runs passed, in which new leaders abandoned 52,000 parts and 3,800 holds were given up.
 - Both fail if a new leader forgets a date. The ordinary seeds seldom reach these rules. With more lifetimes, and nearly every part taken to show the time, 58,000 of them did so 350 times, and passed.
 
-One flaw was fixed. After a refused attempt, a script that only reads could be answered from earlier records whose time had not been held (`a_refused_attempt_does_not_vouch_for_the_time_of_earlier_records`). A second reader found that fix (29108270) sound.
+One flaw was fixed. After a refused attempt, a script that only reads could be answered from earlier records whose time had not been held (`a_refused_attempt_does_not_vouch_for_the_time_of_earlier_records`). A model review found that fix (29108270) sound.
 
 A lifetime that was given during a hold could begin after the time which a later block showed. That is [fixed](lifetime-begins-after-a-later-time.md).
 
-Another reader looked at progress. The simulator had 4 to 60 shards, links of 1 to 200 ms, syncs of up to 100 ms, and paused and cut-off leaders. Real processes had up to 16 shards.
+Another model review looked at progress. The simulator had 4 to 60 shards, links of 1 to 200 ms, syncs of up to 100 ms, and paused and cut-off leaders. Real processes had up to 16 shards.
 It found no deadlock, lost wake-up or starved expiry. A lone `PTTL` on a healthy shard took at most 25 ms in the simulator beside a paused leader, and 62 ms beside a link that was cut one way. On real processes it took up to 85 ms instead of 33.
 It found three ways to be refused:
 

@@ -39,7 +39,7 @@ None.
 
 ## Review
 
-A second reader took out the repeated round, and the test then found incarnation 3603 after 3604.
+A model review took out the repeated round, and the test then found incarnation 3603 after 3604.
 
 It was read against a twin with a lower and with a higher epoch, a twin that recovers during the repeated round, a respondent that has a twin of its own or raises its epoch, a successor, and three replicas.
 In each case some respondent either shows the twin's fence, or makes the recovery start over. Random schedules aimed at this lost nothing either: 9,000 of them, of three and five replicas, with twins on empty folders and on copies,

@@ -51,8 +51,8 @@ To close the overlapping case, origins would have to name their attempt.
 
 ## Review
 
-A second reader found no fault in the rule that an origin counts only in a shard where no replica has another. At most one attempt has a majority of a shard's folders, so the rule can only turn a start into a refusal.
+A model review found no fault in the rule that an origin counts only in a shard where no replica has another. At most one attempt has a majority of a shard's folders, so the rule can only turn a start into a refusal.
 A first bootstrap gives one origin to all of the first shard, and a resumed one passes that on. So it refuses no ordinary, interrupted or repeated bootstrap.
 
-Another reader found no ordinary or once-interrupted bootstrap that the rule about logs refuses. One command gives every shard the attempt's own origin, and the nodes to which a second gives another still name the attempt until they restart.
-On real processes, the first command's requests were sent to 3 × 3 nodes by hand, and stopped after 0 to 9 initializations, with and without a restart of all nodes. All 20 bootstraps were finished by one command and served, as did two ordinary ones.
+Another model review found no ordinary or once-interrupted bootstrap that the rule about logs refuses. One command gives every shard the attempt's own origin, and the nodes to which a second gives another still name the attempt until they restart.
+On real processes, the first command's requests were sent to 3 × 3 nodes directly, and stopped after 0 to 9 initializations, with and without a restart of all nodes. All 20 bootstraps were finished by one command and served, as did two ordinary ones.

@@ -42,7 +42,7 @@ A further unsafe recovery names the replica that it goes on from.
 
 ## Review
 
-A second reader found nothing wrong. The run of the mutants catches `EmptyLearnerJoinsAnUnsafeRecovery`.
+A model review found nothing wrong. The run of the mutants catches `EmptyLearnerJoinsAnUnsafeRecovery`.
 
 No refusal is final. A learner that is ahead can be promoted or stopped, a request that names too long a log is planned anew when the command is repeated, and `--force` resumes a replacement.
 An empty learner is answered again after its predecessor's first append from a leader, also on an idle shard.

@@ -41,7 +41,7 @@ None was built. Ending the exception at a fill that this process has not seen it
 
 ## Review
 
-A second reader broke the fix in the simulator. It takes a fence to name one disk, which holds only once the peers have saved that fence.
+A model review broke the fix in the simulator. It takes a fence to name one disk, which holds only once the peers have saved that fence.
 
 1. `a` starts on an empty folder, and raises a fence that no peer hears. The folder notes that as its own fill.
 2. `a` starts on another empty folder, and fills it under the same fence. The twin recovers and commits as above, and `b` and `d` are rolled back.
@@ -59,7 +59,7 @@ The mutants are `AbandonedFolderPassesForALaterOne` and `LeftOutFolderPassesForA
 - **By reading alone.** A promoted successor has the origin before it has the records of fills, so it can still let the first process recover too early. But the twin's witnesses are then all lost or old, and stay so, so the shard waits.
   Records that an empty disk takes over early can only make another disk count as lost.
 
-A third reader could not break that repair. These sweeps in the simulator were not kept.
+A further model review could not break that repair. These sweeps in the simulator were not kept.
 
 - **Losses.** It abandoned the folder at each of 12 steps of its fill, with a right and a fast clock, kept and left out, and with a full and an empty disk at the command. None of the 96 runs lost the write. Without the repair 8 did.
 - **The promoted successor.** It does let the first process recover too early, in 12 of 20 schedules. No other replica then recovered, and no read was stale. Its predecessor cannot count, because that needs a third replica which has recovered, and so knows of the fill.

@@ -52,7 +52,7 @@ The twin's fill then had a lower fence, so the first process took it for one of 
 
 The rule waits for no replica that was not needed before: each one that is kept already had to save the new origin. `an_unsafe_recovery_ends_beside_a_peer_whose_disk_is_full` covers the disk that is not probed otherwise.
 
-A further reader tried to break the rule about saved epochs, and could not. Both of its tests lose the write without it.
+A further model review tried to break the rule about saved epochs, and could not. Both of its tests lose the write without it.
 
 - **Waits, on real processes.** One command was enough with two empty peers, with three of five kept, after a replacement, when it reached a node 5 s late, and when an empty node restarted just after it.
   If a kept replica dies, the command must be repeated, and the status names both. `bootstrap --lost-shard` does not use the exception, and worked with three and five replicas. A single replica has no peer to wait for.

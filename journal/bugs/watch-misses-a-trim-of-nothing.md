@@ -24,10 +24,10 @@ Such a trim writes the list's header. An older log could replay to other verdict
 
 ## Attempts that failed
 
-**`LTRIM` as two steps,** a trim and an empty push. `WATCH` noticed that, but a second reader got a wrong answer from it, and it was undone. A token saves its outputs by the positions of their steps, and its fingerprint covers only the words.
+**`LTRIM` as two steps,** a trim and an empty push. `WATCH` noticed that, but a model review got a wrong answer from it, and it was undone. A token saves its outputs by the positions of their steps, and its fingerprint covers only the words.
 On real processes, `ONCE`, `LTRIM l 0 9`, `INCRBY a 5`, `INCRBY b 700` answered `OK`, `OK`, 5, 700. After a restart with the new build, which had the same formats, the resent block answered `OK`, `OK`, 700, null.
 So the number of a command's steps is part of the format.
 
 ## Review
 
-A second reader found no fault, by reading. The trim was already a write for claims and for replay, and is still one step. It keeps the deadline, and leaves a missing key missing.
+A model review found no fault, by reading. The trim was already a write for claims and for replay, and is still one step. It keeps the deadline, and leaves a missing key missing.

@@ -41,7 +41,7 @@ Sparing only a write that waits behind one that is being abandoned also ends the
 
 ## Review
 
-A second reader found no wrong answer, and one gap, which is closed. While a key is being read, its writers vote late. They then wait for no lock, so the fix did not cover them, and all were still refused.
+A model review found no wrong answer, and one gap, which is closed. While a key is being read, its writers vote late. They then wait for no lock, so the fix did not cover them, and all were still refused.
 
 On real processes, with each synced write delayed, three clients set one key. These are their commits in about 35 s:
 
@@ -59,6 +59,6 @@ A new leader inherits it, as it did when the entry that abandoned it was lost.
 Over 2,000 simulated runs mixed writes, counters, lifetimes, scripts and reads on slow and stalled disks, half of them with leaders that were killed, paused or replaced. None broke the history, or left a key stuck.
 In six, a read missed a write that had been sent 1.9 s before and then committed. Each had been taken up or proposed late, because of a pause or an election, and had not reached its leader's deadline.
 
-Another reader attacked the rule for late votes, and found no fault. A write that it keeps gets the same mark as one that waits for a lock, and the mark goes when the lock does. If the reads stop, the write is abandoned as before.
+Another model review attacked the rule for late votes, and found no fault. A write that it keeps gets the same mark as one that waits for a lock, and the mark goes when the lock does. If the reads stop, the write is abandoned as before.
 960 simulated runs combined stalled and slow disks, sets, adds and lifetimes, rival transactions, reads that stop, and a leader killed before or after the deadline. The write committed in 702.
 No read sent from 0.8 s on missed it, and its keys were free afterwards. With the mark taken out, 390 of the runs failed.
