@@ -2,14 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use skein_cluster::{Address, ClusterStatus, Credentials, Error, LocalCluster, Order, RemoteCluster, Target};
+use skein_cluster::{Address, ClusterStatus, Credentials, Error, LocalCluster, RemoteCluster, Target};
 
 /// How long the node that `--connect` names may take. An overloaded node keeps new connections waiting.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -110,14 +108,4 @@ pub fn open_local(dir: &Path) -> anyhow::Result<LocalCluster> {
         dir.display()
     );
     Ok(cluster)
-}
-
-pub fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
-    let bounds = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
-    bounds.filter(|range| !range.is_empty()).ok_or("give two numbers, the smaller first, as in 0..10000")
-}
-
-pub fn delivery_parser() -> impl TypedValueParser<Value = Order> {
-    PossibleValuesParser::new(["conflict-aware", "total-order"])
-        .map(|name| if name == "total-order" { Order::Total } else { Order::ConflictAware })
 }

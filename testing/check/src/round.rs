@@ -21,6 +21,8 @@ use crate::{Load, Stats, Violation, checker, evidence, timeline};
 pub struct Round {
     /// An empty folder, for the cluster and the evidence.
     pub dir: PathBuf,
+    /// The `skein` program that runs the nodes.
+    pub program: PathBuf,
     /// The cluster. It gets free ports if it names none.
     pub spec: Spec,
     /// How long the random faults go on. The scenarios take a quarter of that more, and 15 s at least. The
@@ -48,7 +50,7 @@ impl Round {
         let nodes = usize::from(self.spec.shards.unwrap_or(3)) * usize::from(self.spec.replicas.unwrap_or(3));
         let ports = Ports::reserve(nodes + MAX_REPLACEMENTS)?;
         let spec = Spec { port: self.spec.port.or(Some(ports.first())), ..self.spec.clone() };
-        let cluster = LocalCluster::create(self.dir.join("cluster"), &spec)?;
+        let cluster = LocalCluster::create(self.dir.join("cluster"), &spec)?.with_program(&self.program);
         let guard = cluster.guard()?;
         cluster.start()?;
 

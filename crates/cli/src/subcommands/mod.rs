@@ -2,18 +2,15 @@
 
 mod bench;
 mod bootstrap;
-mod check;
 mod confirm_not_restored;
 mod demo;
 mod diagnostics;
 mod down;
 mod fault;
-mod fuzz;
 mod init;
 mod issue_cert;
 mod node;
 mod replace;
-mod sim;
 mod status;
 mod unsafe_recover;
 mod up;
@@ -25,7 +22,11 @@ use crate::options::QueryArgs;
 
 /// A sharded, replicated, strictly serializable database that speaks the Redis protocol.
 #[derive(Parser)]
-#[command(name = "skein", version)]
+#[command(
+    name = "skein",
+    version,
+    after_help = "The simulator, the fuzzer and the fault check are in skein-lab."
+)]
 pub enum Command {
     /// Start a cluster, sell tickets, kill a leader, audit, write a report, and clean up
     Demo(demo::Args),
@@ -59,12 +60,6 @@ pub enum Command {
     UnsafeRecover(unsafe_recover::Args),
     /// Run the booking workload, or one of a family of transfer workloads, against a cluster, and audit it
     Bench(Box<bench::Args>),
-    /// Record what clients see while real nodes fail, and check it against the promises
-    Check(check::Args),
-    /// Flood real nodes with legal commands of extreme sizes, and check that other clients are still served
-    Fuzz(fuzz::Args),
-    /// Run the protocol on a simulated network, disk and clock, under faults drawn from seeds
-    Sim(sim::Args),
 }
 
 impl Command {
@@ -86,9 +81,6 @@ impl Command {
             Self::ConfirmNotRestored(args) => confirm_not_restored::run(args),
             Self::UnsafeRecover(args) => unsafe_recover::run(args),
             Self::Bench(args) => bench::run(*args),
-            Self::Check(args) => check::run(args),
-            Self::Fuzz(args) => fuzz::run(args),
-            Self::Sim(args) => sim::run(args),
         }
     }
 }

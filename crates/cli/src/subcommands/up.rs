@@ -7,9 +7,9 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use skein_cluster::{Error, LocalCluster, Order, Spec};
+use skein_terminal::parsers::delivery_parser;
 
 use crate::interrupt::Interrupt;
-use crate::options::delivery_parser;
 
 #[derive(clap::Args)]
 pub struct Args {

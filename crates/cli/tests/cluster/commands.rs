@@ -1,4 +1,4 @@
-//! `up`, `down`, `status`, `fault`, `node` and `check`, run as a person or a script would.
+//! `up`, `down`, `status`, `fault` and `node`, run as a person or a script would.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -96,10 +96,6 @@ fn a_reader_that_has_left_changes_nothing() {
     let _guard = cluster.local.guard().unwrap();
     assert_eq!(cluster.ask("s0a", &["SET a 1"]), ok());
     assert_eq!(unheard(skein(dir, "fault kill s9z")), Some(1));
-
-    let mut sim = Command::new(SKEIN);
-    sim.args(["sim", "--seed", "1", "--trace"]);
-    assert_eq!(unheard(sim), Some(0));
 }
 
 #[test]
@@ -256,13 +252,4 @@ fn a_node_that_cannot_start_says_what_to_do() {
     cluster.fault(Fault::Kill, "s0a");
     fs::write(&edited, text.replace(&cluster.local.config().cluster.to_string(), "1")).unwrap();
     fails_saying(&mut node(&edited, "s0a", &cluster.local.data_dir("s0a")), "belongs to cluster");
-}
-
-#[test]
-fn a_short_check_is_clean() {
-    let scratch = TempDir::new().unwrap();
-    let mut check = Command::new(SKEIN);
-    let said = succeeds(check.args(["check", "--duration", "10s", "--seed", "1"]).current_dir(&scratch));
-    assert!(said.contains("Clean"), "{said}");
-    assert!(fs::read_to_string(scratch.path().join("skein-check.html")).unwrap().contains("<svg"));
 }

@@ -122,7 +122,7 @@ fn a_damaged_log_is_rebuilt_from_peers() {
     damage(&cluster, &victim, "log");
     cluster.fault(Fault::Restart, &victim);
     cluster.make_leader(&victim);
-    // `skein check` reads the logs for just these words.
+    // `skein-lab check` reads the logs for just these words.
     cluster.wait_until_logged(&victim, &[" is damaged ("]);
     cluster.wait_until_logged(&victim, &[": started "]);
     cluster.audit(load);

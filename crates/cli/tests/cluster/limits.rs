@@ -1,4 +1,4 @@
-//! Legal commands that once killed a shard, or held it up for a minute. How long they take is for `skein fuzz` to judge.
+//! Legal commands that once killed a shard, or held it up for a minute. How long they take is for `skein-lab fuzz` to judge.
 
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault};

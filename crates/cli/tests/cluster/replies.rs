@@ -1,4 +1,4 @@
-//! Short commands with long replies. These tests count bytes and events; waits are for `skein fuzz` to judge.
+//! Short commands with long replies. These tests count bytes and events; waits are for `skein-lab fuzz` to judge.
 
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};

@@ -1,4 +1,4 @@
-//! The limits of a timed `skein fuzz`, in simulated time: in a flood no bystander waits over 250 ms, and no leader changes.
+//! The limits of a timed `skein-lab fuzz`, in simulated time: in a flood no bystander waits over 250 ms, and no leader changes.
 
 use skein_data::Answer;
 use skein_protocol::Ticket;

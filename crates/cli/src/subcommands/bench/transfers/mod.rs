@@ -14,9 +14,9 @@ use rustix::process::{Resource, getrlimit};
 use skein_cluster::{LocalCluster, Target};
 use skein_kestrel::transfers::{self, Fault, FaultKind, Guard, Plan, Report, Route, Workload};
 use skein_kestrel::{ProgressSink, Style};
+use skein_terminal::parsers::parse_range;
 
 use super::{Args, NO_FAULT, require_clean, show, write};
-use crate::options::parse_range;
 
 const RECIPE_RATE: u32 = 8_000;
 const DEFAULT_LOAD: f64 = 0.7;

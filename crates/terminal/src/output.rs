@@ -1,11 +1,12 @@
 //! Printing that does not panic on a closed pipe.
 //!
 //! `println!` panics once its reader has exited, as `head` does, and a command that dies half way takes its
-//! cluster down with it. So the standard macros are banned in this crate, and these ignore write errors.
+//! cluster down with it. So the standard macros are banned in both commands, and these ignore write errors.
 
 use std::io::{ErrorKind, Write};
 
 /// Prints a line on standard output.
+#[macro_export]
 macro_rules! say {
     ($($args:tt)*) => {{
         use std::io::Write;
@@ -14,6 +15,7 @@ macro_rules! say {
 }
 
 /// Prints on standard error. It adds no newline, so that a progress line can be overwritten.
+#[macro_export]
 macro_rules! say_err {
     ($($args:tt)*) => {{
         use std::io::Write;

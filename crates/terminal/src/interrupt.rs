@@ -20,6 +20,7 @@ impl Interrupt {
         Ok(Self(noted))
     }
 
+    /// Whether a signal has come.
     pub fn happened(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }

@@ -1,4 +1,4 @@
-//! `skein fuzz`
+//! `skein-lab fuzz`
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -7,8 +7,9 @@ use bytesize::ByteSize;
 use humantime::{format_rfc3339_seconds, parse_duration};
 use skein_check::{AttackKind, Fuzz};
 use skein_cluster::{LocalCluster, Ports, Spec};
+use skein_terminal::interrupt::Interrupt;
 
-use crate::interrupt::Interrupt;
+use crate::program::ProgramArgs;
 
 /// Tokens keep their answers, which here are megabytes each.
 const KEEP_TOKENS: Duration = Duration::from_secs(5);
@@ -42,6 +43,8 @@ pub struct Args {
     /// The first node's client port [default: a free one]
     #[arg(long, value_name = "PORT")]
     port: Option<u16>,
+    #[command(flatten)]
+    program: ProgramArgs,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -57,6 +60,7 @@ enum Only {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let program = args.program.find()?;
     let interrupt = Interrupt::catch()?;
     let dir = tempfile::Builder::new().prefix("skein-fuzz-").tempdir()?;
     let ports = Ports::reserve(3 * usize::from(args.shards))?;
@@ -67,7 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         keep_tokens: Some(KEEP_TOKENS),
         ..Spec::default()
     };
-    let cluster = LocalCluster::create(dir.path().join("cluster"), &spec)?;
+    let cluster = LocalCluster::create(dir.path().join("cluster"), &spec)?.with_program(program);
     let guard = cluster.guard()?;
     cluster.start()?;
     say!("{} × 3 nodes in {}.", args.shards, cluster.dir().display());

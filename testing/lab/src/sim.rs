@@ -1,4 +1,4 @@
-//! `skein sim`
+//! `skein-lab sim`
 
 use std::io::{self, BufWriter, Write};
 use std::num::NonZeroUsize;
@@ -9,8 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use skein_sim::{ExpectedFailures, Family};
-
-use crate::options::parse_range;
+use skein_terminal::parsers::parse_range;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -150,12 +149,12 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
         let differences = expected.differences(&seeds, &summary.failures);
         ensure!(
             differences.is_empty(),
-            "{}\n`skein sim --seed SEED {options}` shows one. If a change has only reshuffled the seeds, add --update.",
+            "{}\n`skein-lab sim --seed SEED {options}` shows one. If a change has only reshuffled the seeds, add --update.",
             differences.join("\n")
         );
         say!("Those that failed are listed in {}.", path.display());
     } else if let Some((seed, _)) = summary.failures.first() {
-        bail!("some seeds fail; `skein sim --seed {seed} {options}` shows the first");
+        bail!("some seeds fail; `skein-lab sim --seed {seed} {options}` shows the first");
     }
     let unreached = summary.coverage.unreached();
     ensure!(!reach_all || unreached.is_empty(), "never reached {}; play more seeds", unreached.join(", "));

@@ -1,4 +1,4 @@
-//! `skein check`
+//! `skein-lab check`
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,9 +9,10 @@ use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use skein_check::{Round, RoundReport, Stats};
 use skein_cluster::{Order, Spec};
+use skein_terminal::interrupt::Interrupt;
+use skein_terminal::parsers::delivery_parser;
 
-use crate::interrupt::Interrupt;
-use crate::options::delivery_parser;
+use crate::program::ProgramArgs;
 
 /// A round's history is held in memory, and takes a few hundred megabytes at this length.
 const LONGEST_ROUND: Duration = Duration::from_secs(120);
@@ -42,9 +43,12 @@ pub struct Args {
     /// Where to draw the last round's timeline of faults and waits
     #[arg(long, value_name = "FILE.html", default_value = "skein-check.html")]
     report: PathBuf,
+    #[command(flatten)]
+    program: ProgramArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let program = args.program.find()?;
     let interrupt = Interrupt::catch()?;
     let first_seed = args.seed.unwrap_or_else(|| fastrand::u32(..).into());
     let rounds = (args.duration.div_duration_f64(LONGEST_ROUND).ceil() as u32).max(1);
@@ -55,8 +59,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for number in 0..rounds {
         let dir = tempfile::Builder::new().prefix("skein-check-").tempdir()?;
         let seed = first_seed.wrapping_add(number.into());
-        let round =
-            Round { dir: dir.path().into(), spec: spec.clone(), duration: args.duration / rounds, seed };
+        let round = Round {
+            dir: dir.path().into(),
+            program: program.clone(),
+            spec: spec.clone(),
+            duration: args.duration / rounds,
+            seed,
+        };
         say!("Round {} of {rounds}: {} × {} nodes, seed {seed}.", number + 1, args.shards, args.replicas);
         let findings = run_round(&round, &interrupt)?;
         stats.add(&findings.stats);
