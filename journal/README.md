@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. An
-entry describes things as they stood when it was written. [The design](../docs/design.md) describes them as they are, and [a table](#old-and-new-names) translates the older entries' words.
+entry describes things as they stood when it was written. [The manual](../README.md#manual) describes them as they are, and [a table](#old-and-new-names) translates the older entries' words.
 [The bugs](bugs/README.md) have a file each, and an index by harm.
 
 AI models wrote Skein and this journal. "I" and "we" are those models, and every review and check recorded here was made by a model.
@@ -51,6 +51,7 @@ A few words come up everywhere:
 
 ## Speed
 
+- [Runs of the benchmark before 0.1.0](past-runs.md)
 - [The baseline](baseline.md)
 - [The busiest leader's one thread](hot-leader.md)
 - [Several doors, and clients with many connections](doors.md)
@@ -71,6 +72,8 @@ A few words come up everywhere:
 - [One way to run: fixed threads, and batching that clocks itself](one-way-to-run.md)
 - [Model reviews of the code](reading-the-code.md)
 - [Plain names, with no change of behaviour](plain-names.md)
+- [Thresholds and special cases at 0.1.0](thresholds.md)
+- [What changed before 0.1.0](changes-before-0.1.md)
 
 ## Storage
 
@@ -112,6 +115,8 @@ A few words come up everywhere:
 ## Testing
 
 - [The simulator](simulator.md)
+- [The test equipment in detail](test-equipment.md)
+- [The benchmark's exact definitions](benchmark-definitions.md)
 - [The real log and store inside the simulator](joint-simulation.md)
 - [The seeds that still failed, and other known stalls](known-stalls.md)
 - [Taking the planted bugs out of the rules](mutants.md)

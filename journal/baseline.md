@@ -87,7 +87,7 @@ slash in the 5 s after it was undone. "Again" is the time until the shard commit
   So the doubling seems to be the audit reading a database that was still changing; the two declines were not
   looked into. The unknown outcomes are real.
 
-[`docs/data/baseline-paused-leader.csv`](../docs/data/baseline-paused-leader.csv) has both paused-leader runs in
+[`data/baseline-paused-leader.csv`](data/baseline-paused-leader.csv) has both paused-leader runs in
 steps of 100 ms, from 1 s before the pause to 4 s after the resume at 5 s. Commits count when they were
 acknowledged, and waits when the booking was due.
 

@@ -50,7 +50,7 @@ Heartbeats come every 25 ms and a follower gives up after 150, so that a pause i
 Both followers must agree before anything changes, so one that is cut off or starved unseats nobody. Other shards' complaints are *not* used
 as evidence: they come after 58 ms, and under load they are often false, so they would have bought 90 ms at the price of needless elections.
 
-The results are in [`docs/performance.md`](../docs/performance.md).
+The results are in [the past runs](past-runs.md).
 
 ## One shard dead for 30 s
 

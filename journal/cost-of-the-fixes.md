@@ -29,7 +29,7 @@ During the third set of runs of 8c9a881 the host withheld 35 s of processor time
 The host is the likely cause, but the old build never met the same conditions, so that is not shown.
 
 In the other two sets, the fixes cost about 2% of CPU and 0.5 to 1 ms of median wait at 60,000 a second, which is within the old build's own range for CPU. Bookings that need a paused leader's shard wait about 15 ms longer.
-Neither build holds 100,000 a second on this machine. Costs in availability and in formats are in each bug's file, and in [the changelog](../CHANGELOG.md#upgrading).
+Neither build holds 100,000 a second on this machine. Costs in availability and in formats are in each bug's file, and in [the changelog](../CHANGELOG.md#upgrading-from-an-earlier-build).
 
 ## Again, after the last fixes
 

@@ -92,7 +92,7 @@ Always serving the newest first gained 100 ms of 1,600, and starves a crowd. Hol
 
 ## On real processes
 
-[The figures](../docs/performance.md#hot-keys-and-overload) are on the page about performance. Our first runs gave the clients four cores, of which the generator used two. At high rates those two threads
+[The figures](past-runs.md#hot-keys-and-overload) are on the page about performance. Our first runs gave the clients four cores, of which the generator used two. At high rates those two threads
 then did nothing but reopen connections that had timed out, and goodput fell below 10% with the leaders idle. `--drivers` now sets their number.
 
 **Recovery from ten times the capacity is not mended.** We blamed the 150 ms deadline of impatient clients, which has each connection retry five times a second. But with 300 ms, 2 × 3 on three cores of a busy machine

@@ -7,7 +7,7 @@ All figures are from `skein sim --load`, which is deterministic, unless they say
 
 ## First, runs that can see it
 
-Load runs judged only recovery. They now judge goodput and bystanders too, and have three more [families](../docs/simulator.md#a-load-run). Two things in the model were wrong at first.
+Load runs judged only recovery. They now judge goodput and bystanders too, and have three more [families](test-equipment.md#a-load-run). Two things in the model were wrong at first.
 
 - Bystanders counted requests that the clients had shed for want of connections, and never sent. That gave 17 misses in 35 runs, with figures near 40%, which no server could have changed. Without them it is 4 in 33.
 - Simulated nodes never noticed that clients hang up, as servers do. The old code hardly depends on that (8 misses of recovery in 121 seeds without it, 6 with it). **The new code does**: an early version missed 18 of 101 without it and 5 with it.

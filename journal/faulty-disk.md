@@ -5,7 +5,7 @@
 ## How
 
 A FUSE file system or a block device that drops writes would need privileges, and take seconds for a seed. So in tests the storage crate gets [another `std::fs`](../crates/env/src/fs), which shows each call to a model of what
-POSIX promises and no more. The files are real, and after a power cut the folder is filled anew from the model. The program that is shipped has none of this. [The simulator's page](../docs/simulator.md#a-faulty-disk) lists the faults and the checks.
+POSIX promises and no more. The files are real, and after a power cut the folder is filled anew from the model. The program that is shipped has none of this. [The simulator's page](test-equipment.md#a-faulty-disk) lists the faults and the checks.
 
 The store's threads are real too. That tests their races, and costs repeatability.
 

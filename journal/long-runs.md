@@ -49,7 +49,7 @@ the last two columns say little. The spares were an earlier form, without the sa
 blocks whatever it does, here 100 MiB/s in all, and stalls of 214 and 159 ms still came 35.6 s apart.
 
 The ten minutes at 85,000 were later run once more on the same machine, with spares (2f4745d). The p99 was 26 ms instead of 34 and the longest wait 181 instead of 557, and 13 tenths of a second had a
-p99 over 50 ms, against 79. The two runs were over two hours apart, so some of that may be the machine. On [another](../docs/performance.md#ten-minutes), whose host withheld much, no such run has held.
+p99 over 50 ms, against 79. The two runs were over two hours apart, so some of that may be the machine. On [another](past-runs.md#ten-minutes), whose host withheld much, no such run has held.
 
 ## What keeps it safe
 

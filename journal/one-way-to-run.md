@@ -144,7 +144,7 @@ at a p99 of 56, 629 and 78. That is four fifths at a similar tail, but neither h
 
 ## Afterwards
 
-The final constants were [measured later](../docs/performance.md#one-machine-after-the-move-to-fixed-threads). 60 × 3 gained, and 8 × 3 lost: at 110,000 a second its tail doubled. I first blamed the batching, but a full round of 32, a delay of an eighth of a save, and four I/O threads moved the median by
+The final constants were [measured later](past-runs.md#one-machine-after-the-move-to-fixed-threads). 60 × 3 gained, and 8 × 3 lost: at 110,000 a second its tail doubled. I first blamed the batching, but a full round of 32, a delay of an eighth of a save, and four I/O threads moved the median by
 2 ms at most and did nothing for the tail. Keeping the cluster off the core with the disk's interrupts removed it, in three pairs of three. So avoiding interrupts did pay on such a machine, and well below the peak. It stays removed, because it has shown no gain on separate machines, and `taskset` or
 systemd's `CPUAffinity` does the same. The median's extra 4 ms is only partly explained.
 

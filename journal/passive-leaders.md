@@ -81,7 +81,7 @@ its transactions, where it was one message delay. I did not establish that this 
 
 ## The result
 
-[The runs](../docs/performance.md#the-target-on-180-servers) were on a second cluster of the same shape, with 16 generators. On one seed and without an archive, the cross-shard p99 went from 81.5 to 52.7, and half as many bookings began again.
+[The runs](past-runs.md#the-target-on-180-servers) were on a second cluster of the same shape, with 16 generators. On one seed and without an archive, the cross-shard p99 went from 81.5 to 52.7, and half as many bookings began again.
 But bcd9f09's other run had 59.5, and the new code's nine range from 45 to 91. So whole runs do not show the gain beyond the noise; the slices above are the evidence for it. A booking takes 8% more CPU than at bcd9f09, and 15% more beside the archive.
 
 What makes the tail now:

@@ -93,4 +93,4 @@ Those threads now refuse work while eight such results each are waiting. The sam
 
 ## At the target
 
-See [performance](../docs/performance.md#scripts).
+See [performance](past-runs.md#scripts).

@@ -8,8 +8,8 @@ for 60 s without a fault and with a kill, but in no run with a pause. The highes
 were **not run**. The cost is flat, and no power loss lost a booking.
 
 The sections are in the order of the work, and [the latest runs](#a-third-time) are at the end.
-[`machines-runs.csv`](../docs/data/machines-runs.csv) has the runs, with their commits; "run 7" means its rows.
-[`machines-faults.csv`](../docs/data/machines-faults.csv) has the waits around the kills and pauses, and
+[`machines-runs.csv`](data/machines-runs.csv) has the runs, with their commits; "run 7" means its rows.
+[`machines-faults.csv`](data/machines-faults.csv) has the waits around the kills and pauses, and
 `scripts/plot` draws both. Waits are in milliseconds.
 
 ## The machines
@@ -109,7 +109,7 @@ and 171 to 218 ms. A lone shard on two-core machines held 8,000 a second, and co
 | server CPU for each booking, µs | 290, 297, 320 | 314, 316 | 298 | 304 |
 | p99 | 30, 38, 32 | 160, 56 | 145 | 127 |
 
-![Server CPU for each booking by shards](../docs/machines-growth.svg)
+![Server CPU for each booking by shards](data/machines-growth.svg)
 
 The cost at 60 shards is **1.01 times** the mean at 10. The dearest of the longer runs above would make it 1.11.
 Only the runs at 10 shards held. Those with 160 and 145 began just after the archive was deleted, and were slow mostly in
@@ -251,7 +251,7 @@ averaged over a time that includes the audit. The code that a booking runs had h
 | 90 | 130,000 | kill | 14.5 | 38.5 | 42.8 | 30.2 / 35.8 | 83 | 49 | 40 | **yes** |
 | 91 | 150,000 | pause | 16.8 | 40.9 | 46.1 | 42.4 / 38.8 | 278 | 250 | 24 | no |
 
-![Waits around a kill and a pause](../docs/machines-faults.svg)
+![Waits around a kill and a pause](data/machines-faults.svg)
 
 **Every kill and pause kept its own bounds.** Runs 86 and 87 missed outside their faults, by 2.6 and 1.2 ms on the cross-shard bookings. Runs 88 and 91 kept the bound over the whole minute too. They
 missed only the benchmark's further rule, which judges the 5 s after each voluntary handover as it would a failover: 50.9 after one in run 88, and 61.5 in run 91 after one that was dated to the run's last instant. That rule

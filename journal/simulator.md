@@ -1,6 +1,6 @@
 # The simulator
 
-[docs/simulator.md](../docs/simulator.md) says what it does. This is why it is built so, and what it found. All times
+[The test equipment](test-equipment.md) says what it does. This is why it is built so, and what it found. All times
 were taken on a machine that others kept busy (a load of 25 to 100 on 32 cores), with 10 threads.
 
 ## Design

@@ -81,7 +81,7 @@ A model review compared [the promises](../docs/promises.md) with those of 499dc0
 | A leader that waits for slow disks stays for up to 10 s, refuses reads meanwhile, and hands over later to a slow follower | The cost of [a fix](bugs/slow-disks-leave-a-shard-without-a-leader.md#cost) |
 | A failover takes longer after huge open transactions, or if the winner is far behind in applying | The cost of [two](bugs/inherited-transactions-depose-every-leader.md#cost) [fixes](bugs/slow-applier-wins-election-and-stalls-shard.md#cost) |
 | Connecting to an overloaded node may take a second or more | The cost of [a fix](bugs/reconnecting-clients-never-get-an-answer.md#cost) |
-| Two times in one answer, holds, refused scripts that read lifetimes, five replicas with a broken link, large writes on slow links, and writers of one key on slow disks | [Open bugs](../README.md#known-issues) |
+| Two times in one answer, holds, refused scripts that read lifetimes, five replicas with a broken link, large writes on slow links, and writers of one key on slow disks | [Open bugs](../docs/known-issues.md) |
 | A machine that is reverted with its memory can lose commits | It always could, and [no rule can prevent it](reverted-machines.md) |
 | Late expiry after a reboot of all machines, a `FLUSHALL` in doubt, and libraries' resends | They were always so, and are now [listed with their reasons](../docs/promises.md#why-these-limits-cannot-be-lifted) |
 
@@ -244,7 +244,7 @@ Another model review checked that form. It is the check of 4cd8c6f6 unless a mac
 With both forms side by side, that state never came up in seeds 0 to 2,999. In seed 29211 they agreed on seven such commits, and differed only on the false alarm.
 The 17 mutants about twins and replaced servers are still caught, and so are ten about acks, elections and restarts, five of them by `Durability`.
 
-For [`--lifetimes`](../docs/simulator.md#a-run) two checkers learned new requests, which other seeds never send. `Lifetimes` follows the members of a batch.
+For [`--lifetimes`](test-equipment.md#a-run) two checkers learned new requests, which other seeds never send. `Lifetimes` follows the members of a batch.
 The reference model, whose time stands still, compares only the sign of a `PTTL` outside a script, as it did inside one.
 
 ### Review

@@ -6,7 +6,7 @@ The timers were constants plus multiples of the *injected* delay. A real deploym
 the benchmark never showed it. And a paused or cut-off leader was replaced only after 150 ms of silence, so its shard committed again after 170 to 215 ms. The aim is 100.
 
 All runs on real processes here are of 4 × 3 on eight cores of a machine that others kept at a load average of 25 to 65. Steal was under 1%. Old and new alternated. The waits are
-therefore poor and vary much, and nothing here was run at the rates of [the benchmark](../docs/performance.md), or on separate machines.
+therefore poor and vary much, and nothing here was run at the rates of [the benchmark](past-runs.md), or on separate machines.
 
 ## What is measured
 

@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each bug: how it showed, its cause, the fix, its test, what the fix cost, and the attempts that failed. They are listed by harm, worst first.
-Each file's status line says whether the bug is fixed, and [the README](../../README.md) lists those that are open.
+Each file's status line says whether the bug is fixed, and [the known issues](../../docs/known-issues.md) list those that are open.
 
 ## Acknowledged writes were lost or undone
 

@@ -21,7 +21,7 @@ Nothing changes unless two committed logs are seen to disagree. And a replica th
 
 **What is left:** the replica was filled again in the abandoned history, hears only that folder, and restarts before it hears a sound peer. Or that folder has no commit of its own, and so contradicts nothing.
 Its disk then stays incomplete. If the shard has no other to spare, it needs `skein unsafe-recover`. With every replica up that loses no commit, for the replica has kept its log, and
-the most recent one wins. [The manual](../../docs/operations.md#a-folder-from-before-a-restore) says so.
+the most recent one wins. [The manual](../../docs/disasters.md#a-folder-from-before-a-restore) says so.
 
 ## Test
 

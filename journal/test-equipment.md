@@ -1,4 +1,6 @@
-# The simulator
+# The test equipment in detail
+
+This describes the simulator, the fault check and the fuzzer as they were at 4ed77cb2. [The manual](../docs/testing.md) says how to run them now.
 
 The commit protocol has no sockets, files, threads, clocks or randomness of its own. So `testing/sim` can run the same
 replicas that serve clients on a network, disks and clocks that are only a queue of events, and break them at the worst
@@ -32,7 +34,7 @@ seeds. A release build stops at a panic, so it names the seed but prints no trac
 
 `cargo test` also runs seeds in which some disks have small margins, and replies of a few bytes count as large (`run_small_disks`).
 
-With `--lifetimes` most keys have a deadline, and blocks, batches and scripts give and read lifetimes. Leaders fail between a lock, its [date](../journal/dating.md) and its vote.
+With `--lifetimes` most keys have a deadline, and blocks, batches and scripts give and read lifetimes. Leaders fail between a lock, its [date](dating.md) and its vote.
 Every fourth of these seeds has small disks. `cargo test` runs 1,000 of them.
 
 ## Scripts
@@ -64,9 +66,9 @@ half of the ordinary seeds, and in the transcripts, work takes no time.
 
 ## A load run
 
-`--load` looks for convoys, and for overload that outlasts its cause ([journal](../journal/simulated-load.md)).
+`--load` looks for convoys, and for overload that outlasts its cause ([journal](simulated-load.md)).
 
-1. **The seed draws** 2 to 4 shards of three replicas, and a member of the [transfer workloads](benchmark.md#transfer-workloads). Of every
+1. **The seed draws** 2 to 4 shards of three replicas, and a member of the [transfer workloads](../docs/benchmark.md#transfer-workloads). Of every
    twenty seeds the first four are fixed: `tight-accounts`, `cross-shard-reads`, and cold keys on busy leaders that are paused or overloaded. Timers are those of a real
    cluster, and messages take 1 ms. Processors are 2 to 16 times slower, and rates and limits smaller by the same factor.
 2. **Trials find the capacity**, the highest rate at which p99 is within 50 ms. Open-loop clients then offer 70% of it. After a refusal or a
@@ -93,7 +95,7 @@ That is the family `transfers`. `--load FAMILY` plays one of the others:
 | Bounded work | No turn takes over 100 ms. In no half second does a request cost over ten times what it did before the fault. |
 
 Clients that persist have a backlog of their own, which at 70% load takes 2.33 times their patience to clear. A run that misses the bound on recovery goes on until it has recovered, and says whether it
-missed that too. CI plays the seeds 0 to 199, and some hot keys, crowds and scripts. About one in twenty [still misses a bound](../journal/bugs/load-seeds-miss-their-bounds.md) on goodput, bystanders or recovery.
+missed that too. CI plays the seeds 0 to 199, and some hot keys, crowds and scripts. About one in twenty [still misses a bound](bugs/load-seeds-miss-their-bounds.md) on goodput, bystanders or recovery.
 Those are listed in [`load-failures.txt`](../testing/sim/load-failures.txt), and CI, which gives that file to `--expect`, fails unless exactly they do. A change to the protocol reshuffles them, and the list says how to refresh it.
 
 The checkers below watch a load run too, except that it does not wait for everything to be forgotten. Its history is too long to search, so
@@ -105,7 +107,7 @@ In the table that `--load --seed` prints, `backlog` is the requests that clients
 ## A storage run
 
 With `--storage` every node runs the real log, the real store and the [threads around them](../crates/disk/src): saving, applying, compacting, the reserve,
-scrubs, repairs, snapshots and quarantine ([journal](../journal/joint-simulation.md)). That code takes its threads, locks, time, randomness and files from
+scrubs, repairs, snapshots and quarantine ([journal](joint-simulation.md)). That code takes its threads, locks, time, randomness and files from
 [`skein-env`](../crates/env/src). In a simulation the threads are coroutines and the files are in memory, so these seeds replay exactly too.
 
 ```sh
@@ -131,7 +133,7 @@ free the threads of a process that it kills.
 | Storage | Every start finds the log as it was last saved, and every checkpoint that was reported. Only a damaged disk is given up. After a liveness phase every store equals a model, and no damage is left, nor a quarantined copy that the node should delete. |
 | Availability | While the fault lasts, every request at a healthy node commits within ten times `quorum_us` and 10 s, which is 20 s with real timers. Damage adds 10 s. A replica whose disk hangs reports a stall. |
 
-The shard may wait only where [the promises](promises.md#5-unavailable-means-delay-or-refusal) say so. [`allowed_waits.rs`](../testing/sim/src/persistent/allowed_waits.rs) has the two cases, and a sweep
+The shard may wait only where [the promises](../docs/promises.md#5-unavailable-means-delay-or-refusal) say so. [`allowed_waits.rs`](../testing/sim/src/persistent/allowed_waits.rs) has the two cases, and a sweep
 counts them. An operator then makes a true statement, or brings the dead peer back, and the shard must serve. All the checkers below watch too. `--reach-all` asks for every fault, and for every way in which a node deals with one.
 
 **In `storage` and `disk`, take threads, locks, channels, `Instant`, random numbers and files from `skein_env`.** One from `std` would block the simulation or spoil its replay.
@@ -179,7 +181,7 @@ skein check --duration 60s         # starts its own cluster, and draws the run i
 ```
 
 That kills, pauses, cuts off and replaces real nodes, and wipes, ages and damages their disks, while clients write down all
-that they send and get. Then it holds that record to [the promises](promises.md). About a quarter of the operations are scripts: bookings, and
+that they send and get. Then it holds that record to [the promises](../docs/promises.md). About a quarter of the operations are scripts: bookings, and
 scripts that read and rewrite the same lists as the other clients, on one shard or several. Some raise what they read as an error, which is checked
 like any read, and whatever they wrote before must never show. A script without a token is the one operation whose outcome may stay unknown.
 
@@ -225,5 +227,31 @@ SEEDS=0..100000 cargo test -p skein-storage --lib faults -- --nocapture    # 300
 Any write, sync, rename or removal may be the last before a kill or a power cut, which keeps any part of what was not synced, sector by sector. Syncs fail and the
 disk fills up. On two disks in three, writes are also lost or land in the wrong place, bits flip, and reads fail. A replica applies a history there, restarts, repairs itself
 from a peer that is now ahead and now behind, and is rebuilt if it must. Every start must find every acknowledged save and checkpoint, and every read must be right or fail.
-The one exception is a disk that drops the log's last writes after confirming them, which [no log can notice](promises.md). The store's threads are not
+The one exception is a disk that drops the log's last writes after confirming them, which [no log can notice](../docs/promises.md). The store's threads are not
 scheduled by the seed, so a failing seed may have to be run several times.
+
+## Which tests check which promise
+
+**Saved means acknowledged.** *Checked by* the simulator's `durability` and `replication` checkers, with lost unsynced writes, wiped disks and old ones;
+`killing_every_process_under_load_loses_and_doubles_nothing`; `a_wiped_replica_and_a_sleeper_wait_for_the_leader` and its
+twin with an old disk; the tests in `majority.rs` and `tolerance.rs`, for each rollback tolerance; `a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing`; the real log and store on [a faulty disk](test-equipment.md#a-faulty-disk), and [inside the simulator](test-equipment.md#a-storage-run);
+`the_scrub_finds_a_flipped_bit_on_every_replica_before_any_client_does`, `foreign_files_are_quarantined_and_no_peer_copies_them` and the other tests of [repair and quarantine](../docs/disasters.md#damaged-data); `skein check`, which
+damages or takes away up to all disks of a shard; and power cuts, on separate machines
+([journal](separate-machines.md)) and on loop devices (`power_cuts_under_load_lose_and_double_nothing`).
+
+**Strict serializability.** *Checked by* the simulator's `serializability`, `agreement` and `order` checkers; an exhaustive search of a small case;
+`skein check`, which hands its history to a checker that we did not write; and every replica, which runs each
+transaction that its shard voted yes on again, and [stops](../docs/verdict-mismatch.md) if it gets another result.
+
+**Fresh reads.** *Checked by* `a_leader_that_was_paused_gives_no_stale_read`, `a_leader_that_is_cut_off_gives_no_stale_read`, and the checkers of
+promise 2.
+
+**Definite outcomes.** *Checked by* the simulator's `history`, `tokens` and `abandoned` checkers; `skein check`, which fails if any outcome stays unknown; and six stock
+clients whose reply to `EXEC` is cut off, or whose node is cut off, paused or killed ([examples](../examples)).
+
+**Delay or refusal.** *Checked by* the simulator's `genuineness` and `memory` checkers, its liveness phase in which everything must finish, and its [storage runs](test-equipment.md#a-storage-run), in which a shard must serve while a minority of its disks stay bad;
+`losing_a_whole_shard_changes_nothing_for_others`; `the_first_write_to_a_shard_that_has_long_had_no_majority_is_refused`;
+the tests in `full_disks.rs`, on real file systems, and in `stalls.rs`; and the fault runs in [performance](past-runs.md).
+
+**No client takes a shard down.** *Checked by* `skein fuzz`; the cluster tests in `limits.rs` and `replies.rs`; the data crate's tests of costs; and the simulator, in half of whose seeds
+ordinary transactions count as expensive.
