@@ -153,6 +153,7 @@ Older entries use words that the code and the documents [no longer do](plain-nam
 | In the journal | Now |
 | --- | --- |
 | `TRYAGAIN` | `REFUSED` |
+| `skein sim`, `fuzz` and `check` | `skein-lab sim`, `fuzz` and `check` |
 | exclusion, electorate, answers from memory | [removed](counting-every-replica.md) |
 | passive leader | [removed](bugs/acknowledged-write-stays-locked-on-a-healthy-shard.md) |
 | door | frontend |
@@ -196,7 +197,7 @@ Older entries use words that the code and the documents [no longer do](plain-nam
 | seclude | `cut-cross-shard` |
 | storm, calm | nemesis, liveness phase |
 | plot, cue, strike | fault sequence, trigger, inject |
-| joint run | storage run (`skein sim --storage`) |
+| joint run | storage run (`skein-lab sim --storage`) |
 | the one machine | the reference model |
 | planted bug | mutant |
 | judge, record | checker, history |
