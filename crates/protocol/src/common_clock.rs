@@ -6,8 +6,7 @@
 //!
 //! A count ends a minute after it was read from a wall clock, however often it is passed on. So a clock that has been corrected is forgotten.
 
-use serde::{Deserialize, Serialize};
-
+use crate::CommonReading;
 use crate::shard_clock::DRIFT;
 
 /// How long a count lasts. By then it has fallen behind by more than most messages take.
@@ -16,15 +15,6 @@ const LIFETIME_US: u64 = 60_000_000;
 /// Once a count has ended, a reading from this long before its end is not taken over. A reading stands still while it travels, so
 /// leaders could pass it back and forth for ever. Any other is taken over however little is left, as its sender names instants by it.
 const LAST_STRETCH_US: u64 = 1_000_000;
-
-/// A reading of the common time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CommonReading {
-    /// The time.
-    pub time_us: u64,
-    /// The time at which a count from it ends.
-    pub end_us: u64,
-}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CommonClock {

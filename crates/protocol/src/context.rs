@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use skein_data::{Map, ShardId};
 
 use crate::clock_skew::PeerClocks;
-use crate::common_clock::{CommonClock, CommonReading};
+use crate::common_clock::CommonClock;
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::ProcessStalls;
 use crate::{
-    Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Settings, TimeReading, Timing, TxnId,
+    CommonReading, Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Routing, Settings,
+    TimeReading, Timing, TxnId,
 };
 
 /// A large message is not considered lost or late until a link of this speed could have carried it.
@@ -133,9 +134,12 @@ impl Context {
         let mut message = message.into();
         // These would verify a muted leader. The receiver asks for them again once it has found a leader.
         if self.is_muted
-            && matches!(message, Message::Leading(..) | Message::ReadReply(..) | Message::Evidence(_))
+            && matches!(
+                message,
+                Message::Routing(Routing::Leading(..)) | Message::ReadReply(..) | Message::Evidence(_)
+            )
         {
-            message = Message::NotLeader(None);
+            message = Message::Routing(Routing::NotLeader(None));
         }
         if let Message::Group(header, _) = &mut message {
             let (time, keep_tokens_ms) =

@@ -17,13 +17,13 @@
 //! Read in this order:
 //!
 //! - `group` keeps one shard's log and clock the same on its replicas, and knows nothing of transactions.
-//! - `multicast` draws final timestamps and outcomes from proposals, acks and votes, and finds leaders.
+//! - `multicast` draws final timestamps and outcomes from proposals, acks and votes.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
 //! - `delegate` sends out the parts that `prepared` has split a client's transaction into, and waits for its outcome.
 //! - `measurements` derives the timers from round trips and sync times.
 //! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
 //! - `active_expiry` has the delegate expire keys that nobody touches.
-//! - `gossip` spreads who leads each shard while clients ask for the slot map.
+//! - `routing` finds each shard's leader.
 //! - `replica` wires them together.
 //! - `admission` is where a host keeps its clients' requests until the replica has time for them.
 
@@ -31,59 +31,35 @@ mod active_expiry;
 mod admission;
 mod arrivals;
 mod clock_skew;
-mod committed;
 mod common_clock;
 mod context;
 mod delegate;
 mod delivery;
-mod disk;
 mod effect;
-mod gossip;
 mod group;
-mod history;
-mod ids;
 mod inspection;
 mod lanes;
 mod mark;
 mod measurements;
-mod message;
 mod multicast;
 mod outbox;
-mod prefetched;
 mod prepared;
 mod replica;
-mod save;
+mod routing;
 mod settings;
 mod shard_clock;
 mod status;
 mod time;
-mod time_limit;
 
 pub use admission::{Admission, TURN_REQUESTS};
 pub use clock_skew::MAX_CLOCK_SKEW_US;
-pub use committed::{Delivery, Proposed, VerdictMismatch};
-pub use common_clock::CommonReading;
-pub use delivery::Entry;
-pub use disk::{Block, Checkpoint, HardState, Stored};
 pub use effect::{Effect, Event, Refusal, ScanChunk, Ticket};
-pub use history::History;
-pub use ids::{
-    Ballot, BootId, Epochs, Generation, Index, MAX_REPLICAS, NodeId, Origin, OriginTag, Position, Replicas,
-    TxnId,
-};
 use inspection::Pending;
 pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;
-pub use message::{
-    Ack, Append, Complaint, Contention, Dating, Decision, Destinations, Evidence, Fitness, GroupHeader,
-    GroupMessage, Hold, Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck,
-    Recover, Request, Search, Trust, Vote,
-};
-pub use prepared::{Packed, Prepared, PreparedPart};
+pub use prepared::Prepared;
 pub use replica::Replica;
-pub use save::{Receipt, Save};
 pub use settings::{Limits, Order, Settings, Timing};
-pub use shard_clock::TimeReading;
+pub use skein_format::*;
 pub use status::{DiskLoss, LearnerState, LogRegression, Role, Shortfall, Stall, Status, Waiting};
 pub use time::Now;
-pub use time_limit::TimeLimit;

@@ -13,31 +13,12 @@
 //! So the time never runs ahead of real time, and falls behind only by a message delay at each failover, and by the time
 //! for which no replica was running, unless a host can [tell how long](crate::Replica::resume_time) that was.
 
-use serde::{Deserialize, Serialize};
+pub(crate) use skein_format::DRIFT;
 
-use crate::Ballot;
-
-/// Two monotonic clocks differ in speed by less than one part in this many. An estimate runs slow by as much.
-pub(crate) const DRIFT: u64 = 1_024;
+use crate::{Ballot, TimeReading};
 
 /// A new leader whose count is further behind than this has started from more than a delayed message.
 const FAILOVER_LAG_US: u64 = 100_000;
-
-/// A lower bound on the shard's time, at the moment when it was read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TimeReading {
-    /// The ballot of the leader whose count this is.
-    pub ballot: Ballot,
-    /// The time.
-    pub time_us: u64,
-}
-
-impl TimeReading {
-    /// The lower bound once another clock than the leader's has counted `elapsed_us`.
-    pub fn after(self, elapsed_us: u64) -> Self {
-        Self { time_us: self.time_us + elapsed_us - elapsed_us / DRIFT, ..self }
-    }
-}
 
 /// One replica's knowledge of the shard's time. Every `now_us` here is on the host's monotonic clock.
 #[derive(Clone, Copy, Debug, Default)]

@@ -28,7 +28,7 @@ use std::sync::{Arc, Weak};
 use skein_data::ShardId;
 use skein_env::fs::{self, File, TryLockError};
 use skein_env::sync::Mutex;
-use skein_protocol::{Checkpoint, Position, Save, Stored};
+use skein_format::{Checkpoint, Position, Save, Stored};
 
 use crate::error::{At, Error};
 use crate::folder::OwnFolder;

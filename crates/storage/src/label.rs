@@ -21,7 +21,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 use skein_env::sync::Mutex;
-use skein_protocol::{Origin, Position, Stored};
+use skein_format::{Origin, Position, Stored};
 
 use crate::Error;
 

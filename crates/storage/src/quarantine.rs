@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use skein_data::ShardId;
 use skein_env::fs;
-use skein_protocol::{History, Origin};
+use skein_format::{History, Origin};
 
 use crate::error::{At, Error};
 use crate::{files, log, store};

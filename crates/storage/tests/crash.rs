@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use skein_data::{Key, Record, Value, Version};
-use skein_protocol::{Ballot, Block, Checkpoint, HardState, Position, Save};
+use skein_format::{Ballot, Block, Checkpoint, HardState, Position, Save};
 use skein_storage::{DataDir, Error, Loaded, Reader, Writer};
 
 /// Tells this test, when it is started again as a child, to be the victim.

@@ -10,7 +10,7 @@ use std::thread;
 
 use skein_data::{Key, Record, Value, Version};
 use skein_env::sim::Disk;
-use skein_protocol::{Ballot, Block, Checkpoint, HardState, Position, Save, Stored};
+use skein_format::{Ballot, Block, Checkpoint, HardState, Position, Save, Stored};
 use skein_storage::{DataDir, Error, Loaded};
 use tempfile::TempDir;
 

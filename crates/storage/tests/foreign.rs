@@ -8,7 +8,7 @@ use std::process::Command;
 use std::sync::mpsc;
 
 use skein_data::{Key, Record, ShardId, Value};
-use skein_protocol::{Ballot, Block, Checkpoint, HardState, Origin, Position, Save};
+use skein_format::{Ballot, Block, Checkpoint, HardState, Origin, Position, Save};
 use skein_storage::{DataDir, Error, Loaded};
 use tempfile::TempDir;
 

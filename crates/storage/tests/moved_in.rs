@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use skein_data::{Key, Record, Value, Version};
-use skein_protocol::{Ballot, Block, Checkpoint, HardState, Position, Save};
+use skein_format::{Ballot, Block, Checkpoint, HardState, Position, Save};
 use skein_storage::{DataDir, Error, Loaded};
 use tempfile::TempDir;
 

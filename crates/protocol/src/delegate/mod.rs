@@ -30,7 +30,7 @@ use self::quotas::{Footprint, Quotas};
 use self::shard_windows::ShardWindows;
 use self::waiting::{HOLD_US, Queues, Wait};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
-use crate::multicast::Directory;
+use crate::routing::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
     Effect, Horizon, Mark, NodeId, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket,

@@ -21,7 +21,7 @@ use skein_data::ShardId;
 use super::Job;
 use super::quotas::Footprint;
 use crate::context::Context;
-use crate::multicast::Directory;
+use crate::routing::Directory;
 use crate::{Mark, Order};
 
 /// No bulky request is sent to a shard while this much of them is in flight there.

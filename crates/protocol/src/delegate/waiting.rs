@@ -17,7 +17,7 @@ use skein_data::{Map, ShardId};
 use super::hot_keys::{Class, KeyClass};
 use super::{Delegate, Job};
 use crate::context::Context;
-use crate::multicast::Directory;
+use crate::routing::Directory;
 use crate::time::RecentCount;
 use crate::{Mark, Refusal};
 

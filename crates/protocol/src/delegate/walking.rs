@@ -7,7 +7,7 @@ use skein_data::{Answer, KeySource, Output, ShardId, Walk, cursor_at};
 use super::continuations::{Requester, Restart, Walker};
 use super::{Delegate, Job};
 use crate::context::Context;
-use crate::multicast::Directory;
+use crate::routing::Directory;
 use crate::{Effect, Prepared, Refusal, Request, TxnId};
 
 impl Job {

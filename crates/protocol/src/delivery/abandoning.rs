@@ -14,7 +14,7 @@
 use skein_data::ShardId;
 
 use super::{Ending, Entry, Env, Open, Scheduler};
-use crate::{Mark, Message, NodeId, Outcome, TxnId};
+use crate::{Mark, NodeId, Outcome, Routing, TxnId};
 
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
@@ -54,7 +54,7 @@ impl Scheduler {
     ) {
         if env.group.is_log_full(env.cx) {
             env.cx.mark(Mark::LogFull);
-            env.cx.send(asker, Message::NotLeader(None));
+            env.cx.send(asker, Routing::NotLeader(None));
         } else {
             // The other destinations have probably proposed it, and it blocks their keys until they are told.
             self.queriers.entry(id).or_default().extend(env.audience(id, destinations));

@@ -26,6 +26,7 @@
 
 use skein_data::{Applied, ShardTime, Timestamp, TokenWindow, View};
 
+use super::flow::PartCosts;
 use super::holding::TOLERANCE_MS;
 use super::{Entry, Env, Open, Owner, Scheduler};
 use crate::context::Context;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use skein_data::{Applied, Cost, Timestamp, TokenWindow, View, Write, run_within};
 use smallvec::smallvec;
 
-use super::flow::LOGGING_FACTOR;
+use super::flow::{LOGGING_FACTOR, PartCosts};
 use super::{Ending, Entry, Env, Open, Scheduler};
 use crate::{Decision, Event, Evidence, Index, Outcome, PreparedPart, TxnId};
 

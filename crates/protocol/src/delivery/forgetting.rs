@@ -17,8 +17,8 @@ use skein_data::{Map, ShardId};
 use super::timekeeping::Timekeeper;
 use super::{Entry, Env, TxnTable};
 use crate::context::Context;
-use crate::ids::Issuer;
-use crate::{Destinations, Horizon, Message, NodeId, Request, TxnId};
+use crate::{Destinations, Horizon, NodeId, Notice, Request, TxnId};
+use skein_format::Issuer;
 
 /// How far the logged time may lag on an idle shard whose keys have no expiry times. With any, every sweep logs the
 /// time, because the shard's clock resumes from there if all replicas restart together.
@@ -132,7 +132,7 @@ impl Forgetting {
                 settled = Some(id.issuer());
             } else if !self.is_released(id, env.txn_table) {
                 settled = Some(id.issuer());
-                env.cx.send(id.delegate, Message::AskRelease(id));
+                env.cx.send(id.delegate, Notice::AskRelease(id));
             }
         }
     }

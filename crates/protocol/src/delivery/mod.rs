@@ -14,7 +14,7 @@
 //!
 //! The other modules build on those three:
 //!
-//! - Replication: every replica applies the committed entries ([`txn_table`], [`applying`]), and in time drops the
+//! - Replication: every replica applies the committed entries ([`TxnTable`], [`applying`]), and in time drops the
 //!   records of ended transactions ([`forgetting`]).
 //! - Failures: a transaction that makes no progress gets a [`status`] query, or is abandoned ([`abandoning`]).
 //! - Other kinds of request: [`reads`] and [`walks`] of one shard bypass the log. See also [`cross_shard_reads`],
@@ -31,7 +31,6 @@ mod cross_shard_reads;
 mod dating;
 mod delivering;
 mod dense_slab;
-mod ended;
 mod flow;
 mod forgetting;
 mod holding;
@@ -44,7 +43,6 @@ mod reads;
 mod scripts;
 mod status;
 mod timekeeping;
-mod txn_table;
 mod voting;
 mod walks;
 
@@ -54,8 +52,7 @@ use std::sync::Arc;
 pub(crate) use applying::{ApplyQueue, LoggedEntries};
 use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::{Map, Timestamp, Transaction, Verdict, View};
-pub use txn_table::Entry;
-pub(crate) use txn_table::TxnTable;
+use skein_format::{Entry, TxnTable};
 
 use self::conflicts::{Conflicts, LockId, Owner};
 use self::flow::{Room, StallTimeout, Throttle};
@@ -68,7 +65,8 @@ use self::timekeeping::Timekeeper;
 use self::walks::WaitingChunk;
 use crate::context::Context;
 use crate::group::Group;
-use crate::multicast::{Directory, Learner};
+use crate::multicast::Learner;
+use crate::routing::Directory;
 use crate::time::Backoff;
 use crate::{
     Ballot, Dating, Index, NodeId, Outcome, PreparedPart, Proposed, Request, TimeLimit, TxnId, Vote,

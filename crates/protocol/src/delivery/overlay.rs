@@ -23,8 +23,8 @@ use hashbrown::hash_table::Entry;
 use skein_data::{Key, Record, Space, View, Write};
 
 use super::dense_slab::DenseSlab;
-use crate::prefetched::PrefetchedView;
 use crate::{Index, PreparedPart};
+use skein_format::PrefetchedView;
 
 /// Identifies a row. It is reused after the row is removed.
 pub(super) type RowId = usize;

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use skein_data::{Claim, ShardId, Timestamp, View};
 
+use super::flow::PartCosts;
 use super::overlay::RowId;
 use super::scripts::Refreshed;
 use super::{Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
 use crate::{
-    Ballot, Dating, Destinations, Evidence, Index, Mark, Message, OriginTag, PreparedPart, Proposal,
+    Ballot, Dating, Destinations, Evidence, Index, Mark, OriginTag, PreparedPart, Proposal, Routing,
     TimeLimit, TxnId,
 };
 
@@ -84,7 +85,7 @@ impl Scheduler {
         if origin == Some(env.cx.origin()) {
             return true;
         }
-        env.cx.send(id.delegate, Message::Origin(env.cx.origin()));
+        env.cx.send(id.delegate, Routing::Origin(env.cx.origin()));
         if origin.is_some() {
             self.reject(id, id.delegate, destinations, Mark::AbandonedWrongOrigin, env);
         }
@@ -101,9 +102,9 @@ impl Scheduler {
     ) -> bool {
         let now = env.cx.leaders_time();
         if limit.is_outdated(now, env.cx.settings.timing.failover_us()) {
-            env.cx.send(id.delegate, Message::ShardTime(now));
+            env.cx.send(id.delegate, Routing::ShardTime(now));
         }
-        let is_in_time = limit.allows(&env.cx.shard_clock, env.cx.monotonic_us);
+        let is_in_time = limit.allows(|sent| env.cx.shard_clock.age_us(sent, env.cx.monotonic_us));
         if !is_in_time {
             self.reject(id, id.delegate, destinations, Mark::AbandonedLate, env);
         }

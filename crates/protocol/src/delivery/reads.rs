@@ -22,6 +22,7 @@ use std::sync::Arc;
 use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within};
 
 use super::flow::Backpressure;
+use super::flow::PartCosts;
 use super::{Env, LockId, Owner, Scheduler};
 use crate::context::Context;
 use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};

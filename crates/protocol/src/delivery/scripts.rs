@@ -26,6 +26,7 @@ use skein_data::{
 use skein_data::{Transaction, Value, Verdict, Version, View};
 use smallvec::SmallVec;
 
+use super::flow::PartCosts;
 use super::overlay::{Layered, RowId};
 use super::{Entry, Env, Open, Owner, Scheduler};
 use crate::{Mark, Prepared, PreparedPart, TxnId};

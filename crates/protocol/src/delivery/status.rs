@@ -7,7 +7,7 @@
 use super::{Ending, Env, Open, Scheduler};
 use crate::context::Context;
 use crate::time::{Backoff, most_urgent};
-use crate::{Destinations, Evidence, Mark, Message, NodeId, QuorumAck, Request, TxnId};
+use crate::{Destinations, Evidence, Mark, NodeId, Notice, QuorumAck, Request, TxnId};
 use skein_data::ShardId;
 
 /// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
@@ -48,7 +48,7 @@ impl Scheduler {
         } else if env.cx.is_arriving(id.delegate) && !self.forgetting.is_released(id, env.txn_table) {
             env.cx.send(from, Request::Arriving(id));
             // A delegate that has restarted will never send the part, however long its other messages keep coming.
-            env.cx.send(id.delegate, Message::AskRelease(id));
+            env.cx.send(id.delegate, Notice::AskRelease(id));
         } else {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
             self.reject(id, from, &[], Mark::AbandonedUnknown, env);

@@ -18,15 +18,11 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
 use skein_data::TokenWindow;
+use skein_format::TokenHistory;
 
 use crate::Index;
 use crate::context::Context;
-use crate::shard_clock::DRIFT;
-
-/// How often the token clock is sampled while a token is kept. A token may stay for one such interval longer.
-const SAMPLES: u64 = 16;
 
 /// A `SENT` that is further than this ahead of the leader's wall clock is refused, for its token would be kept until then.
 /// It is far more than a wrong time zone or date makes.
@@ -37,28 +33,6 @@ const OFFSET_STEP_US: u64 = 2_000;
 
 /// A period ends after the shard's time has passed a multiple of this.
 const PERIOD_MS: u64 = 10_000;
-
-/// Samples of the token clock, as pairs of the shard's time and the token clock, the oldest first.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TokenHistory(VecDeque<(u64, u64)>);
-
-impl TokenHistory {
-    fn is_due(&self, now_ms: u64, keep_ms: u64) -> bool {
-        self.0.back().is_none_or(|&(at_ms, _)| now_ms > at_ms + keep_ms / SAMPLES)
-    }
-
-    /// Takes a sample if one is due. Returns the token clock as it was at least `keep_ms` ago.
-    pub fn record(&mut self, now_ms: u64, token_clock_ms: u64, keep_ms: u64) -> u64 {
-        if self.is_due(now_ms, keep_ms) {
-            self.0.push_back((now_ms, token_clock_ms));
-        }
-        let is_old = |&(at_ms, _): &(u64, u64)| at_ms + keep_ms + keep_ms / DRIFT < now_ms;
-        while self.0.get(1).is_some_and(is_old) {
-            self.0.pop_front();
-        }
-        self.0.front().filter(|sample| is_old(sample)).map_or(0, |&(_, clock_ms)| clock_ms)
-    }
-}
 
 #[derive(Clone, Debug)]
 pub(super) struct Timekeeper {

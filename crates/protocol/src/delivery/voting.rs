@@ -19,6 +19,7 @@
 use skein_data::{Timestamp, View};
 
 use super::cross_shard_reads::withhold;
+use super::flow::PartCosts;
 use super::{Ending, Entry, Env, Scheduler};
 use crate::multicast::Learned;
 use crate::{Evidence, Mark, Outcome, QuorumAck, TxnId, Vote};

@@ -15,7 +15,7 @@
 
 use super::Group;
 use crate::context::Context;
-use crate::{Complaint, GroupMessage, MAX_REPLICAS, Mark, Message, NodeId, Position};
+use crate::{Complaint, GroupMessage, Health, MAX_REPLICAS, Mark, Message, NodeId, Position, Routing};
 
 /// The length of the first cooldown, in units of `quorum_us`.
 const COOLDOWN_QUORUMS: u64 = 60;
@@ -120,14 +120,14 @@ impl Group {
         let Some(replica) = ballot.owner.filter(|_| is_willing) else {
             return;
         };
-        cx.send(from, Message::Following(ballot));
+        cx.send(from, Routing::Following(ballot));
         let Some(complaint) = complaint.filter(|complaint| complaint.ballot == ballot) else { return };
         let own = self.complaints.own.as_mut().filter(|_| cx.is_in_cooldown());
         let complainant = own.as_ref().map(|own| own.node);
         if let Some(own) = own.filter(|own| own.is_old(cx)) {
             own.ping(cx);
         }
-        cx.send(NodeId { replica, ..cx.me }, Message::PassedOn(complaint, tail, complainant));
+        cx.send(NodeId { replica, ..cx.me }, Health::PassedOn(complaint, tail, complainant));
     }
 
     /// A node has answered a ping.

@@ -25,8 +25,8 @@
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::ids::Epoch;
 use crate::{Epochs, Event, GroupMessage, Mark, NodeId};
+use skein_format::Epoch;
 
 impl Group {
     /// The wall clock only makes it likely that the first try is also above epochs of which this disk knows nothing.

@@ -10,7 +10,7 @@
 
 use super::Group;
 use crate::context::Context;
-use crate::{Index, MAX_REPLICAS, Message, NodeId};
+use crate::{Health, Index, MAX_REPLICAS, NodeId};
 
 /// A replica announces a full or small disk this many times per `quorum_us`. Each announcement is valid for one `quorum_us`.
 const REPEATS: u64 = 4;
@@ -69,9 +69,9 @@ impl Group {
     pub fn announce_full_disk(&mut self, cx: &mut Context) {
         if cx.now_us >= self.full_disks.wake_us() {
             self.full_disks.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
-            let full = self.full_disks.own.then_some(Message::DiskFull);
+            let full = self.full_disks.own.then_some(Health::DiskFull);
             for message in
-                full.into_iter().chain(self.full_disks.own_small_margin_bytes.map(Message::SmallMargin))
+                full.into_iter().chain(self.full_disks.own_small_margin_bytes.map(Health::SmallMargin))
             {
                 cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, message.clone()));
             }

@@ -23,11 +23,11 @@
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::ids::Epoch;
 use crate::{
     Block, Event, Generation, GroupHeader, GroupMessage, Index, LearnerState, MAX_REPLICAS, Mark, NodeId,
     PeerState, Position, Recover,
 };
+use skein_format::Epoch;
 
 /// A predecessor forgets a successor that has been silent for this many `quorum_us`.
 const SUCCESSOR_TIMEOUT_QUORUMS: u64 = 2;

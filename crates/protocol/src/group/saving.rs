@@ -128,14 +128,10 @@ impl Group {
         if changed || needs_probe {
             assert!(self.hard.promised >= saving.hard.promised, "the promised ballot has gone back");
             assert!(self.hard.clock >= saving.hard.clock, "the clock has gone back");
-            cx.emit(Effect::Save(Save {
-                hard,
-                base: self.log.base(),
-                after: self.log.position(saving.handed),
-                blocks: self.log.blocks_after(saving.handed, u64::MAX),
-                reset: saving.reset,
-                receipt: Receipt(messages),
-            }));
+            let (after, blocks) =
+                (self.log.position(saving.handed), self.log.blocks_after(saving.handed, u64::MAX));
+            let save = Save::new(hard, self.log.base(), after, blocks, saving.reset);
+            cx.emit(Effect::Save(save.holding_back(messages)));
             (saving.hard, saving.handed, saving.reset) = (hard, self.log.tail().index, false);
             saving.busy_since_us = Some(cx.now_us);
         }
@@ -147,7 +143,7 @@ impl Group {
         self.saving.slow_save_us = Some(took_us).filter(|&took_us| took_us > cx.timing.quorum_us);
         self.save_time.on_saved(took_us, self.start().is_some(), cx);
         (self.saving.saved, self.saving.idle_since_us) = (self.saving.hard, cx.now_us);
-        receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));
+        receipt.into_messages().for_each(|(to, message)| cx.send(to, message));
     }
 
     /// Whether the disk or the store is so far behind that the log must not grow.

@@ -8,8 +8,8 @@ use skein_data::{Map, ShardId, Timestamp};
 use smallvec::SmallVec;
 
 use super::quorum::Quorum;
-use super::regression::LogWatch;
 use crate::context::Context;
+use crate::routing::LogWatch;
 use crate::{
     Ack, Ballot, Dating, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote,
 };

@@ -1,5 +1,5 @@
 //! The atomic multicast (Skeen's algorithm): computing final timestamps and outcomes from the proposals, acks and
-//! votes that a node has received, and finding each shard's leader.
+//! votes that a node has received.
 //!
 //! Each destination proposes a timestamp, and the largest, S, is the transaction's place in the order. The danger
 //! is a leader that dies: its successor might propose again, differently, or slip another transaction in below
@@ -11,11 +11,7 @@
 //! final with the voter's own ballot among the evidence. So votes and acks travel side by side, and the
 //! outcome is known at the same moment as the final timestamp.
 
-mod directory;
 mod learner;
-mod missing;
 mod quorum;
-mod regression;
 
-pub(crate) use directory::Directory;
 pub(crate) use learner::{Learned, Learner};

@@ -10,10 +10,10 @@ use crate::active_expiry::ActiveExpiry;
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{ApplyQueue, LoggedEntries, Scheduler};
-use crate::gossip::Gossip;
 use crate::group::Group;
 use crate::lanes::Lanes;
-use crate::multicast::{Directory, Learner};
+use crate::multicast::Learner;
+use crate::routing::{Directory, Gossip};
 use crate::time::Stopwatch;
 use crate::{
     Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,

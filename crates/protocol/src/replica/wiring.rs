@@ -6,7 +6,10 @@ use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
 use crate::multicast::Learned;
-use crate::{Ballot, Evidence, GroupHeader, GroupMessage, Message, NodeId, OriginTag, Position, Request};
+use crate::{
+    Ballot, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag, Position,
+    Request, Routing,
+};
 
 impl Replica {
     pub(super) fn take_in(&mut self, input: Input, store: &impl View) {
@@ -42,7 +45,9 @@ impl Replica {
             // These are repeated anyway, and losing one says nothing about who leads.
             Input::Unsent(
                 _,
-                Message::Gossip(_) | Message::Ping(_) | Message::Pong { .. } | Message::AskHolds(_),
+                Message::Routing(Routing::Gossip(_) | Routing::AskHolds(_))
+                | Message::Ping(_)
+                | Message::Pong { .. },
             ) => {}
             // The link with a predecessor or a successor says nothing about who leads either.
             Input::Unsent(peer, _) | Input::PeerLost(peer) if peer == cx.me => {}
@@ -77,9 +82,8 @@ impl Replica {
                 self.group.receive_from_counterpart(&header, message, cx)
             }
             Message::Group(header, message) if is_peer => self.receive_from_peer(from, header, message),
-            Message::DiskFull if is_peer => self.group.on_disk_full(from, cx),
-            Message::SmallMargin(bytes) if is_peer => self.group.on_small_margin(from, bytes, cx),
-            Message::Group(..) | Message::DiskFull | Message::SmallMargin(_) => {}
+            Message::Health(health) if is_peer => self.on_health(from, health),
+            Message::Group(..) | Message::Health(_) => {}
             Message::Ack(ack) => {
                 if is_peer {
                     cx.peers_keep_tokens_ms[usize::from(from.replica)] = ack.keep_tokens_ms;
@@ -95,42 +99,63 @@ impl Replica {
                 self.directory.saw_leading(from, cx);
                 self.delegate.on_read_reply(id, from.shard, verdict, cx);
             }
-            Message::ShardFull => self.directory.hear_full(from.shard, cx),
-            Message::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
-            Message::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
-            Message::Contended(id, contention) => {
-                self.directory.hear(from);
-                self.delegate.on_contended(id, from.shard, contention, cx);
-            }
-            Message::AskRelease(id) => {
-                let has_leader = self.group.known_leader().is_some() && !self.group.awaits_slow_disks();
-                self.delegate.on_ask_release(from, id, has_leader, cx)
-            }
-            Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
-            Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
-            Message::PassedOn(complaint, tail, complainant) => {
-                if is_peer && self.scheduler.is_some() {
-                    self.group.on_complaint(from, complaint, tail, complainant, cx);
-                }
-            }
-            Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
-            Message::Leading(ballot, origin) => self.on_leading(from, ballot, origin),
-            Message::AskHolds(position) => self.on_ask_holds(from, position),
-            Message::Holds(position, diverged) => {
-                self.learner.logs.on_answer(from.shard, position, diverged, cx)
-            }
-            Message::Origin(origin) => self.directory.correct_origin(from.shard, origin),
-            Message::ShardTime(time) => self.directory.set_time(from.shard, time, cx),
-            // Giving way to a higher ballot is always safe. The next election then picks one above it.
-            Message::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
-            Message::HigherBallot(_) => {}
-            Message::Gossip(map) => self.gossip.receive(&map, cx),
+            Message::Notice(notice) => self.on_notice(from, notice),
+            Message::Routing(routing) => self.on_routing(from, routing),
             Message::Ping(sent_us) => cx.on_ping(from, sent_us),
             Message::Pong { sent_us, wall_us } => {
                 cx.on_pong(from, sent_us, wall_us);
                 self.group.on_pong(from, cx);
             }
-            Message::NotLeader(followed) => {
+        }
+    }
+
+    fn on_health(&mut self, from: NodeId, health: Health) {
+        let cx = &mut self.cx;
+        match health {
+            Health::DiskFull => self.group.on_disk_full(from, cx),
+            Health::SmallMargin(bytes) => self.group.on_small_margin(from, bytes, cx),
+            Health::PassedOn(complaint, tail, complainant) if self.scheduler.is_some() => {
+                self.group.on_complaint(from, complaint, tail, complainant, cx)
+            }
+            Health::PassedOn(..) => {}
+        }
+    }
+
+    fn on_notice(&mut self, from: NodeId, notice: Notice) {
+        let cx = &mut self.cx;
+        match notice {
+            Notice::ShardFull => self.directory.hear_full(from.shard, cx),
+            Notice::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
+            Notice::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
+            Notice::Contended(id, contention) => {
+                self.directory.hear(from);
+                self.delegate.on_contended(id, from.shard, contention, cx);
+            }
+            Notice::AskRelease(id) => {
+                let has_leader = self.group.known_leader().is_some() && !self.group.awaits_slow_disks();
+                self.delegate.on_ask_release(from, id, has_leader, cx)
+            }
+        }
+    }
+
+    fn on_routing(&mut self, from: NodeId, routing: Routing) {
+        let cx = &mut self.cx;
+        match routing {
+            Routing::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
+            Routing::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
+            Routing::WhoLeads | Routing::Missing(_) => self.on_who_leads(from),
+            Routing::Leading(ballot, origin) => self.on_leading(from, ballot, origin),
+            Routing::AskHolds(position) => self.on_ask_holds(from, position),
+            Routing::Holds(position, diverged) => {
+                self.learner.logs.on_answer(from.shard, position, diverged, cx)
+            }
+            Routing::Origin(origin) => self.directory.correct_origin(from.shard, origin),
+            Routing::ShardTime(time) => self.directory.set_time(from.shard, time, cx),
+            // Giving way to a higher ballot is always safe. The next election then picks one above it.
+            Routing::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
+            Routing::HigherBallot(_) => {}
+            Routing::Gossip(map) => self.gossip.receive(&map, cx),
+            Routing::NotLeader(followed) => {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);
             }
@@ -179,7 +204,7 @@ impl Replica {
         if self.group.start().is_some() && self.group.promised() > position.ballot {
             let history = self.group.log().history();
             let diverged = (!history.holds(position)).then(|| history.start_of(position.index).index);
-            self.cx.send(from, Message::Holds(position, diverged));
+            self.cx.send(from, Routing::Holds(position, diverged));
         }
     }
 
@@ -187,7 +212,7 @@ impl Replica {
         self.group.on_leader_needed(&mut self.cx);
         match &self.scheduler {
             Some(scheduler) if !self.group.is_log_full(&self.cx) => {
-                let leading = Message::Leading(scheduler.ballot(), self.cx.origin());
+                let leading = Routing::Leading(scheduler.ballot(), self.cx.origin());
                 say_leading(from, leading, &mut self.cx);
             }
             None if !self.group.follows() && !self.leader_queries.contains(&from) => {
@@ -282,7 +307,7 @@ impl Replica {
             // These would otherwise notice the change only by a timeout. Once they find a leader, they ask it again.
             for delegate in old.unanswered_delegates(cx.me) {
                 if !group.leads_or_campaigns() {
-                    cx.send(delegate, Message::NotLeader(group.known_leader()));
+                    cx.send(delegate, Routing::NotLeader(group.known_leader()));
                 } else if !self.leader_queries.contains(&delegate) {
                     self.leader_queries.push(delegate);
                 }
@@ -299,7 +324,7 @@ impl Replica {
             self.scheduler = Some(Scheduler::new(start, &mut env));
             self.leader_queries
                 .drain(..)
-                .for_each(|asker| say_leading(asker, Message::Leading(group.promised(), cx.origin()), cx));
+                .for_each(|asker| say_leading(asker, Routing::Leading(group.promised(), cx.origin()), cx));
         }
         if directory.is_waiting_for(cx.me.shard) && group.follows() {
             group.on_leader_needed(cx);
@@ -314,7 +339,7 @@ impl Replica {
             let mut askers: Vec<_> =
                 std::iter::from_fn(|| self.leader_queue.pop()).map(|(from, _)| from).collect();
             askers.dedup();
-            askers.into_iter().for_each(|asker| cx.send(asker, Message::NotLeader(group.known_leader())));
+            askers.into_iter().for_each(|asker| cx.send(asker, Routing::NotLeader(group.known_leader())));
         }
     }
 
@@ -339,7 +364,7 @@ impl Replica {
 }
 
 /// The shard's time goes first, because `leading` makes its receiver send the parts that have waited for it.
-fn say_leading(to: NodeId, leading: Message, cx: &mut Context) {
-    cx.send(to, Message::ShardTime(cx.leaders_time()));
+fn say_leading(to: NodeId, leading: Routing, cx: &mut Context) {
+    cx.send(to, Routing::ShardTime(cx.leaders_time()));
     cx.send(to, leading);
 }

@@ -33,7 +33,7 @@ use crate::stats::Stats;
 use crate::worker::Mailbox;
 
 /// Opens every connection. The last byte is the version of the wire format.
-const MAGIC: [u8; 6] = *b"skein\x11";
+const MAGIC: [u8; 6] = [b's', b'k', b'e', b'i', b'n', skein_protocol::PEER_PROTOCOL];
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(600);
 

@@ -122,13 +122,15 @@ fn decode(mut bytes: &[u8], mut deliver: impl FnMut(Message)) -> io::Result<&[u8
 
 #[cfg(test)]
 mod tests {
+    use skein_protocol::Routing;
+
     use super::*;
 
     fn two_frames() -> (Vec<Message>, Vec<u8>) {
         let messages = vec![
-            Message::WhoLeads,
-            Message::NotLeader(None),
-            Message::Leading(Default::default(), Default::default()),
+            Message::Routing(Routing::WhoLeads),
+            Message::Routing(Routing::NotLeader(None)),
+            Message::Routing(Routing::Leading(Default::default(), Default::default())),
         ];
         let (mut framer, mut stream) = (Framer::default(), Vec::new());
         for batch in messages.chunks(2) {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use clap::Parser;
-use skein_protocol::{Ballot, Block, HardState, Position, Save};
+use skein_format::{Ballot, Block, HardState, Position, Save};
 use skein_storage::{DataDir, Loaded, Log};
 
 use self::traffic::Shard;

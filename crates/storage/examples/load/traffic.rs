@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use skein_data::{Answer, Blob, Key, Record, Timestamp, TokenRecord, Value, Version, Write};
-use skein_protocol::{Checkpoint, Position};
+use skein_format::{Checkpoint, Position};
 use skein_storage::{Reader, Writer};
 
 use crate::Outcome;

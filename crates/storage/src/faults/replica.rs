@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use skein_env::sim::{Disk, FaultRates, Tally};
-use skein_protocol::{Ballot, Block, HardState, Save, Stored};
+use skein_format::{Ballot, Block, HardState, Save, Stored};
 
 use super::workload::{History, checkpoint, position, writes_in};
 use crate::{DataDir, Error, Loaded, Log, Reader, Writer};

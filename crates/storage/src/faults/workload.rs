@@ -4,7 +4,7 @@ use fastrand::Rng;
 use skein_data::{
     Due, Key, MapStore, Record, Records, SLOTS, Space, Value, Version, Walk, WalkResult, Write, cursor_at,
 };
-use skein_protocol::{Ballot, Block, Checkpoint, Position};
+use skein_format::{Ballot, Block, Checkpoint, Position};
 
 use crate::{Direction, Error, Reader};
 

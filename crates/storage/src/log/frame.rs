@@ -8,7 +8,7 @@
 //! own, so that no client can store a value that recovery would take for a frame. On disk it is cut into [`sector`]s.
 
 use serde::{Deserialize, Serialize};
-use skein_protocol::{Block, HardState, Position};
+use skein_format::{Block, HardState, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sector;

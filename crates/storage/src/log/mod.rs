@@ -25,7 +25,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use skein_protocol::{Block, Origin, Save, Stored};
+use skein_format::{Block, Origin, Save, Stored};
 
 use self::frame::{Body, Header};
 use self::pool::Pool;

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 
-use skein_protocol::{Origin, Position, Stored};
+use skein_format::{Origin, Position, Stored};
 
 use super::frame::{self, Body, DecodeError, Frame, Header};
 use super::pool;

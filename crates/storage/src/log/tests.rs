@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use proptest::prelude::*;
 use skein_env::fs::{self, File};
 use skein_env::sim::{Disk, Fill};
-use skein_protocol::{Ballot, HardState, Position};
+use skein_format::{Ballot, HardState, Position};
 use tempfile::TempDir;
 
 use super::*;

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, Record, Space};
-use skein_protocol::{Checkpoint, Position, Stored};
+use skein_format::{Checkpoint, Position, Stored};
 use smallvec::SmallVec;
 
 use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};

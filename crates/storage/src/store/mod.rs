@@ -48,7 +48,7 @@ use std::sync::atomic::{Ordering::Relaxed, Ordering::SeqCst};
 use skein_data::{Due, Space, Write};
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::Instant;
-use skein_protocol::{Checkpoint, Stored};
+use skein_format::{Checkpoint, Stored};
 
 use self::manifest::Manifest;
 pub(crate) use self::manifest::{check_owner, label_in, position_in};

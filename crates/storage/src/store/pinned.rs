@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use skein_data::{Due, Key, Record, Space, slot_of};
 use skein_env::fs;
-use skein_protocol::Checkpoint;
+use skein_format::Checkpoint;
 
 use super::encoding::{self, SPACES, SortPrefix};
 use super::manifest::Manifest;

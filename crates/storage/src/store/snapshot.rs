@@ -19,7 +19,7 @@ use std::sync::Arc;
 use skein_env::fs::File;
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
-use skein_protocol::Checkpoint;
+use skein_format::Checkpoint;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::manifest::{Manifest, SavedManifest};

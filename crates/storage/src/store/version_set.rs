@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use skein_data::Space;
 use skein_env::sync::{Condvar, Mutex, RwLock};
-use skein_protocol::Checkpoint;
+use skein_format::Checkpoint;
 
 use super::encoding::SPACES;
 use super::manifest::Manifest;

@@ -5,7 +5,7 @@
 //! may also reach the peers of such a request's delegate.
 
 use skein_data::{Key, Map, ShardId, SlotMap, Space, Transaction};
-use skein_protocol::{Evidence, Message, NodeId, Request, Ticket, TxnId};
+use skein_protocol::{Evidence, Message, NodeId, Notice, Request, Routing, Ticket, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
 
@@ -88,14 +88,16 @@ impl Genuineness {
 fn is_search(message: &Message) -> bool {
     matches!(
         message,
-        Message::WhoLeads
-            | Message::Leading(..)
-            | Message::ShardTime(_)
-            | Message::AskHolds(_)
-            | Message::Holds(..)
-            | Message::Missing(_)
-            | Message::Following(_)
-            | Message::HigherBallot(_)
+        Message::Routing(
+            Routing::WhoLeads
+                | Routing::Leading(..)
+                | Routing::ShardTime(_)
+                | Routing::AskHolds(_)
+                | Routing::Holds(..)
+                | Routing::Missing(_)
+                | Routing::Following(_)
+                | Routing::HigherBallot(_)
+        )
     )
 }
 
@@ -105,10 +107,8 @@ fn named_in(message: &Message) -> &[TxnId] {
         Message::Evidence(Evidence::Vote(vote)) => &vote.id,
         Message::Evidence(Evidence::Outcome(id, _) | Evidence::Locked(id, ..))
         | Message::ReadReply(id, _)
-        | Message::AskRelease(id)
-        | Message::ExceedsMargin(id)
-        | Message::LargeReply(id, _)
-        | Message::Contended(id, _) => id,
+        | Message::Notice(Notice::AskRelease(id) | Notice::ExceedsMargin(id))
+        | Message::Notice(Notice::LargeReply(id, _) | Notice::Contended(id, _)) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::QueryStatus(id) | Request::TooOld(id) | Request::Arriving(id)) => id,
         Message::Request(Request::KeepKeys(id, _)) => id,

@@ -21,7 +21,8 @@ mod turns;
 use skein_commands::script::Execution;
 use skein_data::{Answer, Map, ShardId, Transaction, Walk};
 use skein_protocol::{
-    Index, Message, NodeId, Origin, Receipt, Refusal, Role, ScanChunk, Settings, Status, Ticket, TxnId,
+    Index, Message, NodeId, Origin, Receipt, Refusal, Role, Routing, ScanChunk, Settings, Status, Ticket,
+    TxnId,
 };
 
 pub use self::conditions::Conditions;
@@ -269,12 +270,15 @@ impl World {
                 self.machine(leader).process.as_ref().and_then(|it| it.replica.try_borrow().ok()?.time());
             for node in self.nodes().filter(|node| node.shard != leader.shard) {
                 if let Some((_, time)) = time {
-                    self.input(0, node, Input::Message(leader, Message::ShardTime(time)));
+                    self.input(0, node, Input::Message(leader, Message::Routing(Routing::ShardTime(time))));
                 }
                 self.input(
                     0,
                     node,
-                    Input::Message(leader, Message::Leading(Default::default(), FIRST_ORIGIN.into())),
+                    Input::Message(
+                        leader,
+                        Message::Routing(Routing::Leading(Default::default(), FIRST_ORIGIN.into())),
+                    ),
                 );
             }
         }

@@ -296,6 +296,9 @@ pub(super) fn message(message: &Message) -> String {
         Message::Request(Request::Part { id, .. }) => format!("part of {id:?}"),
         Message::Request(Request::Read(id, _)) => format!("read {id:?}"),
         Message::Request(other) => format!("{other:?}"),
+        Message::Health(other) => format!("{other:?}"),
+        Message::Notice(other) => format!("{other:?}"),
+        Message::Routing(other) => format!("{other:?}"),
         Message::ReadReply(id, found) => format!("read {id:?}: {}", verdict(found)),
         other => format!("{other:?}"),
     }

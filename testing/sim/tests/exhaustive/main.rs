@@ -25,7 +25,7 @@ mod node;
 use std::collections::BTreeMap;
 
 use skein_data::{Blob, ExpiryOp, Key, Op, Record, SlotMap, Step, Transaction, Value, Version};
-use skein_protocol::{Mark, Message, NodeId, Settings, Timing};
+use skein_protocol::{Mark, Message, NodeId, Routing, Settings, Timing};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::facts::Facts;
@@ -199,7 +199,8 @@ impl Case {
             ticks: 0,
             facts: Facts::default(),
         };
-        let who_leads = (0..6).map(|node| Kept::new(Input::Message(id(node), Message::WhoLeads)));
+        let who_leads =
+            (0..6).map(|node| Kept::new(Input::Message(id(node), Message::Routing(Routing::WhoLeads))));
         for input in [self.tick, self.tick].into_iter().chain(who_leads) {
             (0..6).for_each(|node| self.give(&mut state, node, input));
             while !state.in_flight.is_empty() {

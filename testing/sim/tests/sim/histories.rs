@@ -1,6 +1,6 @@
 //! One shard has two histories: it was initialized again, went back to copies of its disks, or had too many old ones.
 
-use skein_protocol::{Event, Message, NodeId, Role, Settings, Stored, Waiting};
+use skein_protocol::{Event, Message, NodeId, Role, Routing, Settings, Stored, Waiting};
 
 use crate::cluster::settings;
 use crate::unchecked::{Disk, UncheckedCluster, nodes};
@@ -642,8 +642,10 @@ fn lost_commits_are_reported_however_the_shard_has_gone_on() {
 /// The witness uses the shard only once more. By the time that its question could be answered, the shard has another leader.
 #[test]
 fn and_although_the_question_or_its_answer_is_lost() {
-    let losses: [fn(&Message) -> bool; 2] =
-        [|message| matches!(message, Message::AskHolds(_)), |message| matches!(message, Message::Holds(..))];
+    let losses: [fn(&Message) -> bool; 2] = [
+        |message| matches!(message, Message::Routing(Routing::AskHolds(_))),
+        |message| matches!(message, Message::Routing(Routing::Holds(..))),
+    ];
     for (loses, is_restored) in losses.into_iter().flat_map(|loses| [(loses, true), (loses, false)]) {
         let mut cluster = UncheckedCluster::new(settings(2));
         let backup = ALL.map(|node| cluster.disk(node));

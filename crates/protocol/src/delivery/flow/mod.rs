@@ -3,6 +3,7 @@
 //! This file decides whether an arriving part is proposed at all. [`throttle`] keeps expensive requests from delaying
 //! cheap ones, [`shedding`] keeps the wait at each key short, and [`small_disks`] keeps large writes from using up a reserve.
 
+mod costs;
 mod shedding;
 mod small_disks;
 mod throttle;
@@ -11,11 +12,12 @@ use std::sync::Arc;
 
 use skein_data::View;
 
+pub(super) use self::costs::{LOGGING_FACTOR, PartCosts};
 pub(super) use self::shedding::{Backpressure, StallTimeout};
 pub(super) use self::small_disks::Room;
-pub(super) use self::throttle::{LOGGING_FACTOR, Throttle};
+pub(super) use self::throttle::Throttle;
 use super::{Env, Scheduler};
-use crate::{Destinations, Mark, Message, PreparedPart, Request, TimeLimit, TxnId};
+use crate::{Destinations, Mark, Notice, PreparedPart, Request, TimeLimit, TxnId};
 
 impl Scheduler {
     /// Proposes a new part, unless a full disk, overload or a congested key makes the leader defer or reject it.
@@ -29,7 +31,7 @@ impl Scheduler {
         env: &mut Env,
     ) {
         if env.group.must_stop_growth(env.cx) && !part.is_allowed_when_full() {
-            env.cx.send(id.delegate, Message::ShardFull);
+            env.cx.send(id.delegate, Notice::ShardFull);
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
         }
         // Most large parts are values, which go into the log and into the store.

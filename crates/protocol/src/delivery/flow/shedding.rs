@@ -18,7 +18,7 @@ use skein_data::{Claim, Part, View};
 use crate::context::Context;
 use crate::delivery::overlay::RowId;
 use crate::delivery::{Env, Open, Owner, Scheduler};
-use crate::{Contention, Mark, Message, PreparedPart, TxnId};
+use crate::{Contention, Mark, Notice, PreparedPart, TxnId};
 
 /// The wait at which a key is congested, in multiples of the [`StallTimeout`].
 const LONGEST_WAIT: u64 = 3;
@@ -136,7 +136,7 @@ impl Scheduler {
         let key = self.overlay.key(backpressure.row);
         let at = part.steps.iter().position(|step| step.key == *key).unwrap_or(part.steps.len()) as u32;
         let stalled_us = backpressure.stalled_since_us.map(|since_us| cx.now_us - since_us);
-        cx.send(id.delegate, Message::Contended(id, Contention { at, stalled_us }));
+        cx.send(id.delegate, Notice::Contended(id, Contention { at, stalled_us }));
     }
 
     /// Applies the three rules.

@@ -14,11 +14,11 @@
 //!
 //! No delivery waits for room. It would keep its locks, and through the transactions behind it those of other shards.
 
-use skein_data::{Applied, Verdict};
+use skein_data::Verdict;
 
-use super::Throttle;
+use super::{PartCosts, Throttle};
 use crate::delivery::{Env, Open, Scheduler};
-use crate::{Decision, Mark, Message, PreparedPart, TxnId};
+use crate::{Decision, Mark, Notice, TxnId};
 
 /// The pause after a whole margin has been used. A node looks at its disk more often than that.
 const MARGIN_REST_US: u64 = 150_000;
@@ -48,40 +48,6 @@ impl Room {
     }
 }
 
-impl PreparedPart {
-    /// Whether the part may not take `bytes` on each of the shard's disks, and if so what to tell its delegate.
-    pub(in crate::delivery) fn lacks_room(&self, id: TxnId, bytes: u64, env: &Env) -> Option<Message> {
-        if bytes <= env.cx.settings.limits.cheap_bytes {
-            return None;
-        }
-        let is_allowed = self.is_allowed_when_full();
-        let bytes = if is_allowed { self.others_replies_bytes() } else { bytes };
-        if env.group.small_margin_bytes(env.cx).is_some_and(|margin_bytes| bytes > margin_bytes) {
-            Some(Message::ExceedsMargin(id))
-        } else {
-            (!is_allowed && env.group.must_stop_growth(env.cx)).then_some(Message::ShardFull)
-        }
-    }
-
-    /// What the part and this run of it take in the log and in the store.
-    pub(in crate::delivery) fn disk_bytes(&self, run: &Applied) -> u64 {
-        self.packed().len() as u64 + self.reply_bytes(run) + self.others_replies_bytes() + run.written_bytes()
-    }
-
-    /// What the verdict of this run takes. It is logged, and is in each checkpoint until its delegate releases it.
-    pub(in crate::delivery) fn reply_bytes(&self, run: &Applied) -> u64 {
-        2 * self.logged_bytes(&run.verdict)
-    }
-
-    /// The same for the announced verdicts of the other shards. A token saves them once more.
-    pub(in crate::delivery) fn others_replies_bytes(&self) -> u64 {
-        match u64::from(self.announced.others_bytes) {
-            0 => 0,
-            bytes => (2 + u64::from(self.has_token())) * bytes,
-        }
-    }
-}
-
 impl Scheduler {
     /// Abandons an open transaction that would take `bytes`, if there is no room for that. Returns whether it did.
     pub(in crate::delivery) fn abandon_for_room(&mut self, id: TxnId, bytes: u64, env: &mut Env) -> bool {
@@ -106,7 +72,7 @@ impl Scheduler {
             return false;
         }
         if let Some(bytes) = open.unannounced_bytes(verdict, env) {
-            env.cx.send(id.delegate, Message::LargeReply(id, bytes));
+            env.cx.send(id.delegate, Notice::LargeReply(id, bytes));
         } else if !self.awaits_too_many_replies(id, env) {
             return false;
         }

@@ -16,18 +16,12 @@
 
 use std::collections::VecDeque;
 
-use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::{Applied, Cost, Map, Timestamp, Verdict, View, replay, run_within};
 
+use super::{LOGGING_FACTOR, PartCosts};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::delivery::{Env, Open, Scheduler};
-use crate::{Decision, Index, Mark, PreparedPart, Request, TxnId};
-
-/// The assumed cost of a flush, which visits all rows in memory and triggers a checkpoint.
-const FLUSH_BYTES: u64 = 256 << 10;
-
-/// What goes into the log is sent and synced by every replica, which costs far more than reading as many bytes.
-pub(in crate::delivery) const LOGGING_FACTOR: u64 = 3;
+use crate::{Decision, Index, Mark, Request, TxnId};
 
 /// Work may take this many times as long as its bytes suggest. The rest of a longer turn is put down to other things.
 const MAX_UNDERESTIMATE: u64 = 16;
@@ -63,40 +57,6 @@ struct Queued {
     /// `None` for an open transaction, which waits to be voted on or delivered.
     request: Option<Request>,
     arrived_us: u64,
-}
-
-impl PreparedPart {
-    /// The fixed cost of handling the part, before any record is read.
-    #[inline]
-    pub(crate) fn handling_bytes(&self) -> u64 {
-        let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
-        let logged_bytes = self.packed().len() as u64 + u64::from(self.announced.others_bytes);
-        LOGGING_FACTOR * logged_bytes + self.memory_bytes() + flush_bytes
-    }
-
-    /// The cost of a finished run. Its [`Cost`] counts a record only once, however many steps use or output it.
-    #[inline]
-    pub(in crate::delivery) fn run_bytes(&self, run: &Applied) -> u64 {
-        run.cost.total_bytes().max(run.output_bytes).max(self.steps.len() as u64 * RECORD_COST_BYTES)
-    }
-
-    /// The cost of logging the part's verdict.
-    #[inline]
-    pub(in crate::delivery) fn logging_bytes(&self, verdict: &Verdict) -> u64 {
-        LOGGING_FACTOR * self.logged_bytes(verdict)
-    }
-
-    /// The size of the part's verdict in the log. A read of several shards logs none of its outputs.
-    #[inline]
-    pub(super) fn logged_bytes(&self, verdict: &Verdict) -> u64 {
-        let is_withheld = self.is_cross_shard_read && matches!(verdict, Verdict::Yes(_));
-        if is_withheld { 0 } else { verdict.size_bytes() as u64 }
-    }
-
-    fn memory_bytes(&self) -> u64 {
-        let program_bytes = self.program().map_or(0, |program| program.size_bytes());
-        (self.packed().len() + size_of_val(&self.steps[..]) + program_bytes) as u64
-    }
 }
 
 impl Throttle {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use skein_config::Config;
 use skein_data::{Key, Op, Output, Part, Step, Verdict};
-use skein_protocol::{Block, Evidence, GroupMessage, Request, Vote};
+use skein_protocol::{Block, Evidence, GroupMessage, Request, Routing, Vote};
 use skein_storage::DataDir;
 use tempfile::TempDir;
 
@@ -175,8 +175,8 @@ impl Rig {
 
     /// The same for a main link.
     fn drain_main(&mut self, shard: u16, far: &TcpStream) -> Vec<u64> {
-        self.send(shard, Message::WhoLeads);
-        sequences(&self.read(far, |it| *it == Message::WhoLeads))
+        self.send(shard, Message::Routing(Routing::WhoLeads));
+        sequences(&self.read(far, |it| *it == Message::Routing(Routing::WhoLeads)))
     }
 
     fn write(&mut self, mut far: &TcpStream, mut bytes: &[u8]) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use proptest::prelude::*;
 use skein_data::{MapStore, Space, Value, Version};
-use skein_protocol::Position;
+use skein_format::Position;
 use tempfile::TempDir;
 
 use skein_data::{Key, Record};

@@ -35,7 +35,7 @@ pub type BootId = u64;
 
 /// Orders the processes that have been one replica. Peers ignore all but the highest that they know of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Epoch {
+pub struct Epoch {
     /// The generation of the process's server.
     pub generation: Generation,
     /// Rises with every start.
@@ -49,11 +49,13 @@ pub(crate) struct Epoch {
 pub struct Epochs([Epoch; MAX_REPLICAS]);
 
 impl Epochs {
-    pub(crate) fn of(self, node: NodeId) -> Epoch {
+    /// The epoch of `node`.
+    pub fn of(self, node: NodeId) -> Epoch {
         self.0[usize::from(node.replica)]
     }
 
-    pub(crate) fn with(mut self, node: NodeId, epoch: Epoch) -> Self {
+    /// The same, but with this epoch for `node`.
+    pub fn with(mut self, node: NodeId, epoch: Epoch) -> Self {
         self.0[usize::from(node.replica)] = epoch;
         self
     }
@@ -97,7 +99,8 @@ impl Replicas {
         (0..MAX_REPLICAS as u8).filter(move |replica| self.0 >> replica & 1 == 1)
     }
 
-    pub(crate) fn with(self, replica: u8) -> Self {
+    /// The same, and `replica`.
+    pub fn with(self, replica: u8) -> Self {
         Self(self.0 | 1 << replica)
     }
 }
@@ -128,7 +131,7 @@ pub struct Ballot {
 
 impl Ballot {
     /// The next ballot that the process `boot_id` of `replica` can lead under.
-    pub(crate) fn next_for(self, replica: u8, boot_id: BootId) -> Self {
+    pub fn next_for(self, replica: u8, boot_id: BootId) -> Self {
         Self { round: self.round + 1, owner: Some(replica), tiebreak: (boot_id as u32).to_le_bytes() }
     }
 
@@ -178,13 +181,13 @@ pub struct TxnId {
 
 impl TxnId {
     /// Whose sequence it is part of. Only the ids of one issuer are in the order in which they were used.
-    pub(crate) fn issuer(self) -> Issuer {
+    pub fn issuer(self) -> Issuer {
         (self.delegate, self.origin)
     }
 }
 
 /// A delegate, in one history of its shard.
-pub(crate) type Issuer = (NodeId, OriginTag);
+pub type Issuer = (NodeId, OriginTag);
 
 impl fmt::Debug for TxnId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -13,7 +13,7 @@ use skein_data::ShardId;
 use super::missing::MissingLeaders;
 use crate::context::Context;
 use crate::shard_clock::ShardClock;
-use crate::{Ballot, Mark, Message, NodeId, OriginTag, TimeReading};
+use crate::{Ballot, Mark, Message, NodeId, OriginTag, Routing, TimeReading};
 
 /// How many shards a node probes at the full rate. If it suspects more, they share that rate.
 const SHARDS_PER_PROBE: u64 = 2;
@@ -121,7 +121,7 @@ impl Directory {
         let ask_time_us = &mut self.shards[usize::from(shard)].ask_time_us;
         if !is_known && cx.now_us >= *ask_time_us {
             *ask_time_us = cx.now_us + cx.timing.retry_us;
-            self.ask(shard, Message::WhoLeads, cx);
+            self.ask(shard, Routing::WhoLeads, cx);
         }
         is_known
     }
@@ -161,7 +161,7 @@ impl Directory {
         let valid_us = quorums * cx.timing.quorum_us;
         let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us);
         if !is_verified && matches!(state, State::Trusted) {
-            cx.replicas_of(shard).for_each(|node| cx.send(node, Message::WhoLeads));
+            cx.replicas_of(shard).for_each(|node| cx.send(node, Routing::WhoLeads));
             self.expect(shard, cx);
         }
         is_verified
@@ -282,7 +282,7 @@ impl Directory {
             None => entry.superseded = Some((highest, cx.now_us)),
             Some((_, since_us)) if cx.now_us - since_us > cx.timing.quorum_us => {
                 entry.superseded = None;
-                cx.send(from, Message::HigherBallot(highest));
+                cx.send(from, Routing::HigherBallot(highest));
             }
             Some(_) => {}
         }

@@ -41,18 +41,10 @@ pub enum Request {
 }
 
 impl Request {
-    pub(crate) fn is_sparse(&self) -> bool {
+    /// Whether it carries a [sparse](PreparedPart::is_sparse) part.
+    pub fn is_sparse(&self) -> bool {
         matches!(self, Self::Part { part, .. } | Self::Read(_, part) if part.is_sparse())
     }
-}
-
-/// A leader's warning that a request waits, or would wait, too long for one of its keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Contention {
-    /// The key's index in the part, as for [`Part::key`](skein_data::Part::key).
-    pub at: u32,
-    /// For how long a transaction in doubt has held the key. `None` if its queue moves, and is only too long.
-    pub stalled_us: Option<u64>,
 }
 
 /// The transactions that a delegate is done with: all before `next`, but for the few that it still awaits.
@@ -66,7 +58,7 @@ pub struct Horizon {
 
 impl Horizon {
     /// Whether the delegate is done with `id`, which must have the same issuer.
-    pub(crate) fn covers(&self, id: TxnId) -> bool {
+    pub fn covers(&self, id: TxnId) -> bool {
         let awaited =
             id.incarnation == self.next.incarnation && self.awaited.binary_search(&id.sequence).is_ok();
         id < self.next && !awaited
@@ -74,7 +66,7 @@ impl Horizon {
 
     /// The horizon that covers what either does. A lower one can still add to a higher one, if a later process sends it for
     /// what a former one awaited.
-    pub(crate) fn union(&self, other: &Self) -> Self {
+    pub fn union(&self, other: &Self) -> Self {
         let (low, high) = if self.next < other.next { (self, other) } else { (other, self) };
         let mut awaited = high.awaited.clone();
         awaited.retain(|&sequence| !low.covers(TxnId { sequence, ..high.next }));

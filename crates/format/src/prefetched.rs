@@ -16,7 +16,8 @@ const MAX_VALUE_BYTES: usize = 256;
 
 /// What one replica's store showed for some keys of a part, at a time when it had applied at least `applied`.
 #[derive(Clone, Debug)]
-pub(crate) struct Prefetched {
+pub struct Prefetched {
+    /// How much of the log the store had applied, at least.
     pub applied: Index,
     /// Each record, with the index of its key in the part.
     records: Vec<(usize, Option<Record>)>,
@@ -42,6 +43,7 @@ impl Prefetched {
         Some(fetched)
     }
 
+    /// The keys that it has records for.
     pub fn keys<'a>(&self, part: &'a Part) -> impl Iterator<Item = &'a Key> {
         self.records.iter().map(|(at, _)| part.key(*at))
     }
@@ -56,9 +58,12 @@ fn is_small(record: &Record) -> bool {
 }
 
 /// A view of the store that answers from a part's prefetched records where it can.
-pub(crate) struct PrefetchedView<'a, V> {
+pub struct PrefetchedView<'a, V> {
+    /// The part.
     pub part: &'a Part,
+    /// Its records, if they still hold.
     pub fetched: Option<&'a Prefetched>,
+    /// The store.
     pub store: &'a V,
 }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use skein_data::ShardId;
 
 use crate::context::Context;
-use crate::{Ballot, Event, Index, LogRegression, Message, NodeId, Position, QuorumAck};
+use crate::{Ballot, Event, Index, LogRegression, NodeId, Position, QuorumAck, Routing};
 
 /// For how long a regression stays in the node's status.
 const SHOWN_US: u64 = 3_600_000_000;
@@ -60,7 +60,7 @@ impl LogWatch {
             && cx.now_us >= *ask_us
         {
             *ask_us = cx.now_us + cx.timing.election_us;
-            cx.send(NodeId { shard, replica }, Message::AskHolds(position));
+            cx.send(NodeId { shard, replica }, Routing::AskHolds(position));
         }
     }
 
@@ -68,7 +68,7 @@ impl LogWatch {
     pub fn repeat(&self, cx: &mut Context) {
         for (shard, seen) in (0..).zip(&self.shards) {
             if let Some(position) = seen.unchecked.filter(|_| cx.now_us >= seen.ask_us) {
-                cx.replicas_of(shard).for_each(|node| cx.send(node, Message::AskHolds(position)));
+                cx.replicas_of(shard).for_each(|node| cx.send(node, Routing::AskHolds(position)));
             }
         }
     }
@@ -111,7 +111,9 @@ mod tests {
         let cx = &mut Context::new(NodeId { shard: 0, replica: 0 }, settings, Now::default());
         let ballot = |round| Ballot { round, owner: Some(0), ..Ballot::default() };
         let held = |round, index| QuorumAck { ballot: ballot(round), index, clock: 0 };
-        let is_question = |effect: &Effect| matches!(effect, Effect::Send(_, Message::AskHolds(_)));
+        let is_question = |effect: &Effect| {
+            matches!(effect, Effect::Send(_, crate::Message::Routing(Routing::AskHolds(_))))
+        };
         let questions = |cx: &mut Context| cx.effects.drain(..).filter(is_question).count();
         let mut watch = LogWatch::new(2);
         watch.on_committed(1, held(1, 200), cx);

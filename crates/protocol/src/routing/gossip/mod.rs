@@ -9,7 +9,7 @@
 //! wave floods the cluster, repairs whatever was lost, and has every node announce a change of its own leader at once for
 //! the next three seconds. So the cost depends neither on how many nodes are asked, nor on how often.
 //!
-//! This is only a hint for clients. Transactions find leaders through the [`Directory`](crate::multicast::Directory).
+//! This is only a hint for clients. Transactions find leaders through the [`Directory`](crate::routing::Directory).
 
 #[cfg(test)]
 mod tests;
@@ -20,7 +20,7 @@ use std::sync::Arc;
 use skein_data::ShardId;
 
 use crate::context::Context;
-use crate::{Ballot, LeaderMap, Message, NodeId, Now};
+use crate::{Ballot, LeaderMap, NodeId, Now, Routing};
 
 /// The least time between waves.
 const WAVE_US: u64 = 1_000_000;
@@ -101,7 +101,7 @@ impl Gossip {
         if self.has_news && cx.now_us >= self.quiet_until_us {
             (self.has_news, self.quiet_until_us) = (false, cx.now_us + cx.timing.sweep_us);
             for node in neighbours(cx.me, cx.settings.slots.shards(), cx.settings.replicas) {
-                cx.send(node, Message::Gossip(self.map.clone()));
+                cx.send(node, Routing::Gossip(self.map.clone()));
             }
         }
         if self.has_news { self.quiet_until_us } else { u64::MAX }

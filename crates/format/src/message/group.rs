@@ -3,19 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::Epoch;
-use crate::{Ballot, Block, BootId, HardState, History, Index, NodeId, Position};
-
-/// A report from a node that can reach a follower of this shard, but not its leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Complaint {
-    /// The leader's ballot.
-    pub ballot: Ballot,
-    /// The node.
-    pub by: NodeId,
-    /// When the node first suspected the leader, by its own clock. This only distinguishes one complaint from the
-    /// next.
-    pub since_us: u64,
-}
+use crate::{Ballot, Block, BootId, Complaint, HardState, History, Index, NodeId, Position};
 
 /// Replication, election and recovery.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -151,7 +139,7 @@ pub enum Search {
 
 impl GroupMessage {
     /// The sender's committed log, if this is a question or an answer of a recovery.
-    pub(crate) fn recovery_history(&self) -> Option<&History> {
+    pub fn recovery_history(&self) -> Option<&History> {
         match self {
             Self::Recover(Recover { committed: history, .. }) | Self::RecoverReply { history, .. } => {
                 Some(history)
@@ -205,7 +193,7 @@ pub struct PeerState {
     /// How far its disk can be relied on, if that is complete.
     pub trust: Trust,
     /// The epoch that the asker's own displaced, if the sender has been running since before that.
-    pub(crate) displaced_epoch: Option<Epoch>,
+    pub displaced_epoch: Option<Epoch>,
 }
 
 /// How sure it is that a complete disk has forgotten nothing, from least to most.
@@ -271,6 +259,18 @@ pub struct Ack {
     pub save_us: u64,
     /// Its setting, because a steady leader gets no [`GroupHeader`](crate::GroupHeader) from its followers.
     pub keep_tokens_ms: u64,
+}
+
+/// News for the sender's own shard, which counts whatever the sender's epoch or origin.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Health {
+    /// From a follower to its leader: a complaint, the end of the follower's log, and the node whose complaint has put
+    /// the follower in cooldown, if any.
+    PassedOn(Complaint, Position, Option<NodeId>),
+    /// The sender's disk is full.
+    DiskFull,
+    /// The sender's disk is small, and so the margin of its reserve has only this many bytes.
+    SmallMargin(u64),
 }
 
 /// How good a leader a follower would make. See `group/health.rs`.

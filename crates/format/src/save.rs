@@ -19,13 +19,18 @@ pub struct Save {
     pub blocks: Vec<Block>,
     /// The old log is to be dropped altogether; the new one starts at `base`, which then equals `after`.
     pub reset: bool,
-    pub(crate) receipt: Receipt,
+    receipt: Receipt,
 }
 
 impl Save {
-    /// A save on which no message depends, for tests of a disk.
+    /// A save on which no message depends.
     pub fn new(hard: HardState, base: Position, after: Position, blocks: Vec<Block>, reset: bool) -> Self {
         Self { hard, base, after, blocks, reset, receipt: Receipt(Vec::new()) }
+    }
+
+    /// The same, with messages that must wait until it is durable.
+    pub fn holding_back(self, messages: Vec<(NodeId, Message)>) -> Self {
+        Self { receipt: Receipt(messages), ..self }
     }
 
     /// Declares that the change is durable.
@@ -37,4 +42,11 @@ impl Save {
 /// Proof that a [`Save`] is durable.
 #[derive(Clone, Debug)]
 #[must_use = "the replica stands still until it is handed its receipt"]
-pub struct Receipt(pub(crate) Vec<(NodeId, Message)>);
+pub struct Receipt(Vec<(NodeId, Message)>);
+
+impl Receipt {
+    /// The messages that may now be sent.
+    pub fn into_messages(self) -> impl Iterator<Item = (NodeId, Message)> {
+        self.0.into_iter()
+    }
+}

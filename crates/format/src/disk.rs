@@ -85,10 +85,8 @@ impl Checkpoint {
             _ => 0,
         }
     }
-}
 
-impl Checkpoint {
-    /// Whether it is what an [`Effect::FetchSnapshot`](crate::Effect::FetchSnapshot) with these fields asks for.
+    /// Whether it is what an `Effect::FetchSnapshot` with these fields asks for.
     pub fn is_wanted(&self, beyond: Position, goal: &History) -> bool {
         let agrees = !self.history.contradicts(goal.end()) && !goal.contradicts(self.position);
         self.position.index > beyond.index && self.history.holds(beyond) && agrees

@@ -3,7 +3,7 @@
 use skein_data::SlotMap;
 
 use super::*;
-use crate::{Effect, Settings};
+use crate::{Effect, Message, Settings};
 
 const MS: u64 = 1_000;
 const REPLICAS: u8 = 3;
@@ -62,7 +62,9 @@ impl Cluster {
             for ((gossip, cx), (links, messages)) in self.nodes.iter_mut().zip(&mut self.sent) {
                 (cx.now_us, cx.monotonic_us) = (self.now.monotonic_us, self.now.monotonic_us);
                 gossip.flush(cx);
-                while let Some(Effect::Send(to, Message::Gossip(map))) = cx.effects.pop_front() {
+                while let Some(Effect::Send(to, Message::Routing(Routing::Gossip(map)))) =
+                    cx.effects.pop_front()
+                {
                     self.in_flight.push((to, map));
                     links.insert(to);
                     *messages += 1;

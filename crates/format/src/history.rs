@@ -34,22 +34,22 @@ impl History {
     }
 
     /// Whether the two have different blocks in any place.
-    pub(crate) fn has_forked_from(&self, other: &Self) -> bool {
+    pub fn has_forked_from(&self, other: &Self) -> bool {
         self.contradicts(other.end) || other.contradicts(self.end)
     }
 
     /// Whether the leader of `ballot` wrote any of its blocks.
-    pub(crate) fn has_leader(&self, ballot: Ballot) -> bool {
+    pub fn has_leader(&self, ballot: Ballot) -> bool {
         self.starts.binary_search_by_key(&ballot, |start| start.ballot).is_ok()
     }
 
     /// The first block of the ballot that wrote block `index`, or else the last block.
-    pub(crate) fn start_of(&self, index: Index) -> Position {
+    pub fn start_of(&self, index: Index) -> Position {
         self.starts_up_to(index).last().copied().unwrap_or_default()
     }
 
     /// Its prefix that ends at `index`.
-    pub(crate) fn up_to(&self, index: Index) -> Self {
+    pub fn up_to(&self, index: Index) -> Self {
         assert!(index <= self.end.index, "a history is cut beyond its end");
         let kept = self.starts_up_to(index);
         let starts = if kept.len() == self.starts.len() { self.starts.clone() } else { kept.to_vec().into() };
@@ -57,7 +57,7 @@ impl History {
     }
 
     /// Adds the next block.
-    pub(crate) fn push(&mut self, position: Position) {
+    pub fn push(&mut self, position: Position) {
         if position.ballot != self.end.ballot {
             Arc::make_mut(&mut self.starts).push(position);
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use skein_data::{ShardId, Timestamp, Verdict};
 use smallvec::SmallVec;
 
-use crate::{Ballot, CommonReading, Index, TxnId};
+use crate::{Ballot, Index, TxnId};
 
 /// The shards that a transaction touches, in ascending order.
 pub type Destinations = SmallVec<[ShardId; 4]>;
@@ -50,9 +50,18 @@ pub struct Hold {
     pub held_us: Option<u64>,
 }
 
+/// A reading of the common time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommonReading {
+    /// The time.
+    pub time_us: u64,
+    /// The time at which a count from it ends.
+    pub end_us: u64,
+}
+
 impl Dating {
     /// The greater, or of two holds the latest time that is wanted and the earliest that is held.
-    pub(crate) fn and(self, other: Self) -> Self {
+    pub fn and(self, other: Self) -> Self {
         let (Self::Held(one), Self::Held(other)) = (self, other) else { return self.max(other) };
         Self::Held(Hold {
             wanted_us: one.wanted_us.max(other.wanted_us),
@@ -60,14 +69,15 @@ impl Dating {
         })
     }
 
-    pub(crate) fn hold(self) -> Option<Hold> {
+    /// The hold, if there is one.
+    pub fn hold(self) -> Option<Hold> {
         if let Self::Held(hold) = self { Some(hold) } else { None }
     }
 }
 
 impl Evidence {
     /// The ballot under which its sender leads, if it says.
-    pub(crate) fn ballot(&self) -> Option<Ballot> {
+    pub fn ballot(&self) -> Option<Ballot> {
         match self {
             Self::Proposal(Proposal { ballot, .. }) | Self::Vote(Vote { ballot, .. }) => Some(*ballot),
             Self::QuorumAck(QuorumAck { ballot, .. }) | Self::Locked(_, ballot, ..) => Some(*ballot),
@@ -123,7 +133,7 @@ pub struct QuorumAck {
 
 impl QuorumAck {
     /// Whether a majority that holds this holds `needed` too.
-    pub(crate) fn covers(self, needed: Self) -> bool {
+    pub fn covers(self, needed: Self) -> bool {
         self.ballot == needed.ballot && self.index >= needed.index && self.clock >= needed.clock
     }
 }
@@ -165,20 +175,20 @@ impl Hash for Decision {
 
 impl Outcome {
     /// Its approximate size in a message.
-    pub(crate) fn size_bytes(&self) -> u64 {
+    pub fn size_bytes(&self) -> u64 {
         if let Self::Decided(decision) = self { decision.size_bytes() } else { 0 }
     }
 }
 
 impl Decision {
     /// Its approximate size in a message or in the log.
-    pub(crate) fn size_bytes(&self) -> u64 {
+    pub fn size_bytes(&self) -> u64 {
         self.verdicts.iter().map(|verdict| verdict.size_bytes() as u64).sum()
     }
 
-    /// How many transactions it counts as toward [`Limits::forget_batch`](crate::Limits::forget_batch). Shards keep its
+    /// How many transactions it counts as toward `Limits::forget_batch`. Shards keep its
     /// outputs in memory, and in every checkpoint, until they forget it.
-    pub(crate) fn weight(&self) -> u64 {
+    pub fn weight(&self) -> u64 {
         1 + self.size_bytes() / 2_048
     }
 }

@@ -12,8 +12,9 @@ use skein_data::Blob;
 
 use crate::{Destinations, Outcome, TxnId};
 
+/// What a shard remembers of an ended transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Ended {
+pub struct Ended {
     /// Kept encoded, and so nearly always inline, because every checkpoint copies all of them.
     outcome: Blob,
     /// The other destinations, until all are known to have committed the transaction's end.
@@ -21,6 +22,7 @@ pub(crate) struct Ended {
 }
 
 impl Ended {
+    /// The record of `outcome`.
     pub fn new(outcome: &Outcome, others: Destinations) -> Self {
         let outcome = match postcard::to_slice(outcome, &mut [0; 64]) {
             Ok(bytes) => Blob::new(bytes),
@@ -29,10 +31,12 @@ impl Ended {
         Self { outcome, others }
     }
 
+    /// The size of the encoded outcome.
     pub fn size_bytes(&self) -> u64 {
         self.outcome.len() as u64
     }
 
+    /// How it ended.
     pub fn outcome(&self) -> Outcome {
         postcard::from_bytes(&self.outcome).expect("it was encoded here")
     }
@@ -41,7 +45,7 @@ impl Ended {
 /// Stored as one list. No chunk is empty.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(from = "Vec<(TxnId, Ended)>")]
-pub(crate) struct EndedTxns(BTreeMap<TxnId, Vec<(TxnId, Ended)>>);
+pub struct EndedTxns(BTreeMap<TxnId, Vec<(TxnId, Ended)>>);
 
 /// The first id that the chunk for `id` could hold.
 fn chunk_of(id: TxnId) -> TxnId {
@@ -57,30 +61,41 @@ fn search(list: &[(TxnId, Ended)], id: TxnId) -> Result<usize, usize> {
 }
 
 impl EndedTxns {
+    /// How many there are.
     pub fn len(&self) -> usize {
         self.0.values().map(Vec::len).sum()
     }
 
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The record of `id`.
     pub fn get(&self, id: TxnId) -> Option<&Ended> {
         let list = self.0.get(&chunk_of(id))?;
         Some(&list[search(list, id).ok()?].1)
     }
 
+    /// The record of `id`.
     pub fn get_mut(&mut self, id: TxnId) -> Option<&mut Ended> {
         let list = self.0.get_mut(&chunk_of(id))?;
         search(list, id).ok().map(|at| &mut list[at].1)
     }
 
+    /// Adds a transaction, which must not have ended before.
     pub fn insert(&mut self, id: TxnId, ended: Ended) {
         let list = self.0.entry(chunk_of(id)).or_default();
         let Err(at) = search(list, id) else { panic!("{id:?} ended twice") };
         list.insert(at, (id, ended));
     }
 
+    /// All of them, in the order of their ids.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &(TxnId, Ended)> {
         self.0.values().flatten()
     }
 
+    /// Drops those for which `keeps` is false.
     pub fn retain(&mut self, mut keeps: impl FnMut(TxnId, &Ended) -> bool) {
         self.0.retain(|_, list| {
             list.retain(|(id, ended)| keeps(*id, ended));

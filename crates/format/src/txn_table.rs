@@ -7,73 +7,22 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::{ShardId, TokenWindow, deletion_floor};
 
-use super::ended::{Ended, EndedTxns};
-use super::timekeeping::TokenHistory;
-use crate::ids::Issuer;
 use crate::{
-    Ballot, Block, Checkpoint, Decision, Delivery, Destinations, History, Horizon, Outcome, Packed, Position,
-    Proposed, TimeReading, TxnId,
+    Ballot, Checkpoint, Decision, Delivery, Destinations, Ended, EndedTxns, Entry, History, Horizon, Issuer,
+    Outcome, Position, Proposed, TimeReading, TokenHistory, TxnId,
 };
 
 /// About what the transaction table keeps of a transaction besides its part.
 const ENTRY_BYTES: usize = 64;
 
-/// One entry of a shard's log. This is a stored format: add variants only at the end.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Entry {
-    /// The shard bids a timestamp for a transaction.
-    Propose(TxnId, Proposed),
-    /// The transaction takes effect here, after all that were delivered before it.
-    Deliver {
-        /// The transaction.
-        id: TxnId,
-        /// What was decided.
-        decision: Arc<Decision>,
-        /// Applying it reads and writes this much.
-        cost_bytes: u64,
-        /// If it has a token, how far the token clock has gone on since the proposal. The token is dated by that.
-        token_delay_ms: u64,
-    },
-    /// The transaction is refused.
-    Abandon(TxnId),
-    /// Some ended transactions need no longer be remembered; see `forgetting`.
-    Forget {
-        /// What delegates are done with.
-        horizons: Vec<Horizon>,
-        /// Transactions whose end all their other destinations hold.
-        ended_everywhere: Vec<TxnId>,
-        /// The shard's time.
-        window: TokenWindow,
-    },
-    /// A script that has had no vote gets the steps of a later run; see `scripts`.
-    Amend(TxnId, Packed),
-    /// The transaction is decided, but by a vote from the other side of an unsafe recovery, which this shard's data
-    /// contradicts. It changes nothing here.
-    Skip(TxnId, Arc<Decision>),
-    /// A transaction that has had no vote which can count gets this time of the shard, in milliseconds; see `dating`.
-    Date(TxnId, u64),
-}
-
-impl Entry {
-    /// The entries of a block.
-    pub fn all_in(block: &Block) -> impl Iterator<Item = Self> {
-        let mut rest = &block.payload[..];
-        std::iter::from_fn(move || {
-            if rest.is_empty() {
-                return None;
-            }
-            let entry;
-            (entry, rest) = postcard::take_from_bytes(rest).expect("a checksummed block holds whole entries");
-            Some(entry)
-        })
-    }
-}
-
+/// The transactions of the committed log that a shard still remembers. It is stored in every [`Checkpoint`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TxnTable {
+pub struct TxnTable {
     /// The transaction table reflects the log up to here.
     pub position: Position,
+    /// Those that are proposed, and have not ended.
     pub open: BTreeMap<TxnId, Proposed>,
+    /// Those that have ended, and are not yet forgotten.
     pub ended: EndedTxns,
     horizons: BTreeMap<Issuer, Horizon>,
     /// The last times logged, and under which ballot.
@@ -86,10 +35,12 @@ pub(crate) struct TxnTable {
 }
 
 impl TxnTable {
+    /// The table that `checkpoint` holds.
     pub fn from_checkpoint(checkpoint: &Checkpoint) -> Self {
         postcard::from_bytes(&checkpoint.txn_table).expect("a checksummed checkpoint holds a txn_table")
     }
 
+    /// A checkpoint at the table's position in `log`.
     pub fn checkpoint(&self, log: &History) -> Checkpoint {
         let floors = self.open.values().map(|proposed| proposed.window.floor_ms);
         // Open parts can be megabytes, which a growing buffer would copy again and again.

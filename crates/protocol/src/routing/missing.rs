@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use skein_data::ShardId;
 
 use crate::context::Context;
-use crate::{Ballot, Complaint, MAX_REPLICAS, Message, NodeId};
+use crate::{Ballot, Complaint, MAX_REPLICAS, NodeId, Routing};
 
 /// A follower that leaves this many probes in a row unanswered starts a new streak.
 const MAX_UNANSWERED: u8 = 4;
@@ -71,18 +71,18 @@ impl MissingLeaders {
     }
 
     /// The probe for a replica whose leader, that of `ballot`, has been suspected since `since_us`.
-    pub fn probe(&mut self, to: NodeId, ballot: Ballot, since_us: u64, cx: &Context) -> Message {
+    pub fn probe(&mut self, to: NodeId, ballot: Ballot, since_us: u64, cx: &Context) -> Routing {
         let timing = &cx.timing;
         // A leader whose large message is arriving is in reach. Its answers are only slowed by that message.
         let is_in_reach = cx.is_arriving(NodeId { replica: ballot.owner.unwrap_or(0), ..to });
         if to.shard == cx.me.shard || cx.now_us - since_us < timing.retry_us || is_in_reach {
-            return Message::WhoLeads;
+            return Routing::WhoLeads;
         }
         let missed_leaders = self.0.len() as u64;
-        let Some(missing) = self.0.get_mut(&to.shard) else { return Message::Missing(None) };
+        let Some(missing) = self.0.get_mut(&to.shard) else { return Routing::Missing(None) };
         let place = &mut missing.followers[usize::from(to.replica)];
         *place = place.filter(|streak| streak.unanswered < MAX_UNANSWERED);
-        let Some(streak) = place else { return Message::Missing(None) };
+        let Some(streak) = place else { return Routing::Missing(None) };
         streak.unanswered += 1;
 
         // After a partition, one connection may recover well before another.
@@ -93,6 +93,6 @@ impl MissingLeaders {
             && missing.needed_us < streak.first_us + SELF_BLAME_QUORUMS * timing.quorum_us;
         let is_proven =
             streak.last_us - streak.first_us >= mending_us.max(missed_leaders * timing.election_us);
-        Message::Missing((is_proven && !is_to_blame).then_some(Complaint { ballot, by: cx.me, since_us }))
+        Routing::Missing((is_proven && !is_to_blame).then_some(Complaint { ballot, by: cx.me, since_us }))
     }
 }

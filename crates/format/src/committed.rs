@@ -2,39 +2,9 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use skein_data::{Part, Scratch, Timestamp, TokenWindow, Verdict, View, Write, replay};
+use skein_data::{Part, Scratch, Verdict, View, Write, replay};
 
-use crate::{Decision, Destinations, OriginTag, Packed, TxnId};
-
-/// A part, and what its shard's leader fixed for it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposed {
-    /// The timestamp that this shard proposed.
-    pub timestamp: Timestamp,
-    /// All the transaction's shards.
-    pub destinations: Destinations,
-    /// This shard's part, encoded.
-    pub part: Packed,
-    /// The time that the part sees.
-    pub window: TokenWindow,
-    /// That time was read while the transaction held all its locks, and is no longer the proposal's.
-    pub is_dated: bool,
-    /// The shard's origin at the time.
-    pub origin: OriginTag,
-}
-
-impl Proposed {
-    pub(crate) fn date(&mut self, now_ms: u64) {
-        (self.window.now_ms, self.is_dated) = (now_ms, true);
-    }
-
-    /// What this shard voted.
-    pub fn own_verdict<'a>(&self, decision: &'a Decision) -> &'a Verdict {
-        let own = self.destinations.iter().position(|&shard| shard == self.timestamp.shard);
-        &decision.verdicts[own.expect("only a destination proposes")]
-    }
-}
+use crate::{Decision, Proposed, TxnId};
 
 /// A committed delivery, for the store.
 #[derive(Clone, Debug)]

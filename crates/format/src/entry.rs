@@ -1,0 +1,89 @@
+//! The entries of a shard's log.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skein_data::{Timestamp, TokenWindow, Verdict};
+
+use crate::{Block, Decision, Destinations, Horizon, OriginTag, Packed, TxnId};
+
+/// One entry of a shard's log. This is a stored format: add variants only at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// The shard bids a timestamp for a transaction.
+    Propose(TxnId, Proposed),
+    /// The transaction takes effect here, after all that were delivered before it.
+    Deliver {
+        /// The transaction.
+        id: TxnId,
+        /// What was decided.
+        decision: Arc<Decision>,
+        /// Applying it reads and writes this much.
+        cost_bytes: u64,
+        /// If it has a token, how far the token clock has gone on since the proposal. The token is dated by that.
+        token_delay_ms: u64,
+    },
+    /// The transaction is refused.
+    Abandon(TxnId),
+    /// Some ended transactions need no longer be remembered; see `forgetting`.
+    Forget {
+        /// What delegates are done with.
+        horizons: Vec<Horizon>,
+        /// Transactions whose end all their other destinations hold.
+        ended_everywhere: Vec<TxnId>,
+        /// The shard's time.
+        window: TokenWindow,
+    },
+    /// A script that has had no vote gets the steps of a later run; see `scripts`.
+    Amend(TxnId, Packed),
+    /// The transaction is decided, but by a vote from the other side of an unsafe recovery, which this shard's data
+    /// contradicts. It changes nothing here.
+    Skip(TxnId, Arc<Decision>),
+    /// A transaction that has had no vote which can count gets this time of the shard, in milliseconds; see `dating`.
+    Date(TxnId, u64),
+}
+
+impl Entry {
+    /// The entries of a block.
+    pub fn all_in(block: &Block) -> impl Iterator<Item = Self> {
+        let mut rest = &block.payload[..];
+        std::iter::from_fn(move || {
+            if rest.is_empty() {
+                return None;
+            }
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).expect("a checksummed block holds whole entries");
+            Some(entry)
+        })
+    }
+}
+
+/// A part, and what its shard's leader fixed for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposed {
+    /// The timestamp that this shard proposed.
+    pub timestamp: Timestamp,
+    /// All the transaction's shards.
+    pub destinations: Destinations,
+    /// This shard's part, encoded.
+    pub part: Packed,
+    /// The time that the part sees.
+    pub window: TokenWindow,
+    /// That time was read while the transaction held all its locks, and is no longer the proposal's.
+    pub is_dated: bool,
+    /// The shard's origin at the time.
+    pub origin: OriginTag,
+}
+
+impl Proposed {
+    /// Gives the part the time that an [`Entry::Date`] names.
+    pub fn date(&mut self, now_ms: u64) {
+        (self.window.now_ms, self.is_dated) = (now_ms, true);
+    }
+
+    /// What this shard voted.
+    pub fn own_verdict<'a>(&self, decision: &'a Decision) -> &'a Verdict {
+        let own = self.destinations.iter().position(|&shard| shard == self.timestamp.shard);
+        &decision.verdicts[own.expect("only a destination proposes")]
+    }
+}

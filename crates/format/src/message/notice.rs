@@ -1,0 +1,29 @@
+//! What a leader tells a delegate besides outcomes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::TxnId;
+
+/// A leader's advice to a delegate. No outcome depends on it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Notice {
+    /// A key is congested. This refuses a read, but is only a warning for a transaction.
+    Contended(TxnId, Contention),
+    /// Asks a delegate for a [`Request::Release`](crate::Request::Release). This is the latest of its transactions that the sender remembers.
+    AskRelease(TxnId),
+    /// The shard takes no more data for now.
+    ShardFull,
+    /// The leader abandons this transaction, which writes too much for the shard's small disks.
+    ExceedsMargin(TxnId),
+    /// The leader abandons this transaction, whose next attempt must announce a verdict of this size.
+    LargeReply(TxnId, u32),
+}
+
+/// A leader's warning that a request waits, or would wait, too long for one of its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Contention {
+    /// The key's index in the part, as for [`Part::key`](skein_data::Part::key).
+    pub at: u32,
+    /// For how long a transaction in doubt has held the key. `None` if its queue moves, and is only too long.
+    pub stalled_us: Option<u64>,
+}

@@ -1,0 +1,186 @@
+//! One shard's part of a transaction, as messages carry it and as the log stores it.
+
+use std::hash::{Hash, Hasher};
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use skein_data::{Blob, Key, Part, Record, Transaction};
+
+use crate::{Index, Prefetched};
+
+/// A part together with its encoding, which is made once, and then serves for messages and for the log.
+#[derive(Clone, Debug)]
+pub struct PreparedPart {
+    part: Part,
+    packed: OnceLock<Packed>,
+    /// See [`Part::flushes`].
+    flushes: bool,
+    /// Its request is the only one of a client that has no more to send. This field and the next three are sent to the
+    /// leader, but not logged.
+    pub is_sparse: bool,
+    /// Its request has waited for a hot key for so long that it has bypassed the key's window.
+    pub is_urgent: bool,
+    /// The request whose scripts produced it, which a leader may run again.
+    pub program: Option<Arc<Transaction>>,
+    /// How large the verdicts may be.
+    pub announced: AnnouncedReplies,
+    /// The records that this node has prefetched. They are not sent.
+    fetched: OnceLock<Prefetched>,
+}
+
+/// How large the verdicts on a transaction may be. All is 0 unless an earlier attempt had verdicts too large to go
+/// unannounced to a shard with small disks; see `delivery/flow/small_disks.rs`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AnnouncedReplies {
+    /// The verdict on this part.
+    pub own_bytes: u32,
+    /// Those on all other parts together.
+    pub others_bytes: u32,
+}
+
+/// An encoded part, as the log stores it. A follower decodes it only to apply it, which is off the thread that acks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Packed(Blob);
+
+#[expect(clippy::len_without_is_empty, reason = "no encoding is empty")]
+impl Packed {
+    /// Its size in bytes.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The part.
+    pub fn unpack(&self) -> Part {
+        postcard::from_bytes(&self.0).expect("a checksummed block holds whole parts")
+    }
+}
+
+impl PreparedPart {
+    /// Looks up the part's keys for this node's replica, which then need not. `look` reads the store, which must have
+    /// applied the log up to `applied` already. If it gives up on a key, so does this, and returns false.
+    pub fn fetch(&self, applied: Index, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
+        Prefetched::new(&self.part, applied, look).map(|fetched| self.fetched.set(fetched)).is_some()
+    }
+
+    /// The part as another node would decode it.
+    pub fn as_received(&self) -> Self {
+        Self { fetched: OnceLock::new(), ..self.clone() }
+    }
+
+    /// What [`fetch`](Self::fetch) has found.
+    pub fn fetched(&self) -> Option<&Prefetched> {
+        self.fetched.get()
+    }
+
+    fn new(part: Part, packed: OnceLock<Packed>) -> Self {
+        Self {
+            flushes: part.flushes(),
+            part,
+            packed,
+            is_sparse: false,
+            is_urgent: false,
+            program: None,
+            announced: AnnouncedReplies::default(),
+            fetched: OnceLock::new(),
+        }
+    }
+
+    /// The same request with the steps from a later run of its scripts.
+    pub fn with_steps_of(&self, part: Part) -> Self {
+        Self { is_sparse: self.is_sparse, program: self.program.clone(), ..part.into() }
+    }
+
+    /// The request whose scripts produced it, if it has no other part.
+    pub fn program(&self) -> Option<&Arc<Transaction>> {
+        self.program.as_ref()
+    }
+
+    /// Whether its request is marked as sparse.
+    pub fn is_sparse(&self) -> bool {
+        self.is_sparse
+    }
+
+    /// As [`Part::flushes`], without going through the steps.
+    pub fn flushes(&self) -> bool {
+        self.flushes
+    }
+
+    /// Its encoding.
+    pub fn packed(&self) -> &Packed {
+        self.packed.get_or_init(|| {
+            Packed(match postcard::to_slice(&self.part, &mut [0; 1024]) {
+                Ok(bytes) => Blob::new(bytes),
+                Err(_) => postcard::to_stdvec(&self.part).expect("a part can be encoded").into(),
+            })
+        })
+    }
+}
+
+impl From<Part> for PreparedPart {
+    fn from(part: Part) -> Self {
+        Self::new(part, OnceLock::new())
+    }
+}
+
+impl From<&Packed> for PreparedPart {
+    fn from(packed: &Packed) -> Self {
+        Self::new(packed.unpack(), packed.clone().into())
+    }
+}
+
+impl PartialEq for PreparedPart {
+    fn eq(&self, other: &Self) -> bool {
+        self.packed() == other.packed()
+    }
+}
+
+impl Eq for PreparedPart {}
+
+impl Hash for PreparedPart {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.packed().hash(state);
+    }
+}
+
+impl Deref for PreparedPart {
+    type Target = Part;
+
+    fn deref(&self) -> &Part {
+        &self.part
+    }
+}
+
+impl Serialize for PreparedPart {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.is_sparse, self.is_urgent, &self.program, self.announced, self.packed()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PreparedPart {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (is_sparse, is_urgent, program, announced, packed) =
+            <(bool, bool, _, _, Packed)>::deserialize(deserializer)?;
+        let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
+        Ok(Self { is_sparse, is_urgent, program, announced, ..Self::new(part, packed.into()) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{Op, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_run_of_steps_on_a_long_key_is_encoded_with_one_copy_of_it() {
+        let [first, second] = [b'a', b'b'].map(|byte| vec![byte; 4_000]);
+        let keys =
+            [Key::data(first.clone()), Key::token(first), Key::data(second), Key::data("short".to_owned())];
+        let keys = keys.iter().flat_map(|key| std::iter::repeat_n(key.clone(), 100));
+        let steps = (0..).zip(keys).map(|(position, key)| Step { position, key, op: Op::Get }).collect();
+        let share = PreparedPart::from(Part { steps, ..Part::default() });
+        assert!(share.packed().len() < 4 * 4_000, "{} bytes", share.packed().len());
+        assert_eq!(share.packed().unpack(), share.part);
+    }
+}
