@@ -45,4 +45,6 @@ mod time;
 mod transactions;
 mod twins;
 mod types;
+#[cfg(target_os = "linux")]
+mod upgrades;
 mod verdicts;

@@ -1,0 +1,147 @@
+//! The data folders of earlier releases open whole. `testing/upgrade` has them, and says what is in them.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use skein_cluster::resp::Reply;
+use skein_cluster::{LocalCluster, Spec};
+use skein_upgrade::{Answered, Dump, Expected, Transfer, archives, strings, unpack};
+
+use crate::harness::{Cluster, eventually, preloading};
+use crate::limits::restart_all;
+
+const YEAR_S: i64 = 365 * 86_400;
+
+/// At most this long passed between the reading of a lifetime and the end of its cluster.
+const AGED_BEFORE_MS: i64 = 120_000;
+/// A `TTL` may rise by this much when all replicas have rebooted.
+const RISE_MS: i64 = 2_000;
+
+#[test]
+fn a_cluster_that_was_stopped_opens_whole() {
+    upgrade("stopped", 0);
+}
+
+#[test]
+fn a_cluster_that_was_killed_under_load_opens_whole() {
+    upgrade("killed", 0);
+}
+
+#[test]
+fn a_cluster_that_was_killed_under_load_opens_whole_in_twenty_years() {
+    upgrade("killed", 20 * YEAR_S);
+}
+
+#[test]
+fn a_flush_that_was_acknowledged_just_before_the_kill_takes_effect() {
+    upgrade("flushed", 0);
+}
+
+fn upgrade(name: &str, clock_offset_s: i64) {
+    let archives = archives(name).unwrap();
+    assert!(!archives.is_empty());
+    for archive in archives {
+        let mut upgraded = Upgraded::open(&archive, clock_offset_s);
+        upgraded.check();
+        let cluster = &upgraded.cluster;
+        let keys = [0, 1, 2].map(|shard| cluster.key(shard, "upgraded")).join(" ");
+        let adds = keys.split(' ').map(|key| format!("ADD {key} 1"));
+        let block = Vec::from_iter(["MULTI".into()].into_iter().chain(adds).chain(["EXEC".into()]));
+        assert!(matches!(cluster.ask("s1b", &block), Reply::Array(_)));
+        restart_all(cluster);
+        assert_eq!(cluster.ask("s2c", &[format!("DEL {keys}")]), Reply::Integer(3));
+        upgraded.check();
+        let cluster = &upgraded.cluster;
+        // The load's tokens are dated by this process's clock.
+        if clock_offset_s == 0 {
+            cluster.audit(cluster.load());
+        }
+        for id in cluster.ids() {
+            assert!(cluster.local.pid(id).is_some() && !cluster.log(id).contains("verdict mismatch"), "{id}");
+            // Its peers would have hidden that, by filling it again.
+            assert!(!cluster.log(id).contains("quarantine"), "{id} could not read its folder");
+        }
+    }
+}
+
+struct Upgraded {
+    cluster: Cluster,
+    expected: Expected,
+    opened: Instant,
+}
+
+impl Upgraded {
+    fn open(archive: &Path, clock_offset_s: i64) -> Self {
+        let (mut expected, opened) = (Expected::default(), Instant::now());
+        let cluster = Cluster::start_after(Spec::default(), 3, |fresh, scratch| {
+            // Of the new cluster only the ports are used, and the folder that its guard watches.
+            let port = Some(fresh.config().shards[0].nodes[0].client.port);
+            fs::remove_dir_all(fresh.dir()).unwrap();
+            expected = unpack(archive, fresh.dir()).unwrap();
+            let offset = scratch.join("offset");
+            fs::write(&offset, clock_offset_s.to_ne_bytes()).unwrap();
+            let program = preloading("wrong_clock.c", "CLOCK_OFFSET_FILE", &offset, scratch);
+            LocalCluster::create(fresh.dir(), &Spec { port, delay: Some(Duration::ZERO), ..Spec::default() })
+                .unwrap()
+                .with_program(program)
+        });
+        Self { cluster, expected, opened }
+    }
+
+    fn ask(&self, command: String) -> Reply {
+        self.cluster.ask("s2a", &[command])
+    }
+
+    fn check(&mut self) {
+        let commits = Vec::from_iter(self.expected.transfers.iter().map(|it| self.check_transfer(it)));
+        // What has been seen once must stay.
+        self.expected.transfers.iter_mut().zip(commits).for_each(|(it, commits)| it.commits = Some(commits));
+        let Expected { keys, expiring, answered, transfers } = &self.expected;
+        answered.iter().for_each(|answered| self.check_token(answered));
+        for (key, dump) in keys {
+            let found = Dump::of(key, |command| Ok(self.ask(command))).unwrap();
+            assert_eq!(found.value, dump.value, "{key}");
+            self.check_lifetime(key, dump.left_ms);
+        }
+        for key in expiring {
+            eventually("a key to expire", || self.ask(format!("EXISTS {key}")) == Reply::Integer(0));
+        }
+        let known = BTreeSet::from_iter(keys.keys().chain(transfers.iter().flat_map(|it| &it.keys)).cloned());
+        assert_eq!(BTreeSet::from_iter(strings(self.ask("KEYS *".into())).unwrap()), known);
+    }
+
+    /// Returns whether it has committed.
+    fn check_transfer(&self, transfer: &Transfer) -> bool {
+        let found = strings(self.ask(format!("MGET {}", transfer.keys.join(" ")))).unwrap();
+        let commits = found == transfer.after;
+        assert!(commits || found == transfer.before, "{transfer:?} left {found:?}");
+        assert!(transfer.commits.is_none_or(|told| told == commits), "{transfer:?} left {found:?}");
+        transfer.keys.iter().for_each(|key| self.check_lifetime(key, transfer.left_ms));
+        if let Some(token) = &transfer.token {
+            // What is said of a token that was never saved depends on today's date.
+            let outcome = self.ask(format!("OUTCOME {token}"));
+            assert_eq!(outcome == Reply::Status("COMMITTED".into()), commits, "{transfer:?} is {outcome:?}");
+        }
+        commits
+    }
+
+    fn check_token(&self, Answered { token, commands, reply }: &Answered) {
+        let outcome = if matches!(reply, Reply::Array(_)) { "COMMITTED" } else { "ABORTED" };
+        assert_eq!(self.ask(format!("OUTCOME {token}")), Reply::Status(outcome.into()), "{commands:?}");
+        let resent = self.cluster.ask("s0b", commands);
+        // A release need not accept a block that shows the exact times of two shards.
+        let is_unsupported = commands.iter().filter(|command| command.starts_with("PTTL")).count() > 1
+            && matches!(&resent, Reply::Error(advice) if advice.contains("PEXPIRETIME"));
+        assert!(resent == *reply || is_unsupported, "{commands:?} got {reply:?}, and now {resent:?}");
+    }
+
+    /// The shard's time stood still while the folders were packed.
+    fn check_lifetime(&self, key: &str, had_ms: i64) {
+        let Reply::Integer(left_ms) = self.ask(format!("PTTL {key}")) else { panic!("{key} has no PTTL") };
+        let aged_ms = AGED_BEFORE_MS + self.opened.elapsed().as_millis() as i64;
+        let allowed = if had_ms < 0 { had_ms..=had_ms } else { had_ms - aged_ms..=had_ms + RISE_MS };
+        assert!(allowed.contains(&left_ms), "{key} had {had_ms} ms left, and has {left_ms}");
+    }
+}

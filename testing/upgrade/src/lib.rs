@@ -1,0 +1,116 @@
+//! Upgrade fixtures: the folders of local clusters that earlier releases wrote, which every later one must open whole.
+//!
+//! Each is an archive under `fixtures/`, with `cluster.toml`, the nodes' folders, and [what clients were told](Expected). The
+//! test `upgrades` of `skein-cli` opens them all. **Never change or remake a fixture.** To add those of a new disk format:
+//!
+//! ```sh
+//! cargo run -p skein-upgrade -- --skein RELEASED_BINARY --to testing/upgrade/fixtures/format-N
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+use skein_cluster::resp::Reply;
+
+/// The file in an archive that holds [`Expected`].
+pub const EXPECTED_FILE: &str = "expected.json";
+
+/// What the clients of a fixture's cluster knew when it ended. Old archives hold this, so a new field needs a default.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Expected {
+    /// Every key but those of `transfers` and `expiring`.
+    pub keys: BTreeMap<String, Dump>,
+    /// Keys that had only seconds left.
+    pub expiring: Vec<String>,
+    /// Blocks that were answered under a token.
+    pub answered: Vec<Answered>,
+    /// The load that ran until the end.
+    pub transfers: Vec<Transfer>,
+}
+
+/// All that a client can see of a key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dump {
+    /// Its type, its elements, and what looking each of those up by name gives.
+    pub value: Vec<String>,
+    /// Its `PTTL`.
+    pub left_ms: i64,
+}
+
+/// A block, and the answer that its token has saved.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answered {
+    /// The arguments of `ONCE`.
+    pub token: String,
+    /// From `MULTI` to `EXEC`.
+    pub commands: Vec<String>,
+    /// The reply to `EXEC`.
+    pub reply: Reply,
+}
+
+/// A transaction on two keys of its own, on two shards.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The keys.
+    pub keys: [String; 2],
+    /// Their values without it.
+    pub before: [String; 2],
+    /// Their values with it.
+    pub after: [String; 2],
+    /// The lifetime that they were given, or -1.
+    pub left_ms: i64,
+    /// The arguments of its `ONCE`, if it has one.
+    pub token: Option<String>,
+    /// `None` if it may end either way.
+    pub commits: Option<bool>,
+}
+
+/// The archive called `name` of each disk format.
+pub fn archives(name: &str) -> Result<Vec<PathBuf>> {
+    let formats = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures"))?;
+    formats.map(|format| Ok(format?.path().join(format!("{name}.tar.zst")))).collect()
+}
+
+/// Unpacks an archive as the local cluster `dir`.
+pub fn unpack(archive: &Path, dir: &Path) -> Result<Expected> {
+    tar::Archive::new(zstd::Decoder::new(File::open(archive)?)?).unpack(dir)?;
+    Ok(serde_json::from_slice(&fs::read(dir.join(EXPECTED_FILE))?)?)
+}
+
+/// The strings of an array.
+pub fn strings(reply: Reply) -> Result<Vec<String>> {
+    let Reply::Array(items) = reply else { bail!("{reply:?} is no array") };
+    let string = |item| match item {
+        Reply::Text(text) => Ok(text),
+        Reply::Integer(number) => Ok(number.to_string()),
+        other => bail!("{other:?} is no string"),
+    };
+    items.into_iter().map(string).collect()
+}
+
+impl Dump {
+    /// Reads a key that exists.
+    pub fn of(key: &str, mut ask: impl FnMut(String) -> Result<Reply>) -> Result<Self> {
+        let Reply::Status(kind) = ask(format!("TYPE {key}"))? else { bail!("{key} has no type") };
+        let (listing, lookup) = match kind.as_str() {
+            "string" => (format!("MGET {key}"), None),
+            "list" => (format!("LRANGE {key} 0 -1"), None),
+            "hash" => (format!("HKEYS {key}"), Some("HMGET")),
+            "set" => (format!("SMEMBERS {key}"), Some("SMISMEMBER")),
+            "zset" => (format!("ZRANGE {key} 0 -1"), Some("ZMSCORE")),
+            other => bail!("the type of {key} is {other}"),
+        };
+        let mut elements = strings(ask(listing)?)?;
+        if matches!(kind.as_str(), "hash" | "set") {
+            elements.sort();
+        }
+        if let Some(lookup) = lookup {
+            elements.extend(strings(ask(format!("{lookup} {key} {}", elements.join(" ")))?)?);
+        }
+        let Reply::Integer(left_ms) = ask(format!("PTTL {key}"))? else { bail!("{key} has no PTTL") };
+        Ok(Self { value: [vec![kind], elements].concat(), left_ms })
+    }
+}
