@@ -32,7 +32,7 @@ const MAX_SPARE_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 128 << 20 };
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
-struct List {
+pub(super) struct List {
     label: Label,
     salt: u64,
     /// The number of each segment, and its size.

@@ -525,3 +525,9 @@ fn a_save_whose_sync_finds_no_room_is_written_again() {
     drop(log);
     assert_eq!(durable_blocks(&disk), 2);
 }
+
+#[test]
+fn frames_and_the_list_of_segments_are_encoded_as_their_golden_files_say() {
+    let formats = skein_golden::Formats::default().stored::<frame::Body>().stored::<pool::List>();
+    formats.only_of_crate("storage").check("tests/golden/log");
+}

@@ -47,7 +47,7 @@ pub const MAX_PATCH_BYTES: usize = 64 << 20;
 
 /// What is asked of a peer.
 #[derive(Serialize, Deserialize)]
-struct Request {
+pub(super) struct Request {
     space: Space,
     bounds: Bounds,
     /// Keys that have not been written after this may be left out.
@@ -57,7 +57,7 @@ struct Request {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Reply {
+pub(super) enum Reply {
     Patch(Patch),
     /// The peer lags, or has damage of its own whose extent it does not know yet.
     Later,

@@ -16,6 +16,7 @@ use skein_data::{Key, Record};
 use super::*;
 
 mod filters;
+mod formats;
 mod in_order;
 mod ranges;
 mod repair;

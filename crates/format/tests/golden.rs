@@ -1,0 +1,44 @@
+//! The encodings of all that nodes store and send, which `golden/` pins. See `skein-golden` for how to update it.
+
+use skein_data::{Key, Op, Part, Record, Step};
+use skein_format::{Block, Checkpoint, Entry, HardState, Message, Outcome, PreparedPart, TxnTable};
+use skein_golden::Formats;
+
+#[test]
+fn every_type_is_encoded_as_its_golden_file_says() {
+    Formats::default()
+        .with_synonyms_in("StepKey")
+        .with_bytes_in("Packed", postcard::to_stdvec(&Part::default()).unwrap())
+        .stored::<HardState>()
+        .stored::<Block>()
+        .stored::<Checkpoint>()
+        .stored::<Record>()
+        // These are stored as byte strings within the types above.
+        .stored::<Entry>()
+        .stored::<Part>()
+        .stored::<TxnTable>()
+        .stored::<Outcome>()
+        .sent::<Message>()
+        .check("tests/golden");
+}
+
+#[test]
+fn a_steps_key_is_written_as_a_name_or_in_full_or_not_at_all() {
+    let long = Key::data(vec![b'l'; 64]);
+    let keys = [Key::data("a"), Key::data("a"), Key::token("t"), long.clone(), long];
+    let steps = (0..).zip(keys).map(|(position, key)| Step { position, key, op: Op::Get }).collect();
+    let part = PreparedPart::from(Part { steps, ..Part::default() });
+    let golden = [
+        &b"\x05"[..],
+        b"\0\0\x01a\x02",
+        b"\x01\0\x01a\x02",
+        b"\x02\x01\x01\x01t\x02",
+        b"\x03\0\x40",
+        &[b'l'; 64],
+        b"\x02",
+        b"\x04\x02\x02",
+        b"\0\0\0",
+    ];
+    assert_eq!(postcard::to_stdvec(&*part).unwrap(), golden.concat());
+    assert_eq!(part.packed().unpack(), *part);
+}
