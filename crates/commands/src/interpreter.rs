@@ -10,6 +10,7 @@ use skein_data::{TokenUse, parse_integer};
 use crate::block::Block;
 use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Topology;
+use crate::family::connection::Database;
 use crate::family::{Client, Context, conditions, scripts};
 use crate::limits::MAX_COMMANDS_BEFORE_LOGIN;
 use crate::login::Login;
@@ -68,6 +69,9 @@ pub(crate) struct Interpreter {
     /// `ONCE` or `REQUIRE` has come without `MULTI`. What follows is the rest of a block that a library replays after a lost
     /// connection, and must not run without them.
     lacks_multi: bool,
+    database: Database,
+    /// What `DISCARD` goes back to.
+    database_at_multi: Database,
     /// The id of the `ASYNC` unit that is being read.
     tag: Option<u64>,
     commands_before_login: usize,
@@ -84,6 +88,8 @@ impl Interpreter {
             client: Client::new(client_id, login),
             block: None,
             lacks_multi: false,
+            database: Database::Zero,
+            database_at_multi: Database::Zero,
             tag: None,
             commands_before_login: 0,
             visible_slots: None,
@@ -124,6 +130,9 @@ impl Interpreter {
             (None, None) => Err(Error::unknown_command(name, args)),
             (Some(command), None) => self.admit(command, args).and_then(|()| self.run(command, args, node)),
         };
+        if command.is_some_and(|command| command.name == "select") {
+            self.database.select(args, outcome.is_ok());
+        }
         let work = match outcome {
             Ok(work) => work,
             Err(Error::Protocol(error)) => return Some(self.protocol_error(error)),
@@ -144,11 +153,19 @@ impl Interpreter {
     }
 
     fn admit(&self, command: &Command, args: Args) -> Result<(), Error> {
-        use Control::{Async, Discard, Exec, Quit, Reset};
+        use Control::{Async, Discard, Exec, Multi, Quit, Reset};
         if self.lacks_multi
             && !matches!(command.action, Action::Control(Async | Discard | Exec | Quit | Reset))
         {
             return Err(Error::MultiMissing);
+        }
+        match (command.action, command.name) {
+            (Action::Control(Exec), _) if self.block.is_some() => self.database.check()?,
+            // Were `MULTI` refused, the rest of its block would run singly after a `SELECT 0`.
+            (Action::Control(Async | Discard | Exec | Multi | Quit | Reset), _) => {}
+            // `SELECT 0` needs a login, and `redis-cli --pipe` waits for an `ECHO`.
+            (_, "select" | "auth" | "hello" | "echo") => {}
+            _ => self.database.check()?,
         }
         command.check_arity(args.len() + 1)?;
         let place = match (command.scope, self.block.is_some()) {
@@ -219,7 +236,7 @@ impl Interpreter {
                 return Ok(None);
             }
             (Control::Multi, None) => {
-                self.block = Some(Block::new());
+                (self.block, self.database_at_multi) = (Some(Block::new()), self.database);
                 Work::Reply(OK)
             }
             (Control::Multi, Some(_)) => self.non_fatal_error("MULTI calls can not be nested")?,
@@ -240,6 +257,7 @@ impl Interpreter {
             }
             (Control::Discard, block) => {
                 block.take().ok_or(Error::Invalid("DISCARD without MULTI"))?;
+                self.database = self.database_at_multi;
                 Work::Unwatch(OK)
             }
             (Control::Watch, None) => {
@@ -262,7 +280,7 @@ impl Interpreter {
             }
             (Control::Reset, _) => {
                 self.client = Client::new(self.client.id, self.client.login.reset());
-                (self.block, self.lacks_multi) = (None, false);
+                (self.block, self.lacks_multi, self.database) = (None, false, Database::Zero);
                 Work::Unwatch(RESET)
             }
             (Control::Quit, _) => Work::Quit(OK),

@@ -121,6 +121,34 @@ pub fn echo(context: &mut Context, args: Args) -> Result<(), Error> {
     Ok(())
 }
 
+/// The database for which a connection's or a script's commands are meant. A pipeline is sent before the error of its
+/// `SELECT` is read, so what follows that must not reach database 0.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Database {
+    Zero,
+    Missing,
+}
+
+impl Database {
+    /// Takes note of a `SELECT`, whatever it has failed for.
+    pub fn select(&mut self, args: Args, is_accepted: bool) {
+        if !matches!(args, [index] if parse_integer(index) == Some(0)) {
+            *self = Self::Missing;
+        } else if is_accepted {
+            *self = Self::Zero;
+        }
+    }
+
+    pub fn check(self) -> Result<(), Error> {
+        match self {
+            Self::Zero => Ok(()),
+            Self::Missing => {
+                Err(Error::Invalid("only database 0 exists; nothing runs after a failed SELECT, until SELECT 0"))
+            }
+        }
+    }
+}
+
 pub fn select(context: &mut Context, args: Args) -> Result<(), Error> {
     write_selected(args[0], &mut context.out)
 }

@@ -126,6 +126,7 @@ transcripts!(
     resends,
     noscript,
     lost_multi,
+    select,
     overdue,
     tokens,
     scripts,
