@@ -8,6 +8,7 @@
 mod api;
 mod json_settings;
 mod library;
+mod long_brackets;
 mod meter;
 mod number;
 mod random;

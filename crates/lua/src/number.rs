@@ -5,6 +5,16 @@ pub fn truncate(number: f64) -> i64 {
     if number.abs() < -(i64::MIN as f64) { number as i64 } else { i64::MIN }
 }
 
+/// As [`truncate`], to an unsigned integer. A negative number wraps around, and one of 2^64 or more gives 0.
+pub fn truncate_unsigned(number: f64) -> u64 {
+    const TOP_BIT: u64 = 1 << 63;
+    if number >= TOP_BIT as f64 {
+        truncate(number - TOP_BIT as f64) as u64 ^ TOP_BIT
+    } else {
+        truncate(number) as u64
+    }
+}
+
 /// Appends `number` as `%.{digits}g` prints it, and returns the steps that this took.
 pub fn write_general(out: &mut Vec<u8>, number: f64, digits: usize) -> u64 {
     let integer = number as i64;

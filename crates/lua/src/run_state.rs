@@ -29,6 +29,8 @@ pub struct RunState<'a> {
     pub host: Option<(&'a mut dyn Host, &'a mut Buffers)>,
     pub random: Random,
     pub json: Settings,
+    /// Those of the copies that `cjson.new` has made.
+    pub json_copies: Vec<Settings>,
     pub resp3: bool,
     /// Where the error that ended the script was raised.
     pub error_line: Option<u32>,

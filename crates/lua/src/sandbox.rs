@@ -10,7 +10,7 @@ use crate::library;
 use crate::resp::{self, error_text};
 use crate::run_state::{Buffers, RunState};
 use crate::vm::{Function, Raise, Result, Slot, Snapshot, Stack, Value, Vm};
-use crate::{Budget, Failure, Host, Invocation, source};
+use crate::{Budget, Failure, Host, Invocation, long_brackets, source};
 
 /// The limit on a thread's snapshots, which is room for about 500 small scripts.
 const CACHE_BYTES: usize = 16 << 20;
@@ -115,7 +115,7 @@ impl Sandbox {
         let body = source::parse(text)?.body;
         let prepared = self.vm.prepare(Some(&self.base), granted, |stack| {
             library::open_mentioned(stack, GLOBALS, body).map_err(|_| Failure::OutOfMemory)?;
-            if stack.compile(body, c"@user_script") {
+            if stack.compile(&long_brackets::widen(body), c"@user_script") {
                 return make_room_for_runs(stack).map_err(|_| Failure::OutOfMemory);
             }
             let message = if let Value::String(message) = stack.get(SCRIPT) { message } else { b"" };

@@ -142,9 +142,9 @@ impl Database {
     pub fn check(self) -> Result<(), Error> {
         match self {
             Self::Zero => Ok(()),
-            Self::Missing => {
-                Err(Error::Invalid("only database 0 exists; nothing runs after a failed SELECT, until SELECT 0"))
-            }
+            Self::Missing => Err(Error::Invalid(
+                "only database 0 exists; nothing runs after a failed SELECT, until SELECT 0",
+            )),
         }
     }
 }

@@ -162,7 +162,7 @@ fn unpack(stack: &mut Stack) -> Result<usize> {
     let first = stack.integer_argument(2, Some(1))? as i32;
     let last = stack.integer_argument(3, Some(stack.length(1) as i64))? as i32;
     let count = (i64::from(last) - i64::from(first) + 1).max(0) as usize;
-    stack.reserve(count).map_err(|_| "too many results to unpack")?;
+    stack.reserve_results(count).map_err(|_| "too many results to unpack")?;
     stack.charge(count as u64)?;
     (first..=last).for_each(|position| _ = stack.push_item(1, position));
     Ok(count)

@@ -40,7 +40,7 @@ fn shift(stack: &Stack, operation: fn(u32, u32) -> u32) -> Result<usize> {
 
 fn fold(stack: &Stack, operation: fn(u32, u32) -> u32) -> Result<usize> {
     let mut result = bits(stack, 1)?;
-    for slot in 2..=stack.arguments() {
+    for slot in (2..=stack.arguments()).rev() {
         result = operation(result, bits(stack, slot)?);
     }
     return_number(stack, f64::from(result as i32))

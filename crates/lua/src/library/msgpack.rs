@@ -79,14 +79,14 @@ fn unpack_limit(stack: &mut Stack) -> Result<usize> {
 /// With both zero, it returns just all the values.
 fn unpack(stack: &mut Stack, limit: i64, offset: i64) -> Result<usize> {
     let data = stack.string_argument(1)?;
-    let length = data.len();
+    let (length, shown_offset) = (data.len(), offset as i32);
     if limit < 0 || offset < 0 {
         return Err(Raise::Message(format!(
-            "Invalid request to unpack with offset of {offset} and limit of {length}."
+            "Invalid request to unpack with offset of {shown_offset} and limit of {length}."
         )));
     }
     let past_the_end =
-        || Raise::Message(format!("Start offset {offset} greater than input length {length}."));
+        || Raise::Message(format!("Start offset {shown_offset} greater than input length {length}."));
     let mut rest = data.get(offset as usize..).ok_or_else(past_the_end)?;
     let is_whole = limit == 0 && offset == 0;
     let mut count = 0;
@@ -97,6 +97,7 @@ fn unpack(stack: &mut Stack, limit: i64, offset: i64) -> Result<usize> {
     if is_whole {
         return Ok(count);
     }
+    stack.reserve_results(1)?;
     stack.push_number(if rest.is_empty() { -1.0 } else { (length - rest.len()) as f64 });
     stack.insert(stack.top() - count);
     Ok(count + 1)
@@ -112,7 +113,8 @@ fn take_integer(rest: &mut &[u8], bytes: u64) -> Result<u64> {
 }
 
 fn unpack_value(stack: &mut Stack, rest: &mut &[u8], depth: usize) -> Result<()> {
-    if depth > MAX_UNPACK_DEPTH || stack.reserve(2).is_err() {
+    let reserved = if depth == 0 { stack.reserve_results(1) } else { stack.reserve(2) };
+    if depth > MAX_UNPACK_DEPTH || reserved.is_err() {
         return Err(
             "stack overflow (too many return values at once; use unpack_one or unpack_limit instead.)".into(),
         );
@@ -156,6 +158,7 @@ fn unpack_value(stack: &mut Stack, rest: &mut &[u8], depth: usize) -> Result<()>
 }
 
 fn unpack_table(stack: &mut Stack, rest: &mut &[u8], count: u64, is_map: bool, depth: usize) -> Result<()> {
+    stack.reserve(2)?;
     let table = stack.push_table(0, 0)?;
     for position in 1..=count {
         if is_map {

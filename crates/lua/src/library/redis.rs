@@ -120,7 +120,7 @@ fn only_string<'a>(stack: &mut Stack<'a>) -> Result<Option<&'a [u8]>> {
 fn error_reply(stack: &mut Stack) -> Result<usize> {
     if let Some(text) = only_string(stack)? {
         stack.charge(20 + 2 * steps_for_bytes(text.len()))?;
-        let text = text.strip_prefix(b"-").unwrap_or(text);
+        let text = super::pattern::until_zero(text.strip_prefix(b"-").unwrap_or(text));
         // The first of several words is the error's code.
         let (code, message) =
             memchr::memchr(b' ', text).map_or((&b"ERR "[..], text), |space| text.split_at(space + 1));

@@ -46,7 +46,7 @@ fn sub(stack: &mut Stack) -> Result<usize> {
 fn byte(stack: &mut Stack) -> Result<usize> {
     let (text, first) = (stack.string_argument(1)?, stack.integer_argument(2, Some(1))?);
     let bytes = slice(text, first, stack.integer_argument(3, Some(first))?);
-    stack.reserve(bytes.len()).map_err(|_| "stack overflow (string slice too long)")?;
+    stack.reserve_results(bytes.len()).map_err(|_| "stack overflow (string slice too long)")?;
     stack.charge(bytes.len() as u64)?;
     bytes.iter().for_each(|&byte| stack.push_number(byte.into()));
     Ok(bytes.len())

@@ -2,9 +2,9 @@
 
 use super::support::{Library, Output, return_bytes, return_number};
 use crate::meter::steps_for_bytes;
-use crate::number::truncate;
+use crate::number::truncate_unsigned;
 use crate::vm::Function::Native;
-use crate::vm::{Raise, Result, Stack, Value};
+use crate::vm::{Raise, Result, Stack};
 
 pub const LIBRARY: Library = Library {
     name: "struct",
@@ -124,6 +124,11 @@ fn pack(stack: &mut Stack) -> Result<usize> {
         match kind {
             Kind::Option(option) => format.set_option(option)?,
             Kind::Padding => output.append(stack, &[0])?,
+            _ if slot > stack.arguments() => {
+                let expected =
+                    if matches!(kind, Kind::Bytes | Kind::ZeroTerminated) { "string" } else { "number" };
+                return Err(Raise::Argument(slot, format!("{expected} expected, got nil")));
+            }
             Kind::Bytes | Kind::ZeroTerminated => {
                 let text = stack.string_argument(slot)?;
                 let field = if size == 0 { Some(text) } else { text.get(..size) };
@@ -138,8 +143,7 @@ fn pack(stack: &mut Stack) -> Result<usize> {
                 let bits = match (kind, size) {
                     (Kind::Float, 4) => (number as f32).to_bits().into(),
                     (Kind::Float, _) => number.to_bits(),
-                    _ if number < 0.0 => truncate(number) as u64,
-                    _ => number as u64,
+                    _ => truncate_unsigned(number),
                 };
                 format.write(bits, size, output.grow(stack, size)?);
             }
@@ -156,15 +160,13 @@ fn unpack(stack: &mut Stack) -> Result<usize> {
     while let Some((kind, mut size, padding)) = format.next(offset)? {
         offset = offset.saturating_add(padding);
         let rest = data.get(offset..).ok_or_else(too_short)?;
-        stack.reserve(1).map_err(|_| "stack overflow (too many results)")?;
+        stack.reserve_results(2).map_err(|_| "stack overflow (too many results)")?;
         if kind == Kind::ZeroTerminated {
             size = memchr::memchr(0, rest).ok_or("unfinished string in data")? + 1;
         } else if (kind, size) == (Kind::Bytes, 0) {
             let has_result = stack.top() > stack.arguments();
-            let (true, Value::Number(length)) = (has_result, stack.get(stack.top())) else {
-                return Err("format 'c0' needs a previous size".into());
-            };
-            size = truncate(length) as usize;
+            let length = if has_result { stack.to_number(stack.top())? } else { None };
+            size = truncate_unsigned(length.ok_or("format 'c0' needs a previous size")?) as usize;
             stack.pop();
         }
         let field = rest.get(..size).ok_or_else(too_short)?;
@@ -178,7 +180,7 @@ fn unpack(stack: &mut Stack) -> Result<usize> {
         }
         offset += size;
     }
-    stack.push_number(offset as f64 + 1.0);
+    stack.push_number((offset as i64).wrapping_add(1) as f64);
     Ok(stack.top() - stack.arguments())
 }
 

@@ -255,6 +255,18 @@ impl<'a> Stack<'a> {
         Ok(())
     }
 
+    /// Makes room for exactly `values` more, up to Lua's very limit. It is for pushes that need no temporary value.
+    pub fn reserve_results(&mut self, values: usize) -> Result<()> {
+        if self.reserve(values).is_err() {
+            // SAFETY: it reports failure by its result. Lua allocates five slots beyond what it grants, which covers the spare ones.
+            if unsafe { ffi::lua_checkstack(self.state, values.min(1 << 20) as c_int) } == 0 {
+                return Err("stack overflow".into());
+            }
+            self.capacity = self.capacity.max(self.top() + values);
+        }
+        Ok(())
+    }
+
     #[inline]
     pub(super) fn index(&self, slot: Slot) -> c_int {
         assert!((1..=self.top()).contains(&slot));
@@ -341,20 +353,23 @@ impl<'a> Stack<'a> {
 
     /// An argument that must be a number, or a string that converts to one.
     pub fn number_argument(&self, slot: Slot) -> Result<f64> {
-        match self.argument(slot) {
-            Value::Number(number) => return Ok(number),
+        let number = if slot > self.arguments { None } else { self.to_number(slot)? };
+        number.ok_or_else(|| self.type_error(slot, "number"))
+    }
+
+    /// The value in `slot`, if it is a number or a string that converts to one.
+    #[inline]
+    pub fn to_number(&self, slot: Slot) -> Result<Option<f64>> {
+        Ok(match self.get(slot) {
+            Value::Number(number) => Some(number),
             Value::String(text) => {
                 self.charge(FORMAT_STEPS + text.len() as u64)?;
+                let (state, index) = (self.state, self.index(slot));
                 // SAFETY: the index is valid, and neither call changes the value.
-                unsafe {
-                    if ffi::lua_isnumber(self.state, self.index(slot)) != 0 {
-                        return Ok(ffi::lua_tonumber(self.state, self.index(slot)));
-                    }
-                }
+                unsafe { (ffi::lua_isnumber(state, index) != 0).then(|| ffi::lua_tonumber(state, index)) }
             }
-            _ => {}
-        }
-        Err(self.type_error(slot, "number"))
+            _ => None,
+        })
     }
 
     /// A number argument, truncated. It may be absent or nil if it has a `default`.

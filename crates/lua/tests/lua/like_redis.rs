@@ -61,6 +61,19 @@ impl Redis {
         };
         (theirs != ours).then(|| [theirs, ours].map(|reply| reply.escape_ascii().to_string()))
     }
+
+    /// The first few differences in the reply of a script that logs many calls.
+    fn compare_logs(&mut self, source: &str, args: &[&str]) -> String {
+        let Some([theirs, ours]) = self.compare(source, args) else { return String::new() };
+        // The first entry has only the length of the reply.
+        let entries = theirs.split(" ;; ").zip(ours.split(" ;; ")).skip(1);
+        let mut differing = Vec::from_iter(entries.filter(|(theirs, ours)| theirs != ours).take(3));
+        differing.extend(differing.is_empty().then_some((&theirs[..], &ours[..])));
+        differing
+            .iter()
+            .map(|(theirs, ours)| format!("\n{args:?}\n  Redis: {theirs:.500}\n  ours:  {ours:.500}"))
+            .collect()
+    }
 }
 
 impl Drop for Redis {
@@ -111,17 +124,54 @@ fn random_library_calls_get_the_same_results() {
     let seeds = std::env::var("LUA_SEEDS").map_or(5, |seeds| seeds.parse().unwrap());
     for family in ["patterns", "strings", "tables", "numbers", "json", "msgpack", "struct"] {
         for seed in 1..=seeds {
-            if let Some([theirs, ours]) =
-                redis.compare(include_str!("random_calls.lua"), &[family, &seed.to_string()])
-            {
-                let first = theirs
-                    .split(" ;; ")
-                    .zip(ours.split(" ;; "))
-                    .skip(1)
-                    .find(|(theirs, ours)| theirs != ours);
-                let (theirs, ours) = first.unwrap_or((&theirs, &ours));
-                panic!("{family}, seed {seed}\n  Redis: {theirs}\n  ours:  {ours}");
-            }
+            let source = concat!(include_str!("show.lua"), include_str!("random_calls.lua"));
+            let differences = redis.compare_logs(source, &[family, &seed.to_string()]);
+            assert!(differences.is_empty(), "{differences}");
+        }
+    }
+}
+
+/// The functions whose results depend only on their arguments, after their library.
+#[cfg(target_arch = "x86_64")]
+const FUNCTIONS: [&str; 9] = [
+    "_G assert ipairs next pairs rawequal rawget rawset select setmetatable tonumber type unpack xpcall",
+    "string byte char find format gmatch gsub len lower match rep reverse sub upper",
+    "table concat foreach foreachi getn insert maxn remove setn sort",
+    "math abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp ldexp log log10 max min mod modf pow rad random \
+     randomseed sin sinh sqrt tan tanh",
+    "bit tobit bnot bswap band bor bxor lshift rshift arshift rol ror",
+    "struct pack unpack size",
+    "cjson decode encode decode_invalid_numbers decode_max_depth encode_invalid_numbers encode_keep_buffer encode_max_depth \
+     encode_number_precision encode_sparse_array new",
+    "cmsgpack pack unpack unpack_one unpack_limit",
+    "redis error_reply status_reply sha1hex log setresp set_repl replicate_commands breakpoint debug",
+];
+
+/// What C makes of a number that is out of range depends on the processor.
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn awkward_arguments_get_the_same_results() {
+    let Some(mut redis) = Redis::start() else { return };
+    let (source, mut differences) =
+        (concat!(include_str!("show.lua"), include_str!("edge_calls.lua")), String::new());
+    for (library, names) in FUNCTIONS.map(|line| line.split_once(' ').unwrap()) {
+        differences.extend(names.split(' ').map(|name| redis.compare_logs(source, &[library, name])));
+    }
+    assert!(differences.is_empty(), "{differences}");
+}
+
+#[test]
+fn brackets_quotes_and_comments_are_read_alike() {
+    let Some(mut redis) = Redis::start() else { return };
+    let pieces = ["[[", "]]", "[", "]", "=", "'", "\\", "--", "\n"];
+    for number in 0..pieces.len().pow(4) {
+        let middle =
+            String::from_iter((0..4).map(|digit| pieces[number / pieces.len().pow(digit) % pieces.len()]));
+        for source in [format!("return [[{middle}]]"), format!("return {middle}[[ [[ ]]")] {
+            // The error may quote the wider brackets.
+            let is_error = |reply: &String| reply.starts_with("-ERR Error compiling");
+            let replies = redis.compare(&source, &[]);
+            assert!(replies.iter().flatten().all(is_error), "{source:?} got {replies:?}");
         }
     }
 }

@@ -23,7 +23,7 @@ for _, event in ipairs({'index', 'newindex', 'call', 'tostring', 'lt', 'concat'}
   meta['__' .. event] = functions[random(#functions)]
 end
 local kinds = {
-  {0, 1, 2, 3, -1, 0.5, 40, 7985, 2^31 - 1, -2^31, 2^32, 2^63, -2^63, 1/0, 0/0},
+  {0, 1, 2, 3, -1, 0.5, 40, 7997, 2^31 - 1, -2^31, 2^32, 2^63, -2^63, 1/0, 0/0},
   {'', 'a', '1', 'ab\0c', '%', '%s%d%q', '(()', '.', '[', '%f[a]', '%b', '%1', ('()'):rep(32), ('b'):rep(40), '!8i32c0s',
     '{"a":[1,{}]}', '\146\1\129\1\2', 'RAW', '%1\r\n_\r\n_\r\n', '=4\r\ntxt:\r\n', '~1\r\n,nan\r\n', '__index', 'bit'},
   {{}, {3, 1, 2}, {'a', 'b'}, {err = 1}, cyclic, setmetatable({{}, {}}, meta), _G, string, getmetatable(''),
@@ -45,5 +45,5 @@ for _ = 1, 300 do
   end
   local callee = random(9) == 1 and results[random(#results)] or functions[random(#functions)]
   -- Sometimes nearly as many arguments as a call can have.
-  keep(pcall(callee, unpack(arguments, 1, random(50) == 1 and random(7970, 7985) or random(0, 4))))
+  keep(pcall(callee, unpack(arguments, 1, random(50) == 1 and random(7970, 7997) or random(0, 4))))
 end

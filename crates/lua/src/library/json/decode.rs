@@ -241,5 +241,9 @@ fn parse_number(text: &[u8]) -> Option<(f64, usize)> {
     }
     let word = ["infinity", "inf", "nan"].into_iter().find(|word| starts_with_word(&text[start..], word));
     let end = word.map_or_else(|| scan(start, 10, b"eE").2, |word| start + word.len());
-    Some((parse(&text[..end])?, end))
+    let number = parse(&text[..end])?;
+    // C allows a payload, as in `nan(1)`.
+    let payload = text.iter().skip(end + 1).take_while(|&&byte| byte.is_ascii_alphanumeric() || byte == b'_');
+    let close = (number.is_nan() && is_at(end, b"(")).then(|| end + 1 + payload.count());
+    Some((number, close.filter(|&close| is_at(close, b")")).map_or(end, |close| close + 1)))
 }
