@@ -69,6 +69,13 @@ impl Command {
         self
     }
 
+    /// The command in RESP, for a connection of your own.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        self.encode(ScriptEncoding::Digest, &mut output);
+        output
+    }
+
     /// Why a [`Client`](crate::Client) must not send it. It could make the node close or misread the connection that all
     /// requests share, and would be sent again on the next one.
     pub(crate) fn flaw(&self, is_in_block: bool) -> Option<&'static str> {

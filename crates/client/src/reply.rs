@@ -26,7 +26,8 @@ pub enum Reply {
 }
 
 impl Reply {
-    pub(crate) fn is_refusal(&self) -> bool {
+    /// Whether it is `REFUSED`: the request was not applied, and may be sent again.
+    pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Error(text) if text.starts_with("REFUSED"))
     }
 
@@ -43,7 +44,7 @@ impl Reply {
     }
 
     /// Takes one reply off the front of `input`, if all of it has arrived.
-    pub(crate) fn take(input: &mut BytesMut) -> io::Result<Option<Self>> {
+    pub fn take(input: &mut BytesMut) -> io::Result<Option<Self>> {
         if input.is_empty() {
             return Ok(None);
         }

@@ -32,4 +32,4 @@ pub use channel::{Channel, TlsSession};
 pub use credentials::Credentials;
 pub use error::Error;
 pub use keys::{Keys, PeerIdentity, Port};
-pub use tls::Stream;
+pub use tls::{Stream, provider};

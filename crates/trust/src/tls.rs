@@ -20,7 +20,8 @@ use crate::{Error, files};
 /// A connection, plain or encrypted. What is written to it may be held back until it is flushed.
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+/// The ciphers and key exchanges that Skein uses.
+pub fn provider() -> Arc<CryptoProvider> {
     #[allow(
         deprecated,
         reason = "ring has no post-quantum key exchange, but needs only a C compiler to build"

@@ -1,0 +1,26 @@
+//! Keys as lines of JSON, one for each key.
+//!
+//! ```json
+//! {"key":"wallet","type":"string","value":"380","expires_at_ms":4102444800000}
+//! {"key":"queue","type":"list","value":["first","second"]}
+//! {"key":"tags","type":"set","value":["red","round"]}
+//! {"key":"ranks","type":"zset","value":[["ann",1.5],["bob","inf"]]}
+//! {"key":"user","type":"hash","value":[["name","ann"],["photo",{"base64":"/9j/"}]]}
+//! ```
+//!
+//! - Any key, string, element or field name is a JSON string if it is UTF-8, and otherwise `{"base64": "…"}`.
+//! - A score is a number, `"inf"` or `"-inf"`.
+//! - `expires_at_ms` is a Unix time, and is left out if the key has no lifetime.
+//!
+//! [`read`] also takes what people tend to write: an object for a hash or a sorted set, an integer for a string, a score in
+//! quotes, any white space and order of fields, and one array around all keys.
+
+mod reader;
+#[cfg(test)]
+mod tests;
+mod words;
+mod writer;
+
+pub use reader::read;
+pub(crate) use words::type_named;
+pub use writer::write_key;

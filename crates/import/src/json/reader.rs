@@ -1,0 +1,201 @@
+//! Reads keys as a stream, so that a line may be longer than memory.
+
+use std::cell::Cell;
+use std::fmt;
+use std::io::{self, BufReader, Read};
+
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use serde::de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+use skein_data::ValueType;
+use skein_rdb::{Element, KeySink};
+
+use super::words::{Number, Word, type_named};
+
+/// The most input without an element. The parser holds a whole string in memory, and a value that precedes its key or its type.
+const MAX_HELD_BYTES: usize = 64 << 20;
+
+/// Gives `sink` the keys in some JSON lines, as keys of `database`. An error says at which line and column it is.
+pub fn read(input: impl Read, database: u64, sink: &mut impl KeySink) -> serde_json::Result<()> {
+    let held_bytes = &Cell::new(0);
+    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+    let mut parser = serde_json::Deserializer::from_reader(BufReader::new(Metered { text, held_bytes }));
+    let mut keys = Keys { sink, database, held_bytes };
+    loop {
+        match parser.end() {
+            Err(more) if more.is_syntax() => keys.deserialize(&mut parser)?,
+            end => return end,
+        }
+    }
+}
+
+struct Metered<'a, R> {
+    text: R,
+    held_bytes: &'a Cell<usize>,
+}
+
+impl<R: Read> Read for Metered<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.held_bytes.get() > MAX_HELD_BYTES {
+            return Err(io::Error::other(
+                r#"over 64 MiB in one string, or in a "value" before its "key" and "type""#,
+            ));
+        }
+        self.text.read(buffer).inspect(|count| self.held_bytes.update(|bytes| bytes + count))
+    }
+}
+
+/// Reads one key, or an array of keys.
+struct Keys<'a, S> {
+    sink: &'a mut S,
+    database: u64,
+    held_bytes: &'a Cell<usize>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(field_identifier, rename_all = "snake_case")]
+enum Field {
+    Key,
+    Type,
+    Value,
+    ExpiresAtMs,
+}
+
+impl<'de, S: KeySink> DeserializeSeed<'de> for &mut Keys<'_, S> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        self.held_bytes.set(0);
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de, S: KeySink> Visitor<'de> for &mut Keys<'_, S> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(r#"an object with "key", "type" and "value""#)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut keys: A) -> Result<(), A::Error> {
+        while keys.next_element_seed(&mut *self)?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
+        let (mut name, mut type_name, mut early_value, mut expires_at_ms) =
+            (None, None::<String>, None, None);
+        let mut seen = [false; 4];
+        while let Some(field) = fields.next_key::<Field>()? {
+            match (field, &name, &type_name) {
+                _ if std::mem::replace(&mut seen[field as usize], true) => {
+                    return Err(Error::custom("a field is given twice"));
+                }
+                (Field::Key, ..) => name = Some(fields.next_value::<Word>()?),
+                (Field::Type, ..) => type_name = Some(fields.next_value()?),
+                (Field::Value, Some(name), Some(type_name)) => {
+                    fields.next_value_seed(Value { keys: self, name, type_name })?;
+                }
+                (Field::Value, ..) => early_value = Some(fields.next_value::<Box<RawValue>>()?),
+                (Field::ExpiresAtMs, ..) => expires_at_ms = plausible(fields.next_value()?)?,
+            }
+        }
+        let name = &name.ok_or_else(|| Error::missing_field("key"))?;
+        let type_name = &type_name.ok_or_else(|| Error::missing_field("type"))?;
+        if let Some(text) = early_value {
+            let read = Value { keys: self, name, type_name }.deserialize(&*text);
+            read.map_err(|error| Error::custom(format_args!("{error} of the value, in the key that ends")))?;
+        } else if !seen[Field::Value as usize] {
+            return Err(Error::missing_field("value"));
+        }
+        self.sink.end_key(expires_at_ms).map_err(Error::custom)
+    }
+}
+
+/// Rejects what must be a time in seconds or a mark for "never", since the key would be dropped as expired.
+fn plausible<E: Error>(expires_at_ms: Option<i64>) -> Result<Option<i64>, E> {
+    match expires_at_ms {
+        Some(time @ (..=0 | 1_000_000_000..10_000_000_000)) => Err(E::invalid_value(
+            Unexpected::Signed(time),
+            &"a Unix time in milliseconds, or null for no lifetime",
+        )),
+        other => Ok(other),
+    }
+}
+
+/// Begins a key, and reads its value.
+struct Value<'k, 'a, S> {
+    keys: &'k mut Keys<'a, S>,
+    name: &'k Word,
+    type_name: &'k str,
+}
+
+impl<'de, S: KeySink> DeserializeSeed<'de> for Value<'_, '_, S> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        let Self { keys, name, type_name } = self;
+        keys.sink.begin_key(keys.database, &name.0).map_err(Error::custom)?;
+        match type_named(type_name) {
+            Ok(ValueType::String) => keys.add(Element::String(Word::deserialize(deserializer)?.0)),
+            Ok(value_type) => deserializer.deserialize_any(Collection { keys, value_type }),
+            Err(what) => {
+                IgnoredAny::deserialize(deserializer)?;
+                keys.sink.unsupported(what).map_err(Error::custom)
+            }
+        }
+    }
+}
+
+impl<S: KeySink> Keys<'_, S> {
+    fn add<E: Error>(&mut self, element: Element) -> Result<(), E> {
+        self.held_bytes.set(0);
+        self.sink.element(element).map_err(E::custom)
+    }
+
+    fn add_all<E: Error>(&mut self, mut next: impl FnMut() -> Result<Option<Element>, E>) -> Result<(), E> {
+        std::iter::from_fn(|| next().transpose()).try_for_each(|element| self.add(element?))
+    }
+}
+
+struct Collection<'k, 'a, S> {
+    keys: &'k mut Keys<'a, S>,
+    value_type: ValueType,
+}
+
+fn field((name, value): (Word, Word)) -> Element {
+    Element::Field(name.0, value.0)
+}
+
+fn scored((member, score): (Word, Number)) -> Element {
+    Element::Scored(member.0, score.0)
+}
+
+impl<'de, S: KeySink> Visitor<'de> for Collection<'_, '_, S> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an array of the collection's elements")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<(), A::Error> {
+        self.keys.add_all(|| {
+            Ok(match self.value_type {
+                ValueType::Hash => array.next_element()?.map(field),
+                ValueType::SortedSet => array.next_element()?.map(scored),
+                ValueType::Set => array.next_element()?.map(|Word(member)| Element::Member(member)),
+                ValueType::List => array.next_element()?.map(|Word(item)| Element::Item(item)),
+                ValueType::String => unreachable!("a string is no collection"),
+            })
+        })
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<(), A::Error> {
+        match self.value_type {
+            ValueType::Hash => self.keys.add_all(|| Ok(object.next_entry()?.map(field))),
+            ValueType::SortedSet => self.keys.add_all(|| Ok(object.next_entry()?.map(scored))),
+            _ => Err(Error::invalid_type(Unexpected::Map, &self)),
+        }
+    }
+}

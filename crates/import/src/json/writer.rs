@@ -1,0 +1,38 @@
+//! Writes a key as a line.
+
+use std::io::{self, Write};
+
+use serde_json::to_writer;
+use skein_data::ValueType;
+use skein_rdb::Element;
+
+use super::words::{Number, Word, type_name};
+
+/// Writes the line for a key, one element at a time. It writes nothing if there are no elements.
+pub fn write_key(
+    mut out: impl Write,
+    name: &[u8],
+    elements: impl IntoIterator<Item = Element>,
+    expires_at_ms: Option<i64>,
+) -> io::Result<()> {
+    let mut elements = elements.into_iter().peekable();
+    let Some(value_type) = elements.peek().map(Element::value_type) else { return Ok(()) };
+    let [open, close] = if value_type == ValueType::String { ["", ""] } else { ["[", "]"] };
+    write!(out, r#"{{"key":"#)?;
+    to_writer(&mut out, &Word(name.into()))?;
+    write!(out, r#","type":"{}","value":{open}"#, type_name(value_type))?;
+    while let Some(element) = elements.next() {
+        match element {
+            Element::String(word) | Element::Item(word) | Element::Member(word) => {
+                to_writer(&mut out, &Word(word))
+            }
+            Element::Scored(member, score) => to_writer(&mut out, &(Word(member), Number(score))),
+            Element::Field(name, value) => to_writer(&mut out, &(Word(name), Word(value))),
+        }?;
+        out.write_all(if elements.peek().is_some() { "," } else { close }.as_bytes())?;
+    }
+    if let Some(expires_at_ms) = expires_at_ms {
+        write!(out, r#","expires_at_ms":{expires_at_ms}"#)?;
+    }
+    writeln!(out, "}}")
+}

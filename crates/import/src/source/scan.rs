@@ -1,0 +1,272 @@
+//! Reads a server with ordinary commands: `SCAN` for the keys, and each value a page at a time.
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use skein_client::{Command, Reply};
+use skein_data::limits::MAX_VALUE_BYTES;
+use skein_data::{Blob, ValueType, slot_of};
+use skein_rdb::{Element, KeySink, Unsupported, ValueSink};
+
+use super::connection::{Connector, info_field};
+use super::requests::Requests;
+use super::url::Address;
+use crate::json::type_named;
+use crate::replies::{integer, items, parse_score, string, strings, unexpected};
+use crate::report::quoted;
+use crate::staging::{Intake, REPEATED_MEMBER};
+
+const KEYS_PER_PAGE: i64 = 1_000;
+const ELEMENTS_PER_PAGE: i64 = 2_048;
+/// How often a key is read that changes so as to spoil the reading.
+const MAX_READINGS: usize = 3;
+
+pub(super) fn is_skein(info: &str) -> bool {
+    info_field(info, "skein_version").is_some()
+}
+
+pub(super) fn read(connector: &Connector, address: &Address, intake: &mut Intake) -> Result<()> {
+    let mut connection = connector.connect(address)?;
+    let info = connection.text(Command::new("INFO"))?;
+    if intake.database() != 0 {
+        connection.text(Command::new("SELECT").arg(intake.database().to_string()))?;
+    }
+    for (number, keys) in info.lines().filter_map(database_size) {
+        intake.pass_over_database(number, keys);
+    }
+    let mut server = Requests::new(connector, address, connection, is_skein(&info));
+    if matches!(server.call(Command::new("FUNCTION").arg("LIST"))?, Reply::Array(all) if !all.is_empty()) {
+        intake.unsupported_beside_keys(Unsupported::Functions("see FUNCTION LIST".into()));
+    }
+    let mut share = if is_skein(&info) { possible_share(&mut server, address)? } else { None };
+    let mut scan = Scan {
+        has_deadlines: server.knows("PEXPIRETIME")?,
+        has_field_deadlines: server.knows("HPEXPIRETIME")?,
+        has_member_deadlines: server.knows("SPEXPIRETIME")?,
+        server,
+        intake,
+    };
+    let mut cursor = Some(Bytes::from("0"));
+    while let Some(from) = cursor {
+        let keys;
+        (cursor, keys) =
+            page(scan.server.call(Command::new("SCAN").arg(from).arg("COUNT").integer(KEYS_PER_PAGE))?)?;
+        share = share.filter(|(slots, _)| keys.iter().all(|key| slots.contains(&slot_of(key).into())));
+        keys.chunks(KEYS_PER_PAGE as usize).try_for_each(|keys| scan.keys(keys))?;
+    }
+    let Some((_, port)) = share else { return Ok(()) };
+    bail!(
+        "it shows only one shard's keys, as a port for cluster-mode clients does; give its client port, {port}"
+    )
+}
+
+/// Reads `db0:keys=12,…`.
+fn database_size(line: &str) -> Option<(u64, u64)> {
+    let (number, rest) = line.strip_prefix("db")?.split_once(":keys=")?;
+    Some((number.parse().ok()?, rest.split(',').next()?.parse().ok()?))
+}
+
+/// The slots and the client port of a Skein node, if `address` may lead to its other port, where `SCAN` covers only those slots.
+fn possible_share(server: &mut Requests, address: &Address) -> Result<Option<(RangeInclusive<i64>, i64)>> {
+    let id = server.call(Command::new("CLUSTER").arg("MYID"))?;
+    let ranges = items(server.call(Command::new("CLUSTER").arg("SLOTS").arg("STANDALONE"))?)?;
+    let own_port = |node: &Reply| match node {
+        Reply::Array(node) if node.get(2) == Some(&id) => integer(node[1].clone()).ok(),
+        _ => None,
+    };
+    for range in &ranges {
+        if let Reply::Array(range) = range
+            && let [Reply::Integer(first), Reply::Integer(last), nodes @ ..] = &range[..]
+            && let Some(port) = nodes.iter().find_map(own_port)
+        {
+            return Ok(
+                (ranges.len() > 1 && port != i64::from(address.port)).then_some((*first..=*last, port))
+            );
+        }
+    }
+    bail!("it is not among the nodes that serve its cluster; give another node")
+}
+
+struct Scan<'s, 'i> {
+    server: Requests<'s>,
+    intake: &'s mut Intake<'i>,
+    /// It tells a key's deadline, and not only what is left until then.
+    has_deadlines: bool,
+    has_field_deadlines: bool,
+    has_member_deadlines: bool,
+}
+
+impl Scan<'_, '_> {
+    /// Asks for the replies that reading these keys begins with in a few pipelines, and then reads them.
+    fn keys(&mut self, keys: &[Bytes]) -> Result<()> {
+        self.server.prefetch(keys.iter().map(|key| Command::new("TYPE").arg(key)))?;
+        let typed =
+            |key| Some((key, value_type(self.server.peek(&Command::new("TYPE").arg(key))?).ok()??.ok()?));
+        let typed: Vec<_> = keys.iter().filter_map(typed).collect();
+        self.server.prefetch(typed.iter().map(|&(key, value_type)| first_page(key, value_type)))?;
+        let lifetimes = |&(key, value_type): &(&Bytes, _)| {
+            self.inner_deadlines(key, value_type, &[Bytes::new()])?;
+            self.inner_deadlines(
+                key,
+                value_type,
+                &page(self.server.peek(&first_page(key, value_type))?).ok()?.1,
+            )
+        };
+        self.server.prefetch(Vec::from_iter(typed.iter().filter_map(lifetimes)))?;
+        // What is left of a lifetime must be turned into a deadline at once.
+        let ask = |key| Command::new(if self.has_deadlines { "PEXPIRETIME" } else { "PTTL" }).arg(key);
+        self.server.prefetch(keys.iter().map(ask))?;
+        let mut deadlines = Vec::new();
+        for key in keys {
+            deadlines.push(match integer(self.server.call(ask(key))?)? {
+                -1 => None,
+                left_ms @ 0.. if !self.has_deadlines => {
+                    Some(self.intake.clock.now_ms().saturating_add(left_ms))
+                }
+                // For a key that has gone this is -2, which has passed.
+                deadline_ms => Some(deadline_ms),
+            });
+        }
+        for (key, deadline_ms) in keys.iter().zip(deadlines) {
+            let mut readings = (1..=MAX_READINGS).map(|count| (count, self.key(key, deadline_ms)));
+            let last =
+                readings.find(|(count, read)| *count == MAX_READINGS || !read.as_ref().is_err_and(is_change));
+            last.expect("the last reading is taken")
+                .1
+                .with_context(|| format!("at the key {}", quoted(key)))?;
+        }
+        self.server.forget();
+        Ok(())
+    }
+
+    fn key(&mut self, key: &[u8], deadline_ms: Option<i64>) -> Result<()> {
+        self.intake.begin_key(self.intake.database(), key)?;
+        match value_type(self.server.call(Command::new("TYPE").arg(key))?)? {
+            None => {}
+            Some(Ok(ValueType::String)) => self.string(key)?,
+            Some(Ok(ValueType::List)) => self.list(key)?,
+            Some(Ok(table @ (ValueType::Hash | ValueType::Set | ValueType::SortedSet))) => {
+                self.table(key, table)?
+            }
+            Some(Err(what)) => self.intake.unsupported(what)?,
+        }
+        Ok(self.intake.end_key(deadline_ms)?)
+    }
+
+    fn string(&mut self, key: &[u8]) -> Result<()> {
+        let reply = match self.server.call(first_page(key, ValueType::String))? {
+            // `GETRANGE` does not tell an empty string from a missing key.
+            Reply::String(value) if value.is_empty() => self.server.call(Command::new("GET").arg(key))?,
+            other => other,
+        };
+        if reply != Reply::Nil {
+            self.intake.element(Element::String(Blob::new(&string(reply)?)))?;
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, key: &[u8]) -> Result<()> {
+        let (mut start, mut count) = (0, ELEMENTS_PER_PAGE);
+        loop {
+            match self.server.call(list_page(key, start, count))? {
+                // Skein limits the size and the cost of a read.
+                Reply::Error(text) if text.contains(" is too ") && count > 1 => count /= 2,
+                reply => {
+                    let items = strings(reply)?;
+                    items.iter().try_for_each(|item| self.intake.element(Element::Item(Blob::new(item))))?;
+                    if (items.len() as i64) < count {
+                        return Ok(());
+                    }
+                    start += count;
+                }
+            }
+        }
+    }
+
+    fn table(&mut self, key: &[u8], value_type: ValueType) -> Result<()> {
+        let mut cursor = Some(Bytes::from("0"));
+        while let Some(from) = cursor {
+            let words;
+            (cursor, words) = page(self.server.call(table_page(key, value_type, &from))?)?;
+            for element in words.chunks(words_per_element(value_type)) {
+                self.intake.element(match (value_type, element) {
+                    (ValueType::Set, [member]) => Element::Member(Blob::new(member)),
+                    (ValueType::Hash, [name, value]) => Element::Field(Blob::new(name), Blob::new(value)),
+                    (_, [member, score]) => Element::Scored(Blob::new(member), parse_score(score)?),
+                    _ => bail!("it gives a name without a value"),
+                })?;
+            }
+            if let Some(command) = self.inner_deadlines(key, value_type, &words)
+                && items(self.server.call(command)?)?.iter().any(|time| matches!(time, Reply::Integer(0..)))
+            {
+                return Ok(self.intake.unsupported(Unsupported::FieldLifetimes)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks for the deadlines of the fields or members in a page, if they can have any.
+    fn inner_deadlines(&self, key: &[u8], value_type: ValueType, words: &[Bytes]) -> Option<Command> {
+        let (command, option) = match value_type {
+            _ if words.is_empty() => return None,
+            ValueType::Hash if self.has_field_deadlines => ("HPEXPIRETIME", "FIELDS"),
+            ValueType::Set if self.has_member_deadlines => ("SPEXPIRETIME", "MEMBERS"),
+            _ => return None,
+        };
+        let names = words.iter().step_by(words_per_element(value_type));
+        let command = Command::new(command).arg(key).arg(option).integer(names.len() as i64);
+        Some(names.fold(command, Command::arg))
+    }
+}
+
+/// Whether the key has got another type, or a table that was resized has given a member twice.
+fn is_change(error: &anyhow::Error) -> bool {
+    error
+        .downcast_ref::<io::Error>()
+        .map_or_else(|| error.to_string().contains("WRONGTYPE"), |it| it.kind() == REPEATED_MEMBER)
+}
+
+fn words_per_element(value_type: ValueType) -> usize {
+    if value_type == ValueType::Set { 1 } else { 2 }
+}
+
+fn first_page(key: &[u8], value_type: ValueType) -> Command {
+    match value_type {
+        // One byte more than Skein can hold is enough to tell.
+        ValueType::String => Command::new("GETRANGE").arg(key).integer(0).integer(MAX_VALUE_BYTES as i64),
+        ValueType::List => list_page(key, 0, ELEMENTS_PER_PAGE),
+        table => table_page(key, table, b"0"),
+    }
+}
+
+fn list_page(key: &[u8], start: i64, count: i64) -> Command {
+    Command::new("LRANGE").arg(key).integer(start).integer(start + count - 1)
+}
+
+fn table_page(key: &[u8], value_type: ValueType, cursor: &[u8]) -> Command {
+    let name = match value_type {
+        ValueType::Hash => "HSCAN",
+        ValueType::Set => "SSCAN",
+        _ => "ZSCAN",
+    };
+    Command::new(name).arg(key).arg(cursor).arg("COUNT").integer(ELEMENTS_PER_PAGE)
+}
+
+/// Reads the reply to `TYPE`. `None` if the key has gone.
+fn value_type(reply: Reply) -> Result<Option<Result<ValueType, Unsupported>>> {
+    match reply {
+        Reply::Status(name) if name == "none" => Ok(None),
+        // The name of a module's type always has nine letters.
+        Reply::Status(name) if name.len() == 9 => Ok(Some(Err(Unsupported::Module(name)))),
+        Reply::Status(name) => Ok(Some(type_named(&name))),
+        other => Err(unexpected(other)),
+    }
+}
+
+/// Reads the reply to a scan: the next cursor unless it has ended, and the words.
+fn page(reply: Reply) -> Result<(Option<Bytes>, Vec<Bytes>)> {
+    let [cursor, words] = items(reply)?.try_into().map_err(|items| unexpected(Reply::Array(items)))?;
+    Ok((Some(string(cursor)?).filter(|cursor| cursor != "0"), strings(words)?))
+}

@@ -1,0 +1,70 @@
+//! A key of the source, cut into **pieces** that each fit in a transaction.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use skein_data::{Blob, ValueType};
+use skein_rdb::Element;
+
+/// A piece or a batch of keys is full at this *weight*: its bytes, and an allowance for the records that it changes.
+///
+/// That is far below every limit of a transaction, whatever the sizes of the key and of the collection. It takes a leader
+/// some milliseconds, for which its other clients wait.
+pub(crate) const MAX_WEIGHT: usize = 256 << 10;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub name: Blob,
+    pub expires_at_ms: Option<i64>,
+    /// The number of elements, which is at least 1.
+    pub count: u64,
+    /// Where the spool has all pieces but the last. Only a *large* collection has any.
+    pub earlier_pieces: Vec<Range<u64>>,
+    pub last_piece: Vec<Element>,
+    /// Where the spool has the entry itself.
+    #[serde(skip)]
+    pub offset: u64,
+}
+
+impl Entry {
+    pub fn value_type(&self) -> ValueType {
+        self.last_piece[0].value_type()
+    }
+
+    pub fn is_large(&self) -> bool {
+        !self.earlier_pieces.is_empty()
+    }
+
+    /// The numbers of its pieces, in the order in which they are written.
+    ///
+    /// Another Skein gives members in the order of their hashes. Written in that order they would crowd into a few pages, and
+    /// overfill them. So unless order matters, each piece is taken from far away from the last.
+    pub fn piece_order(&self) -> Vec<usize> {
+        let mut order = Vec::from_iter(0..=self.earlier_pieces.len());
+        if self.value_type() != ValueType::List {
+            order.sort_unstable_by_key(|number| number.reverse_bits());
+        }
+        order
+    }
+
+    /// What one of its elements adds to the [weight](MAX_WEIGHT) of a piece.
+    pub fn weight_of(&self, element: &Element) -> usize {
+        let allowance = match element {
+            Element::String(_) => 0,
+            Element::Item(_) => 48,
+            Element::Member(_) | Element::Field(..) => 128,
+            Element::Scored(..) => 256,
+        };
+        // The name of every page has the key in it.
+        bytes_of(element) + allowance + self.name.len() / 8
+    }
+
+    /// What it adds to the weight of a batch, unless it is large.
+    pub fn weight(&self) -> usize {
+        256 + self.name.len() + self.last_piece.iter().map(|element| self.weight_of(element)).sum::<usize>()
+    }
+}
+
+pub(crate) fn bytes_of(element: &Element) -> usize {
+    element.strings().iter().map(|string| string.len()).sum()
+}

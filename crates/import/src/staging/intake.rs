@@ -1,0 +1,222 @@
+//! Takes in the keys of any source: checks them, cuts them into pieces, and spools those that are to be written.
+
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use skein_data::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use skein_rdb::{Element, KeySink, Unsupported, ValueSink};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::entry::{Entry, MAX_WEIGHT};
+use super::groups::{Groups, Record};
+use super::spool::Spool;
+use crate::options::Options;
+use crate::progress::{Progress, Stage};
+use crate::report::{Summary, Tally, quoted};
+use crate::time::{Clock, is_same_deadline};
+
+/// The kind of the error for a collection that has a member or a field twice.
+pub(crate) const REPEATED_MEMBER: io::ErrorKind = io::ErrorKind::AlreadyExists;
+/// The offset of a key from the second reading, which is not spooled.
+const REREAD: u64 = u64::MAX;
+
+pub(crate) struct Intake<'a> {
+    pub options: &'a Options,
+    pub clock: Clock,
+    pub progress: &'a dyn Progress,
+    stage: Stage,
+    summary: Summary,
+    spool: Spool,
+    /// For each key its offset in the spool, its digest, and its deadline or 0.
+    keys: Groups<'a, 3>,
+    key: OpenKey,
+    /// The names in the open key's collection.
+    members: Groups<'a, 0>,
+}
+
+/// The key that is being read.
+#[derive(Default)]
+struct OpenKey {
+    entry: Entry,
+    /// Set unless it is in the database that is imported.
+    other_database: Option<u64>,
+    unsupported: Option<Unsupported>,
+    /// Of its last piece.
+    weight: usize,
+    /// Of its value. It depends on the order of the elements only in a list.
+    digest: u64,
+}
+
+impl<'a> Intake<'a> {
+    pub fn new(options: &'a Options, clock: Clock, progress: &'a dyn Progress) -> Result<Self> {
+        Ok(Self {
+            options,
+            clock,
+            progress,
+            stage: Stage::ReadingFile,
+            summary: Summary::default(),
+            spool: Spool::new(&options.temp_dir).map_err(|error| in_temp_dir(options, error))?,
+            keys: Groups::new(&options.temp_dir),
+            key: OpenKey::default(),
+            members: Groups::new(&options.temp_dir),
+        })
+    }
+
+    /// The keys of [`Stage::Rereading`] must be the same as those before it.
+    pub fn begin(&mut self, stage: Stage, total: Option<u64>) {
+        self.stage = stage;
+        self.progress.begin(stage, total);
+    }
+
+    /// The number of the database that is imported.
+    pub fn database(&self) -> u64 {
+        self.options.database.unwrap_or(0)
+    }
+
+    /// Notes a database whose keys the source does not go through.
+    pub fn pass_over_database(&mut self, number: u64, keys: u64) {
+        if number != self.database() && keys > 0 && self.stage != Stage::Rereading {
+            self.summary.other_databases.entry(number).or_default().count += keys;
+        }
+    }
+
+    /// Fails unless all that the source has is in the spool, or may be left out.
+    pub fn finish(mut self) -> Result<(Spool, Summary)> {
+        self.summary.check_source(self.options)?;
+        let (mut repeated, mut changed) = (Tally::default(), Tally::default());
+        self.match_keys(&mut repeated, &mut changed).context("cannot use the temporary files")?;
+        ensure!(
+            changed.count == 0,
+            "the source changed while it was read, in {changed}\nIt gives no snapshot. Stop its writers, or add \
+             --allow-changes to accept a copy that is not of one moment."
+        );
+        ensure!(repeated.count == 0, "the source has more than one value for {repeated}");
+        Ok((self.spool, self.summary))
+    }
+
+    /// Compares the copies of each key, and leaves only the first in the spool.
+    fn match_keys(&mut self, repeated: &mut Tally, changed: &mut Tally) -> io::Result<()> {
+        let Self { keys, spool, clock, stage, .. } = self;
+        let deadline = |number: u64| (number != 0).then_some(number as i64);
+        spool.flush()?;
+        keys.drain(&mut |copies: &[Record<3>]| {
+            let [offset, digest, ends] = copies[0].1;
+            let spooled = copies.partition_point(|(_, [offset, ..])| *offset != REREAD);
+            let is_same = |copy: &Record<3>| {
+                copy.1[1] == digest && is_same_deadline(deadline(copy.1[2]), deadline(ends))
+            };
+            let is_in_both = (1..copies.len()).contains(&spooled) || clock.may_have_passed(deadline(ends));
+            let tally = match stage {
+                Stage::Rereading if !is_in_both || !copies.iter().all(is_same) => &mut *changed,
+                _ if !copies.iter().all(is_same) => &mut *repeated,
+                _ => return copies[..spooled].iter().skip(1).try_for_each(|copy| spool.remove(copy.1[0])),
+            };
+            match if spooled > 0 { spool.entries_from(offset)?.next() } else { None } {
+                Some(entry) => tally.add(&entry?.name),
+                None => tally.count += 1,
+            }
+            Ok(())
+        })
+    }
+
+    fn add_element(&mut self, element: Element) -> io::Result<()> {
+        let OpenKey { entry, weight, digest, .. } = &mut self.key;
+        if *weight >= MAX_WEIGHT {
+            if self.stage != Stage::Rereading {
+                entry.earlier_pieces.push(self.spool.add_piece(&entry.last_piece)?);
+            }
+            entry.last_piece.clear();
+            *weight = 0;
+        }
+        if let Some(name) = element.unique_name() {
+            self.members.add(name, [])?;
+        }
+        let detail = match element {
+            Element::Item(_) => entry.count,
+            Element::Scored(_, score) => score.get().to_bits(),
+            _ => 0,
+        };
+        let seed = xxh3_64_with_seed(&[element.value_type() as u8], detail);
+        let hash = element.strings().iter().fold(seed, |seed, string| xxh3_64_with_seed(string, seed));
+        *digest = digest.wrapping_add(hash);
+        *weight += entry.weight_of(&element);
+        entry.count += 1;
+        entry.last_piece.push(element);
+        Ok(())
+    }
+
+    /// Returns false, having added nothing, if the key has a member twice.
+    fn add_key(&mut self) -> io::Result<bool> {
+        let (OpenKey { entry, digest, .. }, mut are_distinct) = (&self.key, true);
+        self.members.drain(&mut |copies| {
+            are_distinct &= copies.len() == 1;
+            Ok(())
+        })?;
+        if are_distinct {
+            let offset = if self.stage == Stage::Rereading { REREAD } else { self.spool.add_entry(entry)? };
+            self.keys.add(&entry.name, [offset, *digest, entry.expires_at_ms.unwrap_or(0) as u64])?;
+        }
+        Ok(are_distinct)
+    }
+}
+
+fn in_temp_dir(options: &Options, error: io::Error) -> io::Error {
+    let folder = options.temp_dir.display();
+    io::Error::other(format!("cannot keep a copy of the source in {folder}; try --temp-dir: {error}"))
+}
+
+impl ValueSink for Intake<'_> {
+    fn element(&mut self, element: Element) -> io::Result<()> {
+        if self.stage != Stage::ReadingFile {
+            self.progress.advance(1);
+        }
+        if element.strings().iter().any(|string| string.len() > MAX_VALUE_BYTES) {
+            self.unsupported(Unsupported::ValueTooLarge)?;
+        }
+        if self.key.other_database.is_some() || self.key.unsupported.is_some() {
+            return Ok(());
+        }
+        self.add_element(element).map_err(|error| in_temp_dir(self.options, error))
+    }
+
+    fn unsupported(&mut self, what: Unsupported) -> io::Result<()> {
+        self.key.unsupported.get_or_insert(what);
+        Ok(())
+    }
+}
+
+impl KeySink for Intake<'_> {
+    /// A key that was begun and not ended is dropped.
+    fn begin_key(&mut self, database: u64, name: &[u8]) -> io::Result<()> {
+        self.members.clear();
+        self.key = OpenKey {
+            entry: Entry { name: name.into(), ..Entry::default() },
+            other_database: (database != self.database()).then_some(database),
+            unsupported: (name.len() > MAX_KEY_BYTES).then_some(Unsupported::KeyTooLarge),
+            ..OpenKey::default()
+        };
+        Ok(())
+    }
+
+    fn end_key(&mut self, expires_at_ms: Option<i64>) -> io::Result<()> {
+        let OpenKey { entry, other_database, unsupported, .. } = &mut self.key;
+        let summary =
+            if self.stage == Stage::Rereading { &mut Summary::default() } else { &mut self.summary };
+        entry.expires_at_ms = expires_at_ms;
+        if self.clock.has_passed(expires_at_ms) {
+            summary.expired += u64::from(other_database.is_none());
+        } else if let Some(number) = *other_database {
+            summary.other_databases.entry(number).or_default().add(&entry.name);
+        } else if let Some(what) = unsupported.take() {
+            summary.unsupported.entry(what).or_default().add(&entry.name);
+        } else if entry.count > 0 && !self.add_key().map_err(|error| in_temp_dir(self.options, error))? {
+            let text = format!("the key {} has the same member or field twice", quoted(&self.key.entry.name));
+            return Err(io::Error::new(REPEATED_MEMBER, text));
+        }
+        Ok(())
+    }
+
+    fn unsupported_beside_keys(&mut self, what: Unsupported) {
+        self.summary.unsupported.entry(what).or_default();
+    }
+}

@@ -1,0 +1,62 @@
+//! Requests to the cluster that outlast refusals and failovers.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use skein_client::{Client, ClusterMap, Command, Credentials, Error, Outcome, Reply, Transaction};
+
+use crate::replies::strings;
+use crate::time::Clock;
+
+pub(crate) struct Cluster {
+    client: Client,
+    timeout: Duration,
+    pub clock: Clock,
+}
+
+impl Cluster {
+    pub async fn connect(
+        seeds: &[String],
+        credentials: Option<&Credentials>,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let client = Client::new(ClusterMap::fetch_as(seeds, credentials).await?);
+        let cluster = Self { client, timeout, clock: Clock::starting_at(0) };
+        let time = strings(cluster.read(Command::new("TIME")).await?)?;
+        let time: Vec<_> = time.iter().filter_map(|part| skein_data::parse_integer(part)).collect();
+        let [seconds, microseconds] = time[..] else { bail!("the cluster does not tell its time") };
+        Ok(Self { clock: Clock::starting_at(1_000 * seconds + microseconds / 1_000), ..cluster })
+    }
+
+    pub(super) fn map(&self) -> &ClusterMap {
+        self.client.map()
+    }
+
+    pub(super) async fn read(&self, command: Command) -> Result<Reply> {
+        self.insist(async || self.client.read(command.clone()).await).await
+    }
+
+    /// Applies the transaction once. Returns false if one of its requirements does not hold.
+    pub(super) async fn commit(&self, transaction: &Transaction) -> Result<bool> {
+        let outcome = self.insist(async || self.client.commit(transaction).await).await?;
+        Ok(matches!(outcome, Outcome::Committed(_)))
+    }
+
+    /// The client resends whatever is in doubt under its token. What it calls refused can never be applied, and is tried anew.
+    async fn insist<T>(&self, request: impl AsyncFn() -> Result<T, Error>) -> Result<T> {
+        let mut reason = "a shard does not answer".to_owned();
+        let attempts = async {
+            loop {
+                match request().await {
+                    Err(Error::Refused(text)) => reason = text,
+                    answered => return answered,
+                }
+                tokio::time::sleep(Duration::from_millis(fastrand::u64(50..250))).await;
+            }
+        };
+        match tokio::time::timeout(self.timeout, attempts).await {
+            Ok(answered) => Ok(answered?),
+            Err(_) => bail!("the cluster has not taken a request for {:?}: {reason}", self.timeout),
+        }
+    }
+}

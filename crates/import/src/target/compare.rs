@@ -1,0 +1,143 @@
+//! Compares a key of the source with what the cluster has under its name.
+
+use anyhow::Result;
+use bytes::Bytes;
+use skein_client::{Command, Error, Reply};
+use skein_data::ValueType;
+use skein_rdb::Element;
+
+use super::cluster::Cluster;
+use super::marker::marker_of;
+use super::pace::Pace;
+use crate::replies::{integer, items, parse_score};
+use crate::staging::{Entry, Spool, bytes_of};
+use crate::time::is_same_deadline;
+
+pub(super) enum Found {
+    Absent,
+    Same,
+    Different,
+    /// An import has written a part of it, and nothing else is there.
+    Unfinished(Checkpoint),
+    /// An import has left something else unfinished there.
+    Abandoned,
+}
+
+/// Where to go on with a large collection.
+pub(super) struct Checkpoint {
+    /// The value of its marker.
+    pub mark: Bytes,
+    /// How many pieces are there, in the [order of writing](Entry::piece_order).
+    pub pieces: usize,
+}
+
+enum Overlap {
+    Absent,
+    Whole,
+    /// The cluster has only elements of the source, and among them this many leading pieces.
+    Part(usize),
+    Other,
+}
+
+pub(super) struct Comparer<'a> {
+    pub cluster: &'a Cluster,
+    pub spool: &'a Spool,
+    pub pace: &'a Pace,
+}
+
+impl Comparer<'_> {
+    pub async fn compare(&self, entry: &Entry) -> Result<Found> {
+        let read_mark = async || {
+            anyhow::Ok(
+                self.cluster.read(Command::new("GET").key(marker_of(&entry.name))).await?.into_value()?,
+            )
+        };
+        let mut before = if entry.is_large() { read_mark().await? } else { None };
+        loop {
+            let overlap = match self.overlap(entry).await {
+                Ok(Overlap::Absent) => return Ok(Found::Absent),
+                Ok(Overlap::Whole) => return Ok(Found::Same),
+                Err(error) if !error.downcast_ref().is_some_and(shows_other_value) => return Err(error),
+                overlap => overlap,
+            };
+            // A comparison takes many reads, and counts only if no import has written between them.
+            match (read_mark().await?, overlap) {
+                (after, _) if after != before => before = after,
+                (Some(mark), Ok(Overlap::Part(pieces))) if entry.is_large() => {
+                    return Ok(Found::Unfinished(Checkpoint { mark, pieces }));
+                }
+                (Some(_), _) => return Ok(Found::Abandoned),
+                (None, _) => return Ok(Found::Different),
+            }
+        }
+    }
+
+    async fn overlap(&self, entry: &Entry) -> Result<Overlap> {
+        let ask = async |name| integer(self.cluster.read(Command::new(name).key(&entry.name)).await?);
+        let deadline_ms = match ask("PEXPIRETIME").await? {
+            -2 => return Ok(Overlap::Absent),
+            time_ms => (time_ms >= 0).then_some(time_ms),
+        };
+        let length = match entry.value_type() {
+            ValueType::String => 1,
+            ValueType::List => ask("LLEN").await?,
+            ValueType::Set => ask("SCARD").await?,
+            ValueType::SortedSet => ask("ZCARD").await?,
+            ValueType::Hash => ask("HLEN").await?,
+        } as u64;
+        if length > entry.count || !is_same_deadline(deadline_ms, entry.expires_at_ms) {
+            return Ok(Overlap::Other);
+        }
+        let (mut matched, mut whole_pieces) = (0, 0);
+        for (place, number) in entry.piece_order().into_iter().enumerate() {
+            let piece = self.spool.piece(entry, number)?;
+            let count = self.count_matches(entry, &piece, matched as i64).await?;
+            matched += count as u64;
+            whole_pieces += usize::from(count == piece.len() && place == whole_pieces);
+            if count < piece.len() && entry.value_type() == ValueType::List {
+                break;
+            } else if matched == length {
+                return Ok(if length == entry.count { Overlap::Whole } else { Overlap::Part(whole_pieces) });
+            }
+        }
+        Ok(Overlap::Other)
+    }
+
+    /// How many elements of a piece the cluster has. In a list, the piece begins at the index `start`.
+    async fn count_matches(&self, entry: &Entry, piece: &[Element], start: i64) -> Result<usize> {
+        let on_key = |name| Command::new(name).key(&entry.name);
+        let look_up = |name| piece.iter().filter_map(Element::unique_name).fold(on_key(name), Command::arg);
+        let command = match entry.value_type() {
+            // One byte more shows a longer string.
+            ValueType::String => on_key("GETRANGE").integer(0).integer(bytes_of(&piece[0]) as i64),
+            ValueType::List => on_key("LRANGE").integer(start).integer(start + piece.len() as i64 - 1),
+            ValueType::Set => look_up("SMISMEMBER"),
+            ValueType::SortedSet => look_up("ZMSCORE"),
+            ValueType::Hash => look_up("HMGET"),
+        };
+        self.pace.admit(piece).await;
+        let replies = match self.cluster.read(command).await? {
+            string @ Reply::String(_) => vec![string],
+            array => items(array)?,
+        };
+        Ok(piece.iter().zip(&replies).filter(|(element, reply)| matches(element, reply)).count())
+    }
+}
+
+fn matches(element: &Element, reply: &Reply) -> bool {
+    match (element, reply) {
+        (Element::String(own) | Element::Item(own) | Element::Field(_, own), Reply::String(found)) => {
+            **own == **found
+        }
+        (Element::Scored(_, own), Reply::String(found)) => {
+            parse_score(found).is_ok_and(|found| found == *own)
+        }
+        (Element::Member(_), Reply::Integer(1)) => true,
+        _ => false,
+    }
+}
+
+/// Whether a read has failed because the key has another type, or values far larger than the source's.
+pub(super) fn shows_other_value(error: &Error) -> bool {
+    matches!(error, Error::Rejected(text) if text.starts_with("WRONGTYPE") || text.contains(" is too "))
+}

@@ -1,0 +1,12 @@
+//! Brings the spooled keys into the cluster.
+
+mod batches;
+mod cluster;
+mod compare;
+mod loader;
+mod marker;
+mod pace;
+mod writes;
+
+pub(crate) use cluster::Cluster;
+pub(crate) use loader::Loader;
