@@ -107,6 +107,7 @@ A few words come up everywhere:
 - [A time that agrees with the order](dating.md)
 - [Commands on all keys](all-keys.md)
 - [How the client follows a failover](client-failover.md)
+- [A proven age for every command](stamps.md)
 - [Proving that stock clients book exactly once](stock-clients.md)
 - [Scripts](scripts.md)
 - [The Lua sandbox](lua-sandbox.md)

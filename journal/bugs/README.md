@@ -10,6 +10,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A node that comes back commits a write that its client has abandoned, over later ones](abandoned-write-overwrites-later-ones.md)
 - [An abandoned write overwrote later ones if its client's close waited behind it](close-waits-behind-abandoned-writes.md)
 - [A write without a token can land late if the network loses its client's close](lost-close-lets-a-write-land-late.md)
+- [A write landed late if its client closed only the TLS session](tls-close-lets-a-write-land-late.md)
 - [A write without a token that is delayed on its way to the leader overwrites later ones](delayed-write-overwrites-later-ones.md)
 - [A write that a leader kept across a fence lost its time limit, and overwrote a later one](fence-lifts-a-writes-time-limit.md)
 - [A token took another block for a resend](token-takes-another-block-for-a-resend.md)

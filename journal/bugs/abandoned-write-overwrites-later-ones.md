@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Stamps](../stamps.md#earlier-bugs-and-their-tests) have since replaced the checks for silence, and their tests.
+
 ## How it showed
 
 `SET fare 100` got no reply from a node that was cut off or paused. The client closed the connection, and set the fare to 100 and then 150 through another node. When the first came back, the fare was 100.

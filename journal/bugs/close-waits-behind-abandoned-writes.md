@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Stamps](../stamps.md#earlier-bugs-and-their-tests) have since replaced the checks for silence, and their tests.
+
 ## How it showed
 
 By reading, and then on real processes. A node was paused. A client sent it `SET k old` and 3,000 more writes, got no reply, closed the connection, and set `k` to `new` through another node.

@@ -1,8 +1,9 @@
 # A write without a token can land late if the network loses its client's close
 
-Status: open.
+Status: fixed.
 
-The common cases are fixed. [A client that passes for a live one](#what-stays) is not.
+[Stamps](../stamps.md) replaced the probes, and that entry names the tests. One case remains as [a limit](../stamps.md#what-cannot-be-told-apart): a proxy that the node does not know of.
+The rest of this file is about the probes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A slow script without a token is always refused
 
-Status: open.
+Status: fixed. The two seconds remain, as a documented limit.
 
 ## How it showed
 
@@ -17,15 +17,16 @@ It is well within [the limits](../../docs/scripts.md#limits) of 1,024 rounds and
 
 ## Fix
 
-None. That fix stays, because without it such a script overwrote later writes. The refusal says to use a token.
+The limit stays, because without it such a script overwrites later writes. But the script now gets an `ERR` that names `ONCE`, so no client sends it for ever.
+It still gets `REFUSED` if one stall explains the delay: if its other steps took under a second together. Scripts in a pipeline or in `ASYNC` units are [renewed](../stamps.md) by the replies of those before them.
 
-One case is fixed. A script that wrote and then ran away got `REFUSED` instead of its error if it took two seconds, as on a node that is short of CPU. So a client would have sent it for ever.
+One case was fixed earlier. A script that wrote and then ran away got `REFUSED` instead of its error if it took two seconds, as on a node that is short of CPU. So a client would have sent it for ever.
 A run that ends in an error writes nothing, and is now exempt, unless a leader may run it again or it has [held up](lost-close-lets-a-write-land-late.md#fix) a pipeline.
 
 ## Test
 
-- Expected to fail: [`testing/known-bugs/slow-script-without-a-token-is-always-refused.py`](../../testing/known-bugs/slow-script-without-a-token-is-always-refused.py).
-- `a_late_script_gets_its_error_unless_a_leader_could_still_make_it_write` in `crates/server/src/frontend/clients/tests.rs` fails without the exemption.
+- `a_slow_script_gets_an_error_without_a_token_and_commits_with_one` in `crates/cli/tests/cluster/late_writes.rs`, and `a_late_script_is_told_to_come_again_only_if_a_stall_has_made_it_late` in `crates/commands/tests/session/stamps.rs`.
+- `a_late_script_gets_its_error_unless_a_leader_could_still_make_it_write` in `crates/frontend/src/clients/tests.rs` fails without the exemption.
 
 ## Cost
 

@@ -56,5 +56,7 @@ pub const MAX_SCRIPT_FETCH_BYTES: usize = 64 << 20;
 pub const SCRIPT_RETRY_US: u64 = 1_000_000;
 /// The most pipelined scripts that are merged into one transaction.
 pub const MAX_MERGED_SCRIPTS: usize = 64;
+/// Merged scripts that still need further rounds after this long are split, so that the first of them is answered soon.
+pub(crate) const MERGED_SCRIPTS_US: u64 = 500_000;
 /// A node forgets its oldest scripts once they take more than this.
 pub const MAX_CACHED_SCRIPT_BYTES: usize = 16 << 20;

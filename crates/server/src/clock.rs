@@ -53,8 +53,48 @@ impl SteadyClock {
     }
 }
 
-/// Microseconds since the process first asked.
+/// Microseconds since the process first asked. Pauses of the process count, and so does a suspended machine's sleep.
 pub(crate) fn monotonic_us() -> u64 {
+    awake_us() + suspended_us()
+}
+
+/// How long the machine has been suspended since the process first asked, which only the boot clock counts.
+#[cfg(target_os = "linux")]
+fn suspended_us() -> u64 {
+    static SUSPENSIONS: LazyLock<Suspensions> = LazyLock::new(|| Suspensions::new(read_us));
+    SUSPENSIONS.total_us(read_us)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn suspended_us() -> u64 {
+    0
+}
+
+/// The growth of the boot clock's lead over the monotonic one. A delay between two readings can only make it look smaller.
+#[cfg(target_os = "linux")]
+struct Suspensions {
+    first_lead_us: u64,
+    total_us: AtomicU64,
+}
+
+#[cfg(target_os = "linux")]
+impl Suspensions {
+    fn new(read_us: impl Fn(ClockId) -> u64) -> Self {
+        let awake_us = read_us(ClockId::Monotonic);
+        Self { first_lead_us: (read_us(ClockId::Boottime) + 1).wrapping_sub(awake_us), total_us: 0.into() }
+    }
+
+    fn total_us(&self, read_us: impl Fn(ClockId) -> u64) -> u64 {
+        let boot_us = read_us(ClockId::Boottime).wrapping_sub(self.first_lead_us);
+        let seen_us = boot_us.saturating_sub(read_us(ClockId::Monotonic));
+        match self.total_us.load(Ordering::SeqCst) {
+            known_us if known_us >= seen_us => known_us,
+            _ => self.total_us.fetch_max(seen_us, Ordering::SeqCst).max(seen_us),
+        }
+    }
+}
+
+fn awake_us() -> u64 {
     static CLOCK: LazyLock<RwLock<SteadyClock>> =
         LazyLock::new(|| RwLock::new(SteadyClock { start: Readings::take(), start_us: 0 }));
     // The clocks are read under the lock, so that the count never goes back.
@@ -153,6 +193,22 @@ mod tests {
     #[test]
     fn a_fast_crystal_is_corrected_also_after_a_slew() {
         assert_eq!(count_after(&[1_083_333, 999_900, 999_900]), 2_999_800);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_suspension_counts_and_a_delay_between_readings_does_not() {
+        let (awake_us, slept_us, delay_us) = (Cell::new(0), Cell::new(500), Cell::new(0));
+        let read_us = |clock| {
+            awake_us.set(awake_us.get() + delay_us.get());
+            9_000 + awake_us.get() + if clock == ClockId::Boottime { slept_us.get() } else { 0 }
+        };
+        let suspensions = Suspensions::new(read_us);
+        for (sleep_us, new_delay_us, total_us) in [(0, 9_000, 0), (60_001, 0, 60_000), (0, 9_000, 60_000)] {
+            slept_us.set(slept_us.get() + sleep_us);
+            delay_us.set(new_delay_us);
+            assert_eq!(suspensions.total_us(read_us), total_us);
+        }
     }
 
     #[test]

@@ -74,8 +74,9 @@ pub(crate) struct EventLoop {
 }
 
 impl Worker for EventLoop {
-    fn turn(&mut self, events: &mio::Events) -> u64 {
-        let mut frontend_us = self.frontend.as_mut().map_or(u64::MAX, |frontend| frontend.turn(events));
+    fn turn(&mut self, events: &mio::Events, polled_us: u64) -> u64 {
+        let mut frontend_us =
+            self.frontend.as_mut().map_or(u64::MAX, |frontend| frontend.turn(events, polled_us));
         let replica_us = self.drive_replica(events);
         if let Some(frontend) = self.frontend.as_mut().filter(|frontend| frontend.has_mail()) {
             frontend_us = frontend.serve();

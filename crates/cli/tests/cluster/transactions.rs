@@ -10,11 +10,11 @@ use skein_cluster::resp::Reply;
 use crate::harness::{Cluster, dated, eventually, ok, succeeds, text};
 
 /// Whether `program` can be run with `arguments`. Only CI insists on it.
-fn is_installed(program: &str, arguments: &[&str]) -> bool {
+pub fn is_installed(program: &str, arguments: &[&str]) -> bool {
     Command::new(program).args(arguments).output().is_ok_and(|output| output.status.success())
 }
 
-fn skip(tool: &str, package: &str) {
+pub fn skip(tool: &str, package: &str) {
     assert!(std::env::var("CI").as_deref() != Ok("true"), "CI must install {package}");
     // Straight to the terminal, past the capture of a passing test's output.
     let notice = format!("\nSKIPPED: the test of {tool}; install {package} to run it\n\n");

@@ -5,6 +5,7 @@
 //! known, and its remainder is thrown away as it arrives: the client gets to read an error, where hanging up
 //! on it in mid-write would show it only a reset connection.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use skein_data::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
@@ -28,6 +29,9 @@ const WORD_WORK_BYTES: usize = 64;
 const KEPT_WORDS: usize = 256;
 /// The same for the text of an inline command.
 const KEPT_INLINE_BYTES: usize = 1 << 10;
+
+/// Stamps that are closer together than this count as the older one, so that tiny reads take little memory.
+const STAMP_STEP_US: u64 = 10_000;
 
 /// One request.
 pub(crate) struct RawCommand<'a> {
@@ -76,12 +80,35 @@ pub(crate) struct Reader {
     words: Vec<Range<usize>>,
     unquoted: Vec<u8>,
     starved: bool,
+    received_bytes: u64,
+    /// That of the current request.
+    stamp_us: u64,
+    /// Later ones, each for the input from its offset on.
+    stamps: VecDeque<(u64, u64)>,
 }
 
 impl Reader {
     pub fn receive(&mut self, bytes: &[u8]) {
         self.input.tail().extend_from_slice(bytes);
         self.starved = false;
+        self.received_bytes += bytes.len() as u64;
+    }
+
+    /// Sets the stamp of the input that follows.
+    pub fn set_stamp(&mut self, stamp_us: u64) {
+        if self.starved || self.received_bytes == 0 {
+            self.stamps.clear();
+            self.stamp_us = stamp_us;
+        } else if stamp_us
+            >= self.stamps.back().map_or(self.stamp_us, |&(_, last_us)| last_us) + STAMP_STEP_US
+        {
+            self.stamps.push_back((self.received_bytes, stamp_us));
+        }
+    }
+
+    /// The stamp of the last byte of the request that was just found.
+    pub fn stamp_us(&self) -> u64 {
+        self.stamp_us
     }
 
     /// Whether the reader has looked at all of its input and found no further request.
@@ -107,6 +134,10 @@ impl Reader {
     pub fn next(&mut self) -> Result<Option<RawCommand<'_>>, ProtocolError> {
         let found = self.find()?;
         self.starved = found.is_none();
+        let end = self.received_bytes - (self.buffered_bytes() - self.cursor) as u64;
+        while let Some((_, stamp_us)) = self.stamps.pop_front_if(|(offset, _)| *offset < end) {
+            self.stamp_us = stamp_us;
+        }
         let (text, oversized) = match found {
             None => return Ok(None),
             Some(Found::InInput) => (self.input.unread(), None),

@@ -2,6 +2,7 @@
 
 mod combine;
 mod overdue;
+mod pace;
 mod pages;
 mod pipeline;
 mod scripts;
@@ -61,6 +62,7 @@ struct AsyncUnit {
     tag: u64,
     protocol: Protocol,
     size_bytes: usize,
+    stamp_us: u64,
     awaited: Awaited,
 }
 
@@ -102,6 +104,8 @@ pub struct Session {
     /// A request or an `ASYNC` unit has been answered since the output was last written in full.
     has_answer: bool,
     phase: Phase,
+    has_read_a_request: bool,
+    is_proxied: bool,
 }
 
 impl Session {
@@ -121,6 +125,8 @@ impl Session {
             output: Buffer::default(),
             has_answer: false,
             phase: Phase::Open,
+            has_read_a_request: false,
+            is_proxied: false,
         }
     }
 
@@ -138,6 +144,23 @@ impl Session {
     /// Whether the client has yet to log in.
     pub fn awaits_login(&self) -> bool {
         self.interpreter.awaits_login()
+    }
+
+    /// Notes that the other end of the connection is a proxy.
+    pub fn mark_proxied(&mut self) {
+        self.is_proxied = true;
+    }
+
+    /// Whether that was noted, or the input began with the header of the PROXY protocol.
+    pub fn is_proxied(&self) -> bool {
+        self.is_proxied
+    }
+
+    /// Sets the **stamp** of the input that follows: a monotonic time at which the client had not given it up.
+    pub fn set_stamp(&mut self, stamp_us: u64) {
+        if self.phase == Phase::Open {
+            self.reader.set_stamp(stamp_us);
+        }
     }
 
     /// Takes bytes from the client.
@@ -179,6 +202,11 @@ impl Session {
     /// How many of its requests the node is working on.
     pub fn requests(&self) -> usize {
         self.async_units.len() + usize::from(self.pipeline_request.is_some())
+    }
+
+    /// Whether it may have received a command that it has not answered.
+    pub fn has_commands(&self) -> bool {
+        self.pipeline.len() > 0 || !self.async_units.is_empty() || !self.reader.is_starved()
     }
 
     /// Whether it has more than one command to answer in order. A refusal of the first is then followed by more requests.
@@ -237,6 +265,10 @@ impl Session {
             match self.scripts.poll(node, budget_bytes) {
                 Some((id, Need::Request(request))) => return Some((id, request)),
                 Some((id, Need::Reply(answer))) => self.reply(id, &answer),
+                Some((_, Need::Split)) => {
+                    self.pipeline_request = None;
+                    self.pipeline.split();
+                }
                 None => match self.next_request(node, budget_bytes)? {
                     (id, Request::Run(Attempt { transaction, .. }))
                         if transaction.scripts().next().is_some() =>
@@ -287,14 +319,16 @@ impl Session {
         self.pipeline.guards_lapse_us().filter(|_| self.pipeline_request == Some(id))
     }
 
-    /// If this [`Request::Run`] is one of a script, the monotonic time of that script's first run.
-    pub fn script_began_us(&self, id: RequestId) -> Option<u64> {
-        self.scripts.began_us(id)
+    /// The oldest [stamp](Self::set_stamp) of the commands in this [`Request::Run`]. A command has that of its last byte, and
+    /// keeps it however often it is merged or run again.
+    pub fn stamp_us(&self, id: RequestId) -> u64 {
+        let unit = self.async_units.get(&id).map(|unit| unit.stamp_us);
+        unit.or_else(|| self.pipeline.stamp_us()).expect("the request has yet to be completed")
     }
 
-    /// The same, if it is one of several merged scripts. Unless those commit, each starts again before there is any reply.
-    pub fn merged_scripts_began_us(&self, id: RequestId) -> Option<u64> {
-        self.scripts.merged_began_us(id)
+    /// Notes that a [`Request::Run`] is about to be [completed](Self::complete) with a refusal for its age.
+    pub fn on_late(&mut self, id: RequestId) {
+        self.scripts.on_late(id);
     }
 
     /// Notes that a [`Request::Run`] is about to be [completed](Self::complete) with a refusal by a shard whose disks are full.
@@ -414,6 +448,10 @@ impl Session {
             }
             let unit = match next {
                 Ok(Some(raw)) => {
+                    if !std::mem::replace(&mut self.has_read_a_request, true) && is_proxy_header(&raw.words) {
+                        self.is_proxied = true;
+                        continue;
+                    }
                     let work_bytes = raw.work_bytes();
                     let unit = self.interpreter.interpret(raw, node);
                     let written_bytes = std::mem::take(&mut self.interpreter.written_bytes);
@@ -440,7 +478,7 @@ impl Session {
                 if matches!(work, Work::Quit(_)) {
                     self.phase = Phase::Finishing;
                 }
-                self.pipeline.push(work, protocol, &mut self.output);
+                self.pipeline.push(work, protocol, self.reader.stamp_us(), &mut self.output);
             }
         }
         None
@@ -469,9 +507,15 @@ impl Session {
         let id = self.issue_id();
         self.async_bytes += size_bytes;
         self.async_topology_queries += usize::from(matches!(awaited, Awaited::Leaders(_)));
-        self.async_units.insert(id, AsyncUnit { tag, protocol, size_bytes, awaited });
+        self.async_units
+            .insert(id, AsyncUnit { tag, protocol, size_bytes, stamp_us: self.reader.stamp_us(), awaited });
         Some((id, request))
     }
+}
+
+/// Version 1 of the PROXY protocol begins with what reads as an inline command. It gets no reply.
+fn is_proxy_header(words: &[&[u8]]) -> bool {
+    matches!(words, [b"PROXY", b"TCP4" | b"TCP6" | b"UNKNOWN", ..])
 }
 
 fn is_page(answer: &Result<Answer, Error>) -> bool {

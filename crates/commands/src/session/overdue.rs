@@ -47,7 +47,7 @@ impl Started {
     }
 
     pub fn on_answer(&mut self, answer: &Result<Answer, Error>) {
-        self.refusal = answer.as_ref().err().cloned();
+        self.refusal = answer.as_ref().err().filter(|error| matches!(error, Error::Refused(_))).cloned();
     }
 
     /// If it was refused, charges the entries behind it.

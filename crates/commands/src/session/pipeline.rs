@@ -31,6 +31,7 @@ struct Entry {
     /// Nothing after this entry may share its transaction, because that has been tried and has failed.
     is_last: bool,
     delay: Delay,
+    stamp_us: u64,
 }
 
 impl Entry {
@@ -99,13 +100,31 @@ impl Pipeline {
         self.guarding.lapse_us()
     }
 
-    pub fn push(&mut self, work: Work, protocol: Protocol, output: &mut Buffer) {
+    /// That of the oldest entry, which is among those that run.
+    pub fn stamp_us(&self) -> Option<u64> {
+        self.queue.front().map(|entry| entry.stamp_us)
+    }
+
+    /// Takes back the running transaction, which has had no effect. Its first unit now runs alone, and the window grows from there.
+    pub fn split(&mut self) {
+        self.running = 0;
+        self.window.restart();
+    }
+
+    pub fn push(&mut self, work: Work, protocol: Protocol, stamp_us: u64, output: &mut Buffer) {
         if let (Work::Reply(text), true) = (&work, self.queue.is_empty()) {
             return output.tail().extend_from_slice(text);
         }
         let size_bytes = work.size_bytes();
         self.size_bytes += size_bytes;
-        self.queue.push_back(Entry { work, protocol, size_bytes, is_last: false, delay: Delay::default() });
+        self.queue.push_back(Entry {
+            work,
+            protocol,
+            size_bytes,
+            is_last: false,
+            delay: Delay::default(),
+            stamp_us,
+        });
     }
 
     fn pop(&mut self) -> Entry {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use skein_data::script::Eval;
 use skein_data::{Answer, Map, Transaction};
 
+use super::pace::Pace;
 use super::{Request, RequestId};
 use crate::NodeInfo;
 use crate::error::Error;
@@ -17,6 +18,11 @@ use crate::script::{Execution, Next, ScriptHost};
 pub(super) const AMPLE_BUDGET_BYTES: isize = 64 << 10;
 
 const LARGE_RESULT_BYTES: usize = 32 << 10;
+
+/// Not `REFUSED`, which would have it sent again.
+const NEEDS_TOKEN: Error = Error::Invalid(
+    "script took too long to reach a write without a token: the limit is 2 s; nothing was applied; give it a ONCE token",
+);
 
 /// A script run that is too long for a frontend thread.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +45,8 @@ impl SlowScript {
     /// Runs it, for up to about 20 ms. Returns false if it needs [`SlowScript::run`].
     pub fn run_briefly(&mut self, host: &dyn ScriptHost) -> bool {
         self.was_brief = self.execution.run_briefly(host).map(|next| self.result.next = next).is_some();
+        // None of several merged scripts is answered until all have run, so they are split instead.
+        self.was_brief |= is_merged(&self.execution);
         self.was_brief
     }
 
@@ -75,6 +83,8 @@ pub(super) struct Scripts {
     /// The last slow run was refused, or was not a brief one.
     has_run_long: bool,
     waiting_slow: VecDeque<(RequestId, Execution)>,
+    /// Of each script that has not been answered.
+    paces: Map<RequestId, Pace>,
     /// The size of the records that they have fetched.
     pub fetched_bytes: usize,
 }
@@ -83,20 +93,24 @@ pub(super) struct Scripts {
 pub(super) enum Need {
     Request(Request),
     Reply(Result<Answer, Error>),
+    /// They are merged, and too slow together. Nothing was applied.
+    Split,
 }
 
 impl Scripts {
     pub fn start(&mut self, id: RequestId, program: Transaction, node: &dyn NodeInfo) {
-        self.ready.push_back((id, Execution::new(program, node), None));
+        let execution = Execution::new(program, node);
+        self.paces.insert(id, Pace::new(execution.began_monotonic_us()));
+        self.ready.push_back((id, execution, None));
     }
 
-    pub fn began_us(&self, id: RequestId) -> Option<u64> {
-        self.committing.get(&id).map(Execution::began_monotonic_us)
+    fn pace(&mut self, id: RequestId) -> &mut Pace {
+        self.paces.get_mut(&id).expect("a script has a pace until it ends")
     }
 
-    pub fn merged_began_us(&self, id: RequestId) -> Option<u64> {
-        let execution = self.committing.get(&id)?;
-        execution.program().scripts().next()?.is_merged.then(|| execution.began_monotonic_us())
+    fn end(&mut self, id: RequestId) -> Option<Pace> {
+        super::shrink_if_sparse(&mut self.paces);
+        self.paces.remove(&id)
     }
 
     /// Runs scripts until one needs something, and takes the work from `budget_bytes`.
@@ -116,7 +130,7 @@ impl Scripts {
                 return Some((id, Need::Request(Request::RunSlow(slow))));
             }
             let (id, mut execution, ran) = self.ready.pop_front_if(|_| *budget_bytes > 0)?;
-            let mut steps = 0;
+            let (mut steps, has_run_slowly) = (0, ran.is_some());
             let next = ran.map(|ran| ran.next).or_else(|| match *budget_bytes < AMPLE_BUDGET_BYTES {
                 true => execution.run_quickly(node, &mut steps),
                 false => Some(execution.run(node, &mut steps)),
@@ -127,7 +141,17 @@ impl Scripts {
                 *budget_bytes = (*budget_bytes).min(0);
                 return None;
             };
-            let reply = match next {
+            if matches!(next, Next::Commit(_)) {
+                self.pace(id).on_attempt(node.monotonic_us());
+            }
+            let need = match next {
+                Next::RunSlow if has_run_slowly => Need::Split,
+                Next::Commit(attempt)
+                    if is_merged(&execution)
+                        && self.pace(id).has_been_merged_for_long(attempt.transaction.writes()) =>
+                {
+                    Need::Split
+                }
                 Next::RunSlow => {
                     self.waiting_slow.push_back((id, execution));
                     continue;
@@ -141,11 +165,14 @@ impl Scripts {
                     self.committing.insert(id, execution);
                     return Some((id, Need::Request(Request::Run(attempt))));
                 }
-                Next::Answer(answer) => Ok(answer),
-                Next::GiveUp => Err(Error::Refused("the keys that it reads keep changing".into())),
+                Next::Answer(answer) => Need::Reply(Ok(answer)),
+                Next::GiveUp => {
+                    Need::Reply(Err(Error::Refused("the keys that it reads keep changing".into())))
+                }
             };
             self.fetched_bytes -= execution.fetched_bytes();
-            return Some((id, Need::Reply(reply)));
+            self.end(id);
+            return Some((id, need));
         }
     }
 
@@ -163,6 +190,10 @@ impl Scripts {
         }
     }
 
+    pub fn on_late(&mut self, id: RequestId) {
+        self.paces.get_mut(&id).into_iter().for_each(Pace::on_late);
+    }
+
     /// Takes the answer to any request, and returns it unless a script is to run again.
     pub fn on_answer(
         &mut self,
@@ -170,6 +201,15 @@ impl Scripts {
         answer: Result<Answer, Error>,
     ) -> Option<Result<Answer, Error>> {
         self.slow.take_if(|slow| *slow == id);
+        let answer = self.unless_run_again(id, answer)?;
+        Some(if self.end(id).is_some_and(|pace| pace.needs_token()) { Err(NEEDS_TOKEN) } else { answer })
+    }
+
+    fn unless_run_again(
+        &mut self,
+        id: RequestId,
+        answer: Result<Answer, Error>,
+    ) -> Option<Result<Answer, Error>> {
         let Some(mut execution) = self.committing.remove(&id) else { return Some(answer) };
         super::shrink_if_sparse(&mut self.committing);
         self.fetched_bytes -= execution.fetched_bytes();
@@ -184,4 +224,8 @@ impl Scripts {
         }
         answer
     }
+}
+
+fn is_merged(execution: &Execution) -> bool {
+    execution.program().scripts().next().is_some_and(|eval| eval.is_merged)
 }

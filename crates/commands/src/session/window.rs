@@ -82,6 +82,10 @@ impl Window {
         self.resize(self.units.min(MAX_MERGED_COMMANDS));
     }
 
+    pub fn restart(&mut self) {
+        self.resize(1);
+    }
+
     fn resize(&mut self, units: usize) {
         self.units = units;
         self.permit.take_if(|_| units <= MAX_MERGED_COMMANDS);

@@ -7,4 +7,5 @@ mod memory;
 mod pipelines;
 mod resends;
 mod scripts;
+mod stamps;
 mod transcripts;

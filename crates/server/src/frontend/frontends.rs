@@ -7,13 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use skein_commands::SlowScript;
 use skein_data::ShardId;
+use skein_frontend::{ClientMemory, Closing, Completion, Reply};
 use skein_protocol::{Refusal, Ticket};
-use skein_trust::Channel;
 use tokio::sync::watch;
 
-use super::mail::{Closing, Completion, FrontendMail, Reply};
-use super::memory::ClientMemory;
-use super::newcomers::{Newcomer, Newcomers};
+use super::mail::FrontendMail;
+use super::newcomers::{Arrival, Newcomer, Newcomers};
 use super::session_host::SessionHost;
 use super::slow_scripts::SlowScripts;
 use crate::clock;
@@ -26,13 +25,13 @@ use crate::worker::Mailbox;
 const FRONTEND_BITS: u32 = 8;
 
 /// The ticket under which the replica knows a frontend's request.
-pub(super) fn ticket(frontend: usize, request: usize) -> Ticket {
-    (request << FRONTEND_BITS | frontend) as Ticket
+pub(super) fn ticket(frontend: usize, request: Ticket) -> Ticket {
+    request << FRONTEND_BITS | frontend as Ticket
 }
 
 /// The inverse of [`ticket`].
-pub(super) fn split_ticket(ticket: Ticket) -> (usize, usize) {
-    (ticket as usize % (1 << FRONTEND_BITS), ticket as usize >> FRONTEND_BITS)
+pub(super) fn split_ticket(ticket: Ticket) -> (usize, Ticket) {
+    (ticket as usize % (1 << FRONTEND_BITS), ticket >> FRONTEND_BITS)
 }
 
 pub(crate) struct Frontends {
@@ -81,15 +80,15 @@ impl Frontends {
     }
 
     /// Gives a new connection to a frontend, unless it must be [parked](super::newcomers).
-    pub fn admit(&self, stream: Channel) {
+    pub fn admit(&self, arrival: Arrival) {
         let now_us = clock::monotonic_us();
-        self.newcomers.park(self.register(stream, now_us));
+        self.newcomers.park(self.register(arrival, now_us));
         self.admit_parked(now_us);
     }
 
-    pub(super) fn register(&self, stream: Channel, arrived_us: u64) -> Newcomer {
+    pub(super) fn register(&self, arrival: Arrival, arrived_us: u64) -> Newcomer {
         let serial = self.accepted.fetch_add(1, Relaxed) + 1;
-        Newcomer { stream, serial, arrived_us, counted: self.connection_count.clone() }
+        Newcomer { arrival, serial, arrived_us, counted: self.connection_count.clone() }
     }
 
     pub(super) fn admit_parked(&self, now_us: u64) {

@@ -1,18 +1,10 @@
 //! What a frontend can be told.
 
-use skein_commands::SlowScript;
-use skein_data::{Answer, ShardId};
-use skein_protocol::{Refusal, Ticket};
+use skein_data::ShardId;
+use skein_frontend::{Closing, Completion, Permit, Reply};
+use skein_protocol::Ticket;
 
-use super::newcomers::{Newcomer, Permit};
-
-pub(super) type Reply = Result<Answer, Refusal>;
-
-/// How a session's request has ended.
-pub(crate) enum Completion {
-    Reply(Reply),
-    SlowScriptRan(Box<SlowScript>),
-}
+use super::newcomers::Newcomer;
 
 /// A message for a frontend.
 pub(crate) enum FrontendMail {
@@ -32,13 +24,4 @@ pub(crate) enum FrontendMail {
     NotReady {
         is_draining: bool,
     },
-}
-
-/// When a stopping node closes a connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Closing {
-    /// Once it waits for no answer, and is in no `MULTI` or `WATCH`.
-    WhenIdle,
-    /// Once it has the answers to what it has sent so far. Nothing more is read.
-    WhenAnswered,
 }

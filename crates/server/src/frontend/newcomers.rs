@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use skein_frontend::Permit;
 use skein_trust::Channel;
 
 use crate::net::overload::Overload;
@@ -26,12 +27,18 @@ const STALE_US: u64 = 500_000;
 /// without limit, so they could otherwise keep the ports closed.
 const MAX_PARKED_US: u64 = 1_000_000;
 
-/// Counts as one of [`MAX_AWAITED`] for as long as it is held.
-pub(crate) type Permit = Arc<()>;
+/// A connection that has passed its port's handshake.
+pub(crate) struct Arrival {
+    pub stream: Channel,
+    /// A time before it reached this machine.
+    pub opened_us: u64,
+    /// It began with the header of the PROXY protocol.
+    pub is_proxied: bool,
+}
 
 /// A connection that no frontend has yet.
 pub(crate) struct Newcomer {
-    pub stream: Channel,
+    pub arrival: Arrival,
     /// Unique on this node.
     pub serial: u64,
     pub arrived_us: u64,
@@ -55,7 +62,7 @@ struct Parked {
 
 impl Newcomer {
     fn has_timed_out(&self, now_us: u64) -> bool {
-        now_us > self.arrived_us + STALE_US && tcp_state::is_closed(&self.stream.tcp)
+        now_us > self.arrived_us + STALE_US && tcp_state::is_closed(&self.arrival.stream.tcp)
     }
 }
 

@@ -1,22 +1,25 @@
-//! A frontend's turn: read the sockets, pass the requests on to the replica, and write the replies.
+//! A frontend's thread: its events, its mail, and its way to the replica.
 
+use std::io;
 use std::sync::Arc;
 
-use skein_commands::script::Attempt;
+use skein_commands::script::{Attempt, ScriptHost};
+use skein_commands::{NodeInfo, SlowScript};
+use skein_data::Walk;
 use skein_disk::Prefetcher;
-use skein_protocol::{Prepared, Refusal, Ticket};
+use skein_frontend::{Accepted, Clients, Host, Permit, Settings};
+use skein_protocol::Ticket;
 
-use super::clients::{Clients, Queue};
-use super::frontends::Frontends;
+use super::frontends::{Frontends, split_ticket, ticket};
 use super::mail::FrontendMail;
+use super::newcomers::{Arrival, Newcomer};
 use super::session_host::SessionHost;
 use crate::clock;
-use crate::replica_handle::ReplicaHandle;
+use crate::net::socket::Socket;
+use crate::net::{open_files, tcp_state};
+use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::stats::hot_keys::Sampler;
 use crate::worker::{Inbox, Token, Worker};
-
-/// A frontend takes a turn this often even if it is idle, so that a longer gap shows a stall.
-const TICK_US: u64 = 250_000;
 
 /// What a frontend uses of the rest of the node.
 #[derive(Clone)]
@@ -30,18 +33,92 @@ pub(crate) struct Handles {
 pub(crate) struct Frontend {
     number: usize,
     handles: Handles,
-    clients: Clients,
-    sampler: Sampler,
+    clients: Clients<FrontendHost>,
     inbox: Inbox<FrontendMail>,
 }
 
+/// The node, as one frontend's connections see it.
+pub(super) struct FrontendHost {
+    number: usize,
+    sessions: Arc<SessionHost>,
+    frontends: Arc<Frontends>,
+    registry: mio::Registry,
+    sampler: Sampler,
+}
+
+impl Host for FrontendHost {
+    type Socket = Socket;
+
+    fn node(&self) -> &impl NodeInfo {
+        &*self.sessions
+    }
+
+    fn connections(&self) -> usize {
+        self.frontends.connections()
+    }
+
+    fn permit(&self) -> Permit {
+        self.frontends.newcomers.permit()
+    }
+
+    fn note_overload(&mut self, now_us: u64) {
+        self.frontends.overload().note(now_us);
+    }
+
+    fn observe(&mut self, _: Ticket, attempt: &Attempt, now_us: u64) {
+        if self.sampler.picks() {
+            self.sessions.stats.key_samples.note(&attempt.transaction, self.sessions.slot_map(), now_us);
+        }
+    }
+
+    fn run_slow(&mut self, request: Ticket, script: Box<SlowScript>) {
+        self.frontends.run_slow(ticket(self.number, request), script, &self.sessions);
+    }
+
+    fn find_leaders(&mut self) {
+        self.sessions.replica.mailbox.post(Mail::FindLeaders);
+    }
+
+    fn stop_walk(&mut self, rest: Walk) {
+        self.sessions.replica.mailbox.post(Mail::WalkStopped(rest));
+    }
+
+    fn shut_down(&mut self, socket: &mut Socket) -> io::Result<()> {
+        socket.shut_down(&self.registry)
+    }
+}
+
+impl FrontendHost {
+    pub fn new(
+        number: usize,
+        sessions: Arc<SessionHost>,
+        frontends: Arc<Frontends>,
+        registry: mio::Registry,
+    ) -> Self {
+        Self { number, sessions, frontends, registry, sampler: Sampler::default() }
+    }
+
+    /// Registers a connection with the poller under `key`, and gives it a session.
+    pub fn accept(&self, newcomer: Newcomer, permit: Permit, key: usize) -> io::Result<Accepted<Socket>> {
+        let Newcomer { arrival: Arrival { stream, opened_us, is_proxied }, serial, counted, .. } = newcomer;
+        let mut session = self.sessions.open_session(serial, stream.tcp.local_addr().ok());
+        if is_proxied {
+            session.mark_proxied();
+        }
+        let mut socket = Socket::new(stream, &self.registry, Token::Client(key), serial)?;
+        socket.hung_up = tcp_state::is_closed(&socket);
+        Ok(Accepted { socket, session, serial, opened_us, permit, counted })
+    }
+}
+
 impl Worker for Frontend {
-    fn turn(&mut self, events: &mio::Events) -> u64 {
+    fn turn(&mut self, events: &mio::Events, polled_us: u64) -> u64 {
         for event in events {
             if let Token::Client(key) = event.token().into() {
-                self.clients.on_ready(key, event);
+                self.clients.on_ready(key, |socket| socket.on_ready(event));
             }
         }
+        self.clients.on_polled(polled_us);
         self.serve()
     }
 
@@ -52,77 +129,61 @@ impl Worker for Frontend {
 
 impl Frontend {
     pub fn new(number: usize, handles: Handles, registry: mio::Registry, inbox: Inbox<FrontendMail>) -> Self {
-        let Handles { host, frontends, replica, .. } = handles.clone();
-        let clients = Clients::new(number, host, frontends, replica.mailbox.clone(), registry);
-        Self { number, handles, clients, sampler: Sampler::default(), inbox }
+        let Handles { host, frontends, .. } = handles.clone();
+        let settings = Settings {
+            delay: host.membership.config.delay,
+            max_unauthenticated: open_files::shares().unauthenticated.div_ceil(frontends.count()),
+            memory: frontends.memory.clone(),
+        };
+        let clients = Clients::new(FrontendHost::new(number, host, frontends, registry), settings);
+        Self { number, handles, clients, inbox }
     }
 
     /// Handles its mail, reads the sockets that are ready, and writes the replies. Returns when to do so again.
     pub fn serve(&mut self) -> u64 {
         let now_us = clock::monotonic_us();
-        self.clients.note_time(now_us);
         for mail in self.inbox.take() {
             self.open(mail, now_us);
         }
-        let mut wake_us = u64::MAX;
-        // The quiet connections' requests and replies go out before any work for the busy ones begins.
-        for queue in [Queue::Quiet, Queue::Busy] {
-            let now_us = clock::monotonic_us();
-            self.clients.note_time(now_us);
-            let requests = self.clients.receive(queue, now_us);
-            if !requests.is_empty() {
-                self.pass_on(requests, now_us);
-            }
-            wake_us = self.clients.flush(clock::monotonic_us());
-        }
+        let Handles { frontends, replica, prefetcher, .. } = &self.handles;
+        let wake_us = self.clients.turn(clock::monotonic_us, |mut requests, now_us| {
+            requests.iter_mut().for_each(|(request, _)| *request = ticket(self.number, *request));
+            let refused = replica.admission.lock().refuse(&mut requests, now_us);
+            requests.iter().for_each(|(_, request)| request.encode());
+            prefetcher.pass_requests(requests);
+            refused.into_iter().map(|(ticket, _)| split_ticket(ticket).1).collect()
+        });
 
-        let frontends = &self.handles.frontends;
         frontends.admit_parked(clock::monotonic_us());
         if self.clients.take_needs_other_frontends() {
             frontends.on_over_budget(self.number);
         }
         *frontends.traffic[self.number].lock() = self.clients.traffic();
-        wake_us.min(now_us + TICK_US)
+        wake_us
     }
 
     fn open(&mut self, mail: FrontendMail, now_us: u64) {
         let clients = &mut self.clients;
         match mail {
-            FrontendMail::Accepted(newcomer, permit) => clients.adopt(*newcomer, permit),
-            FrontendMail::Replies(replies) => {
-                replies.into_iter().for_each(|(ticket, reply)| clients.reply(ticket, reply, now_us));
+            FrontendMail::Accepted(newcomer, permit) => {
+                let key = clients.vacant_key();
+                if let Ok(accepted) = clients.host().accept(*newcomer, permit, key) {
+                    clients.adopt(accepted, now_us);
+                }
             }
-            FrontendMail::SlowScript(ticket, completion) => clients.finish(ticket, completion, now_us),
+            FrontendMail::Replies(replies) => {
+                replies
+                    .into_iter()
+                    .for_each(|(ticket, reply)| clients.reply(split_ticket(ticket).1, reply, now_us));
+            }
+            FrontendMail::SlowScript(ticket, completion) => {
+                clients.finish(split_ticket(ticket).1, completion, now_us)
+            }
             FrontendMail::Close(closing) => clients.close(closing),
             FrontendMail::NotReady { is_draining } => clients.on_not_ready(is_draining, now_us),
             FrontendMail::Failed(shards) => clients.on_failed(shards),
             FrontendMail::OverBudget => clients.evict_largest(),
             FrontendMail::LeadersFound => clients.on_leaders_found(),
         }
-    }
-
-    fn pass_on(&mut self, requests: Vec<(Ticket, Attempt)>, now_us: u64) {
-        for (_, Attempt { transaction, .. }) in requests.iter().filter(|_| self.sampler.picks()) {
-            self.handles.host.stats.key_samples.note(
-                transaction,
-                self.handles.host.membership.config.slot_map(),
-                now_us,
-            );
-        }
-        let slots = self.handles.host.membership.config.slot_map();
-        let prepare = |(ticket, Attempt { transaction, program, script_run })| {
-            let mut prepared = Prepared::new(transaction, &slots);
-            program.into_iter().for_each(|program| prepared.attach_program(program));
-            prepared.set_script_run(script_run);
-            self.clients.classify(ticket, &mut prepared, now_us);
-            self.clients.take_up(ticket, &mut prepared, now_us).then_some((ticket, prepared))
-        };
-        let mut requests = requests.into_iter().filter_map(prepare).collect();
-        let refused = self.handles.replica.admission.lock().refuse(&mut requests, now_us);
-        for (ticket, _) in refused {
-            self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
-        }
-        requests.iter().for_each(|(_, request)| request.encode());
-        self.handles.prefetcher.pass_requests(requests);
     }
 }

@@ -31,7 +31,7 @@ const NOT_TLS: &[u8] =
 /// Serves `router`. Every request has to show its password anew, so a connection never leaves the pre-auth queue.
 pub(super) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router: Router) {
     let service = TowerToHyperService::new(router.layer(from_fn_with_state(keys.clone(), admit)));
-    let attend = move |tcp| {
+    let attend = move |tcp, _| {
         let (keys, service) = (keys.clone(), service.clone());
         async move {
             let stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await.ok()?;

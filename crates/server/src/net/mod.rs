@@ -2,7 +2,6 @@
 
 mod bulk;
 pub(crate) mod connector;
-pub(crate) mod delay;
 mod frame;
 mod learners;
 pub(crate) mod length_prefix;

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Once;
 use std::time::Duration;
 
+pub(crate) use skein_frontend::LOGIN_TIMEOUT;
 use skein_trust::{Keys, Port, Stream};
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -26,9 +27,6 @@ pub(crate) const BACKLOG: u32 = 1024;
 /// timeout. The kernel ignores further attempts to connect, which costs the node nothing, and the clients repeat them.
 const SHORT_BACKLOG: u32 = 32;
 
-/// The time limit for each step of authentication: the TLS handshake, then the password.
-pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// No connection is dropped before this age, so a burst of real clients just waits in the kernel's accept queue. It is
 /// short because behind idle connections only one queueful is accepted in each such period.
 const GRACE: Duration = Duration::from_millis(250);
@@ -37,20 +35,52 @@ const GRACE: Duration = Duration::from_millis(250);
 /// dropped unread. Running such requests would keep the queue long, so that the clients behind them timed out too.
 const STANDING_QUEUE: Duration = Duration::from_millis(500);
 
-/// How often a port that nobody connects to looks whether the process has been paused.
+/// How often a port that nobody connects to looks whether the process has been paused. A client port looks as often as a
+/// busy one, since it must prove how old a connection is.
 const IDLE_WAIT: Duration = Duration::from_secs(2);
 
 /// The first byte of a TLS handshake record.
 const TLS_HANDSHAKE: u8 = 0x16;
 
-/// Runs `attend` for every connection to `listener`.
+/// The longest header of the PROXY protocol's version 1.
+const PROXY_HEADER_BYTES: usize = 107;
+
+/// Bounds how long each connection has waited in an accept queue.
+struct QueueAges {
+    /// The next connection arrived after this.
+    since_us: u64,
+    /// A time before each of the last accepts, since the queue was empty.
+    accepts_us: VecDeque<u64>,
+}
+
+impl QueueAges {
+    /// The kernel may overfill a queue a little.
+    const LONGEST_QUEUE: usize = BACKLOG as usize * 5 / 4;
+
+    /// The queue was empty at `since_us` or later.
+    fn new(since_us: u64) -> Self {
+        Self { since_us, accepts_us: VecDeque::new() }
+    }
+
+    /// Returns a time before the arrival of a connection that was accepted after `before_us`.
+    fn on_accepted(&mut self, before_us: u64) -> u64 {
+        self.accepts_us.push_back(before_us);
+        // A busy port's queue may never be empty. But there was no room for this connection a whole queue ago.
+        if self.accepts_us.len() > Self::LONGEST_QUEUE {
+            self.since_us = self.accepts_us.pop_front().unwrap_or(self.since_us);
+        }
+        self.since_us
+    }
+}
+
+/// Runs `attend` for every connection to `listener`, with a monotonic time before its arrival.
 ///
-/// A port with an `overload` accepts nothing while connections are parked. Merely to accept and close those of a crowd that
+/// A client port has an `overload`, and accepts nothing while connections are parked. Merely to accept and close those of a crowd that
 /// keeps timing out can take the whole processor, and more so with TLS.
 pub(crate) async fn serve<F>(
     listener: TcpListener,
     overload: Option<&Overload>,
-    attend: impl Fn(TcpStream) -> F,
+    attend: impl Fn(TcpStream, u64) -> F,
 ) where
     F: Future<Output: Send> + Send + 'static,
 {
@@ -58,15 +88,19 @@ pub(crate) async fn serve<F>(
     let (mut empty_at, mut accepted_at) = (Instant::now(), Instant::now());
     let (shares, out_of_files) = (open_files::shares(), Once::new());
     let (mut is_short, mut has_held_back) = (false, false);
+    let empty_us = || Some(clock::monotonic_us()).filter(|_| !tcp_state::has_waiting(&listener));
+    let mut ages = QueueAges::new(empty_us().unwrap_or(0));
     loop {
         if let Some(overload) = overload {
             has_held_back |= hold_back(&listener, overload, &mut is_short).await;
         }
         // The timeout tells a paused process from an idle port, so that only a pause or a real backlog counts as stale.
         // It grows while the port is unused. The queue is taken to be empty until shortly before it ends.
-        let wait = (accepted_at.elapsed() / 8).clamp(STANDING_QUEUE / 2, IDLE_WAIT);
+        let longest_wait = if overload.is_some() { STANDING_QUEUE / 2 } else { IDLE_WAIT };
+        let wait = (accepted_at.elapsed() / 8).clamp(STANDING_QUEUE / 2, longest_wait);
         let assumed_empty_until = empty_at + wait - STANDING_QUEUE / 2;
-        let tcp = timeout(wait, accept(&listener)).await;
+        let before_us = clock::monotonic_us();
+        let tcp = timeout(wait, accept(&listener)).await.map(|tcp| (tcp, ages.on_accepted(before_us)));
         empty_at = assumed_empty_until.min(Instant::now());
         if tcp.is_ok() {
             accepted_at = Instant::now();
@@ -74,10 +108,10 @@ pub(crate) async fn serve<F>(
         let is_stale = empty_at.elapsed() > STANDING_QUEUE;
         // A queue that stands because it was held back shows no overload, or one could keep itself going.
         let watcher = overload.filter(|_| !has_held_back);
-        if !tcp_state::has_waiting(&listener) {
-            (empty_at, has_held_back) = (Instant::now(), false);
+        if let Some(empty_us) = empty_us() {
+            (empty_at, has_held_back, ages) = (Instant::now(), false, QueueAges::new(empty_us));
         }
-        let Ok(tcp) = tcp else { continue };
+        let Ok((tcp, opened_us)) = tcp else { continue };
         if is_stale && tcp_state::is_closed(&tcp) {
             // The first refusal would come only after the whole crowd behind it had been let in.
             watcher.inspect(|overload| overload.note(clock::monotonic_us()));
@@ -100,7 +134,7 @@ pub(crate) async fn serve<F>(
                 None => sleep(Duration::from_millis(1)).await,
             }
         }
-        pending.push_back((Instant::now(), tokio::spawn(attend(tcp)).abort_handle()));
+        pending.push_back((Instant::now(), tokio::spawn(attend(tcp, opened_us)).abort_handle()));
     }
 }
 
@@ -131,6 +165,19 @@ async fn accept(listener: &TcpListener) -> TcpStream {
                 sleep(Duration::from_millis(100)).await;
             }
         }
+    }
+}
+
+/// Reads the header by which a proxy announces itself before a TLS handshake, and returns whether there was one.
+///
+/// Anybody may send it. Its addresses are ignored, and it only makes the node stricter.
+pub(crate) async fn skip_proxy_header(tcp: &mut TcpStream) -> io::Result<bool> {
+    // A proxy sends it in one piece. Anything else is left to the handshake.
+    let mut header = [0; PROXY_HEADER_BYTES];
+    timeout(LOGIN_TIMEOUT, tcp.peek(&mut header)).await??;
+    match header.iter().position(|&byte| byte == b'\n').filter(|_| header.starts_with(b"PROXY ")) {
+        Some(end) => tcp.read_exact(&mut header[..=end]).await.map(|_| true),
+        None => Ok(false),
     }
 }
 
@@ -175,6 +222,14 @@ mod tests {
         (socket.listen(BACKLOG).unwrap(), address)
     }
 
+    #[test]
+    fn a_connection_is_as_old_as_the_last_empty_queue_or_the_accept_that_made_room_for_it() {
+        let mut ages = QueueAges::new(7);
+        let opened_us: Vec<_> = (100..2_100).map(|now_us| ages.on_accepted(now_us)).collect();
+        assert!(opened_us[..=BACKLOG as usize].iter().all(|&at_us| at_us == 7));
+        assert_eq!(opened_us[1_999], 2_099 - QueueAges::LONGEST_QUEUE as u64);
+    }
+
     /// Connects until the accept queue is full, or 100 times.
     fn fill(address: SocketAddr) -> Vec<TcpStream> {
         (0..100).map_while(|_| TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok()).collect()
@@ -184,7 +239,7 @@ mod tests {
     async fn while_connections_are_parked_none_is_accepted_and_few_wait_in_the_kernel() {
         let ((listener, address), overload) = (listen(), Overload::default());
         let (sender, mut accepted) = mpsc::unbounded_channel();
-        let mut port = pin!(serve(listener, Some(&overload), |tcp| std::future::ready(sender.send(tcp))));
+        let mut port = pin!(serve(listener, Some(&overload), |tcp, _| std::future::ready(sender.send(tcp))));
         overload.set_has_parked(true);
         let _ = timeout(Duration::from_millis(10), &mut port).await;
         let waiting = fill(address);
@@ -203,7 +258,7 @@ mod tests {
     async fn a_connection_that_times_out_in_the_accept_queue_is_a_sign_of_overload_unless_it_was_held_back() {
         let ((listener, address), overload) = (listen(), Overload::default());
         let (sender, mut accepted) = mpsc::unbounded_channel();
-        let mut port = pin!(serve(listener, Some(&overload), |tcp| std::future::ready(sender.send(tcp))));
+        let mut port = pin!(serve(listener, Some(&overload), |tcp, _| std::future::ready(sender.send(tcp))));
         for is_held_back in [true, false] {
             overload.set_has_parked(is_held_back);
             let _ = timeout(Duration::ZERO, &mut port).await;

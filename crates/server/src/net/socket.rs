@@ -10,21 +10,20 @@ use skein_trust::{Channel, TlsSession};
 
 use crate::worker::Token;
 
-/// The most that is read from one socket in one turn, so that none can starve the others.
-pub(crate) const READ_BYTES: usize = 256 << 10;
-
 pub(crate) struct Socket {
     stream: mio::net::TcpStream,
     cipher: Option<TlsSession>,
     /// Distinguishes this socket from a later one that reuses its slab key.
     pub serial: u64,
     pub readable: bool,
-    /// The other side has closed. A short read does not reveal that, and the poller reports it only once.
-    hung_up: bool,
+    /// The other side has closed, by TCP or by TLS. A short read does not reveal that, and the poller reports it only once.
+    pub hung_up: bool,
     /// Output that did not fit into the kernel's buffer.
     unsent: BytesMut,
     /// How much has been sent from the allocation that `unsent` is in, and that it still keeps.
     drained_bytes: usize,
+    /// The total bytes read from the kernel.
+    pub received_bytes: u64,
     /// The total bytes written to the kernel.
     pub sent_bytes: u64,
     /// Bytes for this socket that the injected delay still holds.
@@ -50,6 +49,7 @@ impl Socket {
             hung_up: false,
             unsent,
             drained_bytes: 0,
+            received_bytes: 0,
             sent_bytes: 0,
             delayed_bytes: 0,
         })
@@ -60,17 +60,8 @@ impl Socket {
         self.readable |= event.is_readable() || self.hung_up;
     }
 
-    /// Reads once, and no more than `most_bytes` from the kernel.
-    pub fn read_up_to<'a>(
-        &mut self,
-        most_bytes: usize,
-        buffer: &'a mut [u8],
-    ) -> io::Result<Option<&'a [u8]>> {
-        let end = buffer.len().min(self.headroom_bytes() + most_bytes);
-        self.read(&mut buffer[..end])
-    }
-
-    fn headroom_bytes(&self) -> usize {
+    /// The start of a buffer that a read keeps free, to decrypt into.
+    pub fn headroom_bytes(&self) -> usize {
         if self.cipher.is_some() { TlsSession::HEADROOM_BYTES } else { 0 }
     }
 
@@ -83,6 +74,7 @@ impl Socket {
             Err(error) if error.kind() == ErrorKind::WouldBlock => (start, false),
             Err(error) => return Err(error),
         };
+        self.received_bytes += (end - start) as u64;
         // A short read means that the socket is empty, which saves a second system call.
         let more = end == buffer.len() || (self.hung_up && end > start);
         let mut count = end;
@@ -91,6 +83,7 @@ impl Socket {
             (count, closed) = cipher.open(&mut buffer[..end])?;
             ended |= closed;
         }
+        self.hung_up |= ended;
         self.readable = more || ended;
         Ok((count > 0 || !ended).then_some(&buffer[..count]))
     }

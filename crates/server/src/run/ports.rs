@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::disk_host::DiskHost;
 use crate::error::Error;
-use crate::frontend::Frontends;
+use crate::frontend::{Arrival, Frontends};
 use crate::monitoring::{Observer, overview};
 use crate::net::LinkTask;
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
@@ -68,8 +68,8 @@ pub(super) async fn accept_clients(
     frontends: Arc<Frontends>,
 ) {
     let serve = |listener| {
-        preauth::serve(listener, Some(frontends.overload()), |tcp| {
-            admit_client(tcp, keys.clone(), frontends.clone())
+        preauth::serve(listener, Some(frontends.overload()), |tcp, opened_us| {
+            admit_client(tcp, opened_us, keys.clone(), frontends.clone())
         })
     };
     // A cluster-mode client asks again who leads only if it cannot connect, so its port is closed while the node is cut off.
@@ -100,16 +100,23 @@ async fn listen_again(address: SocketAddr, frontends: &Frontends) -> TcpListener
     }
 }
 
-async fn admit_client(tcp: TcpStream, keys: Option<Arc<Keys>>, frontends: Arc<Frontends>) -> io::Result<()> {
+async fn admit_client(
+    mut tcp: TcpStream,
+    opened_us: u64,
+    keys: Option<Arc<Keys>>,
+    frontends: Arc<Frontends>,
+) -> io::Result<()> {
     const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
+    // Without TLS, the session finds such a header.
+    let is_proxied = keys.is_some() && preauth::skip_proxy_header(&mut tcp).await?;
     let mut stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await?;
     // It is told so here, where it still counts against the port's limit.
     if frontends.is_full() {
         stream.write_all(b"-ERR max number of clients reached\r\n").await?;
         return stream.flush().await;
     }
-    frontends.admit(Channel::detach(stream)?);
+    frontends.admit(Arrival { stream: Channel::detach(stream)?, opened_us, is_proxied });
     Ok(())
 }
 
@@ -119,7 +126,7 @@ pub(super) async fn accept_peers(
     reader: Reader,
     observer: Arc<Observer>,
 ) {
-    preauth::serve(listener, None, |tcp| admit_peer(tcp, disk.clone(), reader.clone(), observer.clone()))
+    preauth::serve(listener, None, |tcp, _| admit_peer(tcp, disk.clone(), reader.clone(), observer.clone()))
         .await;
 }
 

@@ -6,10 +6,11 @@ mod traffic;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
+pub(crate) use skein_frontend::ClientTraffic;
 pub(crate) use skein_monitoring::{hot_keys, latency};
 
 pub(crate) use self::loop_stats::LoopStats;
-pub(crate) use self::traffic::{ClientTraffic, PeerTraffic};
+pub(crate) use self::traffic::PeerTraffic;
 
 /// The outcome of a transaction never depends on any of this.
 #[derive(Default)]

@@ -1,8 +1,6 @@
-//! Counters for the traffic with peers and with clients.
+//! Counters for the traffic with peers.
 
 use std::collections::BTreeMap;
-
-use super::latency::LatencyHistogram;
 
 /// Counts since the start.
 #[derive(Clone, Debug, Default)]
@@ -14,35 +12,4 @@ pub(crate) struct PeerTraffic {
     pub dropped: u64,
     pub connections_opened: u64,
     pub connections: usize,
-}
-
-/// Counts since the start.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct ClientTraffic {
-    pub connections_opened: u64,
-    pub connections: usize,
-    pub answered: u64,
-    pub refused: u64,
-    /// Runs of scripts that had to be repeated, to fetch keys or after a conflict.
-    pub stale_scripts: u64,
-    /// Connections that did not log in, stopped reading, or held too much.
-    pub dropped: u64,
-    /// How often a connection was served from the queue for busy ones.
-    pub busy_turns: u64,
-    pub latency: LatencyHistogram,
-}
-
-impl std::iter::Sum for ClientTraffic {
-    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
-        all.fold(Self::default(), |sum, more| Self {
-            connections_opened: sum.connections_opened + more.connections_opened,
-            connections: sum.connections + more.connections,
-            answered: sum.answered + more.answered,
-            refused: sum.refused + more.refused,
-            stale_scripts: sum.stale_scripts + more.stale_scripts,
-            dropped: sum.dropped + more.dropped,
-            busy_turns: sum.busy_turns + more.busy_turns,
-            latency: [sum.latency, more.latency].into_iter().sum(),
-        })
-    }
 }

@@ -22,7 +22,9 @@ const SLOW_TURN_US: u64 = 15_000;
 /// The work of one thread.
 pub(crate) trait Worker {
     /// Handles all available input and writes all output. Returns the latest time for its next turn.
-    fn turn(&mut self, events: &mio::Events) -> u64;
+    ///
+    /// With these `events` it has had all those from before `polled_us`.
+    fn turn(&mut self, events: &mio::Events, polled_us: u64) -> u64;
 
     /// Whether any of its mailboxes has mail.
     fn has_mail(&self) -> bool;
@@ -70,10 +72,10 @@ impl Spawner {
 
     fn run(&self, name: &str, Poller { mut poll, parker }: Poller, mut worker: impl Worker) {
         sharpen_timers();
-        let mut events = mio::Events::with_capacity(1024);
+        let (mut events, mut polled_us) = (mio::Events::with_capacity(1024), 0);
         loop {
             let began_us = clock::monotonic_us();
-            let wake_us = worker.turn(&events);
+            let wake_us = worker.turn(&events, polled_us);
             let took_us = clock::monotonic_us() - began_us;
             if took_us > SLOW_TURN_US {
                 tracing::debug!(target: "skein::stalls", "a turn of the {name} took {} ms", took_us / 1_000);
@@ -86,19 +88,30 @@ impl Spawner {
             let timeout = Duration::from_micros(wake_us.saturating_sub(clock::monotonic_us()));
             let sleep =
                 |has_mail| wait(&mut poll, &mut events, if has_mail { Duration::ZERO } else { timeout });
-            parker.sleep(|| worker.has_mail(), sleep).unwrap_or_else(|error| self.shutdown.halt(error));
+            let polled = parker.sleep(|| worker.has_mail(), sleep);
+            polled_us = polled.unwrap_or_else(|error| self.shutdown.halt(error)).unwrap_or(polled_us);
         }
     }
 }
 
-/// Waits for events, for no longer than `timeout` and to within microseconds.
-fn wait(poll: &mut mio::Poll, events: &mut mio::Events, timeout: Duration) -> io::Result<()> {
-    match finely(poll, timeout).and_then(|rest| poll.poll(events, Some(rest))) {
+/// Waits for events, for no longer than `timeout` and to within microseconds. Returns a time before which no event is left
+/// unreported, if it knows one.
+fn wait(poll: &mut mio::Poll, events: &mut mio::Events, timeout: Duration) -> io::Result<Option<u64>> {
+    let is_full = |events: &mio::Events| events.iter().count() == events.capacity();
+    // A full buffer proves nothing, so it must not be full every time.
+    if is_full(events) {
+        *events = mio::Events::with_capacity(2 * events.capacity());
+    }
+    let polled = finely(poll, timeout).and_then(|rest| {
+        let before_us = clock::monotonic_us();
+        poll.poll(events, Some(rest)).map(|()| before_us)
+    });
+    match polled {
         Err(error) if error.kind() == io::ErrorKind::Interrupted => {
             events.clear();
-            Ok(())
+            Ok(None)
         }
-        result => result,
+        polled => Ok(Some(polled?).filter(|_| !is_full(events))),
     }
 }
 
@@ -124,4 +137,21 @@ fn finely(_: &mio::Poll, timeout: Duration) -> io::Result<Duration> {
 fn sharpen_timers() {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1_000));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_poll_that_runs_out_of_room_proves_no_time_and_gets_more_room() {
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(2));
+        let mut writable = [(); 3].map(|()| mio::net::UnixStream::pair().unwrap());
+        for (socket, _) in &mut writable {
+            poll.registry().register(socket, mio::Token(0), mio::Interest::WRITABLE).unwrap();
+        }
+        assert_eq!(wait(&mut poll, &mut events, Duration::ZERO).unwrap(), None);
+        assert!(wait(&mut poll, &mut events, Duration::ZERO).unwrap().is_some());
+        assert_eq!((events.iter().count(), events.capacity()), (1, 4));
+    }
 }

@@ -14,16 +14,16 @@ use std::io;
 use std::sync::Arc;
 
 use skein_data::Map;
+use skein_frontend::{DelayLine, READ_BYTES};
 use skein_protocol::{Message, NodeId, TxnId};
 use skein_trust::Channel;
 use slab::Slab;
 
 use super::bulk::{BACKLOG_BYTES, BulkQueues};
 use super::connector::{Connector, Purpose};
-use super::delay::DelayLine;
 use super::frame::{Deframer, Framer};
 use super::link_task::LinkTask;
-use super::socket::{READ_BYTES, Socket};
+use super::socket::Socket;
 use crate::clock;
 use crate::stats::PeerTraffic;
 use crate::worker::Token;

@@ -6,13 +6,19 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use crate::stamps::BULK_BYTES;
+
 /// More than one connection can hold, so that a single client is bounded only by its session's limits.
 const LEAST_BUDGET_BYTES: usize = 256 << 20;
+
+/// A close is seen behind this much input.
+const MAX_READ_AHEAD_BYTES: usize = 32 << 20;
 
 /// Reservations are rounded down to this, so that ordinary clients never touch the shared counters.
 const UNIT_BYTES: usize = 4 << 10;
 
-pub(super) struct ClientMemory {
+/// What all frontends of a node hold for their clients.
+pub struct ClientMemory {
     budget_bytes: usize,
     total_bytes: AtomicUsize,
     /// How many connections there are in each [`size_class`].
@@ -20,7 +26,7 @@ pub(super) struct ClientMemory {
 }
 
 /// One connection's share of the budget.
-pub(super) struct Reservation {
+pub(crate) struct Reservation {
     memory: Arc<ClientMemory>,
     bytes: usize,
 }
@@ -39,16 +45,16 @@ impl ClientMemory {
         })
     }
 
-    pub fn open(self: &Arc<Self>) -> Reservation {
+    pub(crate) fn open(self: &Arc<Self>) -> Reservation {
         Reservation { memory: self.clone(), bytes: 0 }
     }
 
-    pub fn is_over_budget(&self) -> bool {
+    pub(crate) fn is_over_budget(&self) -> bool {
         self.total_bytes.load(Relaxed) > self.budget_bytes
     }
 
     /// Whether eviction can stop. It frees some headroom, or the next read would start it again.
-    pub fn has_room(&self) -> bool {
+    pub(crate) fn has_room(&self) -> bool {
         self.total_bytes.load(Relaxed) <= self.budget_bytes / 8 * 7
     }
 }
@@ -56,6 +62,16 @@ impl ClientMemory {
 impl Reservation {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// How far its connection may [read ahead](crate::read_ahead). That uses only memory that is to spare, so that it gets
+    /// nobody evicted.
+    pub fn read_ahead_bytes(&self) -> usize {
+        match self.memory.total_bytes.load(Relaxed) / (self.memory.budget_bytes / 4) {
+            0 | 1 => MAX_READ_AHEAD_BYTES,
+            2 => BULK_BYTES,
+            _ => 0,
+        }
     }
 
     /// Returns whether it has grown, and the node is over its budget.

@@ -1,19 +1,19 @@
-//! Hanging up without destroying the last replies to [writes without a token](crate::frontend::tokenless).
+//! Hanging up without destroying the last replies to [writes without a token](crate::tokenless).
 
 use std::sync::Arc;
 
 use super::Clients;
-use crate::frontend::connection::Client;
-use crate::net::socket::Socket;
+use crate::connection::Client;
+use crate::host::Host;
 
-pub(super) struct Lingering {
+pub(super) struct Lingering<S> {
     until_us: u64,
-    _socket: Socket,
+    _socket: S,
     /// A node that is stopping waits for it.
     _counted: Arc<()>,
 }
 
-impl Clients {
+impl<H: Host> Clients<H> {
     /// Ends a connection whose replies have all been given to the kernel.
     pub(super) fn hang_up(&mut self, key: usize, now_us: u64) {
         let Client { mut socket, mut tokenless, close_by_us, _counted, .. } = self.clients.remove(key);
@@ -21,7 +21,7 @@ impl Clients {
         // A client that has ended the connection itself sends no more.
         let is_unexpected = self.closing.is_some() || close_by_us.is_some();
         let until_us = tokenless.linger_until_us();
-        if is_unexpected && now_us < until_us && socket.shut_down(&self.registry).is_ok() {
+        if is_unexpected && now_us < until_us && self.host.shut_down(&mut socket).is_ok() {
             self.lingering.push(Lingering { until_us, _socket: socket, _counted });
         }
     }

@@ -1,23 +1,38 @@
 //! What happens to a request between its session and the replica.
 
+use skein_commands::script::{Attempt, ScriptHost};
 use skein_data::ShardId;
 use skein_protocol::{Prepared, Refusal, Ticket};
 
 use super::{Clients, Pending};
-use crate::frontend::connection::QUIET_BYTES;
-use crate::frontend::frontends;
-use crate::frontend::tokenless::SCRIPT_US;
+use crate::connection::QUIET_BYTES;
+use crate::host::Host;
 
 /// A first request that has waited this long is stuck, as behind a locked key, and no longer keeps new connections out.
 const PERMIT_US: u64 = 1_000_000;
 
-impl Clients {
+impl<H: Host> Clients<H> {
+    /// Makes a session's transaction ready for the replica, or refuses it.
+    pub(super) fn prepare(&mut self, ticket: Ticket, attempt: Attempt, now_us: u64) -> Option<Prepared> {
+        self.host.observe(ticket, &attempt, now_us);
+        let Attempt { transaction, program, script_run } = attempt;
+        let mut request = Prepared::new(transaction, &self.host.node().slot_map());
+        program.into_iter().for_each(|program| request.attach_program(program));
+        request.set_script_run(script_run);
+        self.classify(ticket, &mut request, now_us);
+        if self.take_up(ticket, &mut request, now_us).is_none() {
+            self.reply(ticket, Err(Refusal::Late), now_us);
+            return None;
+        }
+        Some(request)
+    }
+
     /// Marks a request as sparse if it is a quiet client's only one, and as impatient if clients have been timing out.
-    pub fn classify(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) {
+    fn classify(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) {
         if now_us < self.impatient_until_us {
             request.mark_impatient();
         }
-        let id = self.tickets[frontends::split_ticket(ticket).1].client;
+        let id = self.tickets[ticket as usize].client;
         let Some(client) = self.find(id).filter(|client| client.session.requests() == 1) else { return };
         // A script's work is partly measured by the clock, so even one line of Lua can make its connection busy for a turn.
         // That is no flood: the work is done, and the replica gets only the steps.
@@ -28,39 +43,37 @@ impl Clients {
         }
     }
 
-    /// Returns whether the request may go to the replica. Otherwise it has been refused.
-    pub fn take_up(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) -> bool {
-        let pending = &mut self.tickets[frontends::split_ticket(ticket).1];
+    /// Gives the request its time limit. `None` if it is a write without a token that must not start.
+    fn take_up(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) -> Option<()> {
+        let pending = &mut self.tickets[ticket as usize];
         let (key, serial) = pending.client;
-        let mut client = self.clients.get_mut(key).filter(|client| client.socket.serial == serial);
+        let mut client = self.clients.get_mut(key).filter(|client| client.serial == serial);
         let mut taken_up_us = pending.arrived_us;
         if request.writes_without_token() {
-            let Some(client) = client.as_mut().filter(|client| client.tokenless.may_start()) else {
-                self.reply(ticket, Err(Refusal::Late), now_us);
-                return false;
-            };
+            let client = client.as_mut().filter(|client| client.tokenless.may_start())?;
+            if let Some(stamp_us) = pending.stamp_us {
+                client.on_polled(self.polled_us);
+                taken_up_us = taken_up_us.min(client.limit_begins_us(stamp_us, now_us)?);
+            }
             client.tokenless.on_started();
-            taken_up_us = client.tokenless.taken_up_us(taken_up_us);
-            taken_up_us =
-                pending.script_began_us.map_or(taken_up_us, |at_us| taken_up_us.min(at_us + SCRIPT_US));
             pending.is_tokenless_write = true;
         }
         if client.is_some_and(|client| std::mem::take(&mut client.is_new))
             && !needs_any(request, &self.failed_shards)
         {
-            pending.permit = Some(self.frontends.newcomers.permit());
+            pending.permit = Some(self.host.permit());
         }
         request.set_taken_up(taken_up_us);
         request.set_guards_lapse(pending.guards_lapse_us);
         pending.transaction = Some(request.clone());
-        true
+        Some(())
     }
 
     /// A request has been refused for overload. Those for a failed shard can fill their quota on an idle node, and
     /// slow scripts, which have no transaction here, their threads.
     pub(super) fn on_overloaded(&mut self, pending: &Pending, now_us: u64) {
         if pending.transaction.as_ref().is_some_and(|request| !needs_any(request, &self.failed_shards)) {
-            self.frontends.overload().note(now_us);
+            self.host.note_overload(now_us);
         }
         // Its resend counts too. Otherwise each refusal would let in one more client that is refused again and again.
         if let Some(client) = self.find(pending.client) {

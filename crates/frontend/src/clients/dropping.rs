@@ -1,20 +1,23 @@
-//! Dropping the clients that [stall, do not log in](crate::frontend::eviction), or [hold too much](crate::frontend::memory).
+//! Dropping the clients that [stall, do not log in](crate::eviction), or [hold too much](crate::memory).
 
 use std::cmp::Reverse;
 
 use super::Clients;
-use crate::frontend::connection::Client;
-use crate::frontend::eviction::{EvictionReason, Observation};
+use crate::connection::Client;
+use crate::eviction::{EvictionReason, Observation};
+use crate::host::Host;
+use crate::socket::Socket;
 
-impl Clients {
+impl<H: Host> Clients<H> {
     /// Must be called after anything that may have changed a connection.
     pub(super) fn observe(&mut self, key: usize, now_us: u64) {
-        let memory_bytes = self.clients[key].memory_bytes();
+        let (memory_bytes, backlog_bytes) =
+            (self.clients[key].memory_bytes(), self.clients[key].backlog_bytes());
         let Client { socket, session, activity, reservation, .. } = &mut self.clients[key];
         self.is_over_budget |= reservation.set(memory_bytes);
         let observation = Observation {
-            sent_bytes: socket.sent_bytes,
-            has_backlog: socket.backlog_bytes() > 0,
+            sent_bytes: socket.sent_bytes(),
+            has_backlog: backlog_bytes > 0,
             awaits_login: session.awaits_login(),
         };
         self.evictor.observe(activity, &observation, now_us);
@@ -31,20 +34,20 @@ impl Clients {
         // Once a turn has found that the largest clients are on other frontends, it does not search again.
         if std::mem::take(&mut self.is_over_budget) && !self.needs_other_frontends {
             self.evict_largest();
-            self.needs_other_frontends = self.frontends.memory.is_over_budget();
+            self.needs_other_frontends = self.memory.is_over_budget();
         }
     }
 
     /// If the node is over its budget, evicts this frontend's share of the largest clients until there is room.
     pub fn evict_largest(&mut self) {
-        if !self.frontends.memory.is_over_budget() {
+        if !self.memory.is_over_budget() {
             return;
         }
         let holders = self.clients.iter().map(|(key, client)| (Reverse(client.reservation.bytes()), key));
         let mut holders: Vec<_> = holders.collect();
         holders.sort_unstable();
         for (_, key) in holders {
-            if self.frontends.memory.has_room() || !self.clients[key].reservation.is_among_largest() {
+            if self.memory.has_room() || !self.clients[key].reservation.is_among_largest() {
                 break;
             }
             self.evict(key, EvictionReason::OverMemory);

@@ -2,10 +2,11 @@
 //!
 //! A client is disconnected only once the node has failed it: by refusing a request, or by keeping one waiting. A node whose
 //! own shard is down can still serve the other shards' keys, and an operator's tools can always connect. To a client this
-//! is a network fault, so it resolves what was in flight with its tokens. One that has [writes without a token](crate::frontend::tokenless)
+//! is a network fault, so it resolves what was in flight with its tokens. One that has [writes without a token](crate::tokenless)
 //! cannot, and gets their answers first.
 
 use super::Clients;
+use crate::host::Host;
 
 /// Every request that can be refused has been by then, so one that is older may wait for as long as the node is cut off.
 const MAX_WAIT_US: u64 = 1_000_000;
@@ -16,7 +17,7 @@ const GRACE_US: u64 = 500_000;
 /// An older refusal does not count against a connection.
 const REFUSAL_MEMORY_US: u64 = 500_000;
 
-impl Clients {
+impl<H: Host> Clients<H> {
     /// Called several times a second while the node is not ready. A node that is being replaced closes all connections.
     pub fn on_not_ready(&mut self, is_draining: bool, now_us: u64) {
         let overdue = self.tickets.iter().filter(|(_, pending)| now_us > pending.arrived_us + MAX_WAIT_US);

@@ -1,12 +1,14 @@
 //! Decides which client connections to drop, to protect the others.
 //!
-//! A session bounds the memory of one connection, [`memory`](super::memory) bounds the total, and this module bounds
+//! A session bounds the memory of one connection, [`memory`](crate::memory) bounds the total, and this module bounds
 //! the time for which it is held. Dropping a connection is always safe: the client sees a network fault, and resolves
 //! its requests with their tokens.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
-use crate::net::preauth::LOGIN_TIMEOUT;
+/// The time limit for each step of authentication: the TLS handshake, then the password.
+pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 const LOGIN_US: u64 = LOGIN_TIMEOUT.as_micros() as u64;
 
@@ -17,7 +19,7 @@ const ROUND_US: u64 = 1_000_000;
 
 /// The history of one connection that eviction depends on.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Activity {
+pub(crate) struct Activity {
     /// When it connected, if it has not logged in yet.
     unauthenticated_since_us: Option<u64>,
     /// When it last read some of its backlog, or began to have one. `None` if it has no backlog.
@@ -26,7 +28,7 @@ pub(super) struct Activity {
 }
 
 /// The current state of a connection.
-pub(super) struct Observation {
+pub(crate) struct Observation {
     pub sent_bytes: u64,
     pub has_backlog: bool,
     pub awaits_login: bool,
@@ -34,13 +36,13 @@ pub(super) struct Observation {
 
 /// Why a connection is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum EvictionReason {
+pub(crate) enum EvictionReason {
     NoLogin,
     Stalled,
     OverMemory,
 }
 
-pub(super) struct Evictor {
+pub(crate) struct Evictor {
     max_unauthenticated: usize,
     /// This may still count connections that have closed. Each round counts afresh.
     unauthenticated: usize,

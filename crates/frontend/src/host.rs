@@ -1,0 +1,49 @@
+//! What a frontend needs of the rest of its node.
+
+use std::io;
+use std::sync::Arc;
+
+use skein_commands::script::Attempt;
+use skein_commands::{NodeInfo, SlowScript};
+use skein_data::Walk;
+use skein_protocol::Ticket;
+
+use crate::socket::Socket;
+
+/// Held by a new connection until its first answer. An overloaded node lets only so many in at once.
+pub type Permit = Arc<()>;
+
+/// The node of one frontend. Whatever takes time is only started here, and its end is reported to [`Clients`](crate::Clients).
+///
+/// Tickets are the frontend's own. It uses one again once its request has ended.
+pub trait Host {
+    /// Its connections.
+    type Socket: Socket;
+
+    /// What sessions may ask of the node, the clock included.
+    fn node(&self) -> &impl NodeInfo;
+
+    /// How many client connections the whole node has.
+    fn connections(&self) -> usize;
+
+    /// Counts one more new connection as waiting for its first answer.
+    fn permit(&self) -> Permit;
+
+    /// A request has been refused because the node is overloaded.
+    fn note_overload(&mut self, now_us: u64);
+
+    /// A session has given out this transaction. It may yet be refused before it is submitted.
+    fn observe(&mut self, ticket: Ticket, attempt: &Attempt, now_us: u64);
+
+    /// Runs a script in the background. [`Clients::finish`](crate::Clients::finish) must follow.
+    fn run_slow(&mut self, ticket: Ticket, script: Box<SlowScript>);
+
+    /// Looks up each shard's leader. [`Clients::on_leaders_found`](crate::Clients::on_leaders_found) must follow.
+    fn find_leaders(&mut self);
+
+    /// Tells the replica that nobody will ask for this rest of a walk.
+    fn stop_walk(&mut self, rest: Walk);
+
+    /// Ends a socket's output and its events. Its input is left unread.
+    fn shut_down(&mut self, socket: &mut Self::Socket) -> io::Result<()>;
+}

@@ -1,0 +1,53 @@
+//! A real socket, as a frontend sees it.
+
+use std::io;
+
+use skein_frontend::Progress;
+
+use crate::net::socket::Socket;
+use crate::net::tcp_state;
+
+impl skein_frontend::Socket for Socket {
+    fn is_readable(&self) -> bool {
+        self.readable
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.hung_up
+    }
+
+    fn read_up_to<'a>(&mut self, most_bytes: usize, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
+        let end = buffer.len().min(self.headroom_bytes() + most_bytes);
+        self.read(&mut buffer[..end])
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        Socket::write(self, bytes)
+    }
+
+    fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
+    fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        Socket::backlog_bytes(self)
+    }
+
+    fn spare_bytes(&self) -> usize {
+        Socket::spare_bytes(self)
+    }
+
+    /// The queues may still hold the end of the TLS handshake, which the totals leave out.
+    fn progress(&self) -> Option<Progress> {
+        Some(Progress {
+            arrived: self.received_bytes + tcp_state::unread_bytes(self)?,
+            written: self.sent_bytes,
+            acked: self.sent_bytes.saturating_sub(tcp_state::unacked_bytes(self)?),
+            transmitted: self.sent_bytes.saturating_sub(tcp_state::unsent_bytes(self).unwrap_or(0)),
+        })
+    }
+}

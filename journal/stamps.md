@@ -1,0 +1,73 @@
+# A proven age for every command
+
+## The problem
+
+A client that gives up on a write without a token goes on through another node. The write that it left behind must then land soon or never.
+The node took a write for fresh unless it found a reason for doubt: silence, a full buffer, a slow request. Four rounds of review each found another case, and each case got another rule.
+[Two](bugs/lost-close-lets-a-write-land-late.md) [bugs](bugs/tls-close-lets-a-write-land-late.md) were left, and of 15 cases staged on real processes, 8 landed late.
+
+## The choice
+
+A write now needs proof of its age. Each command has a **stamp**, a time at which its client had not closed, and is proposed within 2 s of that or never.
+The three rules are at the top of `crates/frontend/src/stamps/mod.rs`. Why each holds:
+
+- **Arrival.** A close follows the input before it. If the socket was empty at some time, neither later input nor the close had arrived by then. The time is read before the poll that shows the socket empty.
+  A poll that fills its buffer proves nothing, so the buffer then doubles. A new connection is as old as the last empty accept queue, or as the accept that made room for it. The clock counts a suspended machine's sleep.
+- **Back-pressure.** Input can also wait at the sender, if the node does not read. So the node reads on, up to 32 MiB beyond what the session takes. When it cannot, or has not read 8 KiB for a second, stamps stand still.
+  A shorter stall goes unseen, so a stamp can be up to a second too late.
+- **Renewal.** A closed socket answers data with a reset. So if a byte that left after some time is acknowledged, the socket existed then. A half-closed socket exists too, and so does one that has only sent TLS's `close_notify`.
+  But that close is in the stream. If the node has read all that had arrived by some time, and found none, there was none. A stamp is renewed to the earlier of the two times.
+
+Every missing piece of evidence leaves a stamp older, which can only cause a refusal.
+
+## What cannot be told apart
+
+Take a live client that has sent a long pipeline and reads its replies. Replace it by a proxy whose client sent the same bytes and then vanished. The node receives the same packets at the same times.
+It must finish the first pipeline, or no bulk load works. So it finishes the second. Only the proxy's presence can tell them apart, so the node must be told of it:
+
+- A connection that begins with version 1 of the PROXY protocol is never renewed. `deploy/haproxy.cfg` sends that. It needs no setting, cannot be forgotten on one node, and leaves direct connections their bulk loads.
+  Anybody may send the header, since it only makes the node stricter.
+- `behind_proxy = true` does the same for every connection, for proxies that cannot send the header.
+
+Three more clients show the node the packets of a live one, and each acts as its own proxy. One keeps its socket open and takes the replies. One half closes, and the network loses that close but delivers its acknowledgments.
+And one half closes behind more input than the node has room for: 32 MiB, or 1 MiB if clients hold half of their memory budget. A node with bounded memory cannot see the end of every stream.
+`behind_proxy` covers all three. So does any wait of 2 s without a reply, which is when real clients give up.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More probes | Every round found another case. 8 of the 15 landed late. |
+| No renewal | None landed late, but a prototype refused 78% of 20,000 pipelined scripts on a healthy cluster. |
+| Renewal by acknowledgments alone (the prototype) | 1 of 15, the proxy. But it renews a half-closed socket for ever, and ioredis and asyncio both give up that way. |
+| Read only when the session has room, and ask `FIONREAD` every 100 ms | On paper only. A TLS alert cannot be seen without decrypting all before it, and a TCP close waits in the sender's kernel. Waits of under 2 s for each bufferful also add up without bound. |
+| **Read ahead, and renew only as far as the stream has been read** | 1 of 15, and none once the proxy is known. |
+
+## Wrong guesses
+
+- **A loader acknowledges its replies.** One that writes everything first, as redis-py's pipeline does, has no room for them. Its new input now counts instead, but only while its window is closed with nothing in flight.
+  A socket that is closed with unread data is reset at once, so it cannot send that input.
+- **Merging 8 scripts instead of 64 is enough.** Merged `RENAME`s can need a round each, so any fixed number stalls on some link. They are now split after half a second, or once they need over 20 ms of CPU, and the window starts again at one.
+- **A third attempt means that there will be many.** With that rule, 60 scripts that follow one pointer took 35 s on 50 ms links, against 0.9 s before. A third attempt that writes now goes ahead.
+
+## Earlier bugs, and their tests
+
+`late_writes.rs` is in `crates/cli/tests/cluster`, and runs real processes. The tests in `failover.rs` and the simulator's `late_writes.rs` are unchanged.
+
+| Deleted test | What is as strict |
+| --- | --- |
+| `the_writes_of_a_closed_and_silent_connection_are_refused_unless_they_have_tokens`, `a_late_reply_does_not_hide_that_its_connection_was_abandoned` ([bug](bugs/abandoned-write-overwrites-later-ones.md)) | `no_write_lands_after_a_pause_of_its_node`, `only_a_write_without_a_token_is_refused_for_its_age`, and `a_write_starts_within_two_seconds_of_its_stamp_or_within_one_if_its_client_has_closed` |
+| `a_close_that_waits_behind_unread_input_lets_no_write_through`, `a_pause_just_before_a_read_does_not_hide_a_close_behind_the_input` ([bug](bugs/close-waits-behind-abandoned-writes.md)) | The cases `large` and `behind-a-full-buffer` of the first, and `stamps_lag_by_a_stall_until_the_node_has_kept_up_for_a_second` |
+| `an_unheard_client_must_acknowledge_a_reply_before_its_next_write_starts`, `a_write_behind_a_stuck_request_waits_for_an_acknowledgment_however_new_the_last_input`, `input_does_not_answer_a_probe` | `no_write_lands_behind_a_stuck_request`, where even an acknowledgment does not help, and `input_renews_only_a_bulk_load_that_has_no_room_for_replies` |
+| `later_input_does_not_hide_how_long_a_write_has_waited` | `input_at_the_end_of_a_pause_does_not_let_an_older_write_through`, and `input_is_as_old_as_the_last_empty_socket_however_new_the_rest_is` |
+| The two tests of unsent probes, in `tcp_state.rs` | `a_stamp_is_renewed_to_when_the_last_acknowledged_reply_was_sent`: only an acknowledgment counts |
+| `a_client_that_has_no_room_for_a_probe_does_not_pass_for_a_live_one`, which was expected to fail | The cases `StopsReading`, which pass |
+| `a_late_round_of_a_script_gets_no_new_time_limit`, `a_late_script_gets_its_error_unless_a_leader_could_still_make_it_write` | `a_slow_script_gets_an_error_without_a_token_and_commits_with_one`, and a test of the second name in `crates/frontend` |
+| `merged_scripts_that_were_slow_together_do_not_start_again_without_a_probe` | `a_request_has_the_stamp_of_the_last_byte_of_its_oldest_command` |
+| `a_silent_connection_that_is_still_open_goes_on_after_a_probe` | The tests of bulk loads. After a stall of 2 s a live pipeline no longer goes on; that is a cost. |
+
+## Cost
+
+- A live client's writes that have waited 2 s without any reply are refused. If it was streaming, so are those of the next second, or until the node has caught up with it.
+- A load that half closes at the end of its input, as `nc -N` does, loses what has not started a second later.
+- A script that needs over 2 s to reach its write [needs a token](bugs/slow-script-without-a-token-is-always-refused.md).
