@@ -3,9 +3,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result};
-use fluent_uri::Uri;
-use fluent_uri::pct_enc::EStr;
-use fluent_uri::pct_enc::encoder::Userinfo;
+use percent_encoding::percent_decode_str;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Address {
@@ -44,27 +42,23 @@ impl Url {
     }
 
     fn parts(text: &str, password: Option<String>) -> Option<Self> {
-        let uri = Uri::parse(text).ok().filter(|uri| !uri.has_query() && !uri.has_fragment())?;
-        let has_tls = match &*uri.scheme().as_str().to_ascii_lowercase() {
+        let url = url::Url::parse(text).ok().filter(|url| url.query().or(url.fragment()).is_none())?;
+        let has_tls = match url.scheme() {
             "redis" | "valkey" => false,
             "rediss" | "valkeys" => true,
             _ => return None,
         };
-        let authority = uri.authority().filter(|authority| !authority.host().is_empty())?;
-        let decoded = |part: &EStr<Userinfo>| part.decode().to_bytes().into_owned();
-        let given = authority.userinfo().unwrap_or(EStr::EMPTY);
-        // As for `redis-cli`, a single word is a password.
-        let (first, second) = given.split_once(':').unwrap_or((given, EStr::EMPTY));
-        let second =
-            if second.is_empty() { password.unwrap_or_default().into_bytes() } else { decoded(second) };
-        let database = match uri.path().as_str().trim_start_matches('/') {
+        let decoded = |part| Vec::from_iter(percent_decode_str(part));
+        let password = url.password().map_or(password.unwrap_or_default().into_bytes(), decoded);
+        let database = match url.path().trim_start_matches('/') {
             "" => None,
             number => Some(number.parse().ok()?),
         };
         Some(Self {
-            address: Address::new(authority.host(), authority.port_to_u16().ok()?.unwrap_or(6379)),
+            address: Address::new(url.host_str()?, url.port().unwrap_or(6379)),
             has_tls,
-            login: [decoded(first), second].into_iter().filter(|word| !word.is_empty()).collect(),
+            // As for `redis-cli`, a single word is a password.
+            login: [decoded(url.username()), password].into_iter().filter(|word| !word.is_empty()).collect(),
             database,
         })
     }
@@ -87,7 +81,7 @@ mod tests {
         assert_eq!(parts("redis://p@h", None).unwrap(), "h:6379 false p None");
         assert_eq!(parts("redis://u@h", Some("p")).unwrap(), "h:6379 false u|p None");
         for bad in
-            ["http://h", "redis://", "redis://h:70000", "redis://h/x", "redis://h?db=1", "redis://a@b@h"]
+            ["http://h", "redis://", "redis://h:70000", "redis://h/x", "redis://h?db=1", "redis://:a/b@h"]
         {
             assert_eq!(parts(bad, None), None, "{bad}");
         }
