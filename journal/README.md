@@ -105,6 +105,7 @@ A few words come up everywhere:
 - [Expiry](expiry.md)
 - [A shard's time without the wall clock](shard-time.md)
 - [A time that agrees with the order](dating.md)
+- [One moment for each answer](one-moment.md)
 - [Commands on all keys](all-keys.md)
 - [How the client follows a failover](client-failover.md)
 - [A proven age for every command](stamps.md)

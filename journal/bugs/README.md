@@ -108,6 +108,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A script could see more of a lifetime than a read that is ordered before it](script-sees-the-ttl-of-its-run.md)
 - [The lifetimes that a block read on two shards counted from two instants](ttls-of-two-shards-count-from-two-instants.md)
 - [One answer can show two shards at different times](one-answer-shows-two-times.md)
+- [A transaction showed all of a lifetime that it had given, after part of it had passed](given-lifetime-is-shown-whole.md)
 - [A lifetime could begin after the time that a later transaction showed](lifetime-begins-after-a-later-time.md)
 - [`KEYS` and `DBSIZE` could show two shards at different times](keys-shows-two-times.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)
@@ -212,6 +213,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [About one planned restart in four delayed a request for 70 ms, not 20](restart-pauses-a-shard-for-70-ms.md)
 - [A script that reads a lifetime can miss its time until it is refused](script-misses-its-time.md)
 - [A hold of a shard's time delays requests that touch no slow shard](holds-delay-other-requests.md)
+- [A block or script with `TTL`s of several shards can be refused on a healthy cluster](ttls-of-several-shards-can-be-refused.md)
 - [`KEYS` and `DBSIZE` are refused while many keys expire](keys-is-refused-while-many-keys-expire.md)
 - [Writers of one key refuse each other while most disks take seconds to save](writers-of-one-key-starve-on-slow-disks.md)
 - [Cross-shard writers of one key refuse each other on slow disks](cross-shard-writers-starve-on-slow-disks.md)

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Holds have since been [replaced](../one-moment.md#the-tests-of-the-holds). That entry says what became of the tests named here.
+
 ## How it showed
 
 In the simulator, on an idle cluster with links of 200 or 250 ms: a block that only read, on two shards, and met a key with a lifetime.

@@ -1,6 +1,6 @@
 # A hold of a shard's time delays requests that touch no slow shard
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -16,16 +16,15 @@ A shard shows no later time until it hears that the transaction's other shards h
 
 ## Fix
 
-None. The fixes were kept, since a wrong answer is worse than this wait.
+[Holds are gone](../one-moment.md). No request waits for another's time.
 
 ## Test
 
-`a_paused_leader_holds_up_no_write_of_another_shard` in `testing/sim/tests/sim/dating.rs` is expected to fail. `a_paused_leader_holds_up_the_time_of_another_shard_once_and_briefly` bounds the wait.
-`reads_of_lifetimes_do_not_get_each_other_refused_beside_a_distant_shard` is expected to fail too.
+`a_paused_leader_holds_up_no_request_of_another_shard` and `reads_of_lifetimes_do_not_get_each_other_refused_beside_a_distant_shard` in `testing/sim/tests/sim/dating_costs.rs`.
 
 ## Cost
 
-None.
+A block is now [refused if its own `TTL`s keep changing](ttls-of-several-shards-can-be-refused.md).
 
 ## Attempts that failed
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Holds have since been [replaced](../one-moment.md#the-tests-of-the-holds). That entry says what became of the tests named here.
+
 ## How it showed
 
 In two directed tests, after a review of the [holds](ttls-of-two-shards-count-from-two-instants.md). In each, one message between two leaders was held back.

@@ -1,8 +1,9 @@
 # One answer can show two shards at different times
 
-Status: open.
+Status: fixed.
 
-It is fixed for pauses, late messages and slow links while wall clocks agree. [What is left](#what-is-left) takes wall clocks that disagree, or did a minute ago. It also takes links that are slower than a write, a pause after a lull, or a request at the moment when a wrong clock is forgotten.
+Shards no longer compare their clocks: [one shows its time, and the others prove that their answers held](../one-moment.md). That entry has the fix, its tests and its cost.
+The rest of this page describes the holds that it replaced, and the proof that they could not be completed.
 
 This is about `PTTL`. `KEYS` and `DBSIZE` have [a file of their own](keys-shows-two-times.md).
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Holds have since been [replaced](../one-moment.md#the-tests-of-the-holds). That entry says what became of the tests named here.
+
 ## How it showed
 
 In a review of the [holds](ttls-of-two-shards-count-from-two-instants.md). Each client ran a script that reads `TTL` or `PTTL` on two shards and sets one of those keys. No two clients shared a key, so

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Holds have since been [replaced](../one-moment.md#the-tests-of-the-holds). That entry says what became of the tests named here.
+
 ## How it showed
 
 In a directed test. A block had a `PTTL` on each of two shards, and one message between their leaders was held back. Meanwhile a client read the first lifetime, and then the second.

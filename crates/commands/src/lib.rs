@@ -23,6 +23,7 @@ mod key_scan;
 pub mod limits;
 mod login;
 mod node;
+mod one_clock;
 mod plan;
 mod procedure;
 mod reply;

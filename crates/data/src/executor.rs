@@ -13,6 +13,9 @@ use crate::{
 /// A record larger than this is read from the view, and paid for, only once.
 const REREAD_BYTES: u64 = 512;
 
+/// No deadline is later.
+pub(crate) const END_OF_TIME_MS: u64 = i64::MAX as u64;
+
 /// The last deadline that a step of the transaction has given a key.
 #[derive(Clone, Copy)]
 pub(crate) struct GivenDeadline {
@@ -46,8 +49,8 @@ pub(crate) struct Executor<'a, V> {
     pub flushed: bool,
     /// The keys that were found to be past their deadlines. If there are any, the run has no verdict.
     pub due: Vec<Due>,
-    /// See [`Applied::depends_on_time`](crate::Applied::depends_on_time).
-    pub depends_on_time: bool,
+    /// See [`Applied::true_until_ms`](crate::Applied::true_until_ms).
+    pub true_until_ms: u64,
     /// A key is stale for another reason than the time.
     pub has_stale_data: bool,
     pub given_deadlines: BTreeMap<Key, GivenDeadline>,
@@ -122,7 +125,7 @@ impl<'a, V: View> Executor<'a, V> {
             is_exhausted: false,
             flushed: false,
             due: Vec::new(),
-            depends_on_time: false,
+            true_until_ms: u64::MAX,
             has_stale_data: false,
             given_deadlines: BTreeMap::new(),
             guess_check: GuessCheck::default(),
@@ -187,7 +190,11 @@ impl<'a, V: View> Executor<'a, V> {
         // A deadline that the transaction itself has given does not pass while it runs.
         match self.given_deadlines.get(key) {
             None => self.note_if_due(key, &mut record),
-            Some(given) => self.depends_on_time |= matches!(given.deadline, Deadline::At(_)),
+            Some(GivenDeadline { deadline: Deadline::In(_), .. }) => {}
+            Some(given) => {
+                let deadline_ms = self.time_of(given.deadline);
+                self.holds_until(if deadline_ms > self.time.now_ms { deadline_ms } else { END_OF_TIME_MS });
+            }
         }
         Ok(record)
     }
@@ -200,10 +207,16 @@ impl<'a, V: View> Executor<'a, V> {
         Ok(record)
     }
 
+    /// Notes that the verdict depends on the time, and could be another from `time_ms` on.
+    #[inline]
+    pub fn holds_until(&mut self, time_ms: u64) {
+        self.true_until_ms = self.true_until_ms.min(time_ms);
+    }
+
     #[inline]
     fn note_if_due(&mut self, key: &Key, record: &mut Option<Record>) {
         if let Some(Record { deadline_ms: Some(deadline_ms), .. }) = *record {
-            self.depends_on_time = true;
+            self.holds_until(deadline_ms);
             if deadline_ms <= self.time.now_ms {
                 self.due.push(Due { deadline_ms, name: key.name.clone() });
             }

@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::executor::{Executor, GivenDeadline};
+use crate::executor::{END_OF_TIME_MS, Executor, GivenDeadline};
 use crate::{Blob, Condition, Deadline, Due, Key, Output, Record, StepError, Value, View};
 
 /// The `NX`, `XX`, `GT` and `LT` options of `EXPIRE`. A key without a deadline counts as having an infinite one.
@@ -28,6 +28,9 @@ pub struct ExpireIf {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ExpiryOp {
     /// Outputs the milliseconds that are left; -1 if there is no deadline, and -2 if there is no key.
+    ///
+    /// All of a lifetime that the transaction has given is left, however long it has waited. So this is for copying a lifetime,
+    /// and a client is shown [`Pttl`](Self::Pttl).
     Left,
     /// Overwrites the key if the condition holds. Outputs 1 if it did, else 0.
     Set {
@@ -53,16 +56,32 @@ pub enum ExpiryOp {
     /// A script cannot know the time that its transaction will get. So if it reads a deadline that the transaction has set by
     /// a lifetime, the lifetime counts from the time of its run, and this step makes the deadline the one that it saw.
     PinnedUnixTime(u64),
+    /// As [`Left`](Self::Left), but true when the transaction takes effect, even of a lifetime that it has given.
+    Pttl,
+    /// As [`Pttl`](Self::Pttl), rounded to whole seconds. The unit stays, since tokens have saved answers in it.
+    Ttl,
+    /// As [`UnixTime`](Self::UnixTime), but of a key that is alive when the transaction takes effect, even if it gave the lifetime.
+    ExpireTime,
 }
 
 impl ExpiryOp {
     pub(crate) fn only_reads(&self) -> bool {
-        matches!(self, Self::Left | Self::UnixTime)
+        matches!(self, Self::Left | Self::UnixTime | Self::Pttl | Self::Ttl | Self::ExpireTime)
     }
 
     pub(crate) fn outputs_deadline(&self) -> bool {
-        matches!(self, Self::Left | Self::UnixTime | Self::PinnedUnixTime(_))
+        self.only_reads() || matches!(self, Self::PinnedUnixTime(_))
     }
+}
+
+/// Rounds to the nearest second, as `TTL` does.
+pub(crate) fn round_to_seconds(left_ms: u64) -> u64 {
+    left_ms.saturating_add(500).min(END_OF_TIME_MS) / 1_000 * 1_000
+}
+
+/// The first time after `now_ms` at which a key with this deadline has another `TTL`, or is gone.
+pub(crate) fn next_ttl_change_ms(deadline_ms: u64, now_ms: u64) -> u64 {
+    deadline_ms - round_to_seconds(deadline_ms.saturating_sub(now_ms)).saturating_sub(501)
 }
 
 impl Due {
@@ -86,12 +105,8 @@ impl<V: View> Executor<'_, V> {
     #[inline(never)]
     pub(crate) fn expiry_step(&mut self, key: &Key, op: &ExpiryOp) -> Result<Output, StepError> {
         let done = match *op {
-            ExpiryOp::Left | ExpiryOp::UnixTime => {
-                let old = self.get(key)?;
-                let zero_ms =
-                    if *op == ExpiryOp::Left { self.time.now_ms as i64 } else { self.time.offset_ms };
-                let since_zero = |deadline_ms: u64| (deadline_ms as i64).saturating_sub(zero_ms).max(0);
-                return Ok(Output::Integer(old.map_or(-2, |old| old.deadline_ms.map_or(-1, since_zero))));
+            ExpiryOp::Left | ExpiryOp::UnixTime | ExpiryOp::Pttl | ExpiryOp::Ttl | ExpiryOp::ExpireTime => {
+                return self.read_deadline(key, op).map(Output::Integer);
             }
             ExpiryOp::PinnedUnixTime(deadline_ms) => {
                 if let Some(old) = self.get(key)?.filter(|old| old.deadline_ms.is_some()) {
@@ -134,12 +149,32 @@ impl<V: View> Executor<'_, V> {
         Ok(Output::Integer(done.into()))
     }
 
+    fn read_deadline(&mut self, key: &Key, op: &ExpiryOp) -> Result<i64, StepError> {
+        let Some(record) = self.get(key)? else { return Ok(-2) };
+        let Some(deadline_ms) = record.deadline_ms else { return Ok(-1) };
+        let now_ms = self.time.now_ms;
+        let left_ms = deadline_ms.saturating_sub(now_ms);
+        let unix_ms = (deadline_ms as i64).saturating_sub(self.time.offset_ms).max(0);
+        let (output, until_ms) = match op {
+            ExpiryOp::Pttl => (left_ms as i64, now_ms + 1),
+            ExpiryOp::Ttl => (round_to_seconds(left_ms) as i64, next_ttl_change_ms(deadline_ms, now_ms)),
+            ExpiryOp::ExpireTime => (unix_ms, deadline_ms),
+            ExpiryOp::Left => (left_ms as i64, u64::MAX),
+            _ => (unix_ms, u64::MAX),
+        };
+        // A pinned deadline may have passed, and then nothing changes any more.
+        if left_ms > 0 {
+            self.holds_until(until_ms);
+        }
+        Ok(output)
+    }
+
     pub(crate) fn time_of(&self, deadline: Deadline) -> u64 {
         let time_ms = match deadline {
             Deadline::In(lifetime_ms) => self.time.now_ms.saturating_add(lifetime_ms),
             Deadline::At(unix_ms) => unix_ms.saturating_add_signed(self.time.offset_ms),
         };
-        time_ms.min(i64::MAX as u64)
+        time_ms.min(END_OF_TIME_MS)
     }
 
     fn give(&mut self, key: &Key, deadline: Deadline, outlasted_ms: Option<u64>, undercut_ms: Option<u64>) {

@@ -42,16 +42,4 @@ impl Part {
     pub fn takes_snapshot(&self) -> Option<&Walk> {
         self.walk().filter(|walk| walk.source == KeySource::NewSnapshot)
     }
-
-    /// Whether it can show that the shard's time has reached some value. Finding a key alive shows only that it has not, and
-    /// a key is found gone only after a part that has shown it. One that gives a lifetime shows it in the deadline.
-    pub fn shows_time(&self) -> bool {
-        let shows = |op: &ExpiryOp| match *op {
-            ExpiryOp::Left | ExpiryOp::Expire(_) | ExpiryOp::Limit(..) => true,
-            ExpiryOp::Set { deadline, .. } => deadline.is_some(),
-            ExpiryOp::Persist | ExpiryOp::UnixTime | ExpiryOp::PinnedUnixTime(_) => false,
-        };
-        self.takes_snapshot().is_some()
-            || self.steps.iter().any(|step| matches!(&step.op, Op::Expiry(op) if shows(op)))
-    }
 }

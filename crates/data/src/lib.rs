@@ -77,7 +77,7 @@ pub use rights::Rights;
 pub use score::Score;
 pub use step::Step;
 pub use string::{BitField, BitRange, OnOverflow, StringOp};
-pub use time::{Deadline, Due, ShardTime};
+pub use time::{Deadline, Due, Precision, ShardTime};
 pub use token::{Token, TokenUse, TokenWindow};
 pub use transaction::{Part, Transaction};
 pub use version::{Timestamp, Version, Watched};

@@ -13,6 +13,17 @@ pub struct ShardTime {
     pub offset_ms: i64,
 }
 
+/// How closely a step shows its shard's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Precision {
+    /// Only a bound on it.
+    Bound,
+    /// To a second, as `TTL` does.
+    Seconds,
+    /// Exactly, as `PTTL` does.
+    Millis,
+}
+
 /// When a key expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Deadline {

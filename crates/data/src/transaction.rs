@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::eval::Eval;
+use crate::expected::Expected;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
 use crate::step::LONG_KEY_BYTES;
-use crate::{ExpiryOp, Guess, Key, KeySource, Op, ShardId, SlotMap, Space, Step, Token};
+use crate::{ExpiryOp, Guess, Key, KeySource, Op, Precision, ShardId, SlotMap, Space, Step, Token};
 
 /// What a client asks for, to be done atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,6 +74,20 @@ impl Part {
             && sizes.sum::<usize>() <= MAX_PART_WHEN_FULL_BYTES
     }
 
+    /// How closely it can show that the shard's time has reached some value, if at all. Finding a key alive shows only that
+    /// the time has not, and a key is found gone only after a part that has shown it.
+    pub fn shows_time(&self) -> Option<Precision> {
+        let shows = |(at, step): (usize, &Step)| match step.expiry_op()? {
+            // Logs of disk format 10 have it for `TTL` and `PTTL` too.
+            ExpiryOp::Left => match self.steps.get(at + 1).map(|next| &next.op) {
+                Some(Op::Expect(expected)) if !matches!(expected, Expected::Left { .. }) => None,
+                _ => Some(Precision::Millis),
+            },
+            _ => step.shows_time(),
+        };
+        self.steps.iter().enumerate().filter_map(shows).max()
+    }
+
     /// Adopts corrected guesses for its `MSETNX` commands. They must be sorted.
     pub fn correct(&mut self, guesses: &[Guess]) {
         for step in &mut self.steps {
@@ -89,6 +104,24 @@ impl Part {
 }
 
 impl Step {
+    /// See [`Part::shows_time`]. A step that gives a lifetime shows the time in the deadline.
+    #[inline]
+    pub fn shows_time(&self) -> Option<Precision> {
+        match self.expiry_op()? {
+            ExpiryOp::Pttl => Some(Precision::Millis),
+            ExpiryOp::Ttl => Some(Precision::Seconds),
+            ExpiryOp::Expire(_) | ExpiryOp::Limit(..) => Some(Precision::Bound),
+            ExpiryOp::Set { deadline, .. } => deadline.map(|_| Precision::Bound),
+            ExpiryOp::Left | ExpiryOp::Persist => None,
+            ExpiryOp::UnixTime | ExpiryOp::ExpireTime | ExpiryOp::PinnedUnixTime(_) => None,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn expiry_op(&self) -> Option<&ExpiryOp> {
+        if let Op::Expiry(op) = &self.op { Some(op) } else { None }
+    }
+
     pub(crate) fn payload_bytes(&self) -> usize {
         self.key.name.len() + self.op.payload_bytes()
     }

@@ -5,14 +5,13 @@ use std::collections::VecDeque;
 use skein_data::{Map, ShardId};
 
 use crate::clock_skew::PeerClocks;
-use crate::common_clock::CommonClock;
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::ProcessStalls;
 use crate::{
-    CommonReading, Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Routing, Settings,
-    TimeReading, Timing, TxnId,
+    Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Routing, Settings, TimeReading,
+    Timing, TxnId,
 };
 
 /// A large message is not considered lost or late until a link of this speed could have carried it.
@@ -34,7 +33,6 @@ pub(crate) struct Context {
     pub monotonic_us: u64,
     pub wall_us: u64,
     pub shard_clock: ShardClock,
-    pub common_clock: CommonClock,
     pub peer_clocks: PeerClocks,
     /// For how long each replica of the shard last said that it keeps tokens.
     pub peers_keep_tokens_ms: [u64; crate::MAX_REPLICAS],
@@ -87,7 +85,6 @@ impl Context {
             monotonic_us: now.monotonic_us,
             wall_us: now.wall_us,
             shard_clock: ShardClock::default(),
-            common_clock: CommonClock::default(),
             peer_clocks: PeerClocks::default(),
             ping_monotonic_us: 0,
             stalls: ProcessStalls::default(),
@@ -103,11 +100,6 @@ impl Context {
             marks: [0; _],
             steps: 0,
         }
-    }
-
-    /// The [common time](crate::common_clock).
-    pub fn common_time(&self) -> CommonReading {
-        self.common_clock.read(self.monotonic_us, self.wall_us)
     }
 
     pub fn is_in_cooldown(&self) -> bool {

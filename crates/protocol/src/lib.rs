@@ -31,7 +31,6 @@ mod active_expiry;
 mod admission;
 mod arrivals;
 mod clock_skew;
-mod common_clock;
 mod context;
 mod delegate;
 mod delivery;

@@ -71,8 +71,8 @@ marks! {
     AwaitedLocks,
     /// A leader logged a later time for a transaction than that of its proposal.
     Dated,
-    /// A leader held its time for a transaction that shows the time of several shards.
-    TimeHeld,
+    /// A leader checked that a verdict had stayed true while other shards fixed its transaction's moment.
+    SpanChecked,
     /// A follower found a gap in its log.
     GapFetched,
     /// A recovering replica copied blocks from a peer.
@@ -103,6 +103,8 @@ marks! {
     AbandonedUnknown,
     /// A leader abandoned a transaction that had waited too long.
     AbandonedOverdue,
+    /// A leader abandoned a transaction because one of its keys ended, or a `TTL` changed, while it was being dated.
+    AbandonedOutdated,
     /// A leader abandoned a stalled transaction because it blocked others.
     AbandonedInTheWay,
     /// A leader abandoned a snapshot of its keys, because it had too many or that one held up writers.

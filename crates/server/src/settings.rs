@@ -61,6 +61,10 @@ mod tests {
             None
         }
 
+        fn slots(&self) -> skein_data::SlotMap {
+            skein_data::SlotMap::even(1)
+        }
+
         fn time(&self, _: &Key) -> Option<ShardTime> {
             None
         }

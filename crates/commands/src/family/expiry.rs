@@ -88,11 +88,11 @@ pub fn pexpireat(plan: &mut Plan, args: Args) -> Planned {
 }
 
 pub fn ttl(plan: &mut Plan, args: Args) -> Planned {
-    pttl(plan, args).map(|_| Shape::Seconds)
+    plan.push(args[0], ExpiryOp::Ttl.into()).map(|()| Shape::Seconds)
 }
 
 pub fn pttl(plan: &mut Plan, args: Args) -> Planned {
-    plan.push(args[0], ExpiryOp::Left.into()).map(|()| Shape::First)
+    plan.push(args[0], ExpiryOp::Pttl.into()).map(|()| Shape::First)
 }
 
 pub fn expiretime(plan: &mut Plan, args: Args) -> Planned {
@@ -100,7 +100,7 @@ pub fn expiretime(plan: &mut Plan, args: Args) -> Planned {
 }
 
 pub fn pexpiretime(plan: &mut Plan, args: Args) -> Planned {
-    plan.push(args[0], ExpiryOp::UnixTime.into()).map(|()| Shape::First)
+    plan.push(args[0], ExpiryOp::ExpireTime.into()).map(|()| Shape::First)
 }
 
 pub fn persist(plan: &mut Plan, args: Args) -> Planned {

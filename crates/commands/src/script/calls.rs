@@ -10,6 +10,7 @@ use crate::Args;
 use crate::error::Error;
 use crate::family::{connection, server};
 use crate::login::Login;
+use crate::one_clock::OneClock;
 use crate::plan::Plan;
 use crate::procedure::{Access, Procedure};
 use crate::resp::{Protocol, Writer};
@@ -20,6 +21,7 @@ pub(super) struct Calls<'r, 'a> {
     eval: &'r Eval,
     position: u32,
     recorder: &'r mut Recorder<'a>,
+    clock: &'r mut OneClock,
     unix_us: u64,
     count: u32,
     /// These two are scratch space for one call, reused to save allocations.
@@ -41,6 +43,7 @@ impl Host for Calls<'_, '_> {
             Err(
                 error @ (Error::TooExpensive
                 | Error::TransactionTooLarge
+                | Error::PttlOfTwoShards
                 | Error::FieldsCollide
                 | Error::CollectionFull),
             ) => {
@@ -54,9 +57,15 @@ impl Host for Calls<'_, '_> {
 }
 
 impl<'r, 'a> Calls<'r, 'a> {
-    pub fn new(eval: &'r Eval, position: u32, recorder: &'r mut Recorder<'a>, unix_us: u64) -> Self {
+    pub fn new(
+        eval: &'r Eval,
+        position: u32,
+        recorder: &'r mut Recorder<'a>,
+        clock: &'r mut OneClock,
+        unix_us: u64,
+    ) -> Self {
         let (plan, outputs) = (Plan::for_block(0), Vec::new());
-        Self { eval, position, recorder, unix_us, count: 0, plan, outputs, fatal: None }
+        Self { eval, position, recorder, clock, unix_us, count: 0, plan, outputs, fatal: None }
     }
 
     fn dispatch(&mut self, words: Args, out: &mut Writer) -> Result<(), Error> {
@@ -102,6 +111,9 @@ impl<'r, 'a> Calls<'r, 'a> {
             Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
         outputs.clear();
         let shape = planner(plan, args)?;
+        if !self.clock.admits(plan.steps()) {
+            return Err(Error::PttlOfTwoShards);
+        }
         if !recorder.has_room(plan.steps()) {
             return Err(Error::TransactionTooLarge);
         }

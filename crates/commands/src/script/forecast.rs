@@ -1,11 +1,9 @@
 //! Guessing the time at which a run will hold its locks.
 //!
-//! A run that is shown a time to live commits only at the time from which that counts. So it counts from a time in the near
-//! future, and a leader that has the locks sooner waits for that. A wrong guess only makes the run stale.
-//!
-//! The times of several shards must be those of one instant. The times in their last answer were, so all are advanced by as much.
+//! A run that is shown a time to live commits only while that is true, which for a `PTTL` is a millisecond. So it counts from a
+//! time in the near future, and a leader that has the locks sooner waits for that. A wrong guess only makes the run stale.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use skein_data::script::Snapshot;
 use skein_data::{Blob, ShardId, SlotMap};
@@ -13,7 +11,7 @@ use skein_data::{Blob, ShardId, SlotMap};
 /// The most that is added to a measured delay, and the most that a fetch counts for. A leader waits longer than both together.
 const MAX_MARGIN_MS: u64 = 20;
 
-/// This many runs that are wrong only about the time count as no conflict. On slow links it takes up to three to learn the delay.
+/// This many runs that are wrong only about the time count as no conflict.
 const FREE_MISSES: u32 = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,10 +27,6 @@ pub(super) struct Forecast {
     /// How many runs were.
     misses: u32,
     shards: BTreeMap<ShardId, Reading>,
-    /// The shards on which the last stale attempt read a lifetime, if there were several.
-    together: BTreeSet<ShardId>,
-    /// The times that the last run was given.
-    expected_ms: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +34,8 @@ struct Reading {
     /// The shard's time in its last answer, and when that was taken in.
     time_ms: u64,
     read_us: u64,
+    /// How long that attempt took.
+    took_ms: u64,
     /// How much later than [`Reading::at`] the end of its run an attempt holds its locks.
     delay_ms: u64,
 }
@@ -55,8 +51,7 @@ impl Forecast {
         (self.sent_us, self.run_us) = (ended_us, ended_us.saturating_sub(began_us));
     }
 
-    pub fn on_stale(&mut self, snapshots: &[Snapshot], timed_shards: &BTreeSet<ShardId>) {
-        self.together = if timed_shards.len() > 1 { timed_shards.clone() } else { BTreeSet::new() };
+    pub fn on_stale(&mut self, snapshots: &[Snapshot]) {
         let time = |it: &Snapshot| Some((it.records.first()?.0.name.clone(), it.time.now_ms));
         self.unread = snapshots.iter().filter_map(time).collect();
         self.was_mistimed = snapshots.iter().all(|snapshot| snapshot.is_mistimed);
@@ -71,36 +66,27 @@ impl Forecast {
     /// Takes in the last answer. The delay of a run that lost a conflict is ignored. It has waited for the winner, so each
     /// winner would wait longer than the last.
     pub fn update(&mut self, slots: &SlotMap, read_us: u64) {
-        let unread = std::mem::take(&mut self.unread).into_iter();
-        let times_ms: BTreeMap<_, _> =
-            unread.map(|(name, time_ms)| (slots.shard_of(&name), time_ms)).collect();
-        // A shard that was not stale has had the time that was expected.
-        for (shard, time_ms) in std::mem::take(&mut self.expected_ms) {
-            if !times_ms.is_empty() && !times_ms.contains_key(&shard) && self.together.contains(&shard) {
-                self.shards.entry(shard).and_modify(|old| *old = Reading { time_ms, read_us, ..*old });
-            }
+        if self.unread.is_empty() {
+            return;
         }
-        for (shard, time_ms) in times_ms {
-            let delay_ms = match self.shards.get(&shard) {
-                None => read_us.saturating_sub(self.sent_us).div_ceil(1_000).min(MAX_MARGIN_MS),
-                Some(old) if self.was_mistimed => time_ms.saturating_sub(old.at(self.sent_us)),
-                Some(old) => old.delay_ms,
-            };
-            self.shards.insert(shard, Reading { time_ms, read_us, delay_ms });
+        let took_ms = read_us.saturating_sub(self.sent_us).div_ceil(1_000);
+        for (name, time_ms) in std::mem::take(&mut self.unread) {
+            let shard = slots.shard_of(&name);
+            let delay_ms = self.shards.get(&shard).map_or(took_ms.min(MAX_MARGIN_MS), |old| old.delay_ms);
+            self.shards.insert(shard, Reading { time_ms, read_us, took_ms, delay_ms });
+        }
+        // A shard that was not stale may have been guessed as badly, since a `TTL` is right for a second.
+        if self.was_mistimed {
+            self.shards.values_mut().for_each(|reading| reading.delay_ms = reading.took_ms);
         }
     }
 
     /// The time that each known shard will give a run which begins now, and takes as long as the last.
-    pub fn times_ms(&mut self, now_us: u64) -> BTreeMap<ShardId, u64> {
-        let together = self.together.iter().filter_map(|shard| self.shards.get(shard));
-        let longest_ms = together.map(|it| it.delay_ms).max().unwrap_or(0);
-        let time_ms = |shard, it: &Reading| {
-            let delay_ms = if self.together.contains(&shard) { longest_ms } else { it.delay_ms };
-            let margin_ms = (delay_ms + self.run_us / 1_000).div_ceil(2).min(MAX_MARGIN_MS);
-            it.at(now_us + self.run_us) + delay_ms + margin_ms
+    pub fn times_ms(&self, now_us: u64) -> BTreeMap<ShardId, u64> {
+        let time_ms = |it: &Reading| {
+            let margin_ms = (it.delay_ms + self.run_us / 1_000).div_ceil(2).min(MAX_MARGIN_MS);
+            it.at(now_us + self.run_us) + it.delay_ms + margin_ms
         };
-        self.expected_ms =
-            self.shards.iter().map(|(&shard, reading)| (shard, time_ms(shard, reading))).collect();
-        self.expected_ms.clone()
+        self.shards.iter().map(|(&shard, reading)| (shard, time_ms(reading))).collect()
     }
 }

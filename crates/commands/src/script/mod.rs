@@ -6,6 +6,7 @@
 mod calls;
 mod forecast;
 mod position;
+mod proven_times;
 mod read_cache;
 mod run;
 
@@ -13,10 +14,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skein_data::script::{Cause, ScriptFailure, ScriptRun};
-use skein_data::{Answer, ExpiryOp, Key, Op, Rejection, ShardId, SlotMap, Step, Transaction};
+use skein_data::{Answer, Key, Op, Rejection, SlotMap, Step, Transaction};
 
 use self::forecast::Forecast;
 use self::position::{PROCEDURE_CALL, split_position};
+use self::proven_times::ProvenTimes;
 use self::read_cache::ReadCache;
 use self::run::{Limits, Run};
 pub use self::run::{rerun, rerun_by, times_needed};
@@ -36,8 +38,8 @@ pub struct Execution {
     forecast: Forecast,
     /// Lifetimes count from the forecast, because the last run needed a commit. A read can be answered at the time of its records.
     looks_ahead: bool,
-    /// See [`Attempt::timed_shards`], for the last attempt.
-    timed_shards: BTreeSet<ShardId>,
+    /// Those of the last attempt.
+    proven_times: ProvenTimes,
     runs: u32,
     /// The number of stale runs that were caused by a changed key, and not by a key that had to be fetched or by a first guess of the time.
     conflicts: u32,
@@ -108,21 +110,6 @@ impl Attempt {
     pub fn is_bound_to_fail(&self) -> bool {
         self.program.is_none() && matches!(self.transaction.steps.last(), Some(Step { op: Op::Fail(_), .. }))
     }
-
-    /// The shards whose times in a stale answer are exact. A leader sees to that for a step that reads a lifetime, and for
-    /// a read of its shard alone.
-    fn timed_shards(&self, slots: &SlotMap) -> BTreeSet<ShardId> {
-        let steps = || self.transaction.steps.iter();
-        let shard = |step: &Step| slots.shard_of(&step.key.name);
-        let all: BTreeSet<_> = steps().map(shard).collect();
-        if all.len() == 1 && self.program.is_none() && !self.transaction.writes() {
-            return all;
-        }
-        steps()
-            .filter(|step| matches!(&step.op, Op::Expiry(op) if **op == ExpiryOp::Left))
-            .map(shard)
-            .collect()
-    }
 }
 
 impl Execution {
@@ -134,7 +121,7 @@ impl Execution {
             read_cache: ReadCache::default(),
             forecast: Forecast::default(),
             looks_ahead: false,
-            timed_shards: BTreeSet::new(),
+            proven_times: ProvenTimes::default(),
             runs: 0,
             conflicts: 0,
             furthest_guess: 0,
@@ -204,7 +191,7 @@ impl Execution {
     /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
         let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
-        self.forecast.on_stale(&snapshots, &self.timed_shards);
+        self.forecast.on_stale(&snapshots);
         let progress = self.read_cache.insert(snapshots);
         // A key that keeps changing can lead each run to new records, without any run getting further.
         self.is_fetching = progress.has_new_records && (self.has_advanced || !progress.has_changed_records);
@@ -225,7 +212,7 @@ impl Execution {
     /// was refused. Otherwise the refusal is the request's own.
     pub fn retries_refusal(&mut self) -> bool {
         // The records are still those of an earlier attempt.
-        self.timed_shards.clear();
+        self.proven_times = ProvenTimes::default();
         self.was_refused |= self.asks_too_much;
         std::mem::take(&mut self.asks_too_much)
     }
@@ -271,7 +258,7 @@ impl Execution {
         }
         self.forecast.on_run(began_us, host.monotonic_us());
         let only_reads = self.only_reads(&run);
-        let is_timed = run.timed_keys().all(|key| self.timed_shards.contains(&slots.shard_of(&key.name)));
+        let is_timed = run.timed_steps().all(|step| self.proven_times.covers(step, &slots));
         let is_confirmed =
             source.is_confirmed() && !run.has_missed && is_timed && !(self.looks_ahead && run.expects_time());
         // A read that no one answer can confirm is certified like a write.
@@ -281,7 +268,7 @@ impl Execution {
             return self.run_within(limits, host, work);
         }
         self.looks_ahead = !only_reads && !self.avoids_log;
-        self.timed_shards.clear();
+        self.proven_times = ProvenTimes::default();
         let unknown_keys = source.into_unknown_keys();
         (self.runs, self.asks_too_much) = (self.runs + 1, false);
         let is_over_limit =
@@ -298,7 +285,8 @@ impl Execution {
             Next::GiveUp
         } else {
             let attempt = self.attempt(run, &unknown_keys, &slots);
-            self.timed_shards = attempt.timed_shards(&slots);
+            let is_read = attempt.program.is_none() && !attempt.transaction.writes();
+            self.proven_times = ProvenTimes::new(&attempt.transaction.steps, is_read, &slots);
             Next::Commit(attempt)
         }
     }

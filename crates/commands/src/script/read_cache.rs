@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use skein_data::script::{Snapshot, Source};
-use skein_data::{Cost, Key, Record, ShardId, ShardTime, Space, Value, ValueType};
+use skein_data::{Cost, Key, Record, ShardId, ShardTime, SlotMap, Space, Value, ValueType};
 
 use crate::node::ScriptHost;
 
@@ -158,6 +158,10 @@ impl Source for LayeredSource<'_> {
             self.unknown_keys.borrow_mut().insert(key.clone());
         }
         found
+    }
+
+    fn slots(&self) -> SlotMap {
+        self.host.slot_map()
     }
 
     fn time(&self, key: &Key) -> Option<ShardTime> {

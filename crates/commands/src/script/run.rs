@@ -13,6 +13,7 @@ use super::calls::Calls;
 use super::position::{CALL_BITS, procedure_position, split_position};
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS, STEPS_PER_US};
+use crate::one_clock::OneClock;
 use crate::procedure::Access;
 use crate::table::{self, Action};
 
@@ -124,6 +125,9 @@ pub(super) fn run(
     let mut budget =
         Budget { steps: limits.steps, memory_bytes: limits.memory_bytes, is_hurried: limits.is_hurried };
     let (began_us, mut timed_steps) = (clock(), 0);
+    // If merged scripts fail, the pipeline runs them separately, and no client sees the error.
+    let is_merged = program.scripts().any(|eval| eval.is_merged);
+    let mut one_clock = if is_merged { OneClock::for_pipeline } else { OneClock::for_unit }(source.slots());
     let mut failure = None;
     for step in &program.steps {
         let position = step.position << CALL_BITS;
@@ -133,13 +137,14 @@ pub(super) fn run(
             _ if failure.is_some() => continue,
             Op::Eval(eval) if eval.is_procedure => run_procedure(eval, position, &mut recorder),
             Op::Eval(eval) => {
-                let reply = evaluate(eval, position, &mut recorder, unix_us, &mut budget);
+                let reply = evaluate(eval, position, &mut recorder, &mut one_clock, unix_us, &mut budget);
                 unix_us += 1;
                 // Otherwise each script of a transaction would have all the time again.
                 timed_steps = clock().saturating_sub(began_us) * STEPS_PER_US;
                 budget.steps = budget.steps.min(limits.steps.saturating_sub(timed_steps));
                 reply
             }
+            _ if !one_clock.admits(std::slice::from_ref(step)) => Err(Error::PttlOfTwoShards.into()),
             _ => Ok(Step { position, ..step.clone() }),
         };
         let kept = step.and_then(|step| match recorder.has_room(std::slice::from_ref(&step)) {
@@ -176,13 +181,14 @@ fn evaluate(
     eval: &Eval,
     position: u32,
     recorder: &mut Recorder,
+    clock: &mut OneClock,
     unix_us: u64,
     budget: &mut Budget,
 ) -> Result<Step, Stopped> {
     let (keys, args) = eval.words.split_at(eval.keys);
     let source = eval.source.as_ref().ok_or(Error::NoSuchScript)?;
     let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: eval.seed };
-    let (mut calls, mut reply) = (Calls::new(eval, position, recorder, unix_us), Vec::new());
+    let (mut calls, mut reply) = (Calls::new(eval, position, recorder, clock, unix_us), Vec::new());
     match skein_lua::run(&invocation, &mut calls, budget, &mut reply) {
         Ok(()) => Ok(Step { position, key: Key::all(), op: Op::Return(Output::String(reply.into())) }),
         Err(Failure::Error(text)) => Err(Stopped::Raised(text.into())),
@@ -245,15 +251,13 @@ impl Run {
 
     /// Whether a script was shown a time to live that depends on the transaction's time.
     pub fn expects_time(&self) -> bool {
-        self.timed_keys().next().is_some()
+        self.timed_steps().next().is_some()
     }
 
-    /// The keys of those lifetimes.
-    pub fn timed_keys(&self) -> impl Iterator<Item = &Key> {
-        self.steps
-            .iter()
-            .filter(|step| matches!(step.op, Op::Expect(Expected::Left { .. })))
-            .map(|step| &step.key)
+    /// The steps that read those lifetimes.
+    pub fn timed_steps(&self) -> impl Iterator<Item = &Step> {
+        let is_timed = |pair: &&[Step]| matches!(pair[1].op, Op::Expect(Expected::Left { .. }));
+        self.steps.windows(2).filter(is_timed).map(|pair| &pair[0])
     }
 
     pub fn has_failed(&self) -> bool {

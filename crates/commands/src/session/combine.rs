@@ -7,10 +7,11 @@
 //! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that.
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Op, Step, Transaction};
+use skein_data::{Op, SlotMap, Step, Transaction};
 
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
+use crate::one_clock::OneClock;
 use crate::plan::Plan;
 use crate::reply::{ReplyFormat, Shape};
 
@@ -76,13 +77,25 @@ pub(super) struct Combination<'a> {
     offered: usize,
     entries: usize,
     has_watches: bool,
+    clock: OneClock,
 }
 
 impl<'a> Combination<'a> {
     /// `has_watches` says that the next block needs guards, which it gets only once it is at the front.
-    pub fn new(max_units: usize, has_watches: bool) -> Self {
+    pub fn new(max_units: usize, has_watches: bool, slots: SlotMap) -> Self {
         let (plans, traits) = Default::default();
-        Self { plans, traits, max_units, steps: 0, payload_bytes: 0, offered: 0, entries: 0, has_watches }
+        let clock = OneClock::for_pipeline(slots);
+        Self {
+            plans,
+            traits,
+            max_units,
+            steps: 0,
+            payload_bytes: 0,
+            offered: 0,
+            entries: 0,
+            has_watches,
+            clock,
+        }
     }
 
     pub fn units(&self) -> usize {
@@ -101,7 +114,7 @@ impl<'a> Combination<'a> {
         let token = plan.transaction.token.as_ref();
         self.steps += plan.steps().len() + usize::from(token.is_some());
         self.payload_bytes += plan.payload_bytes() + token.map_or(0, |token| token.key.name.len());
-        if !self.allows(unit) || !self.has_room(self.traits.union(unit)) {
+        if !self.allows(unit) || !self.has_room(self.traits.union(unit)) || !self.clock.admits(plan.steps()) {
             return false;
         }
         self.plans.push(plan);

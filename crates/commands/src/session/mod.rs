@@ -28,6 +28,7 @@ use crate::limits::{
     MAX_UNREAD_OUTPUT_BYTES, PAUSE_OUTPUT_BYTES,
 };
 use crate::login::Login;
+use crate::one_clock::fail_if_two_clocks;
 use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 use crate::script::Attempt;
@@ -274,6 +275,10 @@ impl Session {
                         if transaction.scripts().next().is_some() =>
                     {
                         self.scripts.start(id, transaction, node);
+                    }
+                    (id, Request::Run(mut attempt)) => {
+                        fail_if_two_clocks(&mut attempt.transaction, node.slot_map());
+                        return Some((id, Request::Run(attempt)));
                     }
                     other => return Some(other),
                 },

@@ -27,7 +27,7 @@ struct Progress<'a, V> {
     running: u32,
     cost: Cost,
     output_bytes: u64,
-    depends_on_time: bool,
+    true_until_ms: u64,
 }
 
 impl<'a, V: View> Progress<'a, V> {
@@ -41,7 +41,7 @@ impl<'a, V: View> Progress<'a, V> {
             running: 0,
             cost,
             output_bytes: 0,
-            depends_on_time: false,
+            true_until_ms: u64::MAX,
         }
     }
 
@@ -57,7 +57,7 @@ impl<'a, V: View> Progress<'a, V> {
             run(self, allowance_bytes.checked_sub(self.cost.total_bytes().max(self.output_bytes))?)?;
         self.cost += applied.cost;
         self.output_bytes += applied.output_bytes;
-        self.depends_on_time |= applied.depends_on_time;
+        self.true_until_ms = self.true_until_ms.min(applied.true_until_ms);
         Some(applied)
     }
 
@@ -75,7 +75,7 @@ impl<'a, V: View> Progress<'a, V> {
         let verdict = Verdict::Batch(Box::new(BatchVerdict { members, end }));
         Applied {
             member_writes,
-            depends_on_time: self.depends_on_time,
+            true_until_ms: self.true_until_ms,
             ..Applied::without_writes(verdict, self.cost, self.output_bytes)
         }
     }

@@ -22,9 +22,9 @@ pub struct Applied {
     pub cost: Cost,
     /// The size of the values that its steps have output, whether or not the verdict shows them.
     pub output_bytes: u64,
-    /// It has looked at a key with a deadline and found none due, so at a later time its verdict could be another. Like the
-    /// verdict, this is the same wherever the part is certified.
-    pub depends_on_time: bool,
+    /// The first time at which what it has found could be otherwise: a key ends, or a `TTL` changes. `u64::MAX` unless it
+    /// [depends on the time](Self::depends_on_time).
+    pub true_until_ms: u64,
     /// For a batch, the writes of each member that has run. Settling moves those that count to `writes`.
     member_writes: Vec<Vec<Write>>,
 }
@@ -63,7 +63,7 @@ impl Applied {
             writes: Vec::new(),
             cost,
             output_bytes,
-            depends_on_time: false,
+            true_until_ms: u64::MAX,
             member_writes: Vec::new(),
         }
     }
@@ -76,6 +76,13 @@ impl Applied {
             self.writes.push((key, record));
         }
         self
+    }
+
+    /// Whether it has looked at a key with a deadline and found none due, so that at a later time its verdict could be another.
+    /// Like the verdict, this is the same wherever the part is certified. Open transactions in stored logs rest on that, so it must
+    /// not change for existing operations.
+    pub fn depends_on_time(&self) -> bool {
+        self.true_until_ms < u64::MAX
     }
 
     /// The size of the keys and values that it writes. Until it is settled, all members of a batch count.
@@ -246,15 +253,14 @@ fn execute(
         let (mut records, due, more) = part.snapshot(&executor.stale, window.time(), budget, view)?;
         // A script may be answered from the snapshot, which can reach keys that the validation did not.
         executor.due.extend(due);
-        executor.depends_on_time |=
-            records.records.iter().flat_map(|(_, record)| record).any(|it| it.deadline_ms.is_some());
+        executor.holds_until(part.snapshot_true_until_ms(&records));
         records.truncated_at =
             records.truncated_at.or(executor.stale.first().filter(|_| executor.is_exhausted).cloned());
         records.is_mistimed = !executor.has_stale_data;
         (snapshot, cost) = (Some(Box::new(records)), cost + more);
     }
-    let depends_on_time = executor.depends_on_time && executor.due.is_empty();
-    Some(Applied { depends_on_time, ..conclude(part, ran, snapshot, cost, executor) })
+    let true_until_ms = if executor.due.is_empty() { executor.true_until_ms } else { u64::MAX };
+    Some(Applied { true_until_ms, ..conclude(part, ran, snapshot, cost, executor) })
 }
 
 fn conclude(

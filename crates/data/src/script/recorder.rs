@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::executor::Executor;
 use crate::expected::Expected;
+use crate::expiry::round_to_seconds;
 use crate::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use crate::{
-    Budget, Deadline, ExpiryOp, Key, Op, Output, Record, ShardTime, Step, StepError, Timestamp, Transaction,
-    Value, View,
+    Budget, Deadline, ExpiryOp, Key, Op, Output, Precision, Record, ShardTime, SlotMap, Step, StepError,
+    Timestamp, Transaction, Value, View,
 };
 
 /// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a collection must be from the same
@@ -15,6 +16,9 @@ use crate::{
 pub trait Source {
     /// What is stored under `key`, or `None` if that is unknown.
     fn lookup(&self, key: &Key) -> Option<Option<Record>>;
+
+    /// Which shard owns which slots.
+    fn slots(&self) -> SlotMap;
 
     /// The time on the key's shard, at some instant since the request came.
     fn time(&self, key: &Key) -> Option<ShardTime>;
@@ -173,12 +177,28 @@ impl<'a> Recorder<'a> {
     }
 
     /// As [`observe`](Self::observe), for a result that is shown to a script. It may do anything with a time to live, so
-    /// that counts from the time which the transaction is expected to get, and is certified exactly.
+    /// that counts from the time which the transaction is expected to get, and is certified as it was shown.
     pub fn show(&mut self, step: Step) -> Result<Option<Output>, StepError> {
-        let is_lifetime = matches!(&step.op, Op::Expiry(op) if **op == ExpiryOp::Left);
+        match step.shows_time() {
+            Some(Precision::Millis) => self.show_lifetime(step),
+            Some(Precision::Seconds) => {
+                // The expectation has the milliseconds, which tell a wrong guess of the time from another deadline.
+                let output = self.show_lifetime(Step { op: ExpiryOp::Pttl.into(), ..step })?;
+                self.steps.iter_mut().nth_back(1).expect("it was just kept").op = step.op;
+                Ok(output.map(|output| match output {
+                    Output::Integer(left_ms @ 0..) => {
+                        Output::Integer(round_to_seconds(left_ms as u64) as i64)
+                    }
+                    other => other,
+                }))
+            }
+            _ => self.observe(step),
+        }
+    }
+
+    fn show_lifetime(&mut self, step: Step) -> Result<Option<Output>, StepError> {
         let output = self.observe(step)?;
-        if is_lifetime
-            && let Some(Output::Integer(found_ms @ 0..)) = output
+        if let Some(Output::Integer(found_ms @ 0..)) = output
             && let Some(Step { key, op: Op::Expect(expected), .. }) = self.steps.last_mut()
             && let Some(at_ms) = self.source.expected_time_ms(key)
             && match *expected {
@@ -209,6 +229,11 @@ impl<'a> Recorder<'a> {
         self.has_missed
     }
 
+    /// Adds work of a procedure that no step shows.
+    pub fn charge(&mut self, bytes: u64) -> Result<(), StepError> {
+        self.executor.charge(bytes)
+    }
+
     /// What the steps that were run have cost.
     pub fn cost_bytes(&self) -> u64 {
         self.executor.cost().total_bytes()
@@ -223,7 +248,7 @@ impl<'a> Recorder<'a> {
     fn pinned(&mut self, key: &Key, op: &Op) -> Option<Op> {
         let given = *self.executor.given_deadlines.get(key)?;
         let Deadline::In(lifetime_ms) = given.deadline else { return None };
-        matches!(op, Op::Expiry(op) if **op == ExpiryOp::UnixTime).then(|| {
+        matches!(op, Op::Expiry(op) if **op == ExpiryOp::ExpireTime).then(|| {
             // The lifetime may be what was left of another key's, as in a `RENAME`, and at a later instant than this key's time.
             let spread_ms = if self.has_read_lifetime { self.source.time_spread_ms() } else { 0 };
             let pin_ms = self.executor.time_of(Deadline::In(lifetime_ms.saturating_add(spread_ms)));

@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::recorder::Recorder;
-use crate::executor::Executor;
+use crate::executor::{END_OF_TIME_MS, Executor};
 use crate::expected::Expected;
+use crate::expiry::{next_ttl_change_ms, round_to_seconds};
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::record::Snapshot;
 use crate::{Budget, Cost, Key, Op, Output, Part, Record, Rejection, Space, StepError, Timestamp};
@@ -29,7 +30,7 @@ impl Part {
         })
     }
 
-    /// The time from which a script has counted what is left of a lifetime. At any other the part is stale.
+    /// The time from which a script has counted what is left of a lifetime. At any other a `PTTL` is stale, and a `TTL` may be.
     pub fn expected_time_ms(&self) -> Option<u64> {
         self.steps.iter().find_map(|step| match step.op {
             Op::Expect(Expected::Left { at_ms, .. }) => Some(at_ms),
@@ -91,6 +92,18 @@ impl Part {
         let truncated_at = omitted.or_else(|| last_key.filter(|_| is_exhausted).cloned());
         Some((Snapshot { time, records, truncated_at, is_mistimed: false }, due, cost))
     }
+
+    /// A script may be answered from the part's snapshot. This is when one of its keys ends, or a `TTL` that the part asks for changes.
+    #[cold]
+    pub(crate) fn snapshot_true_until_ms(&self, snapshot: &Snapshot) -> u64 {
+        let ttls = self.steps.iter().filter(|step| step.expiry_op() == Some(&ExpiryOp::Ttl));
+        let asked: BTreeSet<_> = ttls.map(|step| &step.key).collect();
+        let until_ms = |(key, record): &(Key, Option<Record>)| {
+            let (deadline_ms, now_ms) = (record.as_ref()?.deadline_ms?, snapshot.time.now_ms);
+            Some(if asked.contains(key) { next_ttl_change_ms(deadline_ms, now_ms) } else { deadline_ms })
+        };
+        snapshot.records.iter().filter_map(until_ms).min().unwrap_or(u64::MAX)
+    }
 }
 
 /// A view that records every key that was read through it.
@@ -150,15 +163,7 @@ impl<V: View> Executor<'_, V> {
                     Ok(Some(Output::Integer(found_ms @ 0..))),
                     Some(&Op::Expect(Expected::Left { at_ms, left_ms })),
                 ) => {
-                    let deadline_ms = self.time.now_ms.saturating_add(found_ms as u64);
-                    let has_other_deadline = deadline_ms.saturating_sub(at_ms) != left_ms;
-                    if has_other_deadline || at_ms != self.time.now_ms {
-                        self.stale.insert(key.clone());
-                    }
-                    // Nothing is left of any deadline that has passed, so it may be the one that the script saw.
-                    let has_passed = found_ms == 0 && at_ms.saturating_add(left_ms) <= self.time.now_ms;
-                    self.has_stale_data |= has_other_deadline && !has_passed;
-                    self.depends_on_time = true;
+                    self.compare_lifetime(&steps[at], found_ms as u64, at_ms, left_ms);
                     None
                 }
                 (result, Some(Op::Expect(expected))) => {
@@ -176,6 +181,20 @@ impl<V: View> Executor<'_, V> {
             failure = failure.or(error.map(|error| Rejection::Failed { position: *position, error }));
         }
         failure.map_or(Ok(outputs), Err)
+    }
+
+    /// Compares what `step` has found left of a lifetime with the `left_ms` that a script was told would be left at `at_ms`.
+    fn compare_lifetime(&mut self, step: &Step, found_ms: u64, at_ms: u64, left_ms: u64) {
+        let (now_ms, is_rounded) = (self.time.now_ms, step.expiry_op() == Some(&ExpiryOp::Ttl));
+        let shown = |left_ms| if is_rounded { round_to_seconds(left_ms) } else { left_ms };
+        if found_ms != shown(left_ms) || (!is_rounded && at_ms != now_ms) {
+            self.stale.insert(step.key.clone());
+        }
+        // Nothing is left of any deadline that has passed, so it may be the one that the script saw.
+        let had_passed = left_ms == 0 && now_ms.saturating_add(found_ms) <= at_ms;
+        let has_same_deadline = found_ms == shown(at_ms.saturating_add(left_ms).saturating_sub(now_ms));
+        self.has_stale_data |= !has_same_deadline && !had_passed;
+        self.holds_until(END_OF_TIME_MS);
     }
 
     /// What a script that saw this result of `op` depends on.

@@ -16,6 +16,10 @@ impl Source for Database {
         Some(self.records.get(key).cloned())
     }
 
+    fn slots(&self) -> skein_data::SlotMap {
+        skein_data::SlotMap::even(1)
+    }
+
     fn time(&self, _: &Key) -> Option<ShardTime> {
         None
     }

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{ShardId, Timestamp, Verdict};
+use skein_data::{Precision, ShardId, Timestamp, Verdict};
 use smallvec::SmallVec;
 
 use crate::{Ballot, Index, TxnId};
@@ -24,55 +24,18 @@ pub enum Evidence {
     /// The outcome, from any node that knows it.
     Outcome(TxnId, Outcome),
     /// The leader of this ballot has granted the transaction its lock for this timestamp. It votes once all shards have.
-    /// The last field is the sender's common time.
-    Locked(TxnId, Ballot, Timestamp, Dating, CommonReading),
+    Locked(TxnId, Ballot, Timestamp, Dating),
 }
 
-/// What a part that has its lock means for the dates of the other shards. Several are [combined](Dating::and).
+/// What a part that has its lock means for the dates of the other shards. Of several, the greatest counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Dating {
-    /// It only needs keys to be alive, so it is dated after all that show the time.
-    Last,
-    /// It has [shown the time](Vote::shows_time) in its vote.
-    Voted,
-    /// It shows the time, and its leader knows that it is locked everywhere.
-    Held(Hold),
-    /// It shows the time, and its leader does not know that yet.
-    Unheld,
-}
-
-/// What a leader says of its hold, in the common time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Hold {
-    /// When it learned that the transaction was locked everywhere, or a little later, or the time that a script expects. It never changes.
-    pub wanted_us: u64,
-    /// The time that it holds, once that has come. It only rises.
-    pub held_us: Option<u64>,
-}
-
-/// A reading of the common time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CommonReading {
-    /// The time.
-    pub time_us: u64,
-    /// The time at which a count from it ends.
-    pub end_us: u64,
-}
-
-impl Dating {
-    /// The greater, or of two holds the latest time that is wanted and the earliest that is held.
-    pub fn and(self, other: Self) -> Self {
-        let (Self::Held(one), Self::Held(other)) = (self, other) else { return self.max(other) };
-        Self::Held(Hold {
-            wanted_us: one.wanted_us.max(other.wanted_us),
-            held_us: one.held_us.min(other.held_us),
-        })
-    }
-
-    /// The hold, if there is one.
-    pub fn hold(self) -> Option<Hold> {
-        if let Self::Held(hold) = self { Some(hold) } else { None }
-    }
+    /// It has voted without a date.
+    Unneeded,
+    /// It has yet to vote, and shows its shard's time this closely.
+    Needed(Precision),
+    /// It has voted with a date, so the moment at which the transaction takes effect has passed.
+    Done,
 }
 
 impl Evidence {
@@ -116,8 +79,8 @@ pub struct Vote {
     pub verdict: Verdict,
     /// The voter's shard has been through an unsafe recovery since it proposed the transaction.
     pub spans_origins: bool,
-    /// The part is dated, and shows the time.
-    pub shows_time: bool,
+    /// The part has a date.
+    pub is_dated: bool,
 }
 
 /// What a majority of a shard has acked under one ballot.

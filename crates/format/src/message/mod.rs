@@ -11,9 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
-pub use self::evidence::{
-    CommonReading, Dating, Decision, Destinations, Evidence, Hold, Outcome, Proposal, QuorumAck, Vote,
-};
+pub use self::evidence::{Dating, Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
 pub use self::group::{
     Ack, Append, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
 };

@@ -11,12 +11,21 @@
 //!   are then delivered in the same way, behind it in the log.
 //! - For one of several shards, the leader says that it has granted the lock instead of voting. Once every shard has said so or
 //!   has voted, it logs the date, and votes when that has committed. No shard releases its lock before it has that vote.
-//! - A part that [shows the time](skein_data::Part::shows_time) decides at which moment the transaction takes effect. Keys must be alive
-//!   then, so the other parts are dated after its vote. If several show the time, their leaders [hold](super::holding) it.
 //!
-//! A script that was shown what is left of a lifetime is stale at any time but the one that it
-//! [expects](skein_data::Part::expected_time_ms). If that is yet to come when it holds all its locks, it keeps them until then, and
-//! gets that date. Such a script takes the second way even if it has one shard.
+//! No two clocks can be read at one instant, so shards never compare their times. With its lock, each says only how closely its part
+//! [shows the time](skein_data::Part::shows_time). If one does so more closely than all others that need a date, it is the **reference**.
+//! It is dated first, and that is the transaction's **moment**. Without a reference, the moment is that of the last grant. Every other
+//! leader knows by causality alone that its grant was not after the moment, and that word of the reference's vote, or else of all
+//! grants, is not before it. So it gives a verdict that is true in the whole **span** between the two:
+//!
+//! - A part that only finds keys alive is dated at the end of its span.
+//! - One that reads or gives lifetimes is dated at the start, if its verdict [is still true](Applied::true_until_ms) at the end.
+//!   Otherwise it is abandoned, and its delegate tries again. A new leader cannot know when its predecessor granted the lock, so
+//!   its span starts at the proposal.
+//!
+//! A script that was shown what is left of a lifetime counts from the time that it [expects](skein_data::Part::expected_time_ms).
+//! If that is yet to come when its reference could be dated, it keeps its locks until then, and gets that date. Such a script says
+//! that it has its lock, and votes, even if it has one shard.
 //!
 //! Whether a part needs a date is as certain as its verdict. So if a new leader finds that one does and has none, no vote
 //! on it can count. Any other part keeps the time of its proposal, as does one that is delivered right then.
@@ -24,12 +33,12 @@
 //! A deposed leader can learn an outcome without the date that its successor gave. Its writes would be other ones, and its votes
 //! on them could still count. So it delivers only what it has voted on, has a committed date for, or knows to have no date.
 
-use skein_data::{Applied, ShardTime, Timestamp, TokenWindow, View};
+use std::cmp::Ordering;
+
+use skein_data::{Applied, Precision, ShardTime, Timestamp, TokenWindow, View};
 
 use super::flow::PartCosts;
-use super::holding::TOLERANCE_MS;
 use super::{Entry, Env, Open, Owner, Scheduler};
-use crate::context::Context;
 use crate::{Dating, Evidence, Index, Mark, TxnId};
 
 /// The longest that a script keeps its locks to wait for its time.
@@ -39,13 +48,13 @@ impl Open {
     /// A snapshot of keys has a time that its verdict does not show. None is taken for an inherited transaction.
     pub(super) fn needs_date(&self, run: &Applied) -> bool {
         !self.proposed.is_dated
-            && (run.depends_on_time || (self.part.takes_snapshot().is_some() && !self.inherited))
+            && (run.depends_on_time() || (self.part.takes_snapshot().is_some() && !self.inherited))
     }
 
     /// Whether a decided transaction may have a date that only a successor knows. A batch's `replay` skips its rejected
     /// members, and so does not show whether it needs one.
     pub(super) fn may_lack_date(&self, timestamp: Timestamp, replay: &Applied) -> bool {
-        (replay.depends_on_time || self.part.is_batch())
+        (replay.depends_on_time() || self.part.is_batch())
             && !self.proposed.is_dated
             && self.date_index == 0
             && self.vote.as_ref().is_none_or(|vote| vote.timestamp != timestamp)
@@ -62,18 +71,19 @@ impl Scheduler {
         if self.open[&id].can_do_without_vote() && !self.is_ahead(id, store, env) {
             return self.run_without_vote(id, true, store, env);
         }
+        let now_ms = self.time_ms(env.cx);
         let open = self.open.get_mut(&id).expect("only an open transaction has a turn");
         env.cx.mark(Mark::AwaitedLocks);
         open.locked_at = Some(timestamp);
-        // A snapshot of keys shows the time of this grant at most. Its date only finds keys alive, and must not be a held time.
-        self.key_snapshots.on_locked(id, self.timekeeper.now_ms(env.cx));
-        let is_snapshot = open.part.takes_snapshot().is_some();
-        open.dating = if open.part.shows_time() && !is_snapshot { Dating::Unheld } else { Dating::Last };
+        // A timestamp may come back, and then the first grant for it counts.
+        let earliest_ms = if open.inherited { open.proposed.window.now_ms } else { now_ms };
+        self.key_snapshots.on_locked(id, *open.earliest_ms.get_or_insert(earliest_ms));
+        open.dating = Dating::Needed(open.part.shows_time().unwrap_or(Precision::Bound));
         open.note_progress(env.cx);
         // Another shard may date it from here on, so reads of its keys must wait.
         self.conflicts.mark_voted(open.lock, timestamp.counter);
         let audience = env.audience(id, &open.proposed.destinations);
-        let locked = Evidence::Locked(id, self.ballot, timestamp, open.dating, env.cx.common_time());
+        let locked = Evidence::Locked(id, self.ballot, timestamp, open.dating);
         env.publish_with_summary(&audience, locked, open.index, |_| true);
     }
 
@@ -107,39 +117,52 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) -> Option<u64> {
-        let Open { dating, inherited, awaited_ms, .. } = self.open[&id];
-        if dating == Dating::Last {
-            return (others <= Dating::Voted).then(|| self.time_ms(env.cx));
+        match self.open[&id].dating.cmp(&others) {
+            Ordering::Greater => self.date_of_reference(id, store, env),
+            Ordering::Less if others != Dating::Done => None,
+            _ => self.date_in_span(id, timestamp, store, env),
         }
-        // Another shard may have been dated during an earlier leader's hold. Without a date, this one has had no vote that counts.
-        if inherited && others != Dating::Last {
-            self.abandon(id, Mark::AbandonedOverdue, env);
-            return None;
-        }
-        let is_early = dating == Dating::Unheld && awaited_ms.is_none() && self.is_early(id, store, env);
-        let (now_ms, shown_ms) = (self.time_ms(env.cx), self.shown_ms(env.cx));
-        let open = self.open.get_mut(&id).expect("it was just seen");
-        if is_early {
-            open.awaited_ms = open.part.expected_time_ms();
-        }
-        if open.everywhere_ms.is_none() {
-            open.everywhere_after_us = env.cx.now_us - open.progress_us;
-        }
-        let everywhere_ms = *open.everywhere_ms.get_or_insert(now_ms);
-        let wanted_ms = open.awaited_ms.unwrap_or(everywhere_ms);
-        if others != Dating::Last {
-            return self.hold(id, timestamp, wanted_ms, others, env);
-        }
-        // A time that is held for another transaction may be from long before this one had its locks on the other shards.
-        let date_ms = open.awaited_ms.unwrap_or(shown_ms.max(wanted_ms.saturating_sub(TOLERANCE_MS)));
-        self.has_come(id, date_ms, env.cx).then_some(date_ms)
     }
 
-    /// Whether `at_ms` may be shown. If not, the transaction is woken when it may.
-    pub(super) fn has_come(&mut self, id: TxnId, at_ms: u64, cx: &Context) -> bool {
-        let is_ahead = at_ms > self.shown_ms(cx);
-        self.early.extend(is_ahead.then_some((at_ms, id)));
-        !is_ahead
+    /// The present, or the time that its script expects. If that is yet to come, the transaction is woken then.
+    fn date_of_reference(&mut self, id: TxnId, store: &impl View, env: &Env) -> Option<u64> {
+        if self.open[&id].awaited_ms.is_none() && self.is_early(id, store, env) {
+            let open = self.open.get_mut(&id).expect("it was just seen");
+            open.awaited_ms = open.part.expected_time_ms();
+        }
+        let now_ms = self.time_ms(env.cx);
+        let date_ms = self.open[&id].awaited_ms.unwrap_or(now_ms);
+        if date_ms > now_ms {
+            self.early.insert((date_ms, id));
+            return None;
+        }
+        Some(date_ms)
+    }
+
+    /// A date that gives the verdict of the transaction's moment, which has passed.
+    fn date_in_span(
+        &mut self,
+        id: TxnId,
+        timestamp: Timestamp,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Option<u64> {
+        let now_ms = self.time_ms(env.cx);
+        let open = self.open.get_mut(&id).expect("it was just seen");
+        // A wait for the throttle does not widen the span.
+        let latest_ms = *open.latest_ms.get_or_insert(now_ms);
+        let Some(precision) = open.part.shows_time() else { return Some(latest_ms) };
+        let earliest_ms = open.earliest_ms.expect("it has had its turn");
+        let window = TokenWindow { now_ms: earliest_ms, ..open.proposed.window };
+        let run = self.run_or_defer_at(window, id, timestamp, None, store, env)?;
+        self.throttle.charge(run.cost.total_bytes(), env.cx);
+        env.cx.mark(Mark::SpanChecked);
+        if run.true_until_ms <= latest_ms || precision == Precision::Millis {
+            // It needs a date and has none, so it has had no vote that counts.
+            self.abandon(id, Mark::AbandonedOutdated, env);
+            return None;
+        }
+        Some(earliest_ms)
     }
 
     /// Whether it has a script whose time is soon to come, and which would then not be stale.
@@ -180,7 +203,7 @@ impl Scheduler {
     /// Wakes the transactions whose date has committed, or whose time has come. The sweep's timer sees to it that this is called.
     pub(super) fn wake_dated(&mut self, env: &Env) {
         while let Some(&(at_ms, id)) = self.early.first()
-            && at_ms <= self.shown_ms(env.cx)
+            && at_ms <= self.time_ms(env.cx)
         {
             self.early.pop_first();
             self.open.get(&id).into_iter().for_each(|open| self.conflicts.wake(open.lock));
@@ -205,7 +228,6 @@ impl Scheduler {
             && open.program.is_none()
             && self.open[&ahead].program.is_none()
             && !self.throttle.holds(id)
-            && !self.is_held_up(&open.part, env.cx)
             && !self.is_ahead(id, store, env)
             && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)
             && let Some(run) = self.run_or_defer(id, timestamp, None, store, env)

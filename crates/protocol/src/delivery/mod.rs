@@ -21,7 +21,7 @@
 //!   [`key_snapshots`] and [`scripts`].
 //! - Packets: [`publishing`] lets messages share them.
 //! - Time: [`timekeeping`] fixes the time that a transaction sees, for expiry and for tokens. [`dating`] gives it a
-//!   later one if it meets a key with a deadline, and [`holding`] makes those of several shards true at once.
+//!   later one if it meets a key with a deadline.
 //! - Overload and full disks: [`flow`] delays or refuses work. No safety rule depends on it.
 
 mod abandoning;
@@ -33,7 +33,6 @@ mod delivering;
 mod dense_slab;
 mod flow;
 mod forgetting;
-mod holding;
 mod inspecting;
 mod key_snapshots;
 mod overlay;
@@ -57,7 +56,6 @@ use skein_format::{Entry, TxnTable};
 use self::conflicts::{Conflicts, LockId, Owner};
 use self::flow::{Room, StallTimeout, Throttle};
 use self::forgetting::Forgetting;
-use self::holding::Holds;
 use self::key_snapshots::KeySnapshots;
 use self::overlay::Overlay;
 use self::reads::Reads;
@@ -102,9 +100,8 @@ pub(crate) struct Scheduler {
     queriers: Map<TxnId, BTreeSet<NodeId>>,
     /// The transactions that wait for their dates to commit, in the order of the log.
     dated: VecDeque<(Index, TxnId)>,
-    /// The transactions that wait until some time may be shown, such as the one that their scripts expect.
+    /// The transactions that wait for the time that their scripts expect.
     early: BTreeSet<(u64, TxnId)>,
-    holds: Holds,
     reads: Reads,
     chunks: Vec<WaitingChunk>,
     pub key_snapshots: KeySnapshots,
@@ -145,22 +142,16 @@ struct Open {
     /// The largest proposal, once all are in.
     timestamp: Option<Timestamp>,
     is_final: bool,
-    /// How long its timestamp took to become final, which shows how far away its other shards are.
-    final_after_us: u64,
     /// Another destination has a small disk.
     meets_small_disk: bool,
     /// The timestamp for which it has got its lock and no vote, because it must be dated first.
     locked_at: Option<Timestamp>,
     /// The time that a script expects, if it held its locks on all shards no later. That will be its date.
     awaited_ms: Option<u64>,
-    /// When it was found to be locked everywhere, if it shows the time.
-    everywhere_ms: Option<u64>,
-    /// How long after its own lock that was. With `final_after_us` it makes a round trip to the other shards, or more.
-    everywhere_after_us: u64,
-    /// The time that is held for it, or will be.
-    held_ms: Option<u64>,
-    /// Another shard has had to move its hold.
-    awaits_move: bool,
+    /// A time of the shard that is not after the moment at which it takes effect.
+    earliest_ms: Option<u64>,
+    /// One that is not before that moment.
+    latest_ms: Option<u64>,
     /// What this shard has said with that lock.
     dating: Dating,
     /// What the others have said, once it is locked everywhere.
@@ -197,7 +188,6 @@ impl Scheduler {
             queriers: Map::default(),
             dated: VecDeque::new(),
             early: BTreeSet::new(),
-            holds: Holds::default(),
             reads: Reads::default(),
             chunks: Vec::new(),
             key_snapshots: KeySnapshots::default(),
@@ -252,7 +242,6 @@ impl Scheduler {
     /// Whether anything is waiting that [`Scheduler::sweep`] should look at.
     pub fn needs_sweeping(&self) -> bool {
         !self.open.is_empty()
-            || !self.holds.is_empty()
             || !self.reads.is_empty()
             || self.has_waiting_chunks()
             || !self.throttle.is_idle()
@@ -287,7 +276,7 @@ impl Scheduler {
 
     /// Takes every step that has become possible, and returns whether there was any.
     pub fn run(&mut self, store: &impl View, env: &mut Env) -> bool {
-        let mut ran = self.end_holds(store, env);
+        let mut ran = false;
         while self.has_time(env.cx)
             && let Some((lock, owner)) = self.conflicts.poll_woken(&self.overlay, store, env.cx)
         {

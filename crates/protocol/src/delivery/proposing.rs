@@ -33,15 +33,12 @@ impl Open {
             inherited: false,
             timestamp: None,
             is_final: false,
-            final_after_us: 0,
             meets_small_disk: false,
             locked_at: None,
             awaited_ms: None,
-            everywhere_ms: None,
-            everywhere_after_us: 0,
-            held_ms: None,
-            awaits_move: false,
-            dating: Dating::Last,
+            earliest_ms: None,
+            latest_ms: None,
+            dating: Dating::Unneeded,
             others_dating: None,
             date_index: 0,
             vote: None,
@@ -156,7 +153,6 @@ impl Scheduler {
         let is_script = program.is_some();
         if (is_script || (proposed.destinations.len() == 1 && id.delegate == env.cx.me))
             && part.expected_time_ms() <= Some(window.now_ms)
-            && !self.is_held_up(&part, env.cx)
             && self.is_uncontended(id, &part, timestamp, is_script, store, env.cx)
             && let Some(applied) =
                 ran.or_else(|| self.run_alone(&part, window, timestamp, allowance, store, env))

@@ -34,8 +34,6 @@ pub(super) struct Reads {
     /// The keys and the timestamp of each batch that has a lock.
     locked: Map<LockId, (Vec<Key>, Timestamp)>,
     waiting_count: usize,
-    /// Reads that wait for the end of a [hold](super::holding), without a lock.
-    pub held: Vec<(TxnId, Arc<PreparedPart>)>,
     /// Evaluated reads, each with the poll that confirms it.
     evaluated: VecDeque<(u64, Evaluated)>,
     /// Confirmed reads that have seen a write which has not committed yet.
@@ -81,7 +79,7 @@ impl Reads {
     pub fn ids(&self) -> impl Iterator<Item = TxnId> {
         let waiting = self.waiting.values().flat_map(|batch| &batch.reads).map(|&(id, ..)| id);
         let evaluated = self.evaluated.iter().map(|(_, read)| read).chain(&self.confirmed);
-        waiting.chain(self.held.iter().map(|&(id, _)| id)).chain(evaluated.map(|read| read.id))
+        waiting.chain(evaluated.map(|read| read.id))
     }
 
     pub fn large_answer_bytes(&self) -> u64 {
@@ -102,8 +100,7 @@ fn if_large(bytes: u64, cx: &Context) -> u64 {
 impl Scheduler {
     pub(super) fn on_read(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
         // The delegate asks again, or refuses.
-        if (self.reads.waiting_count + self.reads.held.len())
-            .max(self.reads.evaluated.len() + self.reads.confirmed.len())
+        if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())
             >= env.cx.settings.limits.open
             || self.reads.answer_bytes > env.cx.settings.limits.backlog_bytes
             || self.throttle.holds(id)
@@ -154,11 +151,6 @@ impl Scheduler {
         let (keys, timestamp) = &self.reads.locked[&lock];
         let clear = !keys.iter().any(|key| self.conflicts.delays_reads(key, &self.overlay));
         if clear || self.conflicts.may_pass(lock, *timestamp, &self.overlay.over(store), env.cx) {
-            // They keep their lock, or they could meet writers and holds in turn for ever.
-            let mut reads = self.reads.waiting.get(keys).into_iter().flat_map(|batch| &batch.reads);
-            if self.is_holding(env.cx) && reads.any(|(_, part, _)| part.shows_time()) {
-                return self.wait_for_hold(lock, env);
-            }
             let held_up_writers = self.conflicts.has_waiters(lock);
             let keys = self.unlock_reads(lock);
             let reads = self.reads.waiting.remove(&keys).unwrap_or_default().reads;
@@ -222,23 +214,11 @@ impl Scheduler {
             return self.defer_read(id, part, env);
         };
         self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
-        // A script may be answered from the records and the time that come with a stale verdict.
-        let shows_time = || part.shows_time() || matches!(run.verdict, Verdict::Stale(_));
-        if self.is_holding(env.cx) && run.depends_on_time && shows_time() {
-            env.cx.mark(Mark::Waited);
-            return self.reads.held.push((id, part.clone()));
-        }
         let verdict = run.verdict;
         self.reads.count_answer(&verdict, env.cx);
         let read_round = env.group.request_read_round();
         let needs = view.rests_on();
         self.reads.evaluated.push_back((read_round, Evaluated { id, verdict, needs }));
-    }
-
-    pub(super) fn resume_held_reads(&mut self, store: &impl View, env: &mut Env) {
-        for (id, part) in std::mem::take(&mut self.reads.held) {
-            self.on_read(id, part, store, env);
-        }
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {

@@ -9,7 +9,7 @@
 //! - when the turn of such a script comes, if it had to wait. It is then **amended**: the log gets its new steps and its
 //!   delivery together.
 //!
-//! A script that was shown what is left of a lifetime is stale at any other time. One that copies a lifetime, as `RENAME` does, is not,
+//! A script that was shown what is left of a lifetime is stale once that has changed. One that copies a lifetime, as `RENAME` does, is not,
 //! but is run again all the same. So in the last two cases both count from their [date](super::dating).
 //!
 //! An amended script has no vote, which a successor could not repeat. Its outcome is told only once a majority holds the
@@ -72,6 +72,10 @@ impl<V: View> Source for Cached<'_, V> {
         found
     }
 
+    fn slots(&self) -> SlotMap {
+        self.slots
+    }
+
     fn time(&self, _: &Key) -> Option<ShardTime> {
         self.time
     }
@@ -111,7 +115,8 @@ impl Scheduler {
         {
             return Refreshed::Predicted(fresh);
         }
-        self.refresh(part, program, (window, timestamp), part.has_seen_lifetime(), store, env)
+        let is_outdated = part.has_seen_lifetime() || part.expected_time_ms() > Some(window.now_ms);
+        self.refresh(part, program, (window, timestamp), is_outdated, store, env)
     }
 
     /// Runs a script's part, and if that is stale or `is_outdated` by the time, the script.
@@ -234,9 +239,6 @@ impl Scheduler {
             (TokenWindow { now_ms, token_clock_ms, ..proposed.window }, proposed.timestamp);
         let is_outdated = now_ms != proposed.window.now_ms && part.has_seen_lifetime();
         let refreshed = self.refresh(&part, &program, (window, timestamp), is_outdated, store, env);
-        if matches!(&refreshed, Refreshed::Fresh(fresh, _) if self.is_held_up(fresh, env.cx)) {
-            return self.wait_for_hold(lock, env);
-        }
         if let Refreshed::Fresh(fresh, applied) = &refreshed
             && self.abandon_for_room(id, fresh.disk_bytes(applied), env)
         {

@@ -133,10 +133,7 @@ impl Scheduler {
             env.cx.send(to, open.proposal(id, self.ballot, env));
             env.cx.send(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)));
             if let Some(timestamp) = open.locked_at {
-                env.cx.send(
-                    to,
-                    Evidence::Locked(id, self.ballot, timestamp, open.dating, env.cx.common_time()),
-                );
+                env.cx.send(to, Evidence::Locked(id, self.ballot, timestamp, open.dating));
             }
             if let Some(vote) =
                 open.vote.as_ref().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))

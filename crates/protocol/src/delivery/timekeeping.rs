@@ -68,11 +68,6 @@ impl Timekeeper {
         *window
     }
 
-    /// The shard's time, as the next entry would have it.
-    pub fn now_ms(&self, cx: &Context) -> u64 {
-        self.window.now_ms.max(time_us(cx) / 1_000)
-    }
-
     /// Begins the next period, if that is due and safe. `oldest` is the lowest period that has not ended in the committed log.
     pub fn advance_period(&mut self, oldest: u64) {
         if self.window.now_ms >= self.period_end_ms && oldest == self.window.period {

@@ -106,7 +106,6 @@ impl Scheduler {
             Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, env),
             _ if has_voted => {}
             _ if had_turn => self.date_and_vote(id, timestamp, store, env),
-            _ if self.is_held_up(&open.part, env.cx) => self.wait_for_hold(open.lock, env),
             _ if open.program.is_some() => self.run_in_turn(id, store, env),
             _ => self.vote(id, timestamp, store, env),
         }
@@ -136,8 +135,8 @@ impl Scheduler {
         self.throttle.charge_vote(run_bytes, &verdict, audience.len(), env.cx);
 
         let spans_origins = open.proposed.origin != env.cx.origin();
-        let shows_time = open.proposed.is_dated && open.part.shows_time();
-        let vote = Vote { id, ballot: self.ballot, timestamp, verdict, spans_origins, shows_time };
+        let is_dated = open.proposed.is_dated;
+        let vote = Vote { id, ballot: self.ballot, timestamp, verdict, spans_origins, is_dated };
         if let Some(old) = open.vote.replace(vote.clone()) {
             assert_ne!(old.timestamp, timestamp, "{id:?} is voted on twice for one timestamp");
             env.cx.mark(Mark::Revoted);

@@ -29,8 +29,8 @@ pub(crate) enum Learned {
     },
     /// The timestamp can no longer change.
     Final(Timestamp),
-    /// It holds its locks on all shards for its final timestamp, and some have yet to vote. This combines what the
-    /// other shards have said, or `Last` if they need no dates.
+    /// It holds its locks on all shards for its final timestamp, and some have yet to vote. This is the greatest that the
+    /// other shards have said.
     LockedEverywhere(Dating),
     Outcome(Outcome),
 }
@@ -99,14 +99,14 @@ impl TxnEvidence {
 
     /// A lock counts by the same rule as a vote, and a vote shows a lock.
     fn locked_everywhere(&self, timestamp: Timestamp, own: ShardId) -> Option<Dating> {
-        self.sides.iter().try_fold(Dating::Last, |others, side| {
+        self.sides.iter().try_fold(Dating::Unneeded, |others, side| {
             let needed = (side.proposal?.1.ballot, timestamp);
             let dating = match side.vote.as_ref().filter(|vote| (vote.ballot, vote.timestamp) == needed) {
-                Some(vote) if vote.shows_time => Dating::Voted,
-                Some(_) => Dating::Last,
+                Some(vote) if vote.is_dated => Dating::Done,
+                Some(_) => Dating::Unneeded,
                 None => side.locked.filter(|&(ballot, timestamp, _)| (ballot, timestamp) == needed)?.2,
             };
-            Some(if side.shard == own { others } else { others.and(dating) })
+            Some(if side.shard == own { others } else { others.max(dating) })
         })
     }
 }
@@ -134,8 +134,7 @@ impl Learner {
         match evidence {
             Evidence::Proposal(proposal) => self.hear_proposal(&proposal, cx),
             Evidence::Vote(vote) => self.hear_vote(from, vote, cx),
-            Evidence::Locked(id, ballot, timestamp, dating, common_time) => {
-                cx.common_clock.hear(common_time, cx.monotonic_us);
+            Evidence::Locked(id, ballot, timestamp, dating) => {
                 self.hear_locked(from, id, (ballot, timestamp, dating), cx)
             }
             Evidence::Outcome(id, outcome) => self.close(id, outcome, cx),
@@ -197,7 +196,7 @@ impl Learner {
         let txn = self.transactions.entry(id).or_default();
         txn.touched_us = cx.now_us;
         let latest = txn.timestamp();
-        let rank = |(ballot, timestamp, dating)| (ballot, Some(timestamp) == latest, Dating::hold(dating));
+        let rank = |(ballot, timestamp, _)| (ballot, Some(timestamp) == latest);
         let side = txn.side(from);
         if side.locked.is_none_or(|old| rank(locked) >= rank(old)) {
             side.locked = Some(locked);

@@ -78,11 +78,21 @@ struct Model<'a> {
     call: Option<u32>,
     /// Each rejection, with the number of the script's call that caused it.
     rejections: Vec<(Rejection, Option<u32>)>,
+    /// The slots of the keys whose `PTTL`s were asked for. All simulated keys of a shard are in one slot.
+    pttl_slots: BTreeSet<u16>,
 }
 
 impl<'a> Model<'a> {
     fn new(before: &'a Records, timestamp: Timestamp) -> Self {
-        Self { before, state: before.clone(), timestamp, position: 0, call: None, rejections: Vec::new() }
+        Self {
+            before,
+            state: before.clone(),
+            timestamp,
+            position: 0,
+            call: None,
+            rejections: Vec::new(),
+            pttl_slots: BTreeSet::new(),
+        }
     }
 
     /// The answer, and the state afterwards.
@@ -140,6 +150,10 @@ impl<'a> Model<'a> {
             Err(Failure::OutOfMemory) => Err(Blob::from(format!(
                 "ERR script used too much memory: the limit is {MAX_SCRIPT_MEMORY_BYTES} bytes; nothing was applied"
             ))),
+            Err(Failure::Stopped) if self.pttl_slots.len() > 1 => Err(Blob::from(
+                "ERR PTTL can read only one shard in a block or script; use TTL or PEXPIRETIME, or put the keys on one \
+                 shard with hash tags",
+            )),
             Err(Failure::Stopped) => Err(Blob::from(format!(
                 "ERR script is too expensive: the limit is {} bytes of keys and values read and written; split it",
                 Recorder::MAX_COST_BYTES
@@ -178,6 +192,12 @@ impl Host for Model<'_> {
         }
         let words: Vec<_> =
             words.iter().map(|word| str::from_utf8(word).expect("scripts use text")).collect();
+        if let ["PTTL", name] = words[..]
+            && self.pttl_slots.insert(skein_data::slot_of(name.as_bytes()))
+            && self.pttl_slots.len() > 1
+        {
+            return Err(Stop);
+        }
         if let ["MSETNX", first, one, second, other] = words[..] {
             let is_free = [first, second].iter().all(|name| !self.state.contains_key(&Key::data(*name)));
             for (name, value) in [(first, one), (second, other)].into_iter().filter(|_| is_free) {
@@ -194,6 +214,7 @@ impl Host for Model<'_> {
             }
             name => match (name, self.step(&key, &op)) {
                 ("SET", Ok(Some(Output::Integer(0)))) | (_, Ok(Some(Output::Nil))) => "$-1\r\n".into(),
+                ("TTL", Ok(Some(Output::Integer(ms @ 0..)))) => format!(":{}\r\n", ms / 1_000),
                 ("SET", Ok(_)) => "+OK\r\n".into(),
                 (_, Ok(Some(Output::Integer(n)))) => format!(":{n}\r\n"),
                 (_, Ok(Some(Output::String(value)))) => bulk(&value),
@@ -238,7 +259,8 @@ fn operation(words: &[&str]) -> Op {
         ["ADD", _, n] => Op::Add(number(n)),
         ["REQUIRE", _, "GE", bound] => Op::Require(Condition::AtLeast(number(bound))),
         ["REQUIRE", _, "LE", bound] => Op::Require(Condition::AtMost(number(bound))),
-        ["PTTL", _] => ExpiryOp::Left.into(),
+        ["PTTL", _] => ExpiryOp::Pttl.into(),
+        ["TTL", _] => ExpiryOp::Ttl.into(),
         ["PEXPIRE", _, ms] => ExpiryOp::Limit(deadline(ms), ExpireIf::default()).into(),
         ["HGET", _, field] => HashOp::Get(field.into()).into(),
         ["HSET", _, field, value] => HashOp::Set(field.into(), value.into()).into(),

@@ -8,9 +8,7 @@
 
 use std::borrow::Cow;
 
-use skein_data::{
-    Answer, ExpiryOp, MapStore, Op, Output, Part, Records, Step, Timestamp, Transaction, Write,
-};
+use skein_data::{Answer, MapStore, Output, Part, Precision, Records, Step, Timestamp, Transaction, Write};
 
 use super::deletions::{Deletions, window};
 use super::history::{Call, CallRole, History};
@@ -198,15 +196,15 @@ impl<'a> Candidate<'a> {
     }
 }
 
-/// The model's time stands still, so of a lifetime it can only say whether something is left.
+/// The model's time stands still, so of a lifetime it can only say whether something is left. A `TTL` may round that to 0.
 fn without_times(mut answer: Answer, transaction: &Transaction) -> Answer {
-    let reads_left = |step: &&Step| matches!(&step.op, Op::Expiry(op) if **op == ExpiryOp::Left);
+    let reads_left = |step: &&Step| step.shows_time() >= Some(Precision::Seconds);
     for step in transaction.steps.iter().filter(reads_left) {
         if let Answer::Committed(outputs) = &mut answer
             && let Some((_, Output::Integer(left_ms))) =
                 outputs.iter_mut().find(|(at, _)| *at == step.position)
         {
-            *left_ms = (*left_ms).min(1);
+            *left_ms = (*left_ms).min((step.shows_time() == Some(Precision::Millis)).into());
         }
     }
     answer

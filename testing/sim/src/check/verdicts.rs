@@ -31,8 +31,8 @@ impl Verdicts {
     pub fn apply(&self, node: NodeId, delivery: &Delivery, store: &impl View) -> CheckResult<Vec<Write>> {
         let Delivery { id, proposed, decision, .. } = delivery;
         let (part, voted) = (proposed.part.unpack(), proposed.own_verdict(decision));
-        let Applied { verdict: found, depends_on_time, .. } =
-            self.certify(&part, proposed.window, decision.timestamp, store);
+        let run = self.certify(&part, proposed.window, decision.timestamp, store);
+        let (depends_on_time, found) = (run.depends_on_time(), run.verdict);
         // A vote on a read of several shards may give only the sizes of its outputs.
         let withheld = match &found {
             skein_data::Verdict::Yes(outputs) if part.is_cross_shard_read => {

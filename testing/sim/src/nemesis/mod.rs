@@ -153,6 +153,8 @@ impl Nemesis {
         });
         let (mut settings, mut conditions) =
             (config::settings(tick_us, &mut rng), config::conditions(tick_us, &mut rng));
+        // Few other workloads have lifetimes on two shards of one transaction.
+        let theme = if seed % 16 == 15 { Theme::Lifetimes } else { theme };
         let sequence = match theme {
             Theme::Drawn => FaultSequence::draw(&mut rng),
             Theme::Lifetimes => FaultSequence::draw_around_dates(&mut rng),

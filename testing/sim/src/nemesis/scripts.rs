@@ -196,7 +196,8 @@ const LIFETIME_WRITERS: &[Source] = &[
     (
         Takes::Any,
         "local signs = {}
-         for i, key in ipairs(KEYS) do signs[i] = math.min(redis.call('PTTL', key), 1) end
+         for i, key in ipairs(KEYS) do signs[i] = math.min(redis.call('TTL', key), 0) end
+         if ARGV[2] % 2 == 1 then signs[1] = math.min(redis.call('PTTL', KEYS[1]), 1) end
          return {signs, redis.call('APPEND', KEYS[#KEYS], ARGV[1])}",
     ),
     // No leader can run it, so it must get the time that it expects.
@@ -214,10 +215,17 @@ const LIFETIME_WRITERS: &[Source] = &[
     ),
 ];
 
-const LIFETIME_READERS: &[Source] = &[(
-    Takes::Any,
-    "local signs = {} for i, key in ipairs(KEYS) do signs[i] = math.min(redis.call('PTTL', key), 1) end return signs",
-)];
+const LIFETIME_READERS: &[Source] = &[
+    // It fails if it has several shards.
+    (
+        Takes::Any,
+        "local signs = {} for i, key in ipairs(KEYS) do signs[i] = math.min(redis.call('PTTL', key), 1) end return signs",
+    ),
+    (
+        Takes::Any,
+        "local signs = {} for i, key in ipairs(KEYS) do signs[i] = math.min(redis.call('TTL', key), 0) end return signs",
+    ),
+];
 
 /// The scripts of one seed.
 pub(super) struct Scripts {

@@ -74,11 +74,11 @@ impl FaultSequence {
     pub fn draw_around_dates(rng: &mut Rng) -> Self {
         let steps = [
             Mark::AwaitedLocks,
-            Mark::TimeHeld,
+            Mark::SpanChecked,
             Mark::Dated,
             Mark::Dated,
             Mark::Inherited,
-            Mark::AbandonedOverdue,
+            Mark::AbandonedOutdated,
         ];
         let faults =
             [CutFromFollowers, CutFromFollowers, CrashLeader, PauseLeader, IsolateLeader, HandOver, HangLog];

@@ -1,7 +1,7 @@
 //! What the clients ask for. The keys are few, so that nearly everything conflicts.
 
 use skein_data::{
-    Answer, Blob, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Watched,
+    Answer, Blob, Condition, Key, Op, Output, Precision, ShardId, Step, Token, TokenUse, Transaction, Watched,
 };
 use skein_data::{Cost, Deadline, ExpireIf, ExpiryOp, HashOp, MsetnxOp, Walk};
 use skein_protocol::{NodeId, Settings};
@@ -283,6 +283,10 @@ impl Workload {
             let is_plain = world.checkers.history.role_of(&member) == CallRole::Plain;
             let fits = |step: &Step| match step.op {
                 Op::Flush | Op::Version => false,
+                _ if step.shows_time() == Some(Precision::Millis) => {
+                    usize::from(world.settings.slots.shard_of(&step.key.name))
+                        == usize::from(home) % self.used_shards
+                }
                 Op::Expiry(_) => has_lifetimes,
                 _ => true,
             };
@@ -299,12 +303,19 @@ impl Workload {
             if shard == home || (kind != Kind::Read && rng.percent(self.spread_percent)) {
                 for _ in 0..rng.pick(&[1, 1, 2]) {
                     let key = self.key(kind, keys, rng);
+                    let left = |rng: &mut Rng| {
+                        Op::from(if shard == home && rng.percent(60) {
+                            ExpiryOp::Pttl
+                        } else {
+                            ExpiryOp::Ttl
+                        })
+                    };
                     let ops = match kind {
                         Kind::Limit => self.limit_ops(key == &keys.counter, world, rng),
                         Kind::ReadLeft if rng.percent(20) => vec![Op::Get],
-                        Kind::ReadLeft => vec![ExpiryOp::Left.into()],
+                        Kind::ReadLeft => vec![left(rng)],
                         Kind::WriteAndReadLeft => {
-                            let left = rng.percent(70).then(|| ExpiryOp::Left.into());
+                            let left = rng.percent(70).then(|| left(rng));
                             let ops = self.ops(Kind::Mixed, key, key == &keys.counter, calls, rng);
                             left.into_iter().chain(ops).collect()
                         }

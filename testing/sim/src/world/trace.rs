@@ -286,7 +286,7 @@ pub(super) fn message(message: &Message) -> String {
                 verdict(&vote.verdict)
             )
         }
-        Message::Evidence(Evidence::Locked(id, ballot, timestamp, dating, _)) => {
+        Message::Evidence(Evidence::Locked(id, ballot, timestamp, dating)) => {
             format!("lock of {id:?} at {timestamp:?} under {ballot:?}, {dating:?}")
         }
         Message::Evidence(Evidence::QuorumAck(held)) => {

@@ -148,9 +148,11 @@ impl Case {
             std::env::var("STALLS").map_or(0, |stalls| stalls.parse().expect("STALLS is a small number"));
         let resumes_anywhere = std::env::var_os("RESUME_ANYWHERE").is_some();
         let request = |ticket| {
-            let ops = [Some(Op::Append("x".to_owned().into())), has_lifetimes.then(|| ExpiryOp::Left.into())];
-            let steps =
-                ops.into_iter().flatten().flat_map(|op| KEYS.map(|name| (Key::data(name), op.clone())));
+            // Each shard is the reference of one request.
+            let lefts =
+                [0, 1].map(|shard| if shard == ticket { ExpiryOp::Pttl } else { ExpiryOp::Ttl }.into());
+            let ops = [Some(KEYS.map(|_| Op::Append("x".to_owned().into()))), has_lifetimes.then_some(lefts)];
+            let steps = ops.into_iter().flatten().flat_map(|ops| KEYS.map(Key::data).into_iter().zip(ops));
             let steps = steps.zip(0..).map(|((key, op), position)| Step { position, key, op }).collect();
             Kept::new(Input::Request(ticket, Transaction { steps, token: None }))
         };

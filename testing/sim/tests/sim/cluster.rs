@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use skein_data::{Answer, Condition, Deadline, ExpiryOp, Key, Op, SlotMap, Step, Token, Transaction};
+use skein_data::{Answer, Condition, Deadline, ExpiryOp, Key, Op, Output, SlotMap, Step, Token, Transaction};
 use skein_protocol::{NodeId, Settings, Ticket};
 use skein_sim::world::{Conditions, TraceLine, World};
 
@@ -108,7 +108,9 @@ impl TestCluster {
                 let deadline = Some(if how == "for" { Deadline::In } else { Deadline::At }(ms.parse()?));
                 (name, ExpiryOp::Set { value: value.into(), condition: None, deadline }.into())
             }
-            ["pttl", name] => (name, ExpiryOp::Left.into()),
+            ["pttl", name] => (name, ExpiryOp::Pttl.into()),
+            ["ttl", name] => (name, ExpiryOp::Ttl.into()),
+            ["pexpiretime", name] => (name, ExpiryOp::ExpireTime.into()),
             ["watch", name] => (name, Op::Version),
             ["delete", name] => (name, Op::Delete),
             ["flush"] => return Ok(Step { position, key: Key::all(), op: Op::Flush }),
@@ -147,6 +149,42 @@ impl TestCluster {
         let mut names = ('a'..='z').chain('à'..='\u{7ff}').map(|tag| format!("{name}{{{tag}}}"));
         let name = names.find(|name| self.slots.shard_of(name.as_bytes()) == shard).ok_or("no such shard")?;
         Ok(Key::data(name))
+    }
+
+    pub fn outputs(&self, ticket: Ticket) -> Option<Vec<Output>> {
+        let Ok(Answer::Committed(outputs)) = self.world.reply(ticket)? else { return None };
+        Some(outputs.iter().map(|(_, output)| output.clone()).collect())
+    }
+
+    /// The first output, which is a number or a script's reply with one.
+    pub fn number(&self, ticket: Ticket) -> Option<i64> {
+        match self.outputs(ticket)?.first()? {
+            Output::Integer(number) => Some(*number),
+            Output::String(reply) => str::from_utf8(reply).ok()?.strip_prefix(':')?.trim().parse().ok(),
+            _ => None,
+        }
+    }
+
+    pub fn wait_for(&mut self, ticket: Ticket) -> TestResult<Vec<Output>> {
+        for _ in 0..3_000 {
+            if self.world.reply(ticket).is_some() {
+                break;
+            }
+            self.run(DELAY_US)?;
+        }
+        Ok(self.outputs(ticket).ok_or_else(|| format!("#{ticket} has got {:?}", self.world.reply(ticket)))?)
+    }
+
+    pub fn call(&mut self, delegate: &str, text: &str) -> TestResult<Vec<Output>> {
+        let ticket = self.ask(delegate, text)?;
+        self.wait_for(ticket)
+    }
+
+    /// What is left of a key's lifetime, read alone.
+    pub fn left_ms(&mut self, delegate: &str, key: &str) -> TestResult<i64> {
+        let read = self.ask(delegate, &format!("pttl {key}"))?;
+        self.wait_for(read)?;
+        Ok(self.number(read).ok_or("no lifetime")?)
     }
 
     /// The first line that begins with `text`, at `node` if one is given.

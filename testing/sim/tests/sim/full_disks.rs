@@ -72,10 +72,10 @@ fn a_full_shard_reads_and_deletes_keys_with_lifetimes() -> TestResult {
         fill_all(&mut cluster)?;
         for (steps, is_allowed) in [
             ("get x0, pttl y0, get due0", true),
-            ("pttl x0, pttl x1", true),
+            ("pttl x0, ttl x1", true),
             ("pttl x0, watch x1", true),
             ("get x0, get x1", false),
-            ("delete y0, delete y1, pttl x0, pttl x1", true),
+            ("delete y0, delete y1, pttl x0, ttl x1", true),
             ("delete z0", true),
         ] {
             ensure(is_refused(&mut cluster, delegate, steps)? != is_allowed, (delegate, steps))?;

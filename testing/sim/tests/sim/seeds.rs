@@ -32,12 +32,12 @@ fn no_seed_with_real_storage_fails() {
 }
 
 #[test]
-fn no_seed_with_many_lifetimes_fails_and_times_are_often_held() {
+fn no_seed_with_many_lifetimes_fails_and_spans_are_often_checked() {
     let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let run = |seed| skein_sim::run_lifetimes(seed, false);
     let summary = skein_sim::sweep(0..1_000, NonZeroUsize::new(jobs).unwrap(), run, |_| {});
     assert_eq!(summary.failures, []);
-    assert!(summary.coverage.times(Mark::TimeHeld) > summary.seeds / 2, "{}", summary.coverage);
+    assert!(summary.coverage.times(Mark::SpanChecked) > summary.seeds / 2, "{}", summary.coverage);
 }
 
 #[test]

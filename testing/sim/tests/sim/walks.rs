@@ -4,7 +4,7 @@ use skein_data::{Answer, Blob, ExpiryOp, Output, Rejection, SLOTS, Walk, cursor_
 use skein_protocol::{NodeId, Refusal, Ticket};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
-use crate::dating::trouble;
+use crate::time_races::trouble;
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -318,10 +318,10 @@ fn a_snapshot_does_not_list_a_key_and_lack_one_of_another_shard_that_ends_later(
     Ok(())
 }
 
-/// A write in doubt keeps the snapshot from its lock on shard 0 until the key is due. Meanwhile that shard holds its time for a block
-/// that waits for shard 2. The sale follows the snapshot on shard 1, and could be dated with the held time.
+/// A write in doubt keeps the snapshot from its lock on shard 0 until the key is due. Meanwhile a block that reads its time
+/// waits for shard 2. The sale follows the snapshot on shard 1, and must not get a date from before that.
 #[test]
-fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time() -> TestResult {
+fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive() -> TestResult {
     let mut sales = 0;
     for (start_ms, doubt_ms) in (60..100).flat_map(|ms| [8, 12].map(|doubt_ms| (ms, doubt_ms))) {
         let mut cluster = TestCluster::new(settings(4))?;
@@ -332,7 +332,7 @@ fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time(
         cluster.ask("s0a", "delete z0, delete z3")?;
         let walk = cluster.walk("s0a", first_of_two_shards())?;
         let sale = cluster.ask("s0a", "require x0 = 1, pttl x0, set y1 1")?;
-        cluster.ask("s0a", "pttl x0, pttl seat2")?;
+        cluster.ask("s0a", "pttl x0, ttl seat2")?;
         cluster.run(5 * DELAY_US / 2)?;
         cluster.world.hold(node("s2a")?, node("s0a")?, 20 * DELAY_US);
         cluster.run(SECOND_US)?;
@@ -343,8 +343,7 @@ fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_at_a_held_time(
     ensure((1..80).contains(&sales), sales)
 }
 
-/// The same on links so fast that all of it fits into the millisecond by which a date may be early. The sale then shares the hold,
-/// whether it shows the time of one shard or of two, and only the snapshot's wait for that hold keeps the key listed.
+/// The same on links so fast that all of it fits into a millisecond. The sale shows the time of one shard or of two.
 #[test]
 fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_a_millisecond_earlier() -> TestResult {
     const LINK_US: u64 = 50;
@@ -359,7 +358,7 @@ fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_a_millisecond_e
             cluster.ask("s0a", "delete z0, delete z3")?;
             let walk = cluster.walk("s0a", first_of_two_shards())?;
             let sale = cluster.ask("s0a", steps)?;
-            cluster.ask("s0a", "pttl x0, pttl seat2")?;
+            cluster.ask("s0a", "pttl x0, ttl seat2")?;
             cluster.run(5 * LINK_US / 2)?;
             cluster.world.hold(node("s2a")?, node("s0a")?, 40 * LINK_US);
             cluster.run(SECOND_US)?;
@@ -372,9 +371,9 @@ fn a_snapshot_does_not_lack_a_key_that_a_later_block_finds_alive_a_millisecond_e
     Ok(())
 }
 
-/// Shard 0 grants the lock, and then holds its time for a block that waits for shard 2. Shard 1 grants it after both deadlines.
+/// Shard 0 grants the lock, and then a block that reads its time waits for shard 2. Shard 1 grants it after both deadlines.
 #[test]
-fn a_snapshot_does_not_list_a_key_that_is_alive_only_at_a_held_time() -> TestResult {
+fn a_snapshot_does_not_list_a_key_that_is_alive_only_at_the_date_of_a_waiting_block() -> TestResult {
     for (start_ms, half_links) in (84..96).flat_map(|ms| (2..8).map(move |it| (ms, it))) {
         let mut cluster = TestCluster::with_early_and_late(3, 1, 100)?;
         cluster.ask("s0a", "set seat2 1 for 9000")?;
@@ -382,7 +381,7 @@ fn a_snapshot_does_not_list_a_key_that_is_alive_only_at_a_held_time() -> TestRes
         let walk = Walk { end: cursor_at(SLOTS / 3 * 2), ..Walk::all(None) }.at_one_instant();
         let walk = cluster.walk("s1a", walk)?;
         cluster.world.hold(node("s0a")?, node("s1a")?, 10 * DELAY_US);
-        cluster.ask("s0a", "pttl x0, pttl seat2")?;
+        cluster.ask("s0a", "pttl x0, ttl seat2")?;
         cluster.run(half_links * DELAY_US / 2)?;
         cluster.world.hold(node("s2a")?, node("s0a")?, 11 * DELAY_US);
         cluster.run_to_reply(walk)?;
@@ -488,7 +487,7 @@ fn race(seed: u64) -> TestResult<usize> {
             0..3 => cluster.world.hold(leader(any.shard), leader(rng.u16(..3)), rng.u64(..15) * DELAY_US),
             3 => cluster.world.pause(leader(any.shard), rng.u64(..12) * DELAY_US),
             4..8 => walks.push(cluster.walk(&delegate, Walk::all(Some(100)).at_one_instant())?),
-            8..12 => _ = cluster.ask(&delegate, &format!("pttl {}, pttl {}", hold(next), hold(next + 1)))?,
+            8..12 => _ = cluster.ask(&delegate, &format!("pttl {}, ttl {}", hold(next), hold(next + 1)))?,
             12 => {
                 let steps = format!("require {0} = a, delete {0}, set {1} a", hold(next), sold(next));
                 moves.push((next, cluster.ask(&delegate, &steps)?));
@@ -559,7 +558,7 @@ fn race_with_failures(seed: u64) -> TestResult<usize> {
         let choice = rng.u8(..40);
         let mut request = match choice {
             0..5 => Walk { pattern: Some("[hm]*".into()), ..Walk::all(Some(999)) }.at_one_instant().request(),
-            5..9 => cluster.transaction(None, &format!("pttl {}, pttl {}", hold(next), hold(next + 1)))?,
+            5..9 => cluster.transaction(None, &format!("pttl {}, ttl {}", hold(next), hold(next + 1)))?,
             9 => cluster.transaction(None, &format!("get {}", hold(next)))?,
             10 => cluster.transaction(None, &format!("get {}, pttl {}", hold(next), hold(next + 1)))?,
             11..14 => {

@@ -28,12 +28,14 @@ pub struct Script {
     pub is_read_only: bool,
     keys: Words,
     arguments: Words,
+    has_pttl: bool,
 }
 
 impl Script {
     pub fn random(dealer: &mut Dealer) -> Self {
         let (source, is_read_only) = (include_str!("prelude.lua").to_owned(), dealer.rng.u8(..8) == 0);
-        let mut script = Self { source, is_read_only, keys: Vec::new(), arguments: Vec::new() };
+        let mut script =
+            Self { source, is_read_only, keys: Vec::new(), arguments: Vec::new(), has_pttl: false };
         let protocol = if dealer.rng.u8(..4) == 0 { "redis.setresp(3)\n" } else { "" };
         let body = script.block(dealer, 2);
         script.source += &format!("{protocol}{body}\nreturn out");
@@ -92,7 +94,11 @@ impl Script {
 
     /// A command's name, and all its words as Lua expressions. Some keys are declared, and some not.
     fn command(&mut self, dealer: &mut Dealer, templates: &str) -> (String, String) {
-        let template = dealer.pick(templates);
+        let mut template = dealer.pick(templates);
+        // Skein reads the `PTTL`s of only one shard in a script.
+        if template.starts_with("PTTL") && std::mem::replace(&mut self.has_pttl, true) {
+            template.remove(0);
+        }
         let mut expressions = Vec::new();
         let mut name = None;
         for placeholder in template.split(' ') {

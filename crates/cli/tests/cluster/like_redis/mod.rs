@@ -188,6 +188,8 @@ fn random_commands_get_the_replies_that_redis_gives() {
             if roll == 199 {
                 block.insert(1, "FLUSHALL".to_owned());
             }
+            // Skein reads the `PTTL`s of only one shard in a block.
+            block.iter_mut().filter(|it| it.starts_with("PTTL")).skip(1).for_each(|it| _ = it.remove(0));
             compare_block(&mut skein, &mut redis, &block, &story);
             story.push(block.join("; "));
         }

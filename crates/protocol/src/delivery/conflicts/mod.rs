@@ -396,13 +396,6 @@ impl Conflicts {
         self.woken.push(id, self.locks[id].is_sparse);
     }
 
-    /// As [`wake`](Self::wake), for a lock that may have left.
-    pub fn wake_if_there(&mut self, id: LockId) {
-        if self.locks.get(id).is_some() {
-            self.wake(id);
-        }
-    }
-
     /// The next woken lock. Spurious wake-ups are harmless.
     pub fn poll_woken(
         &mut self,

@@ -52,10 +52,9 @@ impl StallTimeout {
     }
 
     /// Samples the time that `open` has taken to get its final timestamp. Call it before that is recorded.
-    pub fn on_final(&mut self, open: &mut Open, cx: &Context) {
+    pub fn on_final(&mut self, open: &Open, cx: &Context) {
         if !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
-            open.final_after_us = cx.now_us - open.opened_us;
-            self.add_sample(open.final_after_us, cx);
+            self.add_sample(cx.now_us - open.opened_us, cx);
         }
     }
 
@@ -87,7 +86,7 @@ impl Open {
             && (is_overdue || self.misses_a_shard(patience_us, env))
     }
 
-    pub(in crate::delivery) fn misses_a_shard(&self, patience_us: u64, env: &Env) -> bool {
+    fn misses_a_shard(&self, patience_us: u64, env: &Env) -> bool {
         self.others().any(|shard| env.directory.silent_us(shard, env.cx) > patience_us)
     }
 }

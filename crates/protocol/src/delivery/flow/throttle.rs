@@ -16,7 +16,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Applied, Cost, Map, Timestamp, Verdict, View, replay, run_within};
+use skein_data::{Applied, Cost, Map, Timestamp, TokenWindow, Verdict, View, replay, run_within};
 
 use super::{LOGGING_FACTOR, PartCosts};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
@@ -170,13 +170,26 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) -> Option<Applied> {
+        self.run_or_defer_at(self.open[&id].proposed.window, id, timestamp, decision, store, env)
+    }
+
+    /// The same at another time than the transaction's own.
+    pub(in crate::delivery) fn run_or_defer_at(
+        &mut self,
+        window: TokenWindow,
+        id: TxnId,
+        timestamp: Timestamp,
+        decision: Option<&Decision>,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Option<Applied> {
         if self.throttle.holds(id) {
             return None;
         }
         let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
         let known_bytes =
             part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
-        let (window, view) = (proposed.window, self.overlay.over(store));
+        let view = self.overlay.over(store);
         let run = || match decision {
             Some(decision) => {
                 replay(allowance, proposed.own_verdict(decision), part, window, timestamp, &view)

@@ -60,7 +60,7 @@ fn vote(sequence: u64, counter: u64, bytes: usize) -> Message {
         timestamp,
         verdict: verdict(bytes),
         spans_origins: false,
-        shows_time: false,
+        is_dated: false,
     };
     Evidence::Vote(vote).into()
 }

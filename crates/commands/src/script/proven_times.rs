@@ -1,0 +1,35 @@
+//! Which lifetimes a script that only reads may count from the times in a stale answer.
+//!
+//! A shard vouches only for what the attempt asked it. Otherwise the time that it reports can be a little before or after the
+//! moment that the answer shows.
+
+use std::collections::BTreeSet;
+
+use skein_data::{Key, Precision, ShardId, SlotMap, Step};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct ProvenTimes {
+    /// The shard whose time is exact.
+    exact: Option<ShardId>,
+    /// The keys whose `TTL`s are right.
+    ttls: BTreeSet<Key>,
+}
+
+impl ProvenTimes {
+    /// For the answer to an attempt with these steps. It `is_read` if it cannot write.
+    pub fn new(steps: &[Step], is_read: bool, slots: &SlotMap) -> Self {
+        let showing = |precision| steps.iter().filter(move |step| step.shows_time() == Some(precision));
+        let shard = |step: &Step| slots.shard_of(&step.key.name);
+        let is_alone = |first: &ShardId| is_read && steps.iter().all(|step| shard(step) == *first);
+        Self {
+            exact: showing(Precision::Millis).next().map(shard).or(steps.first().map(shard).filter(is_alone)),
+            ttls: showing(Precision::Seconds).map(|step| step.key.clone()).collect(),
+        }
+    }
+
+    /// Whether this `TTL` or `PTTL` is right.
+    pub fn covers(&self, step: &Step, slots: &SlotMap) -> bool {
+        self.exact == Some(slots.shard_of(&step.key.name))
+            || (step.shows_time() == Some(Precision::Seconds) && self.ttls.contains(&step.key))
+    }
+}

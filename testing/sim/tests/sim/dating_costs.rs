@@ -1,0 +1,231 @@
+//! What dates cost in message delays and refusals, for their own transactions and for others.
+
+use skein_protocol::{NodeId, Ticket};
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::time_races::TWO_LIFETIMES;
+
+const SECOND_US: u64 = 1_000_000;
+
+#[test]
+fn a_date_costs_a_block_of_two_shards_three_delays_and_a_queue_at_one_key_none() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s0a", "set seat0 ann for 9400, set seat1 ann for 9400")?;
+    for (steps, count, delays) in [
+        ("append x0 a, set x1 a", 1, 3),
+        ("append seat0 a, set x1 a", 1, 6),
+        ("get seat0, get seat1, set x1 a", 1, 6),
+        ("get seat0, get seat1, set new0 a for 900, set new1 a for 900", 1, 6),
+        ("ttl seat0, ttl seat1, set x1 a", 1, 6),
+        ("set new0 a for 900, pttl new0, set x1 a", 1, 6),
+        // The other shard is dated after the reference.
+        ("pttl seat0, ttl seat1, set x1 a", 1, 9),
+        ("append x0 a", 50, 4),
+        ("append seat0 a", 50, 4),
+    ] {
+        cluster.run(20 * DELAY_US)?;
+        let tickets = (0..count).map(|_| cluster.ask("s2b", steps)).collect::<TestResult<Vec<_>>>()?;
+        cluster.run(20 * DELAY_US)?;
+        let took_us = cluster.committed_after_us(tickets[count - 1])?;
+        ensure(took_us == delays * DELAY_US, (steps, took_us))?;
+    }
+    Ok(())
+}
+
+/// Each is decided just before its delegate's timer for a resend, and the replies come after that.
+#[test]
+fn a_dated_read_of_two_shards_is_answered_over_very_slow_links() -> TestResult {
+    for (delay_ms, steps) in [(200, "ttl seat0, ttl seat1"), (250, "get seat0, get x1")] {
+        let mut cluster = TestCluster::with_delay(settings(2), delay_ms * DELAY_US)?;
+        cluster.run(5 * SECOND_US)?;
+        cluster.ask("s0a", "set seat0 ann for 900000, set seat1 ann for 900000")?;
+        cluster.run(5 * SECOND_US)?;
+        let read = cluster.ask("s0a", steps)?;
+        cluster.run(10 * SECOND_US)?;
+        cluster.committed_after_us(read)?;
+    }
+    Ok(())
+}
+
+/// Runs `load` for 80 delays, with a request of each of `bystanders` in every one. Returns the longest that each has taken, and the load.
+fn longest_delays(load: &[&str], bystanders: &[&str], pause: Option<u64>) -> TestResult<Vec<u64>> {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let keys = ["seat0", "seat1", "seat2", "own0"].map(|key| format!("set {key} ann for 9000"));
+    cluster.call("s0a", &keys.join(", "))?;
+    let mut tickets = vec![Vec::new(); bystanders.len() + 1];
+    for delays in 0..80 {
+        if pause == Some(delays) {
+            cluster.world.pause(node("s1a")?, SECOND_US);
+        }
+        for (at, steps) in load.iter().enumerate() {
+            tickets[bystanders.len()].push(cluster.ask(["s0b", "s1b", "s2a"][at % 3], steps)?);
+        }
+        for (tickets, steps) in tickets.iter_mut().zip(bystanders) {
+            tickets.push(cluster.ask("s0c", &steps.replace('#', &delays.to_string()))?);
+        }
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(2 * SECOND_US)?;
+    let longest = |tickets: &Vec<Ticket>| {
+        tickets
+            .iter()
+            .try_fold(0, |most, &it| Ok(most.max(cluster.committed_after_us(it)?.div_ceil(DELAY_US))))
+    };
+    tickets.iter().map(longest).collect()
+}
+
+const BYSTANDERS: [&str; 4] = ["get own0", "set new#-0 a for 9000", "append x0 a", "pttl own0"];
+const LIFETIMES: [&str; 3] =
+    ["ttl seat0, ttl seat1", "ttl seat1, ttl seat2", "ttl seat0, ttl seat1, ttl seat2"];
+
+#[test]
+fn blocks_that_read_lifetimes_delay_no_other_request() -> TestResult {
+    assert_eq!(longest_delays(&[], &BYSTANDERS, None)?, [4, 2, 3, 4, 0]);
+    assert_eq!(longest_delays(&["pttl seat0, get seat1"], &BYSTANDERS, None)?, [4, 2, 3, 4, 10]);
+    assert_eq!(longest_delays(&LIFETIMES, &BYSTANDERS, None)?, [4, 2, 3, 4, 7]);
+    Ok(())
+}
+
+#[test]
+fn a_paused_leader_holds_up_no_request_of_another_shard() -> TestResult {
+    assert_eq!(longest_delays(&LIFETIMES, &BYSTANDERS, Some(20))?[..4], [4, 2, 3, 4]);
+    let delays = longest_delays(&["pttl seat0, ttl seat1", "ttl seat0, pttl seat1"], &BYSTANDERS, Some(20))?;
+    ensure(delays[..4].iter().all(|&delays| delays <= 4), delays)
+}
+
+/// They come from three nodes, whose guesses cross.
+#[test]
+fn scripts_that_expect_the_times_of_two_shards_do_not_wait_for_each_other() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s0a", "set seat0 ann for 9000, set seat1 ann for 9000")?;
+    let source = format!("redis.call('SET', KEYS[3], 'a') {TWO_LIFETIMES}");
+    let (mut scripts, mut reads) = (Vec::new(), Vec::new());
+    for at in 0..60 {
+        let keys = ["seat0".into(), "seat1".into(), format!("mark{at}-0")];
+        scripts.push(cluster.eval(["s0a", "s1a", "s2b"][at % 3], &source, &keys)?);
+        reads.push(cluster.ask("s0c", "pttl seat0")?);
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(2 * SECOND_US)?;
+    let committed = scripts.iter().filter(|&&script| cluster.outputs(script).is_some()).count();
+    let reads_us =
+        reads.iter().map(|&read| cluster.committed_after_us(read)).collect::<TestResult<Vec<_>>>()?;
+    ensure(committed >= 50 && reads_us.iter().all(|&us| us < 15 * DELAY_US), (committed, reads_us))
+}
+
+/// Reads the lifetimes of two shards, after links have been made longer by what `extra_us` says. Returns how long that took.
+///
+/// A `TTL` that changes meanwhile costs another attempt. So this takes the quicker of two runs, whose `TTL`s change half a second apart.
+fn read_over_long_links(extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<u64> {
+    Ok(read_ttls(90_000, &extra_us)?.min(read_ttls(90_500, &extra_us)?))
+}
+
+fn read_ttls(lifetime_ms: u64, extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<u64> {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", &format!("set seat0 ann for {lifetime_ms}, set seat1 ann for {lifetime_ms}"))?;
+    let nodes: Vec<_> = cluster.world.nodes().collect();
+    for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
+        cluster.world.lengthen(from, to, extra_us(from, to));
+    }
+    cluster.run(10 * SECOND_US)?;
+    cluster.call("s0b", "set x0 a, set x1 a")?;
+    cluster.run(SECOND_US)?;
+    let block = cluster.ask("s0b", "ttl seat0, ttl seat1")?;
+    cluster.run(4 * SECOND_US)?;
+    cluster.committed_after_us(block)
+}
+
+/// The replicas of each shard are close together, so the measured round trip is short.
+#[test]
+fn ttls_of_distant_shards_are_answered() -> TestResult {
+    for far_us in [20, 30, 45, 60, 80].map(|delays| delays * DELAY_US) {
+        let took_us = read_over_long_links(|from, to| if from.shard == to.shard { 0 } else { far_us })?;
+        ensure(took_us < 7 * far_us, (far_us, took_us))?;
+    }
+    Ok(())
+}
+
+/// The delegate's timer for a resend runs out between the decision and the leaders' replies.
+#[test]
+fn a_read_is_not_given_up_just_after_its_decision() -> TestResult {
+    for delay_us in [200, 205, 210, 214].map(|delays| delays * DELAY_US) {
+        let took_us = read_over_long_links(|_, _| delay_us - DELAY_US)?;
+        ensure(took_us <= 8 * delay_us, (delay_us, took_us))?;
+    }
+    Ok(())
+}
+
+/// Counts the refusals among scripts that come one in each delay. Each has keys of its own, and writes one.
+fn refused_scripts(reading: &str) -> TestResult<usize> {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let keys = |at| {
+        [format!("seat{at}-{}", at % 3), format!("seat{at}-{}", (at + 1) % 3), format!("mark{at}-{}", at % 3)]
+    };
+    for [one, other, _] in (0..300).map(keys) {
+        cluster.ask("s0a", &format!("set {one} ann for 9000, set {other} ann for 9000"))?;
+    }
+    cluster.run(SECOND_US)?;
+    let nodes: Vec<_> = cluster.world.nodes().collect();
+    let mut rng = fastrand::Rng::with_seed(0);
+    let source = format!("redis.call('SET', KEYS[3], 'a') {reading}");
+    let mut scripts = Vec::new();
+    for at in 0..300 {
+        scripts.push(cluster.eval(["s0a", "s1a", "s1b", "s2b"][at % 4], &source, &keys(at))?);
+        // Messages are now and then late, as on a busy machine.
+        let [from, to] = [(); 2].map(|()| nodes[rng.usize(..nodes.len())]);
+        cluster.world.hold(from, to, 3 * DELAY_US);
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(3 * SECOND_US)?;
+    Ok(scripts.iter().filter(|&&script| cluster.outputs(script).is_none()).count())
+}
+
+#[test]
+fn scripts_that_read_the_lifetimes_of_two_shards_commit_side_by_side() {
+    let one_lifetime = "return redis.call('PTTL', KEYS[1]) + redis.call('PEXPIRETIME', KEYS[2])";
+    assert_eq!(refused_scripts(one_lifetime).unwrap(), 0);
+    let renewal = "return redis.call('PTTL', KEYS[1]) + redis.call('PEXPIRE', KEYS[2], 9000)";
+    assert_eq!(refused_scripts(renewal).unwrap(), 0);
+    let refused = refused_scripts(TWO_LIFETIMES).unwrap();
+    assert!(refused == 0, "{refused} scripts without a common key are refused");
+}
+
+/// Counts the refusals in three seconds of eight clients that read the lifetimes of three shards, of which one is `far_ms` away.
+fn refusals_beside_a_distant_shard(far_ms: u64, steps: &str) -> TestResult<usize> {
+    let (mut cluster, mut rng) = (TestCluster::new(settings(3))?, fastrand::Rng::with_seed(0));
+    cluster.call("s0a", "set seat0 a for 90000, set seat1 a for 90000, set seat2 a for 90000")?;
+    let nodes: Vec<_> = cluster.world.nodes().collect();
+    for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
+        if (from.shard == 2) != (to.shard == 2) {
+            cluster.world.lengthen(from, to, far_ms * 1_000);
+        }
+    }
+    cluster.run(5 * SECOND_US)?;
+    let mut reads = Vec::new();
+    for _ in 0..3_000 {
+        let open = reads.iter().filter(|&&read| cluster.world.reply(read).is_none()).count();
+        if open < 8 && rng.u8(..30) == 0 {
+            reads.push(cluster.ask(&format!("{:?}", nodes[rng.usize(..nodes.len())]), steps)?);
+        }
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(2 * SECOND_US)?;
+    Ok(reads.iter().filter(|&&read| cluster.outputs(read).is_none()).count())
+}
+
+/// They are dated like blocks of `TTL`s, but these `TTL`s never change.
+#[test]
+fn reads_of_lifetimes_do_not_get_each_other_refused_beside_a_distant_shard() -> TestResult {
+    let steps = "ttl none0, ttl none1, ttl none2, pexpiretime seat0, pexpiretime seat1, pexpiretime seat2";
+    let refused =
+        (refusals_beside_a_distant_shard(20, LIFETIMES[2])?, refusals_beside_a_distant_shard(100, steps)?);
+    ensure(refused == (0, 0), refused)
+}
+
+/// An open bug: `journal/bugs/ttls-of-several-shards-can-be-refused.md`.
+#[test]
+#[should_panic(expected = "reads of lifetimes are refused")]
+fn ttls_are_not_refused_beside_a_distant_shard() {
+    let refused = refusals_beside_a_distant_shard(100, LIFETIMES[2]).unwrap();
+    assert!(refused == 0, "{refused} reads of lifetimes are refused");
+}
