@@ -1,5 +1,7 @@
 # Starting a shard once
 
+[Founders](founders.md) have since replaced the first bootstrap. The origins described here remain.
+
 **Problem.** An outside test sold a seat, moved a shard's three data folders aside, and started it. The seat read as free and was
 sold again. Putting the real folders back one at a time then overwrote the first booking on all three, because the empty shard's
 ballots were higher. A shard founded itself whenever all its logs were empty and nothing "showed a past". We had patched that guess

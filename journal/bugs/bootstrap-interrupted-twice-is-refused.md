@@ -1,6 +1,6 @@
 # A bootstrap that is interrupted twice can be refused
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -14,11 +14,12 @@ The second command draws a new origin for the shard. Once its replicas have serv
 
 ## Fix
 
-None. Start each shard that has never served with `skein bootstrap --lost-shard N --accept-data-loss`, or with `skein unsafe-recover` if a replica has an origin. Then run the command again.
+The bootstrap is gone. [The config names each shard's founders](../founders.md), and each node founds by itself, so there is nothing to resume.
 
 ## Test
 
-`a_bootstrap_that_is_interrupted_twice_can_be_finished_after_a_whole_shard_has_restarted`, in `crates/cli/tests/cluster/bootstrap.rs`, is expected to fail. It also takes the way out, and keeps a write.
+`a_deployment_serves_once_its_founders_run`, in `crates/cli/tests/cluster/founding.rs`, restarts a shard that has served before another has begun.
+The simulator's `power_cuts_at_any_time_do_not_keep_founders_from_founding` interrupts every founder twice.
 
 ## Cost
 
@@ -26,4 +27,4 @@ None.
 
 ## Attempts that failed
 
-None was built. Nodes would have to keep their attempt on disk for good. The bug that the rule prevents is worse than this refusal, so the rule stays.
+None was built. Nodes would have to keep their attempt on disk for good. The bug that the rule prevents was worse than this refusal, so the rule stayed while the bootstrap did.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Founders](../founders.md) have since replaced the bootstrap, and that page names the tests that now cover this.
+
 ## How it showed
 
 `a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished` failed once, on a busy machine. s0a ended with another origin than s0b and s0c, and the shard waited for an operator. No data was lost.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Founders](../founders.md) have since replaced the bootstrap, and that page names the tests that now cover this.
+
 ## How it showed
 
 On real processes, after a reading of the bootstrap.

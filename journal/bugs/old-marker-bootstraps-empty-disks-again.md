@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Founders](../founders.md) have since replaced the bootstrap, and that page names the tests that now cover this.
+
 ## How it showed
 
 The folder from `skein init` was copied before the bootstrap. Later the machines booted without their volumes, and `skein bootstrap` was run from the copy.

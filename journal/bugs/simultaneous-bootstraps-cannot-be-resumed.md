@@ -1,6 +1,6 @@
 # Simultaneous bootstraps that are all interrupted cannot always be resumed
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -16,11 +16,11 @@ A shard with a majority of such folders is refused. One command can leave the sa
 
 ## Fix
 
-None. The message and the manual now name this case. A refused shard has never served: `skein bootstrap --lost-shard` starts it, or `skein unsafe-recover` if a replica has an origin. That worked in all 11 trials.
+The bootstrap is gone. [The config names each shard's founders](../founders.md). A repeated `skein format` prints the same id, and a second `skein init` makes another cluster, which changes nothing until it is installed.
 
 ## Test
 
-`simultaneous_bootstraps_that_are_both_interrupted_can_be_finished`, in `crates/cli/tests/cluster/bootstrap.rs`, is expected to fail.
+`formatting_twice_gives_one_id_and_erases_nothing` and `a_folder_founds_only_the_first_cluster_that_uses_it`, in `crates/cli/tests/cluster/founding.rs`.
 
 ## Cost
 
@@ -29,4 +29,4 @@ None.
 ## Attempts that failed
 
 None was built. A node could report every attempt that has enrolled it. But if two have begun, a shard could then start on the folders of one and be finished on those of the other, which is how a write was lost.
-Ordering the attempts, like ballots, would be a new protocol. The bug that the check prevents is worse than this refusal, so the check stays.
+Ordering the attempts, like ballots, would be a new protocol. The bug that the check prevents was worse than this refusal, so the check stayed while the bootstrap did.

@@ -1,6 +1,6 @@
 # After two bootstraps have both begun, a third can start a live shard again
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -19,9 +19,26 @@ Two folders of s1b then shared an origin, and a write was lost [as before](boots
 
 A resumed bootstrap goes on with the folders of any attempt whose origin some node has. It cannot tell a second attempt's origin from one that a resumed bootstrap or a recovery has drawn.
 
+At the root, which folders may start a shard was inferred from those same folders.
+
 ## Fix
 
-Partial. An origin now counts only in a shard where no replica has another. Both cases above are refused.
+[The config names each shard's founders](../founders.md), and the bootstrap is gone. An earlier attempt is another cluster. The folders that it has used are refused, and those that it has only formatted are empty disks.
+
+## Test
+
+`an_earlier_attempt_does_not_replace_a_live_shard_even_if_all_volumes_are_missing` and `a_second_formatted_folder_of_a_node_makes_no_majority_with_an_unused_founder`, in `crates/cli/tests/cluster/founding.rs`.
+The mutant `AnyFormattedFolderFounds` brings the lost write back.
+
+## Cost
+
+A new deployment takes one more pass over its servers, to format their folders.
+
+## Attempts that failed
+
+The rest of this page describes the partial fix of 4ed77cb2.
+
+An origin counts only in a shard where no replica has another. Both cases above are refused.
 
 Nor is an attempt resumed while any node has a log whose origin the attempt is not known to have given. It has given its own, and those of the nodes that still say that it has enrolled them.
 So one node with a log of the other attempt is enough to refuse, even if the whole first shard has changed folders.
@@ -31,20 +48,6 @@ What is left:
 - **No node shows a log of the later attempt**, as when all volumes are missing. The nodes then look exactly as the first attempt left them, so no rule in the command can tell. The shards start empty, and their real folders are not overwritten.
 - **The attempts overlapped, and the whole first shard has changed folders.** If the other attempt has no log in sight, or its origin is on a folder that this one has enrolled after it, that origin passes for one that a resumed bootstrap has drawn.
   Two folders of a node can then share it, and a write can be lost as above. This follows by reading, and was not staged.
-
-If volumes were mounted after an interrupted bootstrap, empty the folders under their mount points. Once the cluster has served, delete `uninitialized` from every copy of the operator's folder.
-
-## Test
-
-In `crates/cli/tests/cluster/bootstrap.rs`, `an_abandoned_bootstrap_that_has_begun_does_not_replace_a_live_shard` and `a_resumed_bootstrap_does_not_give_another_origin_to_the_folders_of_one_that_was_overtaken` fail without the fix.
-So does `an_abandoned_bootstrap_does_not_replace_a_live_shard_if_the_first_is_missing_too` without the rule about logs. `a_bootstrap_that_is_interrupted_twice_can_be_finished` shows what must still work.
-`an_abandoned_bootstrap_does_not_replace_a_live_shard_if_all_volumes_are_missing` is expected to fail.
-
-## Cost
-
-A resumed bootstrap is refused while its attempt's origin is found only in shards with two origins. [One that is interrupted twice can be refused](bootstrap-interrupted-twice-is-refused.md) too. No format changes.
-
-## Attempts that failed
 
 The rule about logs was the attempt at the rest, and closes only a part of it. Refusing wherever any node has another origin was not built: it would refuse every bootstrap that is resumed twice, and even one that looks again before all nodes show their new origins.
 To close the overlapping case, origins would have to name their attempt.

@@ -14,6 +14,8 @@ pub enum Error {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Trust(#[from] skein_trust::Error),
+    #[error(transparent)]
+    Storage(#[from] skein_storage::Error),
     #[error("this cluster is locked, so its folder must have the admin's credentials: {0}")]
     NoAdmin(skein_trust::Error),
     #[error("cannot {action} {}: {cause}", path.display())]
@@ -45,8 +47,13 @@ pub enum Error {
     Exited { node: String, log: PathBuf, tail: String },
     #[error("the cluster is not ready after {waited_s} s: {problem}; see the logs in {}", logs.display())]
     NotReady { waited_s: u64, problem: String, logs: PathBuf },
-    #[error("line {line} of the list of hosts: {advice}")]
-    HostList { line: usize, advice: &'static str },
+    #[error("line {line}, `{text}`: {advice}")]
+    Line { line: usize, text: String, advice: String },
+    #[error(
+        "it has no folder id for {0}; run `skein format` on each node's data folder, and give the same --hosts, --shards \
+         and --replicas as with --plan"
+    )]
+    NoFounder(String),
     #[error("{hosts} hosts cannot keep {replicas} replicas apart; list at least {replicas}")]
     TooFewHosts { hosts: usize, replicas: usize },
     #[error(
@@ -98,19 +105,6 @@ pub enum Error {
          and meanwhile run this again. To give its data up instead, stop it"
     )]
     LearnerIsAhead(String),
-    #[error(
-        "this cluster has been initialized already, as {witness} shows, but most data folders of shard {shard} are empty \
-         and are not known to have been there at the time. Nothing was done. If another `skein bootstrap` is running, \
-         let it finish. Otherwise put them back (is a volume not mounted?); only if they are all permanently lost, or \
-         the shard has never served, see `skein bootstrap --lost-shard`"
-    )]
-    NotNew { shard: ShardId, witness: String },
-    #[error(
-        "no node has any data, but this cluster may have served: its folder is a copy of the one that `skein init` wrote, \
-         or has begun a bootstrap before. Nothing was done. If it has served, put the data folders back (are the volumes \
-         not mounted?); only if it never has, repeat the command with --accept-data-loss"
-    )]
-    MayHaveServed,
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]

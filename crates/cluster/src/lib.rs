@@ -3,7 +3,7 @@
 //! - A [`RemoteCluster`] queries the nodes of any cluster.
 //! - A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and injects [`Fault`]s.
 //! - A [`Deployment`] lays one out over many machines, and [`add_successor`] replaces a node by a new server.
-//! - [`origin`] initializes a new one.
+//! - [`format_folder`] prepares the folders that found a new one, and [`origin`] restarts a shard that has lost them.
 //!
 //! All calls are blocking, have timeouts, and may be made from any thread.
 
@@ -19,14 +19,14 @@ mod replacement;
 mod target;
 
 pub use confirmation::Confirmation;
-pub use deploy::{Deployment, Host};
+pub use deploy::{Deployment, Host, format_folder};
 pub use error::Error;
 pub use folder::{CONFIG_FILE, issue_certificate};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Stuck, Turn, resp};
 pub use replacement::{Start, add_successor, cancel_learner, promote_learner, successors_of};
-pub use skein_config::{Address, Config, MAX_ID_BYTES, NodeConfig, ShardConfig};
-pub use skein_monitoring::{NodeStatus, Origin};
+pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig};
+pub use skein_monitoring::NodeStatus;
 pub use skein_protocol::{LearnerState, NodeId, Order, Role};
 pub use skein_trust::{Authority, Credentials};
 pub use target::Target;

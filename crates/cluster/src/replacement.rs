@@ -187,7 +187,7 @@ mod tests {
     fn a_successor_is_not_taken_for_that_of_another_node_whose_id_begins_alike() {
         let ids = ["railway-production-0a", "railway-production-0b"];
         let nodes = ids.map(|id| addresses::node(id.into(), id, 1, 0).unwrap()).into();
-        let mut config = Config::new(ClusterId(1), vec![ShardConfig { nodes }]);
+        let mut config = Config::new(ClusterId(1), vec![ShardConfig::new(nodes)]);
         for (at, expected) in [[1, 0], [2, 2]].into_iter().enumerate() {
             let (node, generation) = (&mut config.shards[0].nodes[at], next_generation(0));
             (node.id, node.generation) = (next_id(node, generation), generation);

@@ -8,6 +8,8 @@
 //! io_threads = 2                 # optional, each node's threads for client connections
 //!
 //! [[shards]]                     # shard 0; the slots are divided evenly, in this order
+//! origin = "…"                   # from `skein init`, a hash of the next line
+//! founders = ["…", "…", "…"]     # from `skein init`, the ids of the nodes' first data folders
 //! nodes = [
 //!   { id = "s0a", client = "db1:6379", peer = "db1:6380", http = "db1:6381" },
 //!   { id = "s0b", client = "db2:6379", peer = "db2:6380", http = "db2:6381" },
@@ -17,7 +19,9 @@
 
 mod address;
 mod cluster_id;
+mod founders;
 mod generation;
+mod origin;
 #[cfg(test)]
 mod tests;
 
@@ -34,6 +38,8 @@ use skein_trust::PeerIdentity;
 
 pub use address::Address;
 pub use cluster_id::ClusterId;
+pub use origin::Origin;
+pub use skein_format::FolderId;
 
 /// The longest id of a node. A deployment runs each as the user `skein-ID`, and systemd allows a user's name 31 bytes.
 pub const MAX_ID_BYTES: usize = 25;
@@ -107,8 +113,21 @@ fn default_memory() -> ByteSize {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShardConfig {
+    /// The hash of the cluster's id, the shard's number and its founders.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
+    /// The formatted folder on which each of its first nodes starts the shard. They stay when a node is replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub founders: Vec<FolderId>,
     /// The first is the shard's first leader.
     pub nodes: Vec<NodeConfig>,
+}
+
+impl ShardConfig {
+    /// A shard whose founders are yet to be [named](Config::name_founders).
+    pub fn new(nodes: Vec<NodeConfig>) -> Self {
+        Self { origin: None, founders: Vec::new(), nodes }
+    }
 }
 
 /// One server.
@@ -182,6 +201,11 @@ pub enum ConfigError {
         "learner {0} must replace a listed node of a lower generation; leave it as `skein replace` wrote it"
     )]
     BadLearner(String),
+    #[error(
+        "`founders` and `origin` of shard {0} do not match; leave them, `cluster` and the order of the shards as \
+         `skein init` wrote them. A node with another data folder needs no change there, and copies from its peers"
+    )]
+    Founders(ShardId),
     #[error("`{setting}` is out of range; {advice}")]
     OutOfRange { setting: &'static str, advice: &'static str },
     #[error("the cluster has no node `{id}`; use one of the ids in its config, such as `{example}`")]
@@ -227,6 +251,7 @@ impl Config {
     pub fn validate(&self) -> Result<(), ConfigError> {
         self.validate_shape()?;
         self.validate_names()?;
+        self.validate_founders()?;
         for LearnerConfig { replaces, node } in &self.learners {
             if !self.nodes().any(|(_, old)| old.id == *replaces && old.generation < node.generation) {
                 return Err(ConfigError::BadLearner(node.id.clone()));

@@ -64,3 +64,27 @@ fn each_mistake_is_met_with_advice() {
         assert!(message.contains(advice), "{message}");
     }
 }
+
+#[test]
+fn founders_cannot_be_edited_but_a_shard_may_be_added_with_its_own() {
+    let mut config = Config::parse(GOOD).unwrap();
+    config.name_founders(1, &[FolderId(8)]);
+    assert_eq!(Config::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
+    config.name_founders(0, &[FolderId(7)]);
+    Config { shards: config.shards[..1].into(), ..config.clone() }.validate().unwrap();
+
+    let edits: [fn(&mut Config); 7] = [
+        |config| config.shards[0].founders[0] = FolderId(9),
+        |config| config.shards[0].founders.clear(),
+        |config| config.shards[0].origin = None,
+        |config| config.shards.swap(0, 1),
+        |config| config.cluster.0 += 1,
+        |config| config.name_founders(0, &[FolderId(8)]),
+        |config| config.name_founders(0, &[FolderId(7), FolderId(9)]),
+    ];
+    for edit in edits {
+        let mut edited = config.clone();
+        edit(&mut edited);
+        assert!(matches!(edited.validate(), Err(ConfigError::Founders(_))), "{edited:?}");
+    }
+}

@@ -11,6 +11,7 @@ mod committed;
 mod disk;
 mod ended;
 mod entry;
+mod founding;
 mod history;
 mod ids;
 mod message;
@@ -25,6 +26,7 @@ pub use committed::{Delivery, VerdictMismatch};
 pub use disk::{Block, Checkpoint, HardState, Stored};
 pub use ended::{Ended, EndedTxns};
 pub use entry::{Entry, Proposed};
+pub use founding::{FolderId, Founders};
 pub use history::History;
 pub use ids::{
     Ballot, BootId, Epoch, Epochs, Generation, Index, Issuer, MAX_REPLICAS, NodeId, Origin, OriginTag,

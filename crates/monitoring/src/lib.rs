@@ -5,11 +5,9 @@
 pub mod dashboard;
 pub mod hot_keys;
 pub mod latency;
-mod origin;
 mod status;
 pub mod warnings;
 
 pub use hot_keys::HotKey;
 pub use latency::LatencyHistogram;
-pub use origin::Origin;
 pub use status::{Follower, NodeStatus, Recent, StuckTransaction};

@@ -1,12 +1,11 @@
 //! The bodies of `GET /status` and `GET /stuck`.
 
 use serde::{Deserialize, Serialize};
-use skein_config::ClusterId;
+use skein_config::{ClusterId, Origin};
 use skein_data::ShardId;
 use skein_protocol::{DiskLoss, LearnerState, LogRegression, Role};
 
 use crate::latency::LatencyHistogram;
-use crate::origin::Origin;
 use crate::warnings::Warning;
 
 /// One node's view of itself. Missing fields take their defaults, so that tools and nodes of different
@@ -36,12 +35,6 @@ pub struct NodeStatus {
     pub origin: Option<Origin>,
     /// The one that it had before an unsafe recovery, if its log has not changed since.
     pub former_origin: Option<Origin>,
-    /// Whether the first `skein bootstrap` has found its folder, and may initialize it.
-    pub enrolled: bool,
-    /// The origin with which that attempt at the bootstrap began, if it has said so.
-    pub enrolled_for: Option<Origin>,
-    /// Whether it has an origin, or had one before it lost its log.
-    pub was_initialized: bool,
     /// Whether its disk has caught up with its peers since it was last empty.
     pub complete: bool,
     /// The silent or empty replicas that it waits for, if `skein confirm-not-restored` would let it go on without them.

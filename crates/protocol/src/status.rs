@@ -271,8 +271,8 @@ impl Waiting {
                 names(bad)
             ),
             Self::Initialization => {
-                "all of this shard's data folders are empty; if it has ever served, stop its nodes and \
-                put them back (is a volume not mounted?); if the cluster is new, run `skein bootstrap`"
+                "all of this shard's data folders are empty; stop its nodes and put them back (is a volume not \
+                mounted?); a new cluster starts only on the folders whose ids `skein init` was given"
                     .into()
             }
             Self::Diverged(peers) => format!(

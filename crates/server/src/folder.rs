@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use rustix::fs::Mode;
-use skein_config::Config;
-use skein_protocol::NodeId;
-use skein_storage::DataDir;
+use skein_config::{Config, FolderId, NodeConfig};
+use skein_protocol::{HardState, NodeId};
+use skein_storage::{DataDir, ORIGIN_NOTE};
 
 use crate::error::Error;
 use crate::membership::Membership;
@@ -38,7 +38,12 @@ impl DataFolder {
 
     /// Makes the folder at `path` if need be, changes to it, and opens it for the node at `place`. No other account
     /// gets to read it, or any file that the process makes from now on.
-    pub fn enter(path: &Path, config: &Config, place: NodeId, id: &str) -> Result<(Self, DataDir), Error> {
+    pub fn enter(
+        path: &Path,
+        config: &Config,
+        place: NodeId,
+        own: &NodeConfig,
+    ) -> Result<(Self, DataDir), Error> {
         use skein_storage::Error::{Io, Refused};
 
         rustix::process::umask(OTHERS);
@@ -48,7 +53,8 @@ impl DataFolder {
         });
         let path = entered.map_err(|source| Io { path: path.to_owned(), source })?;
         let cluster = config.cluster.to_string();
-        match DataDir::open(Path::new(Self::HERE), &cluster, place.shard, id) {
+        let first_state = |folder| first_state(config, place, own, folder);
+        match DataDir::open_or_found(Path::new(Self::HERE), &cluster, place.shard, &own.id, first_state) {
             Ok(dir) => {
                 if let Err(error) = shut_out_others(Path::new(Self::HERE)) {
                     tracing::warn!("other accounts may be able to read {}: {error}", path.display());
@@ -75,7 +81,7 @@ impl DataFolder {
     /// shards decides which keys it has, and the log identifies replicas by position, so its data would be misread.
     /// Peers compare their configs too, but that does not help if all have the same wrong one. It also fails if other nodes
     /// have changed places, since it could not reach those.
-    pub fn check_place(&self, membership: &Membership, had_origin: bool, dir: &DataDir) -> Result<(), Error> {
+    pub fn check_place(&self, membership: &Membership, dir: &DataDir) -> Result<(), Error> {
         let (shards, replicas) = (membership.config.shards.len(), membership.config.replicas());
         let place = format!(
             "number {} in a shard of {replicas}, with {shards} shards in all",
@@ -89,7 +95,7 @@ impl DataFolder {
             _ => first_moved(&dir.note(ORDER_NOTE).unwrap_or_default(), &order)
                 .map(|id| format!("it has served with {id} at another position in the config")),
         };
-        if let Some(change) = change.filter(|_| had_origin) {
+        if let Some(change) = change.filter(|_| dir.note(ORIGIN_NOTE).is_some()) {
             let why = format!(
                 "{change}; shards and replicas cannot be added, removed or reordered, so put back the cluster.toml that \
                  it ran with"
@@ -99,6 +105,29 @@ impl DataFolder {
         update_note(dir, PLACE_NOTE, &place)?;
         update_note(dir, ORDER_NOTE, &order.join(" "))
     }
+}
+
+/// The hard state with which the server `own` begins on a formatted folder, or why it must leave that alone.
+fn first_state(
+    config: &Config,
+    place: NodeId,
+    own: &NodeConfig,
+    folder: FolderId,
+) -> Result<HardState, String> {
+    let is_named_for = |at| config.founder(at) == Some(folder);
+    if let Some((_, other)) = config.nodes().find(|&(at, node)| is_named_for(at) && node.id != own.id) {
+        return Err(format!("it was formatted for {}, not {}; check --id and --data", other.id, own.id));
+    }
+    let hard = config.founders(place.shard).first_state(place.replica, own.generation, folder);
+    if hard.complete {
+        tracing::info!(%folder, "founds its shard, on the folder that the config names");
+    } else {
+        tracing::warn!(
+            %folder,
+            "the config does not name this formatted folder, so it counts as an empty disk (is a volume not mounted?)"
+        );
+    }
+    Ok(hard)
 }
 
 /// A node that is at another position than was `noted`. One that has been replaced since is no longer listed.

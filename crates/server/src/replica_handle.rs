@@ -49,7 +49,7 @@ pub(crate) enum Mail {
     Alive {
         asked_us: u64,
     },
-    /// An operator bootstraps the shard. The reply is the origin that the disk has afterwards, once that is saved.
+    /// An operator reinitializes a shard whose data is lost. The reply is the origin that the disk has afterwards, once that is saved.
     Initialize(Origin, oneshot::Sender<Option<Origin>>),
     /// An operator forces the shard to continue without these replicas.
     UnsafeRecover(Origin, Replicas),

@@ -1,7 +1,7 @@
 //! A node's folder.
 //!
 //! ```text
-//! identity    whose folder this is, and in which format; plain text, never changed
+//! identity    whose folder this is, and in which format; plain text
 //! reserve     disk space for deleting data when the disk is full
 //! log/
 //! store/
@@ -21,18 +21,18 @@
 //! A start also syncs every file that it goes on from, for a backup that has just been put back may be only in memory.
 
 use std::ffi::OsString;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use skein_data::ShardId;
-use skein_env::fs::{self, File, TryLockError};
+use skein_env::fs::{self, File};
 use skein_env::sync::Mutex;
-use skein_format::{Checkpoint, Position, Save, Stored};
+use skein_format::{Checkpoint, FolderId, HardState, Position, Save, Stored};
 
 use crate::error::{At, Error};
 use crate::folder::OwnFolder;
-use crate::label::{FORMAT, Label, Owner};
+use crate::identity::{self, IDENTITY, Identity, START_AFRESH, refused};
+use crate::label::{Label, Owner};
 use crate::quarantine::{LOG, STORE};
 use crate::{Log, Quarantine, Reader, Writer, files, reserve, store};
 
@@ -40,7 +40,6 @@ use crate::{Log, Quarantine, Reader, Writer, files, reserve, store};
 /// what is damaged.
 pub const ORIGIN_NOTE: &str = "origin";
 
-const IDENTITY: &str = "identity";
 const PARTS: [&str; 2] = [LOG, STORE];
 const QUARANTINE: &str = "quarantine";
 const REBUILD: &str = "rebuild";
@@ -76,31 +75,36 @@ pub struct Loaded {
 }
 
 impl DataDir {
-    /// Opens and locks the folder of the node `node` of `shard` in `cluster`, making it if need be.
+    /// Opens and locks the folder of the node `node` of `shard` in `cluster`, making it if need be. A formatted one counts as empty.
     pub fn open(path: &Path, cluster: &str, shard: ShardId, node: &str) -> Result<Self, Error> {
-        fs::create_dir_all(path).at(path)?;
-        let lock = File::open(path).at(path)?;
-        let refused = |why: String| Error::Refused { path: path.to_owned(), why };
-        match lock.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => {
-                return Err(refused("another process is using it; stop that one first".into()));
-            }
-            Err(TryLockError::Error(error)) => return Err(error).at(path),
-        }
+        Self::open_or_found(path, cluster, shard, node, |_| Ok(HardState::default()))
+    }
+
+    /// As [`open`](Self::open). If the folder is [formatted](crate::format) and unused, `first_state` gets its id, and returns
+    /// the hard state of its first log, or a reason to leave it alone.
+    pub fn open_or_found(
+        path: &Path,
+        cluster: &str,
+        shard: ShardId,
+        node: &str,
+        first_state: impl FnOnce(FolderId) -> Result<HardState, String>,
+    ) -> Result<Self, Error> {
+        let lock = identity::lock(path)?;
         let owner = Owner { cluster: cluster.to_owned(), shard, node: node.to_owned() };
         let dir = Self { path: path.to_owned(), owner, open_parts: Arc::default(), _lock: Arc::new(lock) };
-        match fs::read(path.join(IDENTITY)) {
-            Ok(text) => check_identity(&String::from_utf8_lossy(&text), &dir.owner).map_err(refused)?,
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error).at(path),
-            Err(_)
-                if [LOG, STORE, QUARANTINE, RESTORE]
-                    .iter()
-                    .any(|name| fs::metadata(path.join(name)).is_ok()) =>
-            {
-                return Err(refused(format!("it has data but no `{IDENTITY}` file; {START_AFRESH}")));
+        let has_data =
+            || [LOG, STORE, QUARANTINE, RESTORE].iter().any(|name| fs::metadata(path.join(name)).is_ok());
+        let identity = Identity::read(path)?;
+        match (identity.as_ref().and_then(Identity::folder_id), identity) {
+            (None, Some(identity)) => identity.check(&dir.owner).map_err(|why| refused(path, why))?,
+            _ if has_data() => {
+                return Err(refused(
+                    path,
+                    format!("it has data but no `{IDENTITY}` file of a node; {START_AFRESH}"),
+                ));
             }
-            Err(_) => dir.claim()?,
+            (Some(id), _) => dir.claim_formatted(first_state(id).map_err(|why| refused(path, why))?)?,
+            (None, None) => dir.claim()?,
         }
         Ok(dir)
     }
@@ -200,9 +204,18 @@ impl DataDir {
         // First, for a start that finds the identity takes the folder to be durable.
         files::sync_folder(&self.path.join(".."))?;
         self.mark_damaged()?;
-        let Owner { cluster, shard, node } = &self.owner;
-        let identity = format!("format {FORMAT}\ncluster {cluster}\nshard {shard}\nnode {node}\n");
-        files::replace(&self.path, IDENTITY, identity.as_bytes())
+        Identity::write(&self.path, &self.owner)
+    }
+
+    /// The commit point is the new identity, which erases the folder's id. Before that the log is never used, and is made anew
+    /// after a crash. So the folder always has exactly one of the two, and no loss of the log brings the id back.
+    fn claim_formatted(&self, hard: HardState) -> Result<(), Error> {
+        let incoming = self.path.join(INCOMING);
+        if files::exists(&incoming)? {
+            files::remove_tree(&incoming)?;
+        }
+        files::rename(&self.draft_empty_parts(hard)?, &incoming)?;
+        Identity::write(&self.path, &self.owner)
     }
 
     /// A name in the folder that a new volume does not have, an interrupted [`claim`](Self::claim) does not leave, and this
@@ -213,8 +226,7 @@ impl DataDir {
             let is_empty_file = || entry.metadata().is_ok_and(|file| file.is_file() && file.len() == 0);
             let name = entry.file_name();
             let text = name.to_string_lossy();
-            name == "lost+found"
-                || name == files::draft_of(IDENTITY.as_ref())
+            identity::is_in_empty_folder(&name)
                 || ((name == REBUILD || name == reserve::FILE) && is_empty_file())
                 || text.strip_suffix(".note").is_some_and(|note| self.note(note).is_some())
                 || text.ends_with(".note.new")
@@ -242,7 +254,7 @@ impl DataDir {
             restore
         } else if is_foreign || files::exists(&self.path.join(REBUILD))? {
             quarantine.admit(&self.path, &PARTS, is_foreign)?;
-            self.draft_empty_parts()?
+            self.draft_empty_parts(HardState::default())?
         } else {
             return Ok(());
         };
@@ -282,14 +294,14 @@ impl DataDir {
         files::sync_folder(&self.path)
     }
 
-    fn draft_empty_parts(&self) -> Result<PathBuf, Error> {
+    fn draft_empty_parts(&self, hard: HardState) -> Result<PathBuf, Error> {
         let draft = self.path.join(DRAFT);
         if files::exists(&draft)? {
             files::remove_tree(&draft)?;
         }
         PARTS.iter().try_for_each(|part| fs::create_dir_all(draft.join(part)).at(&draft))?;
         let label = Label::new(self.owner.clone());
-        Log::create(&draft.join(LOG), &label)?;
+        Log::create(&draft.join(LOG), &label, hard)?;
         store::create(&draft.join(STORE), label)?;
         files::sync_folder(&draft).map(|()| draft)
     }
@@ -315,8 +327,6 @@ impl DataDir {
     }
 }
 
-const START_AFRESH: &str = "give this node its own folder, or an empty one to rebuild it from its peers";
-
 fn check_restorable(folder: &Path) -> Result<(), Error> {
     let entries: Vec<_> = fs::read_dir(folder).and_then(Iterator::collect).at(folder)?;
     let mut names: Vec<_> = entries.iter().map(fs::DirEntry::file_name).collect();
@@ -324,30 +334,6 @@ fn check_restorable(folder: &Path) -> Result<(), Error> {
     if names != PARTS {
         let why = format!("it must hold `{LOG}` and `{STORE}` and nothing else, as a quarantined copy does");
         return Err(Error::Refused { path: folder.to_owned(), why });
-    }
-    Ok(())
-}
-
-fn check_identity(text: &str, owner: &Owner) -> Result<(), String> {
-    let field = |name: &str| {
-        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-        value.ok_or_else(|| format!("its `{IDENTITY}` file names no {name}; {START_AFRESH}"))
-    };
-    let format = field("format")?;
-    if format != FORMAT.to_string() {
-        return Err(format!(
-            "it is in format {format}, and this version of Skein reads format {FORMAT}; \
-             run the version that wrote it; only if its shard serves with this version, move the folder aside to rebuild the node \
-             from its peers"
-        ));
-    }
-    for (name, ours) in
-        [("cluster", &owner.cluster), ("node", &owner.node), ("shard", &owner.shard.to_string())]
-    {
-        let theirs = field(name)?;
-        if theirs != ours {
-            return Err(format!("it belongs to {name} {theirs}, not {ours}; {START_AFRESH}"));
-        }
     }
     Ok(())
 }

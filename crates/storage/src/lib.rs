@@ -31,6 +31,7 @@ mod error;
 mod faults;
 mod files;
 mod folder;
+mod identity;
 mod label;
 mod log;
 mod quarantine;
@@ -39,6 +40,7 @@ mod store;
 
 pub use data_dir::{DataDir, Loaded, ORIGIN_NOTE};
 pub use error::Error;
+pub use identity::format;
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;

@@ -29,7 +29,7 @@ pub(crate) fn target(cluster: &FakeCluster, shards: usize) -> Target {
         cluster_port: None,
         generation: 0,
     };
-    let shard = |shard| ShardConfig { nodes: (0..REPLICAS).map(|at| node(shard * REPLICAS + at)).collect() };
+    let shard = |shard| ShardConfig::new((0..REPLICAS).map(|at| node(shard * REPLICAS + at)).collect());
     let config = Config::new(ClusterId(0), (0..shards).map(shard).collect());
     Target::Remote(RemoteCluster { config, credentials: None })
 }

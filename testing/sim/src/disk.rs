@@ -1,6 +1,7 @@
 //! A model of a node's disk.
 
 use skein_data::{MapStore, Records, Space, Write};
+use skein_format::FolderId;
 use skein_protocol::{Checkpoint, Position, Save, Stored};
 
 use crate::volume::Volume;
@@ -10,6 +11,8 @@ use crate::volume::Volume;
 pub struct Disk {
     pub(crate) log: Stored,
     pub(crate) store: Option<(Checkpoint, StoreImage)>,
+    /// Its id, if it has been formatted and no replica has started on it.
+    pub(crate) folder: Option<FolderId>,
     /// In a storage run, the files of the real log and store. The other fields are then a model of those.
     pub(crate) volume: Option<Volume>,
 }
@@ -23,6 +26,11 @@ pub(crate) struct StoreImage {
 }
 
 impl Disk {
+    /// An empty disk that has been formatted.
+    pub fn formatted(folder: FolderId) -> Self {
+        Self { folder: Some(folder), ..Self::default() }
+    }
+
     /// The size of the protocol's own state in the saved checkpoint.
     pub fn txn_table_bytes(&self) -> u64 {
         self.store.as_ref().map_or(0, |(checkpoint, _)| checkpoint.txn_table.len() as u64)

@@ -1,83 +1,52 @@
 //! `skein bootstrap`
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use humantime::parse_duration;
-use skein_cluster::{ClusterStatus, Error, RemoteCluster, origin};
+use anyhow::{Context, bail, ensure};
+use skein_cluster::RemoteCluster;
 use skein_data::ShardId;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
+
+const NOT_NEEDED: &str = "\
+a cluster needs no bootstrap, so nothing was done. Its shards start by themselves, on the folders that its config names.
+  To make a new one, run `skein format` on each data folder, and give the ids to `skein init`; see `skein init --help`.
+    Do that too, on emptied folders, if its cluster.toml has no `founders` and it has never served.
+  To see whether it serves, or what it waits for, run `skein status`.
+  If a shard's data folders are empty, put them back (is a volume not mounted?). Only if they are all permanently
+    lost, see --lost-shard";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `skein init` wrote
     #[arg(long)]
-    dir: PathBuf,
-    /// How long to wait for all nodes to start, and then for all shards to serve
-    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
-    wait: Duration,
-    /// Reinitialize this shard of an existing cluster with no data, because every copy is permanently lost
-    #[arg(long, value_name = "SHARD", requires = "accept_data_loss")]
+    dir: Option<PathBuf>,
+    /// Reinitialize this shard with no data, because every copy is permanently lost
+    #[arg(long, value_name = "SHARD", requires_all = ["accept_data_loss", "dir"])]
     lost_shard: Option<ShardId>,
-    /// With --lost-shard: its keys read as missing, and its transactions with other shards may be half applied.
-    /// Without: start on empty data folders even from a copy of the folder, which cannot tell whether the cluster has served
+    /// Its keys read as missing, and its transactions with other shards may be half applied
     #[arg(long)]
     accept_data_loss: bool,
+    /// Ignored, so that whoever bootstraps a new cluster with it is told what to do
+    #[arg(long, hide = true)]
+    wait: Option<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = RemoteCluster::load(&args.dir)?;
-    if let Some(id) = args.lost_shard {
-        let status = cluster.status(TIMEOUT)?;
-        let shard = status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
-        ensure!(
-            !shard.is_serving(),
-            "shard {id} serves, so nothing was done; `skein status` shows which shards do not"
-        );
-        ensure!(
-            cluster.initialize_again(shard)?,
-            "shard {id} still has data on some replica, or this command was interrupted before; check the shard's \
-             number with `skein status`, and recover from that replica with `skein unsafe-recover`"
-        );
-        say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
-        return Ok(());
-    }
+    let Some((id, dir)) = args.lost_shard.zip(args.dir) else { bail!(NOT_NEEDED) };
+    let cluster = RemoteCluster::load(&dir)?;
+    let status = cluster.status(TIMEOUT)?;
+    let shard = status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
     ensure!(
-        origin::is_new(&args.dir),
-        "this cluster has been initialized already, so nothing was done. If a shard's data folders are empty, put \
-         them back (is a volume not mounted?); only if they are all permanently lost, see --lost-shard"
+        !shard.is_serving(),
+        "shard {id} serves, so nothing was done; `skein status` shows which shards do not"
     );
-    let advice = "the cluster is not initialized yet; fix this, and run the command again";
-    wait_until(&cluster, args.wait, advice, |status| {
-        cluster.bootstrap(&args.dir, status, args.accept_data_loss)
-    })?;
-    let advice = "the cluster is initialized, and will serve by itself once this is fixed";
-    wait_until(&cluster, args.wait, advice, |status| Ok(status.is_healthy()))?;
-    say!("Every shard is initialized, and serves. This is never needed again.");
+    ensure!(
+        cluster.initialize_again(shard)?,
+        "shard {id} still has data on some replica, or this command was interrupted before; check the shard's \
+         number with `skein status`, and recover from that replica with `skein unsafe-recover`"
+    );
+    say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
     Ok(())
-}
-
-fn wait_until(
-    cluster: &RemoteCluster,
-    wait: Duration,
-    advice: &str,
-    condition: impl Fn(&ClusterStatus) -> Result<bool, Error>,
-) -> anyhow::Result<()> {
-    let started = Instant::now();
-    loop {
-        let status = cluster.status(TIMEOUT)?;
-        let unavailable = match condition(&status) {
-            Ok(true) => return Ok(()),
-            Ok(false) => None,
-            Err(error @ Error::Unavailable { .. }) => Some(error.to_string()),
-            Err(error) => return Err(error.into()),
-        };
-        let down = status.nodes().find(|node| node.role.is_none());
-        let down = down.and_then(|node| Some(format!("{}: {}", node.id, node.problem.as_ref()?)));
-        let problem = unavailable.or(down).or_else(|| status.first_problem()).unwrap_or_default();
-        ensure!(started.elapsed() < wait, "{advice}: {problem}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
 }

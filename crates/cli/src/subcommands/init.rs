@@ -1,21 +1,41 @@
 //! `skein init`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
 use humantime::parse_duration;
-use skein_cluster::{Deployment, Host};
+use skein_cluster::{Config, Deployment, Error, Host};
+
+const STEPS: &str = "\
+A new cluster starts only on the data folders whose ids its config names. With `skein` on every server, and the same
+--hosts, --shards and --replicas each time:
+
+  1. See which node each host gets, and mount its volume at /var/lib/private/skein/NODE:
+       skein init --hosts hosts --plan > nodes
+  2. Format each node's data folder, and collect the ids. This is safe to repeat:
+       while read host node; do
+         echo $host $node $(ssh -n root@$host skein format /var/lib/private/skein/$node)
+       done < nodes > founders
+  3. Write the cluster's files:
+       skein init --hosts hosts --founders founders --out prod";
 
 #[derive(clap::Args)]
+#[command(after_help = STEPS)]
 pub struct Args {
     /// The machines, one `HOST [ZONE]` on each line
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
+    /// Only print a line `HOST NODE` for each node, and write nothing
+    #[arg(long, conflicts_with = "founders")]
+    plan: bool,
+    /// The ids that `skein format` printed, one `[HOST] NODE ID` on each line
+    #[arg(long, value_name = "FILE")]
+    founders: Option<PathBuf>,
     /// A new folder for the cluster's files
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "plan")]
+    out: Option<PathBuf>,
     /// Number of shards; it cannot be changed later. With more nodes than hosts, each host runs several [default: one node per host]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
@@ -43,8 +63,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let list = std::fs::read_to_string(&args.hosts);
-    let hosts = Host::parse_list(&list.with_context(|| format!("cannot read {}", args.hosts.display()))?)?;
+    let hosts = read_list(&args.hosts, Host::parse_list)?;
     let (machines, replicas) = (hosts.len(), usize::from(args.replicas));
     let shards = args.shards.map_or((machines / replicas.max(1)).max(1), usize::from);
     let mut deployment = Deployment::plan(hosts, shards, replicas, args.port)?;
@@ -54,25 +73,43 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     config.delay = args.delay.unwrap_or(config.delay);
     config.rollback_tolerance = args.rollback_tolerance;
     config.locked = !args.insecure;
-    deployment.write(&args.out)?;
+    config.validate()?;
+    let Some(out) = args.out.filter(|_| !args.plan) else {
+        say!("{}", deployment.node_list().trim_end());
+        return Ok(());
+    };
+    let founders = args
+        .founders
+        .with_context(|| format!("--founders is missing, so nothing was written.\n\n{STEPS}"))?;
+    read_list(&founders, |list| deployment.name_founders(list))?;
+    deployment.write(&out)?;
+    say!("Wrote {}: {shards} × {replicas} (shards × replicas) on {machines} hosts.", out.display());
+    say_how_to_install(&deployment.config, &out)
+}
 
-    let (out, first) = (args.out.display(), &deployment.config.shards[0].nodes[0].client);
-    say!("Wrote {out}: {shards} × {replicas} (shards × replicas) on {machines} hosts.");
+fn read_list<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, Error>) -> anyhow::Result<T> {
+    let list = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    parse(&list).with_context(|| format!("correct {}", path.display()))
+}
+
+fn say_how_to_install(config: &Config, out: &Path) -> anyhow::Result<()> {
+    let (out, first) = (out.display(), &config.shards[0].nodes[0].client);
     say!("For each line `HOST NODE` in {out}/nodes.txt, put on HOST:");
     say!("  in /usr/local/bin       skein");
     say!("  in /etc/systemd/system  {out}/skein@.service");
     say!("  in /etc/skein           {out}/cluster.toml");
-    let (lock, login) = if args.insecure {
+    let (lock, login) = if !config.locked {
         ("--insecure", String::new())
     } else {
         say!("  in /etc/skein/keys      {out}/keys/{{ca.pem,users.toml,node-NODE.pem}}");
         ("--keys /etc/skein/keys", format!(" --credentials {out}/credentials/admin.toml"))
     };
-    say!("and there run `systemctl enable --now skein@NODE`, or without systemd:");
+    say!(
+        "and there run `systemctl enable --now skein@NODE`, or without systemd, on the folder that you formatted:"
+    );
     say!("  skein node --config /etc/skein/cluster.toml --id NODE --data DIR {lock}");
-    say!("When all run, initialize the shards, once:\n  skein bootstrap --dir {out}");
-    say!("Then check it:\n  skein status --connect {first}{login}");
-    if !args.insecure {
+    say!("A shard serves once all its nodes run. Check that with:\n  skein status --connect {first}{login}");
+    if config.locked {
         say!("Keep {out} safe, and off the servers: whoever has it can do anything to the cluster.");
     }
     Ok(())

@@ -7,6 +7,7 @@ mod demo;
 mod diagnostics;
 mod down;
 mod fault;
+mod format;
 mod init;
 mod issue_cert;
 mod node;
@@ -42,9 +43,11 @@ pub enum Command {
     Hot(QueryArgs),
     /// Inject or remove a fault on one node of a cluster on this machine
     Fault(fault::Args),
-    /// Write the files for a real deployment, from a list of hosts
+    /// Prepare a data folder for a new deployment, and print its id
+    Format(format::Args),
+    /// Write the files for a real deployment, from a list of hosts and the ids of their data folders
     Init(init::Args),
-    /// Initialize the shards of a new deployment, once, when all its nodes have started
+    /// Start a shard again with no data, after every copy is permanently lost
     Bootstrap(bootstrap::Args),
     /// Add a user to a deployment, give one a new password, or remove one
     User(user::Args),
@@ -72,6 +75,7 @@ impl Command {
             Self::Stuck(args) => diagnostics::stuck(args),
             Self::Hot(args) => diagnostics::hot(args),
             Self::Fault(args) => fault::run(args),
+            Self::Format(args) => format::run(args),
             Self::Init(args) => init::run(args),
             Self::Bootstrap(args) => bootstrap::run(args),
             Self::User(args) => user::run(args),

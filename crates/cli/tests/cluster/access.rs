@@ -10,6 +10,7 @@ use std::process::Command;
 use skein_cluster::{Fault, Spec};
 use tempfile::TempDir;
 
+use crate::deployment::init;
 use crate::harness::{Cluster, SKEIN, fails_saying, ok, script, skein, succeeds, text};
 
 fn sole_replica(locked: bool) -> Spec {
@@ -81,7 +82,7 @@ fn no_other_account_can_read_a_data_folder() {
 fn the_unit_of_a_deployment_names_a_user_for_each_node() {
     let scratch = TempDir::new().unwrap();
     fs::write(scratch.path().join("hosts"), "db1\ndb2\ndb3\n").unwrap();
-    succeeds(Command::new(SKEIN).args(["init", "--hosts", "hosts", "--out", "prod"]).current_dir(&scratch));
+    init(scratch.path(), "--out prod");
     let unit = fs::read_to_string(scratch.path().join("prod/skein@.service")).unwrap();
     let user = unit.lines().find_map(|line| line.strip_prefix("User=")).unwrap();
     assert!(user.contains("%i") && unit.contains("\nDynamicUser=yes\n"));

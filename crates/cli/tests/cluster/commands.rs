@@ -250,6 +250,9 @@ fn a_node_that_cannot_start_says_what_to_do() {
     fails_saying(&mut node(&edited, "s0a", &empty), "give each its own id");
 
     cluster.fault(Fault::Kill, "s0a");
-    fs::write(&edited, text.replace(&cluster.local.config().cluster.to_string(), "1")).unwrap();
+    let mut other = cluster.local.config().clone();
+    other.cluster.0 ^= 1;
+    other.name_founders(0, &cluster.local.config().shards[0].founders);
+    fs::write(&edited, toml::to_string(&other).unwrap()).unwrap();
     fails_saying(&mut node(&edited, "s0a", &cluster.local.data_dir("s0a")), "belongs to cluster");
 }

@@ -102,13 +102,19 @@ fn a_node_refuses_a_config_in_which_other_shards_have_changed_places() {
     cluster.fault(Fault::Kill, "s0a");
     let path = cluster.local.config_path();
     let config = fs::read_to_string(&path).unwrap();
-    let mut pieces = Vec::from_iter(config.split("[[shards]]"));
-    pieces.swap(2, 3);
-    fs::write(&path, pieces.join("[[shards]]")).unwrap();
-    // It may have ended before this returns.
-    drop(cluster.local.fault(Fault::Restart, "s0a"));
-    eventually("the node to end", || cluster.local.pid("s0a").is_none());
-    assert!(cluster.log("s0a").contains("with s1a at another position"));
+    let mut swapped = cluster.local.config().clone();
+    swapped.shards.swap(1, 2);
+    // Without founders, only the node's folder can tell.
+    let mut unnamed = swapped.clone();
+    unnamed.shards.iter_mut().for_each(|shard| (shard.origin, shard.founders) = Default::default());
+    for (edited, refusal) in [(swapped, "the order of the shards"), (unnamed, "with s1a at another position")]
+    {
+        fs::write(&path, toml::to_string(&edited).unwrap()).unwrap();
+        // It may have ended before this returns.
+        drop(cluster.local.fault(Fault::Restart, "s0a"));
+        eventually("the node to end", || cluster.local.pid("s0a").is_none());
+        assert!(cluster.log("s0a").contains(refusal));
+    }
 
     fs::write(&path, config).unwrap();
     cluster.local.start().unwrap();

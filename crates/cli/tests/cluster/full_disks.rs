@@ -8,6 +8,7 @@ use skein_check::disk;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
 
+use crate::deployment::move_to_volume;
 use crate::harness::{Cluster, as_root, dated, eventually, ok, skein, succeeds, text};
 
 const VALUE_BYTES: usize = 32 << 10;
@@ -64,8 +65,7 @@ impl Shard {
             mounted
                 .extend((0..disks).map(|at| Disk::mount(&scratch.join(format!("disk{at}")), mib).unwrap()));
             for (id, disk) in ["s0a", "s0b", "s0c"].into_iter().zip(mounted.iter().cycle()) {
-                fs::create_dir(disk.0.join(id)).unwrap();
-                std::os::unix::fs::symlink(disk.0.join(id), local.data_dir(id)).unwrap();
+                move_to_volume(&local.data_dir(id), &disk.0.join(id));
             }
             local
         });

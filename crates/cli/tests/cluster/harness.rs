@@ -154,8 +154,7 @@ impl Cluster {
     /// Waits until every node has noted its origin, apart from its log.
     pub fn wait_for_origin_notes(&self) {
         for id in self.ids() {
-            let note = || fs::read(self.local.data_dir(id).join("origin.note")).unwrap();
-            eventually("the note of the origin", || !String::from_utf8_lossy(&note()).contains("enrolled"));
+            eventually("the note of the origin", || self.local.data_dir(id).join("origin.note").exists());
         }
     }
 

@@ -6,12 +6,13 @@
 
 mod access;
 mod bench;
-mod bootstrap;
 mod commands;
+mod deployment;
 mod disks;
 mod failover;
 mod folders;
 mod foreign;
+mod founding;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod genuine;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use skein_client::Client;
 use skein_cluster::{ClusterStatus, Config, Fault, LocalCluster, NodeConfig, RemoteCluster, Spec};
 use tempfile::TempDir;
 
+use crate::deployment::init;
 use crate::harness::{
     Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
 };
@@ -97,7 +98,7 @@ fn a_deployment_gets_a_successor_with_a_key_of_its_own() {
     let scratch = TempDir::new().unwrap();
     let (hosts, dir) = (scratch.path().join("hosts"), scratch.path().join("out"));
     fs::write(&hosts, "127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
-    succeeds(Command::new(SKEIN).args(["init", "--port", "1", "--hosts"]).arg(hosts).arg("--out").arg(&dir));
+    init(scratch.path(), "--port 1 --out out");
     // Starting a node in this folder would make it pass for a cluster on this machine from then on.
     assert!(!printed(&skein(&dir, "status").output().unwrap()).contains("skein fault"));
     for command in ["up --detach", "fault restart s0b", "down"] {

@@ -2,14 +2,13 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 
 use skein_cluster::origin::UnsafeRecoveryPlan;
-use skein_cluster::resp::{Connection, Reply};
-use skein_cluster::{ClusterStatus, Config, Fault, Ports, Spec};
-use tempfile::TempDir;
+use skein_cluster::resp::Reply;
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, fails_saying, ok, skein, succeeds, text};
+use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
 
 const SHARD: [&str; 3] = ["s0a", "s0b", "s0c"];
 
@@ -32,6 +31,12 @@ impl Cluster {
         self.fault(Fault::Restart, id);
     }
 
+    pub fn wait_until_started(&self) -> ClusterStatus {
+        self.wait_until(|status| {
+            status.nodes().all(|node| node.status.as_ref().is_some_and(|status| status.has_started()))
+        })
+    }
+
     fn cut_power(&self, ids: &[&str]) {
         ids.iter().for_each(|id| self.fault(Fault::Kill, id));
         ids.iter().for_each(|id| self.fault(Fault::Restart, id));
@@ -46,7 +51,7 @@ fn three_empty_disks_do_not_serve() {
     cluster.unmount(&SHARD);
     assert!(cluster.wait_until_waiting("s0a").contains("is a volume not mounted?"));
     assert!(cluster.connect("s0b").call("SETNX seat bob").unwrap().is_error("REFUSED"));
-    fails_saying(&mut skein(dir, "bootstrap"), "initialized already");
+    fails_saying(&mut skein(dir, "bootstrap"), "is a volume not mounted?");
     fails_saying(&mut skein(dir, "unsafe-recover s0a --accept-data-loss"), "no complete copy");
 
     cluster.mount("s0a");
@@ -222,34 +227,31 @@ fn five_bear_a_power_cut_with_one_missing_after_a_confirmation() {
     assert_eq!(cluster.ask("s0e", &["GET seat"]), text("ada"));
 }
 
-/// A server that ends with the test.
-struct Server(Child);
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
-}
-
+/// The command goes on to the next replica once it has the answer, and would leave this one behind if it came back without.
 #[test]
-fn a_deployment_serves_once_it_is_bootstrapped() {
-    let (scratch, ports) = (TempDir::new().unwrap(), Ports::reserve(1).unwrap());
-    let (hosts, dir) = (scratch.path().join("hosts"), scratch.path().join("out"));
-    fs::write(&hosts, "127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
-    let mut init = Command::new(SKEIN);
-    init.args(["init", "--insecure", "--port", &ports.first().to_string(), "--hosts"]).arg(hosts);
-    assert!(succeeds(init.arg("--out").arg(&dir)).contains("skein bootstrap"));
-    let start = |id: &str| {
-        let mut node = Command::new(SKEIN);
-        node.args(["node", "--insecure", "--id", id, "--config"]).arg(dir.join("cluster.toml"));
-        Server(node.arg("--data").arg(scratch.path().join(id)).stderr(Stdio::null()).spawn().unwrap())
+#[cfg(target_os = "linux")]
+fn a_node_does_not_answer_with_an_origin_that_it_has_not_saved() {
+    use std::io::{Read, Write};
+
+    let cluster = crate::stalls::start();
+    let reinitialize = |origin: u8| {
+        let mut stream = std::net::TcpStream::connect(cluster.node("s0a").http.to_connect()).unwrap();
+        write!(stream, "POST /reinitialize/{origin} HTTP/1.0\r\n\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).map(|_| response).unwrap()
     };
-    let _two = [start("s0a"), start("s0b")];
-    fails_saying(&mut skein(&dir, "bootstrap --wait 1s"), "not initialized yet");
-    let _third = start("s0c");
-    succeeds(&mut skein(&dir, "bootstrap --wait 120s"));
-    let config = Config::load(dir.join("cluster.toml")).unwrap();
-    let mut connection = Connection::open_as(&config.shards[0].nodes[2].client, None, TIMEOUT).unwrap();
-    eventually("a commit", || connection.call("SET seat ada").unwrap() == ok());
-    fails_saying(&mut skein(&dir, "bootstrap"), "initialized already");
+    cluster.unmount(&SHARD);
+    cluster.wait_until_started();
+    let hang = crate::stalls::Hang::new(&cluster, "s0a", "");
+    std::thread::scope(|scope| {
+        let answer = scope.spawn(|| reinitialize(7));
+        eventually("the save to stall", || cluster.log("s0a").contains("its log has stalled"));
+        let has_answered = answer.is_finished();
+        drop(hang);
+        assert!(!has_answered);
+        assert!(answer.join().unwrap().ends_with("07"));
+    });
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.wait_until_started();
+    assert!(reinitialize(8).ends_with("07"));
 }

@@ -7,7 +7,6 @@
 //! A loop device has no cache of its own, so a direct write that lacks its flush is not noticed.
 
 use std::fs::{self, File};
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
@@ -15,6 +14,7 @@ use std::thread;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 use tempfile::TempDir;
 
+use crate::deployment::move_to_volume;
 use crate::harness::{Cluster, as_root, commit_on, eventually, ok, succeeds, text};
 
 const SHARDS: u16 = 2;
@@ -88,7 +88,7 @@ fn start(shards: u16, scratch: &Path) -> Option<(Cluster, Vec<Disk>)> {
     };
     let cluster = Cluster::start_after(Spec::default(), shards, |local, _| {
         for ((_, node), disk) in local.config().nodes().zip(&disks) {
-            symlink(disk.folder.join("data"), local.data_dir(&node.id)).unwrap();
+            move_to_volume(&local.data_dir(&node.id), &disk.folder.join("data"));
         }
         local
     });

@@ -19,6 +19,7 @@ fn a_node_of_another_cluster_is_turned_away() {
     // The same names and addresses, so that only the cluster's id gives it away.
     let mut config = cluster.local.config().clone();
     config.cluster.0 ^= 1;
+    config.name_founders(0, &cluster.local.config().shards[0].founders);
     let dir = cluster.scratch.path().join("other");
     fs::create_dir(&dir).unwrap();
     fs::write(dir.join("cluster.toml"), toml::to_string(&config).unwrap()).unwrap();

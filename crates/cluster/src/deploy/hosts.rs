@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
-use skein_config::Address;
+use skein_config::{Address, FolderId};
 
+use super::list;
 use crate::Error;
 
 /// A machine that is to run nodes.
@@ -16,29 +17,37 @@ pub struct Host {
 }
 
 impl Host {
-    /// Reads lines of `HOST [ZONE]`. Blank lines, and whatever follows a `#`, are left out.
-    pub fn parse_list(text: &str) -> Result<Vec<Self>, Error> {
+    /// Reads a file with lines of `HOST [ZONE]`.
+    pub fn parse_list(file: &[u8]) -> Result<Vec<Self>, Error> {
         let (mut hosts, mut names) = (Vec::<Self>::new(), HashSet::new());
-        for (line, text) in (1..).zip(text.lines()) {
-            let bad = |advice| Error::HostList { line, advice };
-            let words: Vec<_> = text.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
-            let (name, zone) = match words[..] {
-                [] => continue,
+        for row in list::rows(file)? {
+            let (name, zone) = match &row.words[..] {
                 [name] => (name, ""),
-                [name, zone] => (name, zone),
-                _ => return Err(bad("write a host, and then perhaps its zone")),
+                [name, zone] => (name, zone.as_str()),
+                _ => return Err(row.mistake("write a host, and then perhaps its zone, as one word")),
             };
-            let address = format!("{name}:1").parse::<Address>().or_else(|_| format!("[{name}]:1").parse());
-            let name = address.map_err(|_| bad("write a host's name or IP address, without a port"))?.host;
+            if zone.parse::<FolderId>().is_ok() {
+                return Err(row.mistake("folder ids go in a file of their own, for --founders"));
+            }
+            let name = Self::parse_name(name)
+                .ok_or_else(|| row.mistake("write a host's name or IP address, without a user or a port"))?;
             if !names.insert(name.clone()) {
-                return Err(bad("list each host once; ask for more shards to put several nodes on it"));
+                return Err(
+                    row.mistake("list each host once; ask for more shards to put several nodes on it")
+                );
             }
             if hosts.first().is_some_and(|first| first.zone.is_empty() != zone.is_empty()) {
-                return Err(bad("give a zone for every host, or for none"));
+                return Err(row.mistake("give a zone for every host, or for none"));
             }
-            hosts.push(Self { name, zone: zone.to_owned() });
+            hosts.push(Self { name, zone: zone.to_lowercase() });
         }
         Ok(hosts)
+    }
+
+    /// A host's name or IP address, spelled so that two ways to write one host compare as equal.
+    pub fn parse_name(text: &str) -> Option<String> {
+        let address = format!("{text}:1").parse::<Address>().or_else(|_| format!("[{text}]:1").parse());
+        Some(address.ok()?.host.to_ascii_lowercase())
     }
 }
 
@@ -48,16 +57,18 @@ mod tests {
 
     #[test]
     fn a_list_is_read_or_its_mistake_is_named() {
-        let hosts = Host::parse_list("# ours\ndb1 east # old\n\n::1  west\n").unwrap();
+        let hosts = Host::parse_list(b"# ours\nDB1 East # old\n\n::1  west\n").unwrap();
         let hosts: Vec<_> = hosts.iter().map(|host| (&*host.name, &*host.zone)).collect();
         assert_eq!(hosts, [("db1", "east"), ("::1", "west")]);
         for (text, advice) in [
             ("a\na", "once"),
+            ("a\nA", "once"),
+            (&format!("a x\nb {}", FolderId(1)), "--founders"),
             ("a x\nb", "every host"),
-            ("a\nb:6379", "without a port"),
+            ("a\nb:6379", "or a port"),
             ("a\nb c d", "zone"),
         ] {
-            let message = Host::parse_list(text).unwrap_err().to_string();
+            let message = Host::parse_list(text.as_bytes()).unwrap_err().to_string();
             assert!(message.contains("line 2") && message.contains(advice), "{message}");
         }
     }

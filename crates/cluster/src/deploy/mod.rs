@@ -1,17 +1,20 @@
 //! From a list of hosts to the files that a real deployment needs.
 
+mod founders;
 mod hosts;
+mod list;
 mod placement;
 
-use std::fmt::Write;
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
 use skein_config::{ClusterId, Config, ConfigError, ShardConfig};
 
+pub use self::founders::format_folder;
 pub use self::hosts::Host;
 use crate::error::Context;
-use crate::{CONFIG_FILE, Error, addresses, folder, origin};
+use crate::{CONFIG_FILE, Error, addresses, folder};
 
 const UNIT: &str = include_str!("skein@.service");
 
@@ -39,7 +42,7 @@ impl Deployment {
                 nodes.push(addresses::node(id, &hosts[host].name, port, nodes_on[host])?);
                 nodes_on[host] += 1;
             }
-            laid_out.push(ShardConfig { nodes });
+            laid_out.push(ShardConfig::new(nodes));
         }
         addresses::add_cluster_ports(&mut laid_out);
         let config = Config::new(ClusterId(fastrand::u64(..)), laid_out);
@@ -47,7 +50,22 @@ impl Deployment {
         Ok(Self { config, hosts })
     }
 
-    /// Fills a new or empty folder: `cluster.toml`, `nodes.txt` with a line `HOST NODE` for each node, a systemd
+    /// A line `HOST NODE` for each node, in the order of the hosts. The same hosts and shape always give the same lines.
+    pub fn node_list(&self) -> String {
+        let order: HashMap<_, _> = self.hosts.iter().map(|host| &host.name).zip(0..).collect();
+        let mut nodes = Vec::from_iter(self.config.nodes().map(|(_, node)| node));
+        nodes.sort_by_key(|node| order[&node.client.host]);
+        nodes.iter().map(|node| format!("{} {}\n", node.client.host, node.id)).collect()
+    }
+
+    /// Names each node's founding folder, from a file with lines of `[HOST] NODE ID`.
+    pub fn name_founders(&mut self, list: &[u8]) -> Result<(), Error> {
+        let folders = founders::parse_list(list, &self.config)?;
+        self.config.name_all_founders(&folders);
+        Ok(())
+    }
+
+    /// Fills a new or empty folder: `cluster.toml`, [`nodes.txt`](Self::node_list), a systemd
     /// unit, and if the cluster is locked, all that an [`Authority`](crate::Authority) keeps.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         let locked = self.config.locked;
@@ -57,18 +75,12 @@ impl Deployment {
             return Err(Error::WouldOverwrite(dir.to_owned()));
         }
         let config = toml::to_string(&self.config).expect("a config can be written as TOML");
-        let mut nodes = String::new();
-        for host in &self.hosts {
-            for (_, node) in self.config.nodes().filter(|(_, node)| node.client.host == host.name) {
-                writeln!(nodes, "{} {}", host.name, node.id).expect("writing to a string cannot fail");
-            }
-        }
         let unit = if locked { UNIT.to_owned() } else { unlocked(UNIT) };
-        for (name, text) in [(CONFIG_FILE, config), ("nodes.txt", nodes), ("skein@.service", unit)] {
+        for (name, text) in [(CONFIG_FILE, config), ("nodes.txt", self.node_list()), ("skein@.service", unit)]
+        {
             let path = dir.join(name);
             fs::write(&path, text).while_trying_to("write", &path)?;
         }
-        origin::mark_as_new(dir)?;
         if locked { folder::lock(dir, &self.config) } else { Ok(()) }
     }
 }

@@ -35,7 +35,7 @@ fn awaited_confirmation(status: &ClusterStatus) -> Option<Error> {
 impl LocalCluster {
     /// Starts every node that is not running, and returns once every shard serves. If that fails, the nodes
     /// that this call started are stopped again, unless all that is missing is an operator's
-    /// [confirmation](Error::AwaitsConfirmation). Only the first start of a folder initializes its shards.
+    /// [confirmation](Error::AwaitsConfirmation).
     pub fn start(&self) -> Result<ClusterStatus, Error> {
         self.start_unless(|| false)
     }
@@ -60,11 +60,6 @@ impl LocalCluster {
         let ready = |status: &ClusterStatus| {
             carry_on()?;
             started.iter().try_for_each(|id| self.check_alive(id))?;
-            // The data folders lie in this one, so a copy of it is a cluster of its own.
-            match self.remote.bootstrap(&self.dir, status, true) {
-                Ok(false) | Err(Error::Unavailable { .. }) => return Ok(false),
-                done => done?,
-            };
             let wait = awaited_confirmation(status);
             waiting_since = wait.as_ref().and(waiting_since.or_else(|| Some(Instant::now())));
             if let Some(wait) =

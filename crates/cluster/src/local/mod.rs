@@ -5,7 +5,6 @@
 //!
 //! ```text
 //! cluster.toml
-//! uninitialized   until the first start has initialized the shards
 //! s0a/            a node's data and nothing else, so it may be wiped or swapped while the node is stopped
 //! logs/s0a.log
 //! run/s0a.pid     locked for exactly as long as that process lives
@@ -28,7 +27,7 @@ use skein_config::Config;
 
 use crate::error::Context;
 use crate::{
-    CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, Start, folder, origin, replacement,
+    CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, Start, folder, format_folder, replacement,
 };
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
@@ -48,13 +47,15 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Makes a cluster in `dir`, or applies `spec` to the one that is there. No node is started yet.
+    /// Makes a cluster in `dir` and formats its data folders, or applies `spec` to the one that is there. No node is started yet.
     pub fn create(dir: impl AsRef<Path>, spec: &Spec) -> Result<Self, Error> {
         let dir = dir.as_ref();
         let path = dir.join(CONFIG_FILE);
         let fresh = if path.exists() { None } else { Some(spec.new_config()?) };
         let mut entries = fs::read_dir(dir).into_iter().flatten().flatten();
-        if entries.any(|entry| entry.file_name() != RUN) && !path.exists() {
+        // An interrupted call may have formatted some folders. Formatting refuses one that holds anything else.
+        let is_ours = |name: &str| name == RUN || fresh.as_ref().is_some_and(|it| it.find(name).is_ok());
+        if entries.any(|entry| !is_ours(&entry.file_name().to_string_lossy())) && !path.exists() {
             return Err(Error::NotEmpty(dir.to_owned()));
         }
         // Taking the lock makes `run/`, after which the folder would pass for a local cluster's.
@@ -63,11 +64,13 @@ impl LocalCluster {
         }
         let _lock = Lock::take(&dir.join(RUN).join("cluster.toml.lock"))?;
         let config = match fresh {
-            Some(config) if !path.exists() => {
+            Some(mut config) if !path.exists() => {
+                let formatted = config.nodes().map(|(_, node)| format_folder(&dir.join(&node.id)));
+                let folders = formatted.collect::<Result<Vec<_>, _>>()?;
+                config.name_all_founders(&folders);
                 if config.locked {
                     folder::lock(dir, &config)?;
                 }
-                origin::mark_as_new(dir)?;
                 config
             }
             _ => {

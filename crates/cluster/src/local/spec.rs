@@ -105,7 +105,7 @@ fn lay_out(shards: usize, replicas: usize, first: u16) -> Result<Vec<ShardConfig
         let node = |replica| {
             addresses::node(addresses::name(shard, replica), "127.0.0.1", first, shard * replicas + replica)
         };
-        Ok(ShardConfig { nodes: (0..replicas).map(node).collect::<Result<_, Error>>()? })
+        Ok(ShardConfig::new((0..replicas).map(node).collect::<Result<_, Error>>()?))
     };
     let mut shards = (0..shards).map(shard).collect::<Result<Vec<_>, Error>>()?;
     if nodes * (addresses::PORTS_PER_NODE + 1) <= MAX_PORTS {

@@ -1,7 +1,8 @@
 //! Which history of the shard a disk belongs to, and the two ways in which an operator starts one.
 //!
 //! Empty disks cannot tell a new shard from one whose volumes were not mounted, so they never start a shard by
-//! themselves. An operator **initializes** it once, which gives it a random [`Origin`]. Every disk that holds any of the
+//! themselves. Its [founders](skein_format::Founders) begin with its first [`Origin`]. If all of its disks are lost, an operator
+//! **initializes** it again, which gives it a random one. Every disk that holds any of the
 //! shard's log has saved that first, and replicas of different origins take neither blocks nor ballots from each other.
 //! To a replica that [recovers](super::recovery), a peer of another origin is one that has lost its disk.
 //!

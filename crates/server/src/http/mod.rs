@@ -2,7 +2,6 @@
 
 mod auth;
 mod dashboard;
-mod enroll;
 mod metrics;
 mod origin;
 mod probes;
@@ -40,8 +39,6 @@ pub(crate) async fn serve(
         .route("/metrics", get(metrics::serve))
         .route("/stuck", get(async |State(node): State<Arc<Observer>>| Json(stuck::list(&node).await)))
         .route("/hot", get(hot_keys))
-        .route("/enroll", post(origin::enroll))
-        .route("/initialize/{origin}", post(origin::initialize))
         .route("/reinitialize/{origin}", post(origin::reinitialize))
         .route("/confirm-not-restored", post(origin::confirm_not_restored))
         .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))

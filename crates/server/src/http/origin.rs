@@ -1,61 +1,18 @@
-//! The requests with which an operator gets a shard to serve: bootstrap, confirming its disks, and unsafe recovery.
+//! The requests with which an operator gets a shard to serve: reinitializing it, confirming its disks, and unsafe recovery.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
+use skein_config::Origin;
 use skein_protocol::{MAX_REPLICAS, Replicas};
 use tokio::sync::oneshot;
 
-use super::enroll::{self, NotEnrolled};
 use crate::monitoring::Observer;
 use crate::replica_handle::Mail;
-use skein_monitoring::Origin;
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The first phase of a new cluster's bootstrap. The query is the origin with which this attempt will begin the second.
-pub(super) async fn enroll(
-    State(node): State<Arc<Observer>>,
-    RawQuery(query): RawQuery,
-) -> Result<(), (StatusCode, String)> {
-    let origin =
-        query.map(|query| query.parse()).transpose().map_err(|why| (StatusCode::BAD_REQUEST, why))?;
-    enroll::enroll(&node, origin).await.map_err(|why| match why {
-        NotEnrolled::Initialized(id) => {
-            tracing::warn!("refused a bootstrap, because {id} has been initialized already");
-            (
-                StatusCode::CONFLICT,
-                format!("this cluster is not new, because {id} has been initialized already"),
-            )
-        }
-        NotEnrolled::Unknown(why) => (StatusCode::SERVICE_UNAVAILABLE, why),
-    })
-}
-
-/// The second phase: as [`reinitialize`], but only for a node that has been through the first.
-/// The query is the origin with which that attempt began, if it is not the one to be given.
-pub(super) async fn initialize(
-    node: State<Arc<Observer>>,
-    origin: Path<Origin>,
-    RawQuery(query): RawQuery,
-) -> Result<String, (StatusCode, &'static str)> {
-    // An attempt that comes too late learns the origin of the one that has begun, and finishes that.
-    let status = node.status();
-    let origin = status.origin.filter(|_| status.complete && query.is_none()).map_or(origin, Path);
-    let attempt = query.map_or(Ok(origin.0), |query| query.parse()).or(Err((StatusCode::BAD_REQUEST, "")))?;
-    if !node.enrollment.is_enrolled() {
-        return Err((
-            StatusCode::CONFLICT,
-            "its data folder was not enrolled in a new cluster, and may be in place of lost data",
-        ));
-    } else if !node.enrollment.is_for(attempt) {
-        // The command then looks at all nodes again.
-        return Err((StatusCode::SERVICE_UNAVAILABLE, "its data folder was enrolled by another bootstrap"));
-    }
-    reinitialize(node, origin).await
-}
 
 /// Gives an empty disk this origin, whatever it may once have held, and answers with the origin that the disk has then saved.
 pub(super) async fn reinitialize(

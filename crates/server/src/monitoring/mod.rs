@@ -4,7 +4,6 @@
 //! [`monitor`] checks the rest twice a second, and raises warnings. The [`Observer`] combines both
 //! into the node's status, and the dashboard's [`overview`] collects the status of every node.
 
-pub(crate) mod enrollment;
 pub(crate) mod files;
 pub(crate) mod monitor;
 mod observer;

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use skein_config::Origin;
 use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
 use skein_protocol::{Mark, Stall, Waiting};
 use skein_storage::Quarantined;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
-use super::enrollment::Enrollment;
 use crate::frontend::Frontends;
 use crate::membership::Membership;
 use crate::net::connector::Connector;
@@ -18,7 +18,6 @@ use crate::replica_handle::Mail;
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
 use crate::worker::Mailbox;
-use skein_monitoring::Origin;
 use skein_monitoring::{Follower, NodeStatus, Recent};
 
 pub(crate) struct Observer {
@@ -29,7 +28,6 @@ pub(crate) struct Observer {
     pub stats: Arc<Stats>,
     pub disk: Arc<DiskState>,
     pub shutdown: Shutdown,
-    pub enrollment: Enrollment,
     pub report: Mutex<MonitorReport>,
 }
 
@@ -68,9 +66,6 @@ impl Observer {
             cluster: self.membership.config.cluster,
             id: self.membership.own().id.clone(),
             shard: self.membership.me.shard,
-            enrolled: self.enrollment.is_enrolled(),
-            enrolled_for: self.enrollment.origin(),
-            was_initialized: self.enrollment.had_origin,
             save_us: self.disk.save_us.load(Relaxed),
             ..machine()
         };
@@ -86,7 +81,6 @@ impl Observer {
             ballot: replica.ballot.number(),
             origin: replica.origin.map(Origin),
             former_origin: replica.former_origin.map(Origin),
-            was_initialized: status.was_initialized || replica.origin.is_some(),
             complete: replica.complete,
             confirmable: confirmable.map(|&node| self.membership.config_of(node).id).collect(),
             cannot_save: replica.stall == Some(Stall::Log),

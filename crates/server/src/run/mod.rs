@@ -20,7 +20,6 @@ use crate::event_loop::{self, EventLoop, Inboxes};
 use crate::folder::DataFolder;
 use crate::frontend::{self, Frontend, FrontendMail, Frontends, SessionHost};
 use crate::membership::Membership;
-use crate::monitoring::enrollment::Enrollment;
 use crate::monitoring::files::FileWatch;
 use crate::monitoring::{Observer, monitor};
 use crate::net::Peers;
@@ -55,7 +54,7 @@ pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<
 async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let (me, own) = config.find(id)?;
     let keys = security.keys(&config, me, own)?.map(Arc::new);
-    let (folder, dir) = DataFolder::enter(data, &config, me, id)?;
+    let (folder, dir) = DataFolder::enter(data, &config, me, own)?;
     stopping::ignore_other_signals()?;
     let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
@@ -66,7 +65,6 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let (frontend_mailboxes, frontend_inboxes) = pollers.of_frontends().iter().map(Poller::mailbox).unzip();
     let frontends = Arc::new(Frontends::new(frontend_mailboxes, config.memory.as_u64()));
     let membership = Arc::new(Membership::load(me, own.clone(), config.clone(), dir.clone()));
-    let enrollment = Enrollment::load(dir.clone());
     let (shutdown, mut ended) = Shutdown::new();
     let stats = Arc::<Stats>::default();
     let connector = Arc::new(Connector::new(
@@ -91,7 +89,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let cluster_clients = own.cluster_client().map(|address| listen("cluster_port", &address)).transpose()?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
-    folder.check_place(&membership, enrollment.had_origin, &dir)?;
+    folder.check_place(&membership, &dir)?;
     membership.check_not_replaced()?;
 
     let observer = Arc::new(Observer {
@@ -102,7 +100,6 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         stats: host.stats.clone(),
         disk: host.state.clone(),
         shutdown,
-        enrollment,
         report: Default::default(),
     });
     // Loading can take long, and a liveness probe must be answered meanwhile.

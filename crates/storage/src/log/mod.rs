@@ -25,7 +25,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use skein_format::{Block, Origin, Save, Stored};
+use skein_format::{Block, HardState, Origin, Position, Save, Stored};
 
 use self::frame::{Body, Header};
 use self::pool::Pool;
@@ -64,11 +64,10 @@ enum Health {
 }
 
 impl Log {
-    /// Makes an empty log in an empty folder.
-    pub(crate) fn create(folder: &Path, label: &Label) -> Result<(), Error> {
+    /// Makes a log without blocks in an empty folder.
+    pub(crate) fn create(folder: &Path, label: &Label, hard: HardState) -> Result<(), Error> {
         let (salt, segment) = Pool::create(folder, label)?;
-        let Stored { hard, base, .. } = Stored::default();
-        let body = Body { hard, base, after_index: 0, blocks: Vec::<Block>::new() };
+        let body = Body { hard, base: Position::default(), after_index: 0, blocks: Vec::<Block>::new() };
         segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body))
     }
 

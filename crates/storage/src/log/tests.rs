@@ -24,7 +24,7 @@ fn position(index: u64) -> Position {
 impl Rig {
     fn new() -> Self {
         let folder = TempDir::new().unwrap();
-        Log::create(folder.path(), &Label::default()).unwrap();
+        Log::create(folder.path(), &Label::default(), HardState::default()).unwrap();
         let (log, model) = Log::open(folder.path(), &Owner::default()).unwrap();
         assert_eq!(model, Stored::default());
         Self { log, model, folder }
@@ -277,7 +277,7 @@ fn zeros_that_a_power_cut_leaves_in_an_extension_are_no_damage() {
 fn a_save_that_found_no_room_to_extend_its_segment_can_be_repeated() {
     let (disk, blocks) = (Disk::new("/log", 0), vec![block_of(600_000)]);
     disk.mount();
-    Log::create(disk.root(), &Label::default()).unwrap();
+    Log::create(disk.root(), &Label::default(), HardState::default()).unwrap();
     let (mut log, Stored { hard, base, .. }) = Log::open(disk.root(), &Owner::default()).unwrap();
     let save = Save::new(hard, base, base, blocks.clone(), false);
     // Page by page, so that once there is room for the extension and none for the list.
@@ -403,7 +403,7 @@ fn two_torn_saves_do_not_add_up_to_the_first() {
 /// A log on a simulated disk, and what is free there.
 fn log_on(disk: &Arc<Disk>) -> (Log, impl Fn() -> u64) {
     disk.mount();
-    Log::create(disk.root(), &Label::default()).unwrap();
+    Log::create(disk.root(), &Label::default(), HardState::default()).unwrap();
     (Log::open(disk.root(), &Owner::default()).unwrap().0, || files::free_bytes(disk.root()).unwrap())
 }
 

@@ -309,7 +309,8 @@ impl Nemesis {
         for step in 0..replicas - spared {
             let victim = NodeId { replica: (node.replica + step) % replicas, ..node };
             self.crash(victim, world);
-            let disk = world.swap_disk(victim, Disk::default());
+            let empty = world.empty_disk();
+            let disk = world.swap_disk(victim, empty);
             // Only just enough come back, one at a time.
             if spared + step <= replicas / 2 {
                 self.plan(world, for_us * u64::from(1 + step), Action::RestoreDisk(victim, Box::new(disk)));

@@ -44,6 +44,11 @@ impl Conditions {
         Self { delay_us, ..Self::default() }
     }
 
+    /// The same, with disks that take up to this long.
+    pub fn with_disk_latency(self, disk_us: u64) -> Self {
+        Self { disk_us, ..self }
+    }
+
     /// The same, with clients that each have one request at a time.
     pub fn with_sparse_requests(self) -> Self {
         Self { sparse_percent: 100, ..self }

@@ -177,6 +177,9 @@ impl World {
         }
         self.trace(node, Topic::Fault, || "starts".into());
         self.machine_mut(node).process_id = self.new_process_id();
+        if let Some((_, hard)) = self.first_state(node) {
+            self.machine_mut(node).disk.log.hard = hard;
+        }
         if self.has_real_storage() { self.start_process(node) } else { self.start_replica(node) }
     }
 
@@ -197,6 +200,7 @@ impl World {
         let (nonce, now) = (self.rng.any(), self.clocks(node));
         let admission = Admission::new(node.shard, self.conditions.cpu.turn_requests);
         let machine = self.machine_mut(node);
+        machine.disk.folder = None;
         let (checkpoint, store) = machine.disk.store.clone().unzip();
         let mut replica =
             Replica::new(me, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now);
@@ -289,7 +293,8 @@ impl World {
 
     /// Cuts the node's power, and gives it an empty folder in place of its volume.
     pub(crate) fn unmount(&mut self, node: NodeId) {
-        let volume = self.swap_disk(node, Disk::default());
+        let empty = self.empty_disk();
+        let volume = self.swap_disk(node, empty);
         self.machine_mut(node).unmounted = Some(volume);
     }
 

@@ -6,6 +6,7 @@
 
 mod conditions;
 mod cpu;
+mod founding;
 mod host;
 mod learner;
 mod machine;
@@ -20,15 +21,14 @@ mod turns;
 
 use skein_commands::script::Execution;
 use skein_data::{Answer, Map, ShardId, Transaction, Walk};
+use skein_format::FolderId;
 use skein_protocol::{
-    Index, Message, NodeId, Origin, Receipt, Refusal, Role, Routing, ScanChunk, Settings, Status, Ticket,
-    TxnId,
+    Index, Message, NodeId, Receipt, Refusal, Role, Routing, ScanChunk, Settings, Status, Ticket, TxnId,
 };
 
 pub use self::conditions::Conditions;
 pub(crate) use self::cpu::{Cpu, Meter};
 pub(crate) use self::machine::Machine;
-use self::machine::OperatorCommand;
 use self::network::Link;
 pub use self::revert::MachineImage;
 use self::storage::{HostCall, Storage};
@@ -42,9 +42,6 @@ use crate::rng::Rng;
 
 /// A run that has this many events is in a livelock.
 const MAX_EVENTS: u64 = 5_000_000;
-
-/// What the operator initializes every shard with.
-const FIRST_ORIGIN: Origin = 1;
 
 /// A simulated cluster.
 pub struct World {
@@ -68,6 +65,8 @@ pub struct World {
     now_us: u64,
     /// Counts the starts and crashes of all machines.
     last_process_id: u32,
+    /// The folder that the config names for each node.
+    founders: Vec<FolderId>,
     /// The true Unix time at which the run began.
     epoch_us: u64,
     event_queue: EventQueue<Event>,
@@ -148,7 +147,7 @@ enum Input {
 }
 
 impl World {
-    /// A cluster with empty disks, whose nodes all start and are initialized now, at the Unix time `epoch_us`.
+    /// A new cluster, whose nodes all start on their formatted disks now, at the Unix time `epoch_us`.
     pub fn new(settings: Settings, conditions: Conditions, epoch_us: u64, seed: u64) -> Self {
         Self::build(settings, conditions, epoch_us, seed, None)
     }
@@ -183,6 +182,7 @@ impl World {
             events: 0,
             max_events: MAX_EVENTS,
             reinitialized: Vec::new(),
+            founders: Vec::new(),
             now_us: 0,
             last_process_id: 0,
             epoch_us,
@@ -192,10 +192,8 @@ impl World {
             lines: None,
             storage,
         };
-        for node in world.nodes() {
-            world.machine_mut(node).operator_command = Some(OperatorCommand::Initialize(FIRST_ORIGIN));
-            world.start(node);
-        }
+        world.init();
+        world.nodes().for_each(|node| world.start(node));
         world
     }
 
@@ -277,7 +275,10 @@ impl World {
                     node,
                     Input::Message(
                         leader,
-                        Message::Routing(Routing::Leading(Default::default(), FIRST_ORIGIN.into())),
+                        Message::Routing(Routing::Leading(
+                            Default::default(),
+                            self.founders(leader.shard).origin().into(),
+                        )),
                     ),
                 );
             }

@@ -1,7 +1,9 @@
-//! Only an operator starts a shard, and disks of different origins never overwrite each other.
+//! Only its founders or an operator start a shard, and disks of different origins never overwrite each other.
 
 use skein_data::{Answer, Output};
-use skein_protocol::{NodeId, Waiting};
+use skein_format::FolderId;
+use skein_protocol::{NodeId, Settings, Waiting};
+use skein_sim::Disk;
 use skein_sim::world::{Conditions, World};
 
 use crate::cluster::{DELAY_US, START_US, TestCluster, TestResult, ensure, node, settings};
@@ -235,4 +237,101 @@ fn the_delegates_of_a_new_history_are_not_behind_the_horizons_of_the_old() -> Te
     cluster.run(10_000 * DELAY_US)?;
     cluster.committed_after_us(write)?;
     ensure(remembered(&cluster) == Some(0), remembered(&cluster))
+}
+
+const NAMES: [&str; 3] = ["s0a", "s0b", "s0c"];
+
+/// A folder that the config does not name.
+const OTHER: FolderId = FolderId(99);
+
+/// Three nodes with the real log and store, which are just about to start on their founders.
+fn founders(rollback_tolerance: u8, seed: u64) -> TestResult<Shard> {
+    let settings = Settings { rollback_tolerance, ..settings(1) };
+    let conditions = Conditions::exact(DELAY_US).with_disk_latency(DELAY_US / 2);
+    let mut shard = Shard::new(3)?;
+    shard.0.world = World::with_storage(settings, conditions, 0, seed);
+    Ok(shard)
+}
+
+/// `s0a` and `s0b` commit a write. Then only `s0b` runs, on a second folder, and `s0c`, which has heard nothing so far.
+fn start_a_second_folder(is_named: bool) -> TestResult {
+    let mut shard = founders(0, 0)?;
+    shard.kill("s0c")?;
+    shard.run(3_000)?;
+    shard.write("s0a")?;
+    shard.kill("s0a")?;
+    shard.restart("s0c", false)?;
+    let first = shard.0.world.swap_disk(node("s0b")?, Disk::formatted(OTHER));
+    if is_named {
+        shard.0.world.edit_founder(node("s0b")?, OTHER);
+    }
+    shard.restart("s0b", false)?;
+    shard.run(3_000)?;
+    shard.read_nothing_stale("s0c")?;
+    shard.restart_from("s0b", first)?;
+    shard.find_the_write()
+}
+
+#[test]
+fn a_folder_that_the_config_does_not_name_is_an_empty_disk() -> TestResult {
+    start_a_second_folder(false)
+}
+
+#[test]
+fn an_edited_id_founds_another_history() -> TestResult {
+    start_a_second_folder(true)
+}
+
+#[test]
+fn a_late_founder_counts_as_lost_if_its_node_has_filled_another_folder() -> TestResult {
+    let mut shard = founders(0, 0)?;
+    let founder = shard.0.world.swap_disk(node("s0b")?, Disk::default());
+    shard.restart("s0b", false)?;
+    // So `s0c` knows of the fill, and of no ack that the founder would be seen to lack.
+    while !shard.status("s0b").is_ok_and(|status| status.complete) {
+        ensure(shard.0.world.step(100 * START_US)?, "no fill")?;
+    }
+    shard.kill("s0c")?;
+    shard.run(3_000)?;
+    shard.write("s0a")?;
+
+    shard.kill("s0a")?;
+    shard.restart_from("s0b", founder)?;
+    shard.restart("s0c", false)?;
+    shard.run(3_000)?;
+    shard.read_nothing_stale("s0c")?;
+    shard.restart("s0a", false)?;
+    shard.find_the_write()
+}
+
+#[test]
+fn founders_whose_logs_are_in_quarantine_do_not_found_again() -> TestResult {
+    let mut shard = founders(0, 0)?;
+    shard.run(3_000)?;
+    shard.write("s0a")?;
+    for name in NAMES {
+        shard.kill(name)?;
+        shard.0.world.damage_log(node(name)?);
+        shard.restart(name, false)?;
+    }
+    shard.run(3_000)?;
+    let waiting = shard.status("s0a")?.waiting;
+    ensure(waiting == Some(Waiting::Initialization), waiting)
+}
+
+/// The shard would wait for an operator if any of its folders had become an empty disk.
+#[test]
+fn power_cuts_at_any_time_do_not_keep_founders_from_founding() -> TestResult {
+    let mut have_started = 0;
+    for step in 0..200 {
+        let mut shard = founders(1, step)?;
+        for _ in 0..2 {
+            shard.0.run(step * DELAY_US / 10)?;
+            have_started += u32::from(shard.status("s0a").is_ok());
+            NAMES.into_iter().try_for_each(|name| shard.restart(name, false))?;
+        }
+        shard.run(1_000)?;
+        shard.write("s0a")?;
+    }
+    ensure((50..350).contains(&have_started), have_started)
 }

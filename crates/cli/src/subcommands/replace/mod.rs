@@ -161,11 +161,12 @@ fn begin_here(args: &Args, place: NodeId, start: Start) -> anyhow::Result<()> {
 
 /// Adds the successor to the files of a real deployment, and says how to go on.
 fn begin(args: &Args, cluster: &RemoteCluster, place: NodeId, start: Start) -> anyhow::Result<()> {
-    let hosts =
-        Host::parse_list(args.host.as_deref().unwrap_or_default()).ok().filter(|hosts| hosts.len() == 1);
-    let host = &hosts.context("give the new server's name or IP address as --host, without a port")?[0].name;
+    let host = args.host.as_deref().and_then(|host| Host::parse_name(host.trim()));
+    let host = &host.context("give the new server's name or IP address as --host, without a port")?;
     let mut peers = cluster.config.servers().filter(|(at, _)| at.shard == place.shard && *at != place);
-    if let Some((_, peer)) = peers.find(|(_, peer)| peer.client.host == *host && !args.force) {
+    if let Some((_, peer)) =
+        peers.find(|(_, peer)| peer.client.host.eq_ignore_ascii_case(host) && !args.force)
+    {
         bail!("{host} has {} of the same shard, and one failure would take both; choose another", peer.id);
     }
     let NodeConfig { id, .. } = add_successor(&args.dir, &args.node, host, args.port, start)?;

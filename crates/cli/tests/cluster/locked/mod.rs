@@ -13,6 +13,7 @@ use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Address, Authority, ClusterStatus, Credentials, Fault, RemoteCluster, Spec};
 use skein_trust::{Channel, Keys};
 
+use crate::deployment::{init, skein_in};
 use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, fails_saying, ok, skein, succeeds, text};
 
 fn seen_by(cluster: &Cluster, user: &Credentials) -> RemoteCluster {
@@ -126,8 +127,6 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
         "POST /confirm-not-restored",
         "POST /promote/s0a",
         "POST /turn/take/1",
-        "POST /enroll",
-        "POST /initialize/1",
         "POST /reinitialize/1",
         "POST /fault/cut",
     ] {
@@ -218,15 +217,11 @@ fn clients_that_together_hold_too_much_are_dropped() {
 #[test]
 fn a_deployment_listens_beyond_loopback_only_if_it_is_locked_or_told_to() {
     let scratch = tempfile::TempDir::new().unwrap();
-    let skein = |words: &str| {
-        let mut command = Command::new(SKEIN);
-        command.args(words.split(' ')).current_dir(scratch.path());
-        command
-    };
+    let skein = |words: &str| skein_in(scratch.path(), words);
     fs::write(scratch.path().join("hosts"), "db1 east\ndb2 west\ndb3 north\n").unwrap();
-    succeeds(&mut skein("init --hosts hosts --out locked --shards 2"));
-    succeeds(&mut skein("init --hosts hosts --out open --insecure"));
-    fails_saying(&mut skein("init --hosts hosts --out locked"), "holds files already");
+    init(scratch.path(), "--out locked --shards 2");
+    init(scratch.path(), "--out open --insecure");
+    fails_saying(&mut skein("init --hosts hosts --founders founders --out locked"), "holds files already");
     let node = "node --config locked/cluster.toml --id s1a --data data";
     fails_saying(&mut skein(node), "give --keys");
     fails_saying(&mut skein(&format!("{node} --keys open/keys")), "cannot read");

@@ -62,6 +62,13 @@ impl World {
         }
     }
 
+    /// Damages the node's log, so that its next start quarantines that.
+    pub fn damage_log(&mut self, node: NodeId) {
+        self.trace(node, Topic::Fault, || "its log is damaged".into());
+        let volume = self.volume(node);
+        volume.is_damaged |= volume.files.flip_bit(&data_folder().join("log/segments"), 0).is_some();
+    }
+
     /// Flips a bit wherever one of the node's tables has these bytes. Returns whether any has.
     pub fn damage_value(&mut self, node: NodeId, value: &[u8]) -> bool {
         !self.flip_value(node, value).is_empty()

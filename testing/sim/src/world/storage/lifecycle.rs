@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use skein_disk::{Disk, ForceApply, Host};
 use skein_env::sim::FaultRates;
 use skein_env::time::Instant;
+use skein_format::{FolderId, HardState};
 use skein_protocol::{NodeId, Save, Stored};
 use skein_storage::{DataDir, Error, Loaded};
 
@@ -24,9 +25,21 @@ const RESTART_US: [u64; 3] = [10_000, 200_000, 1_000_000];
 /// After this many starts have failed on a damaged disk, an operator gives the node an empty one.
 const FAILED_STARTS: u32 = 3;
 
-/// What a server does before it makes its replica.
-fn open(host: &Arc<dyn Host>, memory_bytes: u64) -> Result<Started, Error> {
-    let dir = DataDir::open(&data_folder(), "simulated", host.me().shard, &host.name_of(host.me()))?;
+/// What a server does before it makes its replica. If the model of its disk has a folder id, the volume first gets that too.
+fn open(
+    host: &Arc<dyn Host>,
+    formatted: Option<(FolderId, HardState)>,
+    memory_bytes: u64,
+) -> Result<Started, Error> {
+    match formatted.map(|(folder, _)| skein_storage::format(&data_folder(), folder)) {
+        // A refusal means that an interrupted start has used the id up.
+        None | Some(Ok(_) | Err(Error::Refused { .. })) => {}
+        Some(Err(error)) => return Err(error),
+    }
+    let first_state =
+        |_| formatted.map(|(_, hard)| hard).ok_or_else(|| "it has its folder id again".to_owned());
+    let (me, name) = (host.me(), host.name_of(host.me()));
+    let dir = DataDir::open_or_found(&data_folder(), "simulated", me.shard, &name, first_state)?;
     let reserve = dir.reserve();
     let Loaded { log, stored, reader, writer, checkpoint } = skein_disk::load(host, &dir, memory_bytes)?;
     let disk = Disk::start(host, &dir, log, reader.clone(), writer, reserve, ForceApply::default());
@@ -61,8 +74,9 @@ impl World {
         });
         self.machine_mut(node).runtime =
             Some(Runtime { threads, host: host.clone(), opened: None, is_failing: false });
+        let formatted = self.first_state(node);
         self.spawn(node, move || {
-            let opened = open(&(host.clone() as _), memory_bytes);
+            let opened = open(&(host.clone() as _), formatted, memory_bytes);
             host.call(opened.map_or_else(HostCall::Fail, |started| HostCall::Loaded(started.into())));
         });
     }

@@ -5,17 +5,11 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// Identifies one history of a shard, which an initialization or an unsafe recovery starts. It is written in hexadecimal.
+/// Identifies one history of a shard, which its founders, a reinitialization or an unsafe recovery start. It is written in
+/// hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Origin(pub skein_protocol::Origin);
-
-impl Origin {
-    /// A new origin.
-    pub fn random() -> Self {
-        Self(fastrand::u64(..))
-    }
-}
 
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

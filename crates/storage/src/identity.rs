@@ -1,0 +1,118 @@
+//! The file `identity`, which says in plain text whose a folder is.
+//!
+//! [`format()`] writes one that has only a folder id. The first node to open the folder replaces it by one that names the node,
+//! and that is never changed.
+
+use std::io;
+use std::path::Path;
+
+use skein_env::fs::{self, File, TryLockError};
+use skein_format::FolderId;
+
+use crate::error::{At, Error};
+use crate::files;
+use crate::label::{FORMAT, Owner};
+
+pub(crate) const IDENTITY: &str = "identity";
+
+pub(crate) const START_AFRESH: &str =
+    "give this node its own folder, or an empty one to rebuild it from its peers";
+
+/// The text of the file.
+pub(crate) struct Identity(String);
+
+impl Identity {
+    pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
+        match fs::read(folder.join(IDENTITY)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            text => Ok(Some(Self(String::from_utf8_lossy(&text.at(folder)?).into_owned()))),
+        }
+    }
+
+    /// Makes the folder this node's, durably.
+    pub fn write(folder: &Path, Owner { cluster, shard, node }: &Owner) -> Result<(), Error> {
+        let text = format!("format {FORMAT}\ncluster {cluster}\nshard {shard}\nnode {node}\n");
+        files::replace(folder, IDENTITY, text.as_bytes())
+    }
+
+    fn field(&self, name: &str) -> Result<&str, String> {
+        let value = self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        value.ok_or_else(|| format!("its `{IDENTITY}` file names no {name}; {START_AFRESH}"))
+    }
+
+    /// The id, if the folder has been formatted and never used.
+    pub fn folder_id(&self) -> Option<FolderId> {
+        self.0.strip_prefix("folder ")?.trim_end().parse().ok()
+    }
+
+    /// Fails unless the folder is this node's, in a format that it reads.
+    pub fn check(&self, owner: &Owner) -> Result<(), String> {
+        let format = self.field("format")?;
+        if format != FORMAT.to_string() {
+            return Err(format!(
+                "it is in format {format}, and this version of Skein reads format {FORMAT}; \
+                 run the version that wrote it; only if its shard serves with this version, move the folder aside to rebuild the node \
+                 from its peers"
+            ));
+        }
+        for (name, ours) in
+            [("cluster", &owner.cluster), ("node", &owner.node), ("shard", &owner.shard.to_string())]
+        {
+            let theirs = self.field(name)?;
+            if theirs != ours {
+                return Err(format!("it belongs to {name} {theirs}, not {ours}; {START_AFRESH}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Makes the folder if need be, and locks it against other processes until the result is dropped.
+pub(crate) fn lock(path: &Path) -> Result<File, Error> {
+    fs::create_dir_all(path).at(path)?;
+    let lock = File::open(path).at(path)?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => {
+            Err(refused(path, "another process is using it; stop that one first"))
+        }
+        Err(TryLockError::Error(error)) => Err(error).at(path),
+    }
+}
+
+pub(crate) fn refused(path: &Path, why: impl Into<String>) -> Error {
+    Error::Refused { path: path.to_owned(), why: why.into() }
+}
+
+/// Whether a new volume has this name, or a write of the identity may leave it.
+pub(crate) fn is_in_empty_folder(name: &std::ffi::OsStr) -> bool {
+    name == "lost+found" || name == files::draft_of(IDENTITY.as_ref())
+}
+
+/// Gives an empty folder the id `new`, which must be random, unless it has one. Returns its id once that is durable.
+pub fn format(path: &Path, new: FolderId) -> Result<FolderId, Error> {
+    let _lock = lock(path)?;
+    let id = match Identity::read(path)? {
+        Some(identity) => identity.folder_id().ok_or_else(|| {
+            let [node, cluster] = ["node", "cluster"].map(|name| identity.field(name).unwrap_or("unknown"));
+            let advice = "only an empty folder can be formatted, and only a new cluster needs that";
+            refused(path, format!("node {node} of cluster {cluster} has used it; {advice}"))
+        })?,
+        None => {
+            let entries: Vec<_> = fs::read_dir(path).and_then(Iterator::collect).at(path)?;
+            if let Some(name) =
+                entries.iter().map(fs::DirEntry::file_name).find(|name| !is_in_empty_folder(name))
+            {
+                return Err(refused(
+                    path,
+                    format!("it holds {name:?}, and only an empty folder can be formatted"),
+                ));
+            }
+            files::replace(path, IDENTITY, format!("folder {new}\n").as_bytes())?;
+            new
+        }
+    };
+    // An earlier call may have been killed before its last sync.
+    files::sync_folder(path)?;
+    files::sync_folder(&path.join("..")).map(|()| id)
+}
