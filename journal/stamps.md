@@ -48,7 +48,8 @@ And one half closes behind more input than the node has room for: 32 MiB, or 1 M
 - **A loader acknowledges its replies.** One that writes everything first, as redis-py's pipeline does, has no room for them. Its new input now counts instead, but only while its window is closed with nothing in flight.
   A socket that is closed with unread data is reset at once, so it cannot send that input.
 - **Merging 8 scripts instead of 64 is enough.** Merged `RENAME`s can need a round each, so any fixed number stalls on some link. They are now split after half a second, or once they need over 20 ms of CPU, and the window starts again at one.
-- **A third attempt means that there will be many.** With that rule, 60 scripts that follow one pointer took 35 s on 50 ms links, against 0.9 s before. A third attempt that writes now goes ahead.
+- **A third attempt means that there will be many.** With that rule, 60 scripts that follow one pointer took 35 s on 50 ms links, against 0.9 s before. A write that follows a fetch now goes ahead.
+  On links of 70 ms or more those scripts are still split before they get that far, and take about a second each. Waiting longer there would stall a load of `RENAME`s.
 
 ## Earlier bugs, and their tests
 
@@ -71,3 +72,16 @@ And one half closes behind more input than the node has room for: 32 MiB, or 1 M
 - A live client's writes that have waited 2 s without any reply are refused. If it was streaming, so are those of the next second, or until the node has caught up with it.
 - A load that half closes at the end of its input, as `nc -N` does, loses what has not started a second later.
 - A script that needs over 2 s to reach its write [needs a token](bugs/slow-script-without-a-token-is-always-refused.md).
+
+Release builds, on 3 × 3 nodes. The machine had twice as many runnable threads as cores, so times are noisy, and counts are not. CPU times are medians of three runs, but the idle one is a single run.
+
+| At the client's node | Probes | Stamps |
+| --- | --- | --- |
+| System calls about the socket's state, for 5,000 single `SET`s on 10 connections | 393 | 0, and one for each new connection |
+| The same, for a bulk load of 2 million | 55 | 375 |
+| Frontend CPU for a single `SET`, with 200 connections | 16.8 µs | 18.2 µs |
+| Frontend CPU for a `SET` of the bulk load | 1.05 µs | 1.05 µs |
+| Peak memory with that load | 178 MB | 211 MB |
+| CPU of an idle node, whose client ports now look at their queues four times a second | 1.9 ms/s | 2.7 ms/s |
+
+`redis-cli --pipe` loaded `SET`s, large values, `HSET`s, `RENAME`s, and scripts of many rounds or much CPU, on links of 1, 50 and 100 ms. Nothing was refused. With probes, 3 of the 14 loads on the first two had a refusal.

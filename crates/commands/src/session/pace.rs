@@ -11,16 +11,26 @@ pub(super) struct Pace {
     attempted_us: u64,
     longest_step_us: u64,
     attempts: u32,
+    /// How many of the last attempts in a row have written.
+    writing_attempts: u32,
     /// Its last attempt was refused for its age.
     is_late: bool,
 }
 
 impl Pace {
     pub fn new(now_us: u64) -> Self {
-        Self { began_us: now_us, attempted_us: now_us, longest_step_us: 0, attempts: 0, is_late: false }
+        Self {
+            began_us: now_us,
+            attempted_us: now_us,
+            longest_step_us: 0,
+            attempts: 0,
+            writing_attempts: 0,
+            is_late: false,
+        }
     }
 
-    pub fn on_attempt(&mut self, now_us: u64) {
+    pub fn on_attempt(&mut self, writes: bool, now_us: u64) {
+        self.writing_attempts = if writes { self.writing_attempts + 1 } else { 0 };
         self.longest_step_us = self.longest_step_us.max(now_us - self.attempted_us);
         (self.attempted_us, self.attempts, self.is_late) = (now_us, self.attempts + 1, false);
     }
@@ -30,9 +40,11 @@ impl Pace {
     }
 
     /// Whether merged scripts should be split instead of making this attempt. Most need a second one on any link, and a
-    /// third that writes is likely to be the last.
-    pub fn has_been_merged_for_long(&self, writes: bool) -> bool {
-        self.attempts > 2 + u32::from(writes) && self.attempted_us >= self.began_us + MERGED_SCRIPTS_US
+    /// write that follows a fetch is likely to be the last.
+    pub fn has_been_merged_for_long(&self) -> bool {
+        self.attempts > 2
+            && self.writing_attempts != 1
+            && self.attempted_us >= self.began_us + MERGED_SCRIPTS_US
     }
 
     /// Whether it is late, and no single stall explains that.

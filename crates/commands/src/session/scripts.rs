@@ -141,15 +141,12 @@ impl Scripts {
                 *budget_bytes = (*budget_bytes).min(0);
                 return None;
             };
-            if matches!(next, Next::Commit(_)) {
-                self.pace(id).on_attempt(node.monotonic_us());
+            if let Next::Commit(attempt) = &next {
+                self.pace(id).on_attempt(attempt.transaction.writes(), node.monotonic_us());
             }
             let need = match next {
                 Next::RunSlow if has_run_slowly => Need::Split,
-                Next::Commit(attempt)
-                    if is_merged(&execution)
-                        && self.pace(id).has_been_merged_for_long(attempt.transaction.writes()) =>
-                {
+                Next::Commit(_) if is_merged(&execution) && self.pace(id).has_been_merged_for_long() => {
                     Need::Split
                 }
                 Next::RunSlow => {
