@@ -45,6 +45,7 @@ A few words come up everywhere:
 - [Counting every replica](counting-every-replica.md)
 - [A machine that is reverted with its memory](reverted-machines.md)
 - [Starting a shard once](origins.md)
+- [The config names each shard's founders](founders.md)
 - [Two histories of one shard](two-histories.md)
 - [A leader that only other shards cannot reach](complaints.md)
 - [Timers from measurement](timers.md)
