@@ -49,16 +49,17 @@ impl Block {
     /// from the command's words.
     pub fn queue_local(&mut self, name: &str, args: Args, answer: impl FnOnce() -> Result<Vec<u8>, Error>) {
         self.queue(name, args, |plan| {
-            if plan.transaction.token.is_some() && !matches!(name, "ping" | "echo" | "select") {
-                return Err(Error::Misplaced(
-                    name.to_ascii_uppercase(),
-                    "under ONCE, which cannot save its reply",
-                ));
+            if !matches!(name, "ping" | "echo" | "select") {
+                check_has_no_token(plan, name)?;
             }
             let reply = answer()?;
             plan.reserve(0, reply.len())?;
             Ok(Shape::Written(reply.into()))
         });
+    }
+
+    pub fn queue_time(&mut self) {
+        self.queue("time", &[], |plan| check_has_no_token(plan, "time").map(|()| Shape::Time(0)));
     }
 
     /// Queues a script. It has the same fingerprint whether it is sent in full or by its SHA-1.
@@ -127,5 +128,14 @@ impl Block {
             self.hash.update(&(word.len() as u32).to_le_bytes());
             self.hash.update(word);
         }
+    }
+}
+
+fn check_has_no_token(plan: &Plan, command: &str) -> Result<(), Error> {
+    match plan.transaction.token {
+        Some(_) => {
+            Err(Error::Misplaced(command.to_ascii_uppercase(), "under ONCE, which cannot save its reply"))
+        }
+        None => Ok(()),
     }
 }

@@ -139,7 +139,11 @@ impl Interpreter {
             Err(error) => self.fail(command, error),
         };
         let within_unit = self.tag.is_some() && self.block.is_some();
-        let work = work.filter(|_| !within_unit)?;
+        let mut work = work.filter(|_| !within_unit)?;
+        // An `ASYNC` unit starts at once, and any other in its turn.
+        if let (Work::Run(_, format), Some(_)) = (&mut work, self.tag) {
+            format.read_time(|| node.unix_us());
+        }
         Some(Unit { work, tag: self.tag.take(), protocol: self.client.protocol })
     }
 
@@ -277,6 +281,11 @@ impl Interpreter {
                 let mut plan = Plan::default();
                 plan.set_token(args, TokenUse::Outcome)?;
                 Work::Run(plan, ReplyFormat::Command(Shape::Outcome))
+            }
+            (Control::Time, None) => Work::Run(Plan::default(), ReplyFormat::Command(Shape::Time(0))),
+            (Control::Time, Some(block)) => {
+                block.queue_time();
+                Work::Reply(QUEUED)
             }
             (Control::Reset, _) => {
                 self.client = Client::new(self.client.id, self.client.login.reset());

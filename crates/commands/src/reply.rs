@@ -53,6 +53,8 @@ pub(crate) enum Shape {
     Outcome,
     /// A reply that needs no shard, and was written when its command was queued.
     Written(Box<[u8]>),
+    /// `TIME`, with the last [reading](ReplyFormat::read_time) in microseconds.
+    Time(u64),
     /// The first output is a script's reply, in RESP3.
     Script,
 }
@@ -79,6 +81,19 @@ pub(crate) enum ReplyFormat {
 }
 
 impl ReplyFormat {
+    /// Reads the clock for each `TIME`. Call it when the unit starts, and again whenever it starts anew.
+    pub fn read_time(&mut self, unix_us: impl Fn() -> u64) {
+        let read = |shape: &mut Shape| {
+            if let Shape::Time(reading_us) = shape {
+                *reading_us = unix_us();
+            }
+        };
+        match self {
+            Self::Command(shape) => read(shape),
+            Self::Block(queued) => queued.iter_mut().for_each(|command| read(&mut command.shape)),
+        }
+    }
+
     pub fn write(&self, answer: &Result<Answer, Error>, out: &mut Writer) {
         match answer {
             Ok(Answer::Committed(outputs)) => self.write_commit(outputs, out),
@@ -208,9 +223,15 @@ impl Shape {
             Self::AllOrNone => out.integer(1),
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
+            Self::Time(unix_us) => write_time(*unix_us, out),
             Self::Script => out.translated(if let Output::String(reply) = first { reply } else { &[] }),
         };
     }
+}
+
+fn write_time<'a, 'w>(unix_us: u64, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+    let mut digits = itoa::Buffer::new();
+    out.array(2).bulk(digits.format(unix_us / 1_000_000)).bulk(digits.format(unix_us % 1_000_000))
 }
 
 fn write_fields<'a, 'w>(columns: Columns, output: &Output, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {

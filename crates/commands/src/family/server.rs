@@ -7,6 +7,7 @@ use skein_data::limits::MAX_VALUE_BYTES;
 use super::{Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
 use crate::plan::is;
+use crate::reply::Shape;
 use crate::resp::Writer;
 use crate::{Args, NodeInfo};
 
@@ -17,14 +18,8 @@ const MAX_PATTERNS: usize = 256;
 
 type Fields = Vec<(&'static str, String)>;
 
-pub fn time(context: &mut Context, _: Args) -> Result<(), Error> {
-    write_time(context.node.unix_us(), &mut context.out);
-    Ok(())
-}
-
 pub fn write_time(unix_us: u64, out: &mut Writer) {
-    let mut digits = itoa::Buffer::new();
-    out.array(2).bulk(digits.format(unix_us / 1_000_000)).bulk(digits.format(unix_us % 1_000_000));
+    Shape::Time(unix_us).write(&[], out);
 }
 
 pub fn info(context: &mut Context, args: Args) -> Result<(), Error> {

@@ -39,6 +39,12 @@ impl Entry {
         if let Work::Run(plan, _) = &self.work { plan.steps().len() as u32 } else { 0 }
     }
 
+    fn read_time(&mut self, node: &dyn NodeInfo) {
+        if let Work::Run(_, format) = &mut self.work {
+            format.read_time(|| node.unix_us());
+        }
+    }
+
     fn is_watch(&self) -> bool {
         matches!(self.work, Work::Run(_, ReplyFormat::Command(Shape::Watch(_))))
     }
@@ -170,9 +176,13 @@ impl Pipeline {
                             self.answer_first(&Err(error), output);
                             continue;
                         }
-                        None if plan.is_empty() => format.write_commit(&[], &mut out),
+                        None if plan.is_empty() => {
+                            format.read_time(|| node.unix_us());
+                            format.write_commit(&[], &mut out);
+                        }
                         None => {
                             let request = self.start(node);
+                            self.queue.iter_mut().take(self.running).for_each(|entry| entry.read_time(node));
                             if self.queue.iter().take(self.running).any(Entry::is_watch) {
                                 self.watch_sent_us = node.monotonic_us();
                             }

@@ -42,6 +42,7 @@ pub(crate) enum Control {
     Unwatch,
     Once,
     Outcome,
+    Time,
     Reset,
     Quit,
 }
@@ -93,7 +94,8 @@ impl Command {
     const fn new(name: &'static str, arity: i8, action: Action, summary: &'static str) -> Self {
         // The rights follow from the rest of the row, so that a new command cannot be left unguarded.
         let needs = Some(match action {
-            Action::Local(_) | Action::Control(Control::Async | Control::Multi | Control::Discard) => {
+            Action::Local(_)
+            | Action::Control(Control::Async | Control::Multi | Control::Discard | Control::Time) => {
                 Rights::Monitor
             }
             _ => Rights::ReadOnly,
@@ -339,7 +341,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("flushall", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
             data("flushdb", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
             local("info", -1, server::info, "Describes this node."),
-            local("time", 1, server::time, "Returns this node's wall clock."),
+            control("time", 1, Time, "Returns this node's wall clock."),
             local("config", -2, server::config, "Returns the settings that Redis's tools ask for."),
             local("command", -1, describe::command, "Describes commands."),
         ]),

@@ -119,6 +119,7 @@ transcripts!(
     hashes,
     scores,
     expiry,
+    time,
     all_keys,
     strings,
     transactions,
