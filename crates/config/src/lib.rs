@@ -70,6 +70,13 @@ pub struct Config {
     /// takes fewer wake-ups, but lowers the node's peak throughput and exposes the replica to floods of requests.
     #[serde(default = "default_io_threads")]
     pub io_threads: usize,
+    /// Whether clients may connect through a proxy that does not announce itself by version 1 of the PROXY protocol.
+    ///
+    /// A proxy acknowledges replies for a client that it has lost, so that client's long pipeline would go on writing. With
+    /// this on, no write without a token starts more than 2 s after its arrival. It is off because that also refuses the end
+    /// of any longer bulk load. See `journal/stamps.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub behind_proxy: bool,
     /// Whether all nodes run on one machine. A slow leader then keeps the lead, since no other replica would be faster.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_machine: bool,
@@ -223,6 +230,7 @@ impl Config {
             delivery: Order::default(),
             memory: default_memory(),
             io_threads: default_io_threads(),
+            behind_proxy: false,
             one_machine: false,
             locked: false,
             fault_injection: false,

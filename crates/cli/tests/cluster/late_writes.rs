@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use nix::libc;
 use skein_cluster::resp::Reply;
-use skein_cluster::{Fault, Spec};
+use skein_cluster::{Fault, LocalCluster, Spec};
 use skein_trust::Channel;
 
-use crate::harness::{Cluster, TIMEOUT, dated, ok, succeeds, text};
+use crate::harness::{Cluster, SKEIN, TIMEOUT, dated, ok, succeeds, text};
 use crate::transactions::{is_installed, skip};
 
 const GONE_FOR: Duration = Duration::from_millis(3_500);
@@ -227,6 +227,20 @@ fn no_write_lands_behind_a_long_pipeline_that_never_stalls() {
 #[test]
 fn no_write_lands_behind_a_long_pipeline_that_never_stalls_with_tls() {
     no_write_lands_behind_a_long_pipeline(true);
+}
+
+#[test]
+fn no_write_lands_behind_a_proxy_that_the_config_tells_of() {
+    let spec = Spec { delay: Some(Duration::from_millis(5)), ..Spec::default() };
+    let cluster = Cluster::start_after(spec, 2, |local, _| {
+        let path = local.dir().join("cluster.toml");
+        fs::write(&path, format!("behind_proxy = true\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+        LocalCluster::open(local.dir()).unwrap().with_program(SKEIN)
+    });
+    let mut abandoned = Abandoned::new(&cluster);
+    abandoned.add("proxy", connect(&cluster), &(slow_reads() + "SET KEY old\r\n"), Leaving::StaysOpen);
+    abandoned.overwrite();
+    abandoned.assert_none_lands();
 }
 
 #[test]

@@ -19,6 +19,8 @@ mod genuine;
 mod harness;
 mod health;
 mod histories;
+#[cfg(target_os = "linux")]
+mod late_writes;
 mod learners;
 mod like_redis;
 mod limits;

@@ -102,7 +102,7 @@ impl FrontendHost {
     pub fn accept(&self, newcomer: Newcomer, permit: Permit, key: usize) -> io::Result<Accepted<Socket>> {
         let Newcomer { arrival: Arrival { stream, opened_us, is_proxied }, serial, counted, .. } = newcomer;
         let mut session = self.sessions.open_session(serial, stream.tcp.local_addr().ok());
-        if is_proxied {
+        if is_proxied || self.sessions.membership.config.behind_proxy {
             session.mark_proxied();
         }
         let mut socket = Socket::new(stream, &self.registry, Token::Client(key), serial)?;
