@@ -57,6 +57,8 @@ pub struct Summary {
     /// The cluster had them already.
     pub(crate) same: u64,
     pub(crate) expired: u64,
+    /// Collections without elements, which neither Redis nor Skein keeps.
+    pub(crate) empty: Tally,
     /// The cluster has them with another value or lifetime.
     pub(crate) different: Tally,
     /// The cluster has a part of them from an interrupted import, and that is no part of what the source has now.
@@ -125,6 +127,9 @@ impl fmt::Display for Summary {
         }
         if self.expired > 0 {
             write!(f, "\nLeft out {} that had expired.", keys(self.expired))?;
+        }
+        if self.empty.count > 0 {
+            write!(f, "\nLeft out the empty collection of {}", self.empty)?;
         }
         for (number, tally) in &self.other_databases {
             write!(f, "\nLeft out database {number}, with {}.", keys(tally.count))?;

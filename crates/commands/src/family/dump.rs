@@ -15,9 +15,7 @@ use crate::reply::Shape;
 pub fn dump(args: Args<'_>) -> Parsed<'_> {
     Ok(Procedure::new(Shape::First, move |data| {
         let Some(value_type) = data.value_type(args[0])? else { return Ok(Output::Nil) };
-        let payload = payload::encode(&read_value(data, value_type, args[0])?);
-        data.charge(work_bytes(payload.len()))?;
-        Ok(Output::String(payload.into()))
+        Ok(Output::String(payload::encode(&read_value(data, value_type, args[0])?).into()))
     }))
 }
 

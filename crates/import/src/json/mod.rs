@@ -12,7 +12,7 @@
 //! - A score is a number, `"inf"` or `"-inf"`.
 //! - `expires_at_ms` is a Unix time, and is left out if the key has no lifetime.
 //!
-//! [`read`] also takes what people tend to write: an object for a hash or a sorted set, an integer for a string, a score in
+//! [`read`] also takes what people tend to write: an object for a hash or a sorted set, an integer for a string, a number in
 //! quotes, any white space and order of fields, and one array around all keys.
 
 mod reader;

@@ -114,13 +114,15 @@ impl<'de, S: KeySink> Visitor<'de> for &mut Keys<'_, S> {
 }
 
 /// Rejects what must be a time in seconds or a mark for "never", since the key would be dropped as expired.
-fn plausible<E: Error>(expires_at_ms: Option<i64>) -> Result<Option<i64>, E> {
-    match expires_at_ms {
-        Some(time @ (..=0 | 1_000_000_000..10_000_000_000)) => Err(E::invalid_value(
-            Unexpected::Signed(time),
-            &"a Unix time in milliseconds, or null for no lifetime",
-        )),
-        other => Ok(other),
+fn plausible<E: Error>(given: serde_json::Value) -> Result<Option<i64>, E> {
+    // Tools that have only floats write a point after an integer.
+    let whole = given.as_f64().filter(|time| time.fract() == 0.0).map(|time| time as i64);
+    match given.as_i64().or(whole).or_else(|| given.as_str()?.parse().ok()) {
+        None if given.is_null() => Ok(None),
+        None | Some(..=0 | 1_000_000_000..10_000_000_000) => {
+            Err(E::custom("expires_at_ms must be a Unix time in milliseconds, or null for no lifetime"))
+        }
+        time_ms => Ok(time_ms),
     }
 }
 

@@ -61,6 +61,9 @@ fn lines_mean_the_same_however_they_were_saved() {
     let array = format!("[{}]", LINES.trim_end().replace('\n', ",\n  "));
     let forms =
         [LINES, LINES.trim_end(), &LINES.replace('\n', " \r\n\r\n"), &format!("\u{feff}{LINES}"), &array];
+    for time in ["4102444800000.0", r#""4102444800000""#] {
+        assert_eq!(echo(LINES.replace("4102444800000", time).as_bytes()).unwrap(), LINES);
+    }
     for form in forms.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
         assert_eq!(echo(form).unwrap(), LINES);
     }

@@ -209,7 +209,9 @@ impl KeySink for Intake<'_> {
             summary.other_databases.entry(number).or_default().add(&entry.name);
         } else if let Some(what) = unsupported.take() {
             summary.unsupported.entry(what).or_default().add(&entry.name);
-        } else if entry.count > 0 && !self.add_key().map_err(|error| in_temp_dir(self.options, error))? {
+        } else if entry.count == 0 {
+            summary.empty.add(&entry.name);
+        } else if !self.add_key().map_err(|error| in_temp_dir(self.options, error))? {
             let text = format!("the key {} has the same member or field twice", quoted(&self.key.entry.name));
             return Err(io::Error::new(REPEATED_MEMBER, text));
         }
