@@ -32,6 +32,10 @@ pub(crate) enum Error {
     UnsupportedOption(String),
     #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
     WrongType,
+    #[error("BUSYKEY Target key name already exists.")]
+    KeyExists,
+    #[error("ERR Bad data format: Skein cannot hold {0}")]
+    UnsupportedPayload(String),
     #[error("NOPROTO unsupported protocol version")]
     NoSuchProtocol,
     #[error("ERR Syntax error in HELLO option '{0}'")]

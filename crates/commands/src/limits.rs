@@ -1,6 +1,6 @@
 //! Limits on the memory and work of one connection. The limits on data are in [`skein_data::limits`].
 
-use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
+use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
 
 /// The longest inline command, as in Redis.
 pub const MAX_INLINE_BYTES: usize = 64 << 10;
@@ -10,6 +10,12 @@ pub const MAX_WORDS: usize = 3 * MAX_STEPS + 1;
 pub const MAX_REQUEST_BYTES: usize = MAX_TRANSACTION_BYTES + 16 * MAX_WORDS;
 /// The longest name that a client may give its connection.
 pub const MAX_CLIENT_NAME_BYTES: usize = 1 << 10;
+
+/// Whether a word of `length` bytes is too long at this index of a request, whose `name` has the index 0. Only the payload of
+/// `RESTORE` may be longer than a value, for it holds a whole collection.
+pub(crate) fn is_too_long<'a>(length: usize, index: usize, name: impl FnOnce() -> &'a [u8]) -> bool {
+    length > MAX_VALUE_BYTES && !(index == 3 && name().eq_ignore_ascii_case(b"RESTORE"))
+}
 
 /// Before it has logged in, a connection is closed after this many commands.
 pub const MAX_COMMANDS_BEFORE_LOGIN: usize = 32;

@@ -71,6 +71,11 @@ impl Access<'_, '_> {
         Ok(if let Output::Type(value_type) = self.read(key, Op::Type)? { Some(value_type) } else { None })
     }
 
+    /// Adds work that no step shows to the run's cost.
+    pub fn charge(&mut self, bytes: u64) -> Result<(), Error> {
+        Ok(self.recorder.charge(bytes)?)
+    }
+
     /// See [`Recorder::size_hint`]. It must come just after a read of the key.
     pub fn size_hint(&mut self, key: &[u8]) -> u64 {
         self.recorder.size_hint(&Key::data(key))

@@ -8,6 +8,7 @@ mod diagnostics;
 mod down;
 mod fault;
 mod format;
+mod import;
 mod init;
 mod issue_cert;
 mod node;
@@ -41,6 +42,8 @@ pub enum Command {
     Stuck(QueryArgs),
     /// Show the most requested keys, estimated from a sample of the last 10 seconds
     Hot(QueryArgs),
+    /// Copy the keys of an RDB file, of JSON lines, or of a running Redis, Valkey or Skein into a cluster
+    Import(import::Args),
     /// Inject or remove a fault on one node of a cluster on this machine
     Fault(fault::Args),
     /// Prepare a data folder for a new deployment, and print its id
@@ -74,6 +77,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Stuck(args) => diagnostics::stuck(args),
             Self::Hot(args) => diagnostics::hot(args),
+            Self::Import(args) => import::run(args),
             Self::Fault(args) => fault::run(args),
             Self::Format(args) => format::run(args),
             Self::Init(args) => init::run(args),

@@ -19,6 +19,7 @@ mod genuine;
 mod harness;
 mod health;
 mod histories;
+mod import;
 #[cfg(target_os = "linux")]
 mod late_writes;
 mod learners;
@@ -32,6 +33,7 @@ mod pipelines;
 #[cfg(target_os = "linux")]
 mod power_cuts;
 mod quarantine;
+mod redis;
 mod repair;
 mod replies;
 mod returning;

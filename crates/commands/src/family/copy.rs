@@ -1,6 +1,7 @@
 //! `COPY`, `RENAME` and `RENAMENX`. A collection's pages are named after its key, so even a rename copies the whole value.
 
 use skein_data::{Contents, Deadline, ExpireIf, ExpiryOp, Op, Output, StepError, ValueType};
+use skein_rdb::payload::Value;
 
 use super::collections::Parsed;
 use crate::Args;
@@ -61,16 +62,28 @@ fn copy_value(
     }
     // Each shard has its own time, so what carries over is the time that was left when the source was read.
     let left = data.read(source, ExpiryOp::Left)?;
-    let store: Op = match (value_type, data.read(source, Op::read_all(value_type))?) {
-        (ValueType::String, Output::String(value)) => Op::Set(value),
-        (ValueType::Hash, Output::Fields { fields, .. }) => Contents::Hash(fields).into(),
-        (ValueType::Set, all) => Contents::Set(all.elements()).into(),
-        (ValueType::SortedSet, all) => Contents::SortedSet(all.scored_members()).into(),
-        (_, all) => Contents::List(all.elements()).into(),
-    };
-    data.write(destination, store)?;
+    let value = read_value(data, value_type, source)?;
+    write_value(data, destination, value)?;
     if let Output::Integer(left_ms @ 0..) = left {
         data.write(destination, ExpiryOp::Limit(Deadline::In(left_ms as u64), ExpireIf::default()))?;
     }
     Ok(true)
+}
+
+pub(super) fn read_value(data: &mut Access, value_type: ValueType, key: &[u8]) -> Result<Value, Error> {
+    Ok(Value::Collection(match (value_type, data.read(key, Op::read_all(value_type))?) {
+        (ValueType::String, Output::String(value)) => return Ok(Value::String(value)),
+        (ValueType::Hash, Output::Fields { fields, .. }) => Contents::Hash(fields),
+        (ValueType::Set, all) => Contents::Set(all.elements()),
+        (ValueType::SortedSet, all) => Contents::SortedSet(all.scored_members()),
+        (_, all) => Contents::List(all.elements()),
+    }))
+}
+
+/// Overwrites the key, and takes its deadline away.
+pub(super) fn write_value(data: &mut Access, key: &[u8], value: Value) -> Result<(), Error> {
+    match value {
+        Value::String(string) => data.write(key, Op::Set(string)),
+        Value::Collection(contents) => data.write(key, contents),
+    }
 }

@@ -1,8 +1,8 @@
 //! `DUMP` and `RESTORE`, with the payloads of Redis and Valkey.
 
 use skein_data::{Deadline, ExpireIf, ExpiryOp, Op, Output};
-use skein_rdb::payload::{self, PayloadError};
 use skein_rdb::Unsupported;
+use skein_rdb::payload::{self, PayloadError};
 
 use super::collections::Parsed;
 use super::copy::{read_value, write_value};

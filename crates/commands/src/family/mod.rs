@@ -7,6 +7,7 @@ mod collections;
 pub(crate) mod conditions;
 pub(crate) mod connection;
 pub(crate) mod copy;
+pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;

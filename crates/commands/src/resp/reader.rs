@@ -8,12 +8,12 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use skein_data::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use skein_data::limits::MAX_KEY_BYTES;
 use smallvec::SmallVec;
 
 use super::{Buffer, inline};
 use crate::error::{Error, ProtocolError};
-use crate::limits::{MAX_INLINE_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
+use crate::limits::{MAX_INLINE_BYTES, MAX_REQUEST_BYTES, MAX_WORDS, is_too_long};
 
 /// Lengths beyond these are protocol errors. Smaller ones that pass Skein's limits get an ordinary error.
 const MAX_PLAUSIBLE_WORDS: i64 = i32::MAX as i64;
@@ -206,11 +206,11 @@ impl Reader {
             self.state = State::Array { words_left: words_left + 1 };
             let Some((length, header_bytes)) = bulk_header(&input[self.cursor..])? else { return Ok(None) };
             let word = self.cursor + header_bytes..self.cursor + header_bytes + length;
-            if length > MAX_VALUE_BYTES || word.end > MAX_REQUEST_BYTES || self.words.len() == MAX_WORDS {
+            let is_too_long = is_too_long(length, self.words.len(), || &input[self.words[0].clone()]);
+            if is_too_long || word.end > MAX_REQUEST_BYTES || self.words.len() == MAX_WORDS {
                 self.cursor = word.start;
                 self.state = State::Skipping { bytes_left: length + 2, words_left };
-                let error =
-                    if length > MAX_VALUE_BYTES { Error::ValueTooLarge } else { Error::RequestTooLarge };
+                let error = if is_too_long { Error::ValueTooLarge } else { Error::RequestTooLarge };
                 return Ok(Some(Found::Oversized(error)));
             }
             match input.get(word.end..word.end + 2) {

@@ -10,8 +10,8 @@ use crate::Args;
 use crate::error::Error;
 use crate::family::scripts::{self, Call};
 use crate::family::{
-    Context, algebra, bits, cluster, conditions, connection, copy, expiry, hashes, keys, lists, scan, server,
-    sets, sorted_sets, strings,
+    Context, algebra, bits, cluster, conditions, connection, copy, dump, expiry, hashes, keys, lists, scan,
+    server, sets, sorted_sets, strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
@@ -290,6 +290,8 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             procedure("copy", -3, copy::copy, "Copies a key's value and time to live.").writes(FirstTwo),
             procedure("rename", 3, copy::rename, "Moves a value to another key.").writes(FirstTwo),
             procedure("renamenx", 3, copy::renamenx, "Moves a value to a key that does not exist.").writes(FirstTwo),
+            procedure("dump", 2, dump::dump, "Returns a key's value in Redis's serialized form.").reads(First),
+            procedure("restore", -4, dump::restore, "Creates a key from a serialized value.").writes(First),
             data("del", -2, keys::del, "Deletes keys.").writes(All),
             data("unlink", -2, keys::del, "Deletes keys.").writes(All),
             data("exists", -2, keys::exists, "Counts the keys that exist.").reads(All),

@@ -104,6 +104,10 @@ pub(super) const COMMANDS: &[&str] = &[
     "COPY $list $copy REPLACE; DEL $copy",
     "RENAME $hash $hash",
     "RENAMENX $string $string",
+    "DUMP $string",
+    "DUMP $zset",
+    "RESTORE $copy $lifetime $payload REPLACE",
+    "RESTORE $fresh 0 $value",
     "ECHO $value",
     "COMMAND",
     "COMMAND DOCS ... get",
@@ -173,6 +177,16 @@ pub(super) struct Grammar {
     /// How often a variadic command repeats its arguments, unless it gets too large first.
     pub repeats: usize,
     fields_collide: bool,
+}
+
+/// A payload for `RESTORE` in which each of `runs` times three bytes stands for 132 elements.
+fn compressed_list(runs: u32) -> Vec<u8> {
+    let length = |bytes: u32| [&[0x80][..], &bytes.to_be_bytes()].concat();
+    let (stored, size) = (11 + 3 * runs, 9 + 264 * runs);
+    let start = [b"\x07", &size.to_le_bytes()[..], b"\xff\xff\x01\x01"].concat();
+    let repeats = b"\xe0\xff\x01".repeat(runs as usize);
+    let body = [b"\x12\x01\x02\xc3", &length(stored)[..], &length(size), &start, &repeats, b"\0\xff"];
+    skein_rdb::payload::seal(body.concat(), 11)
 }
 
 impl Grammar {
@@ -295,6 +309,7 @@ impl Grammar {
                 }
                 value
             }
+            "$payload" => compressed_list([0, 10, 1_000, 30_000][rng.usize(..4)]),
             "$short" => one_of(&["", "x", "1"]),
             "$integer" => one_of(&["1", "1", "-1", "0", "9223372036854775807", "-9223372036854775808"]),
             "$offset" => one_of(&["0", "7", "100000", "1048575", "1048575", "8388544", "4294967295"]),

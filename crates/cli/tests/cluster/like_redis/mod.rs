@@ -8,15 +8,13 @@ mod strings;
 mod wire;
 
 use std::collections::BTreeSet;
-use std::process::{Child, Command, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use fastrand::Rng;
 use skein_cluster::resp::{Connection, Reply};
-use skein_cluster::{Address, Ports};
-use tempfile::TempDir;
 
-use crate::harness::{Cluster, TIMEOUT, eventually, ok};
+use crate::harness::{Cluster, ok};
+use crate::redis::Redis;
 
 /// Capital letters that stand alone are filled in by [`Dealer::word`].
 const DATA: &str = "GET K, MGET K K K, STRLEN K, SET K V, SET K V O, SET K V O O, SET K V O O O, SETNX K V, SETEX K S V, \
@@ -33,34 +31,13 @@ const ALONE: &str = "MSET K V K, DBSIZE, SCAN 0, SCAN 0 MATCH P, SCAN 0 COUNT 1 
 /// Lifetimes are multiples of this, so that no key ends while the test runs, and no two are close.
 const GRAIN_S: i64 = 100_000;
 
-struct Redis {
-    process: Child,
-    address: Address,
-    _ports: Ports,
-    _folder: TempDir,
-}
-
 impl Redis {
+    /// Starts one, and makes the cluster as empty as it is.
     fn start(cluster: &Cluster) -> Option<(Self, Connection)> {
-        let (ports, folder) = (Ports::reserve(1).unwrap(), TempDir::new().unwrap());
-        let mut command = Command::new("redis-server");
-        command.args(["--bind", "127.0.0.1", "--save", "", "--port", &ports.first().to_string()]);
-        let Ok(process) = command.current_dir(&folder).stdout(Stdio::null()).spawn() else {
-            assert!(std::env::var_os("CI").is_none(), "redis-server is not installed");
-            return None;
-        };
-        let address: Address = format!("127.0.0.1:{}", ports.first()).parse().unwrap();
-        let redis = Self { process, address: address.clone(), _ports: ports, _folder: folder };
-        eventually("Redis to listen", || Connection::open(&address, TIMEOUT).is_ok());
+        let redis = Self::start_with(&[])?;
         assert_eq!(cluster.ask("s0b", &["FLUSHALL"]), ok());
-        Some((redis, Connection::open(&address, TIMEOUT).unwrap()))
-    }
-}
-
-impl Drop for Redis {
-    fn drop(&mut self) {
-        self.process.kill().unwrap();
-        self.process.wait().unwrap();
+        let connection = redis.connect();
+        Some((redis, connection))
     }
 }
 

@@ -1,0 +1,98 @@
+//! The ways in for existing data: `skein import`, `DUMP` and `RESTORE`.
+
+mod dump;
+mod faults;
+mod files;
+mod servers;
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::process::Command;
+
+use skein_cluster::resp::{Connection, Reply};
+
+use crate::harness::{Cluster, eventually, skein};
+use crate::redis::Redis;
+
+/// Small keys of every type, some with lifetimes, and one collection of each type that has `ARGV[1]` elements.
+const FILL: &str = "for i = 1, 300 do
+        redis.call('SET', 'string:' .. i, i * 1001)
+        redis.call('RPUSH', 'list:' .. i % 50, i, 'same', 'same')
+        redis.call('SADD', 'set:' .. i % 50, i)
+        redis.call('ZADD', 'zset:' .. i % 50, i / 7, 'm' .. i)
+        redis.call('HSET', 'hash:' .. i % 50, 'f' .. i, string.rep('v', i))
+    end
+    for i = 1, ARGV[1] do
+        redis.call('RPUSH', 'list', 'e' .. i % 1009)
+        redis.call('SADD', 'set', 'm' .. i)
+        redis.call('ZADD', 'zset', i * 7919 % 1000 / 3, 'm' .. i)
+        redis.call('HSET', 'hash', 'f' .. i, i)
+    end
+    for i, key in ipairs({'string:1', 'list:1', 'set:1', 'zset:1', 'hash:1', 'list', 'hash'}) do
+        redis.call('EXPIREAT', key, 4102444830 + 60 * i)
+    end";
+
+/// Runs a script. A connection splits its commands at spaces.
+fn eval(connection: &mut Connection, script: &str, argument: usize) {
+    assert_eq!(ask(connection, &format!("EVAL {} 0 {argument}", script.replace(' ', "\t"))), Reply::Null);
+}
+
+fn filled_redis(options: &[&str], elements: usize) -> Option<Redis> {
+    Redis::start_with(options).inspect(|redis| eval(&mut redis.connect(), FILL, elements))
+}
+
+fn import(cluster: &Cluster, source: impl AsRef<OsStr>) -> Command {
+    let mut command = skein(cluster.local.dir(), "import");
+    command.arg(source);
+    command
+}
+
+fn ask(connection: &mut Connection, command: &str) -> Reply {
+    let mut reply = Reply::Null;
+    eventually("an answer", || {
+        reply = connection.call(command).unwrap();
+        !reply.is_error("REFUSED")
+    });
+    reply
+}
+
+fn words(reply: Reply) -> Vec<String> {
+    match reply {
+        Reply::Text(word) | Reply::Status(word) => vec![word],
+        Reply::Integer(number) => vec![number.to_string()],
+        Reply::Array(items) => items.into_iter().flat_map(words).collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// For each key its type, the minute of its deadline, and its elements.
+type Contents = BTreeMap<String, (String, i64, Vec<String>)>;
+
+fn contents(mut connection: Connection) -> Contents {
+    let mut ask = |command: String| words(ask(&mut connection, &command));
+    let mut contents = Contents::new();
+    for key in ask("KEYS *".into()) {
+        let kind = ask(format!("TYPE {key}")).remove(0);
+        let score = |pair: &[String]| format!("{} {}", pair[0], pair[1].parse::<f64>().unwrap());
+        let mut elements = match &*kind {
+            "string" => ask(format!("GET {key}")),
+            "list" => ask(format!("LRANGE {key} 0 -1")),
+            "set" => ask(format!("SMEMBERS {key}")),
+            "zset" => ask(format!("ZRANGE {key} 0 -1 WITHSCORES")).chunks(2).map(score).collect(),
+            _ => ask(format!("HGETALL {key}")).chunks(2).map(|pair| pair.join(" ")).collect(),
+        };
+        if kind == "set" || kind == "hash" {
+            elements.sort();
+        }
+        let minute = ask(format!("EXPIRETIME {key}"))[0].parse::<i64>().unwrap() / 60;
+        contents.insert(key, (kind, minute, elements));
+    }
+    contents
+}
+
+#[track_caller]
+fn assert_has(connection: Connection, expected: &Contents) {
+    let found = contents(connection);
+    assert_eq!(Vec::from_iter(found.keys()), Vec::from_iter(expected.keys()));
+    expected.iter().for_each(|(key, value)| assert!(found[key] == *value, "{key:.50} differs"));
+}

@@ -1,0 +1,129 @@
+//! Imports from running servers.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use skein_cluster::{Authority, Credentials, Spec};
+
+use super::{Contents, ask, assert_has, contents, filled_redis, import, words};
+use crate::harness::{Cluster, SKEIN, eventually, fails_saying, ok, printed, succeeds, text};
+use crate::redis::Redis;
+
+const NO_SYNC: [&str; 3] = ["--rename-command", "SYNC", ""];
+
+fn url(address: impl std::fmt::Display) -> String {
+    format!("redis://{address}")
+}
+
+#[test]
+fn a_redis_is_copied_with_or_without_a_snapshot() {
+    let cluster = Cluster::start(2);
+    for options in [&[][..], &["--repl-diskless-sync", "no"], &NO_SYNC] {
+        let Some(redis) = filled_redis(options, 7_000) else { return };
+        let (source, address) = (contents(redis.connect()), &redis.address);
+        redis.connect().pipeline(&["SELECT 2", "SET other 2", "CONFIG SET requirepass p@ss"]).unwrap();
+        assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+
+        fails_saying(&mut import(&cluster, url(address)), "NOAUTH");
+        let said = printed(&import(&cluster, format!("redis://:hunter2@{address}")).output().unwrap());
+        assert!(said.contains("WRONGPASS") && !said.contains("hunter2"), "{said}");
+        fails_saying(
+            import(&cluster, url(address)).env("SKEIN_SOURCE_PASSWORD", "p@ss"),
+            "database 2, with 1 key",
+        );
+        assert_has(cluster.connect("s0a"), &Contents::new());
+
+        let said = succeeds(&mut import(&cluster, format!("redis://:p%40ss@{address}/0")));
+        assert_eq!(said.contains("key by key"), options == NO_SYNC);
+        assert_has(cluster.connect("s0a"), &source);
+        succeeds(&mut import(&cluster, format!("redis://default:p%40ss@{address}/2")));
+        assert_eq!(cluster.ask("s0a", &["GET other"]), text(2));
+    }
+}
+
+#[test]
+fn a_source_that_is_being_written_gives_one_moment_or_an_error() {
+    let Some(redis) = filled_redis(&[], 1) else { return };
+    let (cluster, has_ended) = (Cluster::start(1), AtomicBool::new(false));
+    let run =
+        |options: &[&str]| printed(&import(&cluster, url(&redis.address)).args(options).output().unwrap());
+    let transfer = ["MULTI", "DECR string:2", "INCR string:3", "EXEC"];
+    let mut writer = redis.connect();
+    let [scanned, synced, allowed] = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !has_ended.load(Relaxed) {
+                writer.pipeline(&transfer).unwrap();
+            }
+        });
+        let said = [&["--scan"][..], &[], &["--scan", "--allow-changes", "--keep-existing"]].map(run);
+        has_ended.store(true, Relaxed);
+        said
+    });
+    assert!(
+        scanned.contains("nothing was written: the source changed while it was read, in 2 keys"),
+        "{scanned}"
+    );
+    assert!(synced.contains("Imported") && allowed.contains("own value for 2 keys"), "{synced}{allowed}");
+    let wallets = words(cluster.ask("s0a", &["MGET string:2 string:3"]));
+    assert_eq!(wallets.iter().map(|wallet| wallet.parse::<i64>().unwrap()).sum::<i64>(), 5_005);
+}
+
+#[test]
+fn a_redis_cluster_is_copied_whole_or_not_at_all() {
+    let start = || Redis::start_with(&["--cluster-enabled", "yes"]);
+    let (Some(first), Some(second)) = (start(), start()) else { return };
+    let (cluster, seed) = (Cluster::start(1), url(&first.address));
+    let (mut one, mut other) = (first.connect(), second.connect());
+    assert_eq!(ask(&mut one, "CLUSTER ADDSLOTSRANGE 0 8191"), ok());
+    fails_saying(&mut import(&cluster, &seed), "only 8192 of 16384 slots");
+    assert_eq!(ask(&mut other, "CLUSTER ADDSLOTSRANGE 8192 16383"), ok());
+    ask(&mut one, &format!("CLUSTER MEET 127.0.0.1 {} {}", second.address.port, second.address.port + 1));
+    for master in [&mut one, &mut other] {
+        eventually("the cluster to form", || {
+            words(ask(master, "CLUSTER INFO"))[0].contains("cluster_state:ok")
+        });
+        // Each master takes the keys that are its own.
+        master.pipeline(&Vec::from_iter((0..100).map(|key| format!("RPUSH {key} a b")))).unwrap();
+    }
+    let source: Contents =
+        [&first, &second].into_iter().flat_map(|master| contents(master.connect())).collect();
+    assert_eq!(source.len(), 100);
+    for options in [&[][..], &["--scan"]] {
+        succeeds(import(&cluster, &seed).args(options));
+        assert_has(cluster.connect("s0a"), &source);
+        assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+    }
+
+    let id = words(ask(&mut one, "CLUSTER MYID")).remove(0);
+    assert_eq!(ask(&mut other, &format!("CLUSTER SETSLOT 9000 MIGRATING {id}")), ok());
+    fails_saying(&mut import(&cluster, &seed), "are moving");
+    let lost = format!("its master {} fails", second.address);
+    drop(second);
+    fails_saying(&mut import(&cluster, &seed), &lost);
+    assert_has(cluster.connect("s0a"), &Contents::new());
+}
+
+#[test]
+fn one_locked_skein_is_copied_to_another() {
+    let Some(redis) = filled_redis(&[], 7_000) else { return };
+    let [old, new] =
+        [2, 1].map(|shards| Cluster::start_like(Spec { locked: true, ..Spec::default() }, shards));
+    succeeds(&mut import(&old, redis.save()));
+    let file_of = |cluster: &Cluster, user| Authority::at(cluster.local.dir()).credentials_path(user);
+    let (reader, node) = (Credentials::load(file_of(&old, "reader")).unwrap(), old.node("s1b"));
+    let copy = |port: u16, authority: &Cluster, user| {
+        let mut command = Command::new(SKEIN);
+        command.args(["import", &format!("rediss://reader:{}@127.0.0.1:{port}", reader.password())]);
+        command
+            .args(["--connect", &new.node("s0b").client.to_string()])
+            .env("SKEIN_CREDENTIALS", file_of(&new, user));
+        command.arg("--source-ca").arg(authority.local.dir().join("keys/ca.pem"));
+        command
+    };
+    fails_saying(&mut copy(node.client.port, &new, "app"), "certificate");
+    fails_saying(&mut copy(node.cluster_port.unwrap(), &old, "app"), "only one shard's keys");
+    fails_saying(&mut copy(node.client.port, &old, "reader"), "NOPERM");
+    assert_has(new.connect("s0a"), &Contents::new());
+    succeeds(&mut copy(node.client.port, &old, "app"));
+    assert_has(new.connect("s0a"), &contents(redis.connect()));
+}
