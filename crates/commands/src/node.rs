@@ -31,6 +31,10 @@ pub trait ScriptHost {
     }
     /// Elapsed time, pauses of the process included.
     fn monotonic_us(&self) -> u64;
+    /// The round trip to other nodes.
+    fn round_trip_us(&self) -> u64 {
+        0
+    }
     /// The CPU time that the calling thread has used. A host whose time is not real has none.
     fn cpu_us(&self) -> u64 {
         0

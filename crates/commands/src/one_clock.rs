@@ -7,6 +7,13 @@
 use skein_data::{Key, Op, Precision, ShardId, SlotMap, Step, Transaction};
 
 use crate::error::Error;
+use crate::node::ScriptHost;
+
+/// The `TTL`s of a pipeline's transaction may have to stay the same for this long in all. So about one in five needs another attempt.
+const TTL_BUDGET_US: u64 = 200_000;
+
+/// Each must stay the same for about a round trip, and this long for a sync.
+const SYNC_US: u64 = 2_000;
 
 /// Admits steps as long as those that show the time closely are all on one shard.
 pub(crate) struct OneClock {
@@ -22,7 +29,7 @@ impl OneClock {
         Self { slots, precision: Precision::Millis, shard: None }
     }
 
-    /// For the units of a pipeline, which need not share a transaction.
+    /// For merged units, which need not share a transaction.
     pub fn for_pipeline(slots: SlotMap) -> Self {
         Self { slots, precision: Precision::Seconds, shard: None }
     }
@@ -32,6 +39,28 @@ impl OneClock {
             let shard = self.slots.shard_of(&step.key.name);
             *self.shard.get_or_insert(shard) == shard
         })
+    }
+}
+
+/// Admits the units of a pipeline to one transaction, as long as its shards are likely to prove their answers.
+pub(crate) struct FewClocks {
+    pttls: OneClock,
+    lifetimes: OneClock,
+    has_several: bool,
+    ttls: u64,
+}
+
+impl FewClocks {
+    pub fn new(slots: SlotMap) -> Self {
+        let (pttls, lifetimes) = (OneClock::for_unit(slots), OneClock::for_pipeline(slots));
+        Self { pttls, lifetimes, has_several: false, ttls: 0 }
+    }
+
+    pub fn admits(&mut self, steps: &[Step], host: &dyn ScriptHost) -> bool {
+        self.has_several |= !self.lifetimes.admits(steps);
+        self.ttls += steps.iter().filter(|step| step.shows_time() == Some(Precision::Seconds)).count() as u64;
+        self.pttls.admits(steps)
+            && (!self.has_several || self.ttls * (host.round_trip_us() + SYNC_US) <= TTL_BUDGET_US)
     }
 }
 

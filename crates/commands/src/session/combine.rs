@@ -7,11 +7,12 @@
 //! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that.
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Op, SlotMap, Step, Transaction};
+use skein_data::{Op, Step, Transaction};
 
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
-use crate::one_clock::OneClock;
+use crate::node::ScriptHost;
+use crate::one_clock::FewClocks;
 use crate::plan::Plan;
 use crate::reply::{ReplyFormat, Shape};
 
@@ -77,14 +78,15 @@ pub(super) struct Combination<'a> {
     offered: usize,
     entries: usize,
     has_watches: bool,
-    clock: OneClock,
+    clocks: FewClocks,
+    host: &'a dyn ScriptHost,
 }
 
 impl<'a> Combination<'a> {
     /// `has_watches` says that the next block needs guards, which it gets only once it is at the front.
-    pub fn new(max_units: usize, has_watches: bool, slots: SlotMap) -> Self {
+    pub fn new(max_units: usize, has_watches: bool, host: &'a dyn ScriptHost) -> Self {
         let (plans, traits) = Default::default();
-        let clock = OneClock::for_pipeline(slots);
+        let clocks = FewClocks::new(host.slot_map());
         Self {
             plans,
             traits,
@@ -94,7 +96,8 @@ impl<'a> Combination<'a> {
             offered: 0,
             entries: 0,
             has_watches,
-            clock,
+            clocks,
+            host,
         }
     }
 
@@ -114,7 +117,10 @@ impl<'a> Combination<'a> {
         let token = plan.transaction.token.as_ref();
         self.steps += plan.steps().len() + usize::from(token.is_some());
         self.payload_bytes += plan.payload_bytes() + token.map_or(0, |token| token.key.name.len());
-        if !self.allows(unit) || !self.has_room(self.traits.union(unit)) || !self.clock.admits(plan.steps()) {
+        if !self.allows(unit)
+            || !self.has_room(self.traits.union(unit))
+            || !self.clocks.admits(plan.steps(), self.host)
+        {
             return false;
         }
         self.plans.push(plan);

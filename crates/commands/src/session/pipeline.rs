@@ -219,8 +219,7 @@ impl Pipeline {
     /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again.
     fn combine(&mut self, node: &dyn NodeInfo) -> Option<Combined> {
         self.window.widen_if_due(node);
-        let mut combination =
-            Combination::new(self.window.units(), !self.watches.is_empty(), node.slot_map());
+        let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
         for entry in &self.queue {
             if entry.delay.refusal().is_some() || !combination.add(&entry.work) || entry.is_last {
                 break;

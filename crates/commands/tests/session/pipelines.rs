@@ -106,3 +106,20 @@ fn a_pipeline_that_keeps_ending_early_sends_each_step_only_a_few_times() {
         work_of(&mut Memory::default(), &"MULTI\nREQUIRE a EXISTS\nINCR b\nEXEC\n".repeat(1_000));
     assert!(transactions == 1_000 && steps < 5 * 2_000, "{transactions} transactions had {steps} steps");
 }
+
+#[test]
+fn few_ttls_of_several_shards_share_a_transaction_and_any_number_of_one() {
+    let longest_transaction = |keys: [&str; 2]| {
+        let (mut memory, mut session, mut longest) = (Memory::default(), Session::new(1), 0);
+        keys.repeat(100).into_iter().for_each(|key| session.receive(&encode(&["TTL", key])));
+        while let Some((id, request)) = session.poll_request(&memory) {
+            if let skein_commands::Request::Run(attempt) = &request {
+                longest = longest.max(attempt.transaction.steps.len());
+            }
+            memory.answer(&mut session, id, request);
+        }
+        assert_eq!(session.output(), b":-2\r\n".repeat(200));
+        longest
+    };
+    assert_eq!([["a", "b"], ["a", "{a}2"]].map(longest_transaction), [100, 200]);
+}

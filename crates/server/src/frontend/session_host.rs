@@ -56,6 +56,10 @@ impl ScriptHost for SessionHost {
         reserve_unix_us(count)
     }
 
+    fn round_trip_us(&self) -> u64 {
+        self.stats.round_trip_us()
+    }
+
     fn cpu_us(&self) -> u64 {
         rough_thread_cpu_us()
     }

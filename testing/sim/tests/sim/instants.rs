@@ -104,7 +104,9 @@ impl TestCluster {
         let first = match reader {
             Reader::Block => return self.ask(delegate, &steps.join(", ")),
             Reader::Batch => {
-                let members = steps.iter().map(|step| self.transaction(None, step));
+                // The last member has no output, and is true at any time.
+                let members = steps.iter().map(String::as_str).chain(["require none0 >= 0"]);
+                let members = members.map(|step| self.transaction(None, step));
                 let batch = Transaction::batch(&members.collect::<TestResult<Vec<_>>>()?);
                 return Ok(self.world.submit(node(delegate)?, batch).ok_or("it is down")?);
             }
