@@ -41,18 +41,10 @@ pub(crate) struct Context {
     pub stalls: ProcessStalls,
     /// A copy of the epochs and the origin in the hard state, for the messages that go out.
     pub header: GroupHeader,
-    /// The node is about to stop, and should not lead.
-    pub leaving: bool,
-    /// A successor is about to take its place, or has. It should not lead either.
-    pub is_draining: bool,
     /// It does not hold its place yet, and talks only to its predecessor. See `group/handover.rs`.
     pub is_learner: bool,
     /// It leads, but must not show it, or it would be sent more writes. See `group/slow_disks.rs`.
     pub is_muted: bool,
-    /// The store is far behind the log. If this replica were elected, the shard would wait for the store to catch up.
-    pub store_lags: bool,
-    /// The end of the cooldown after a complaint: until then this replica is not offered the leadership.
-    pub cooldown_until_us: u64,
     /// Until then the leader may be busy with a large request, so its silence does not start an election.
     pub bulk_until_us: u64,
     /// For each node, when part of a large message last came from it, and the read that this answers, if any.
@@ -68,14 +60,13 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(me: NodeId, settings: Settings, now: Now) -> Self {
-        let (header, leaving, effects, loopback) = Default::default();
+        let (header, effects, loopback) = Default::default();
         let measurements = Measurements::new();
         Self {
             me,
             timing: measurements.timing(&settings.timing),
             measurements,
             is_learner: settings.starts_as_learner,
-            is_draining: false,
             is_muted: false,
             peers_keep_tokens_ms: std::array::from_fn(|replica| {
                 if replica < settings.replicas.into() { settings.keep_tokens_ms } else { 0 }
@@ -89,9 +80,6 @@ impl Context {
             ping_monotonic_us: 0,
             stalls: ProcessStalls::default(),
             header,
-            leaving,
-            store_lags: false,
-            cooldown_until_us: 0,
             bulk_until_us: 0,
             arrivals: Map::default(),
             effects,
@@ -102,17 +90,9 @@ impl Context {
         }
     }
 
-    pub fn is_in_cooldown(&self) -> bool {
-        self.now_us < self.cooldown_until_us
-    }
-
     /// The longest of the replicas' settings, so that one stale configuration cannot make the shard forget tokens early.
     pub fn keep_tokens_ms(&self) -> u64 {
         self.peers_keep_tokens_ms.into_iter().fold(self.settings.keep_tokens_ms, u64::max)
-    }
-
-    pub fn is_leaving(&self) -> bool {
-        self.leaving || self.is_draining
     }
 
     /// Allows the leader extra time for a request or block of megabytes, which takes a long turn of its event loop.

@@ -162,6 +162,8 @@ pub enum Event {
     Retired,
     /// It has won an election.
     Elected(Ballot),
+    /// It has asked this follower to take over its leadership.
+    Transferred(NodeId, crate::TransferReason),
     /// It has stopped leading under this ballot.
     SteppedDown(Ballot),
     /// Its shard has committed to leaving out its part of a transaction of these shards, because of an unsafe recovery. This is always reported.

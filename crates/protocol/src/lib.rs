@@ -49,6 +49,7 @@ mod settings;
 mod shard_clock;
 mod status;
 mod time;
+mod transfer_reason;
 
 pub use admission::{Admission, TURN_REQUESTS};
 pub use clock_skew::MAX_CLOCK_SKEW_US;
@@ -62,3 +63,4 @@ pub use settings::{Limits, Order, Settings, Timing};
 pub use skein_format::*;
 pub use status::{DiskLoss, LearnerState, LogRegression, Role, Shortfall, Stall, Status, Waiting};
 pub use time::Now;
+pub use transfer_reason::TransferReason;

@@ -31,8 +31,16 @@ marks! {
     QuorumLost,
     /// A leader stayed without answers from a majority, because that was waiting for its disks.
     AwaitedSlowDisks,
-    /// A leader transferred its leadership to a follower.
+    /// A leader transferred its leadership to a follower. Each [reason](crate::TransferReason) has a mark too.
     LeadershipTransferred,
+    /// A leader transferred its leadership because its node was being stopped or replaced.
+    LeaderLeft,
+    /// A leader transferred its leadership because a save of its log was overdue.
+    LeaderLogHung,
+    /// A leader transferred its leadership because its store made no progress.
+    LeaderStoreStuck,
+    /// A leader transferred its leadership because its process kept stalling.
+    LeaderKeptStalling,
     /// A leader transferred its leadership because a follower's machine is much faster.
     Starved,
     /// A leader transferred leadership because its wall clock disagreed with its followers'.

@@ -102,7 +102,7 @@ pub struct Timing {
     pub noise_half_life_us: u64,
     /// The longest that a follower waits for a leader that gives no sign of life, before it looks for a new one.
     pub election_us: u64,
-    /// A leader or candidate that no majority answers for this long gives up. See also `group/health.rs`.
+    /// A leader or candidate that no majority answers for this long gives up. The timers in `group/timers.rs` follow it.
     pub quorum_us: u64,
     /// How long a promoted learner gives its predecessor to transfer leadership and drain its clients.
     pub drain_us: u64,
@@ -122,6 +122,7 @@ pub struct Timing {
     /// How often a leader looks for keys that are past their deadlines.
     pub active_expiry_us: u64,
     /// How long the preferred leader, a shard's first replica, must have kept up before it gets the leadership back.
+    /// This is also the first cooldown of a replica that has given way. See `group/leadership`.
     pub preferred_leader_us: u64,
     /// A leader transfers its leadership if its saves take twice as long as a follower's, and at least this much
     /// longer. `None` where nodes share cores, because every node is slow at times there.
@@ -204,6 +205,12 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// The limit on committed log beyond the last checkpoint: room for the checkpoint that is accumulating, for those
+    /// being written, and for a backlog.
+    pub(crate) fn unflushed_bytes(&self) -> u64 {
+        4 * self.checkpoint_bytes + 2 * self.backlog_bytes
+    }
+
     /// The budget for a vote or a read.
     pub fn budget(&self, allowance_bytes: u64) -> Budget {
         Budget { limit_bytes: self.max_cost_bytes, allowance_bytes }

@@ -300,6 +300,9 @@ impl EventLoop {
                 Effect::Report(Event::Elected(ballot)) => {
                     tracing::info!(ballot = ballot.number(), "elected")
                 }
+                Effect::Report(Event::Transferred(to, reason)) => {
+                    tracing::info!(to = %membership.config_of(to).id, ?reason, "transferring leadership")
+                }
                 Effect::Report(Event::SteppedDown(ballot)) => {
                     tracing::info!(ballot = ballot.number(), "stepped down")
                 }

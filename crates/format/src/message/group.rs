@@ -273,7 +273,7 @@ pub enum Health {
     SmallMargin(u64),
 }
 
-/// How good a leader a follower would make. See `group/health.rs`.
+/// How good a leader a follower would make. See `group/condition.rs`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Fitness {
     /// Its log or its store makes no progress, or it is about to stop.

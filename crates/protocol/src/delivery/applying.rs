@@ -80,7 +80,7 @@ impl ApplyQueue {
 
     /// Reports the store's progress to the group's health check.
     pub fn report_progress(&self, group: &mut Group, cx: &Context) {
-        let is_checkpointing = self.checkpoint > group.checkpointed();
+        let is_checkpointing = self.checkpoint > group.retention.checkpointed;
         group.watch_store(self.applied(), self.applied < self.handed, is_checkpointing, cx);
     }
 
@@ -149,7 +149,7 @@ impl ApplyQueue {
         let due = self.checkpoint_wanted
             || self.unsaved_bytes >= 3 * limits.checkpoint_bytes
             || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes
-            || group.owes_checkpoint(self.checkpoint, index)
+            || group.retention.owes_checkpoint(self.checkpoint, index)
             || group.full_disks_need_checkpoint(self.checkpoint, index, cx);
         if !deliveries.is_empty() {
             (self.applied, self.handed) = (applied, index);

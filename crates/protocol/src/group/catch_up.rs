@@ -1,4 +1,4 @@
-//! Bringing a replica that lags up to date, and deciding how much log to keep for it.
+//! Bringing a replica that lags up to date.
 //!
 //! The one that lags pulls, a message at a time, so it sets its own pace. If the blocks that it needs are
 //! gone, its host copies a snapshot of a peer's store, and the pulling goes on from there. Any peer's snapshot will do, if
@@ -52,11 +52,11 @@ impl Group {
         // Keep the log until the peer has caught up. What accumulates during a long snapshot copy takes a while to
         // fetch, and if it were dropped meanwhile, the peer would need one snapshot after another.
         // A learner goes on fetching after it has caught up.
-        let is_catching_up = from != cx.me || after[0].index < self.checkpointed;
-        if (self.is_serving_snapshot(cx) && is_catching_up)
+        let is_catching_up = from != cx.me || after[0].index < self.retention.checkpointed;
+        if (self.retention.is_serving_snapshot(cx) && is_catching_up)
             || matches!(answer, GroupMessage::TooFarBehind { .. })
         {
-            self.serving_snapshot_until_us = cx.now_us + 4 * cx.timing.quorum_us;
+            self.retention.serving_snapshot_until_us = cx.now_us + 4 * cx.timing.quorum_us;
         }
         cx.send(from, answer);
     }
@@ -109,11 +109,6 @@ impl Group {
         }
     }
 
-    /// Whether a peer needs a checkpoint at `index`, given that the last one was requested at `last`.
-    pub fn owes_checkpoint(&self, last: Index, index: Index) -> bool {
-        last < self.checkpoint_needed && self.checkpoint_needed <= index
-    }
-
     /// Whether the store may be replaced at any moment, so that nothing must be applied to it.
     pub fn awaits_snapshot(&self) -> bool {
         self.awaiting_snapshot
@@ -143,41 +138,6 @@ impl Group {
             self.saving.reset_to(position.index);
         }
         self.commit = self.commit.max(position.index);
-        self.on_checkpointed(position.index);
-    }
-
-    pub(super) fn on_checkpointed(&mut self, index: Index) {
-        if index > self.checkpointed {
-            self.checkpointed = index;
-            self.checkpoints.push_back(index);
-        }
-    }
-
-    pub(super) fn is_serving_snapshot(&self, cx: &Context) -> bool {
-        cx.now_us < self.serving_snapshot_until_us
-    }
-
-    /// Drops the blocks that the store has saved, unless a peer needs them and there is room to keep them.
-    pub(super) fn trim(&mut self, cx: &Context) {
-        let (limits, serving_snapshot) = (&cx.settings.limits, self.is_serving_snapshot(cx));
-        let stretch = if serving_snapshot { 4 } else { 1 };
-        let mut unneeded = if serving_snapshot {
-            0
-        } else {
-            self.everyone_holds.min(self.handover.successor_holds()).min(self.checkpointed)
-        };
-        // The log is dropped one checkpoint at a time.
-        for (&index, spanned) in self.checkpoints.iter().zip((1..=self.checkpoints.len() as u64).rev()) {
-            if self.log.bytes_after(unneeded) > stretch * limits.retained_bytes
-                || spanned > stretch * limits.retained_checkpoints
-                || self.cannot_keep_log(unneeded)
-            {
-                unneeded = unneeded.max(index);
-            }
-        }
-        while self.log.base().index < unneeded.min(self.saving.handed()) {
-            self.log.trim_one();
-        }
-        self.checkpoints.retain(|&index| index > self.log.base().index);
+        self.retention.on_checkpointed(position.index);
     }
 }

@@ -16,7 +16,7 @@
 //! keep checking its process meanwhile, and no answer buys more than twice `election_us`. A leader that has stepped down
 //! is not busy, though its process answers. Its pre-vote says so, and ends the checks.
 
-use super::{Group, Phase};
+use super::timers::SETTLING;
 use crate::context::Context;
 use crate::{Effect, Mark, NodeId};
 
@@ -32,21 +32,16 @@ const START_UP_PARTS: u64 = 12;
 /// The longest wait for a busy leader is 77 s, after this many in a row have been replaced.
 const MAX_BUSY_LEADERS: u8 = 4;
 
-/// A leader that has served for this many `quorum_us`, not counting its long turns, gets the usual wait again.
-const SETTLING_QUORUMS: u64 = 10;
-
-/// The backoff of the wait for a leader whose process answers.
+/// What the detector remembers from one leader to the next.
 #[derive(Clone, Debug, Default)]
-pub(super) struct BusyLeaders {
-    /// How many have been replaced in a row. The leader tells its followers.
-    pub count: u8,
+pub(crate) struct Detector {
+    /// When this replica last led, or followed a leader that heard it. `None` once it has stepped down for lack of a quorum.
+    pub(super) had_leader_us: Option<u64>,
+    /// How many leaders whose processes answered have been replaced in a row. The leader tells its followers.
+    pub(super) busy_leaders: u8,
     /// When this replica, as leader, last waited for its store to apply the inherited log.
     taking_over_us: u64,
-}
-
-/// How late the answers to checks have been.
-#[derive(Clone, Debug, Default)]
-pub(super) struct CheckLateness {
+    /// How late the answers to checks have been, and when that was measured.
     lateness_us: u64,
     since_us: u64,
 }
@@ -67,43 +62,50 @@ pub(super) struct LeaderWatch {
     recheck_us: u64,
 }
 
-impl BusyLeaders {
+impl Detector {
+    pub fn new() -> Self {
+        Self { had_leader_us: Some(0), ..Self::default() }
+    }
+
+    /// Whether the replica has been without a leader that hears it for far longer than a failover takes.
+    pub fn is_cut_off(&self, cx: &Context) -> bool {
+        self.had_leader_us.is_none_or(|had_us| cx.now_us - had_us > cx.timing.quorum_us)
+    }
+
     /// The silence that a leader is allowed while its process answers.
     fn wait_us(&self, cx: &Context) -> u64 {
-        2 * cx.timing.election_us * 4u64.pow(self.count.min(MAX_BUSY_LEADERS).into())
+        2 * cx.timing.election_us * 4u64.pow(self.busy_leaders.min(MAX_BUSY_LEADERS).into())
     }
 
     /// This follower campaigns.
-    pub fn on_giving_up(&mut self, watch: Option<LeaderWatch>) {
+    pub(super) fn on_giving_up(&mut self, watch: Option<LeaderWatch>) {
         let is_busy = watch.is_some_and(|watch| watch.is_busy);
-        self.count = self.count.saturating_add(is_busy.into()).min(MAX_BUSY_LEADERS);
+        self.busy_leaders = self.busy_leaders.saturating_add(is_busy.into()).min(MAX_BUSY_LEADERS);
     }
 
     pub fn on_leading(&mut self, is_taking_over: bool, cx: &Context) {
         if is_taking_over {
             self.taking_over_us = cx.now_us;
-        } else if cx.now_us - self.taking_over_us > SETTLING_QUORUMS * cx.timing.quorum_us {
-            self.count = 0;
+        } else if cx.now_us - self.taking_over_us > SETTLING.us(cx) {
+            self.busy_leaders = 0;
         }
     }
-}
 
-impl CheckLateness {
     fn lateness_us(&self, cx: &Context) -> u64 {
         self.lateness_us >> ((cx.now_us - self.since_us) / cx.timing.noise_half_life_us).min(63)
     }
 
-    fn on_answer(&mut self, took_us: u64, cx: &Context) {
+    pub fn on_answer(&mut self, took_us: u64, cx: &Context) {
         let lateness_us = took_us.saturating_sub(ROUND_TRIPS_PER_CHECK * cx.round_trip_us());
         // An answer that is later than any timeout shows an outage, and not noise.
         let is_outage = took_us > 2 * cx.timing.election_us;
         if lateness_us >= self.lateness_us(cx) && !is_outage {
-            *self = Self { lateness_us, since_us: cx.now_us };
+            (self.lateness_us, self.since_us) = (lateness_us, cx.now_us);
         }
     }
 
     /// How long the answer to a check may take.
-    fn answer_us(&self, cx: &Context) -> u64 {
+    pub fn answer_us(&self, cx: &Context) -> u64 {
         let timing = &cx.timing;
         let longest_us = timing.election_us.saturating_sub(timing.suspicion_us);
         if cx.now_us < timing.noise_half_life_us / START_UP_PARTS {
@@ -111,6 +113,11 @@ impl CheckLateness {
         }
         let usual_us = timing.check_us + ROUND_TRIPS_PER_CHECK * cx.round_trip_us();
         (usual_us + MARGIN * self.lateness_us(cx)).min(longest_us)
+    }
+
+    /// The silence after which it would now give up on a leader whose process does not answer.
+    pub fn election_timeout_us(&self, cx: &Context) -> u64 {
+        cx.timing.suspicion_us + self.answer_us(cx)
     }
 }
 
@@ -139,43 +146,29 @@ impl LeaderWatch {
     pub fn check_due_us(&self, cx: &Context) -> u64 {
         if self.checked_us.is_none() { self.end_us(cx.timing.suspicion_us, cx) } else { self.recheck_us }
     }
-}
 
-impl Group {
-    /// The silence after which it would now give up on a leader whose process does not answer.
-    pub fn election_timeout_us(&self, cx: &Context) -> u64 {
-        cx.timing.suspicion_us + self.noise.answer_us(cx)
-    }
-
-    pub(super) fn check_silent_leader(&mut self, cx: &mut Context) {
-        let Phase::Follower(follower) = &mut self.phase else { return };
-        let Some(watch) = follower.watch.as_mut().filter(|watch| cx.now_us >= watch.check_due_us(cx)) else {
-            return;
-        };
-        (watch.checked_us, watch.recheck_us) = (Some(cx.monotonic_us), u64::MAX);
+    /// Checks the leader's process, if that is due. Returns the time left until a pre-vote, if that has changed.
+    pub fn check(&mut self, detector: &Detector, cx: &mut Context) -> Option<u64> {
+        if cx.now_us < self.check_due_us(cx) {
+            return None;
+        }
+        (self.checked_us, self.recheck_us) = (Some(cx.monotonic_us), u64::MAX);
         cx.mark(Mark::LeaderChecked);
-        cx.emit(Effect::CheckAlive { peer: watch.leader, asked_us: cx.monotonic_us });
-        if !watch.is_busy {
-            // The timeout runs from now, not from the last heartbeat: whatever delayed this replica may have stopped
-            // the leader too.
-            follower.wait_for_leader(self.noise.answer_us(cx), cx);
-        }
+        cx.emit(Effect::CheckAlive { peer: self.leader, asked_us: cx.monotonic_us });
+        // The timeout runs from now, not from the last heartbeat: whatever delayed this replica may have stopped the leader too.
+        (!self.is_busy).then(|| detector.answer_us(cx))
     }
 
-    /// A peer's process has answered the check that began at `asked_us`.
-    pub fn on_alive(&mut self, asked_us: u64, cx: &mut Context) {
-        self.noise.on_answer(cx.monotonic_us - asked_us, cx);
-        if let Phase::Follower(follower) = &mut self.phase
-            && let Some(watch) = follower.watch.as_mut().filter(|watch| watch.checked_us == Some(asked_us))
-            && let Some(left_us) = watch.end_us(self.busy_leaders.wait_us(cx), cx).checked_sub(cx.now_us)
-        {
-            cx.mark(Mark::LeaderWasAlive);
-            let wait_us = left_us.min(2 * cx.timing.election_us);
-            watch.is_busy = true;
-            if wait_us < left_us {
-                watch.recheck_us = cx.now_us + cx.timing.election_us / 2;
-            }
-            follower.wait_for_leader(wait_us, cx);
+    /// A process has answered the check that began at `asked_us`. Returns the same as [`Self::check`].
+    pub fn on_alive(&mut self, asked_us: u64, detector: &Detector, cx: &mut Context) -> Option<u64> {
+        self.checked_us.filter(|&checked_us| checked_us == asked_us)?;
+        let left_us = self.end_us(detector.wait_us(cx), cx).checked_sub(cx.now_us)?;
+        cx.mark(Mark::LeaderWasAlive);
+        let wait_us = left_us.min(2 * cx.timing.election_us);
+        self.is_busy = true;
+        if wait_us < left_us {
+            self.recheck_us = cx.now_us + cx.timing.election_us / 2;
         }
+        Some(wait_us)
     }
 }

@@ -9,15 +9,10 @@
 
 use super::promises::Promises;
 use super::slow_disks::{SlowPeers, is_hung};
+use super::timers::ANSWER;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise};
-
-/// A promise waits for the save in progress and for the next, and a disk that does not count as hung may take
-/// `quorum_us` for each. A candidate that gave up sooner would only ask again under a new ballot, and wait as long.
-/// One that gets no answer at all does give up sooner: its peers may hear it although it cannot hear them, and would
-/// keep waiting for it. Peers that say that their [disks are slow](super::slow_disks) get longer.
-pub(super) const SAVES_PER_PROMISE: u64 = 2;
 
 #[derive(Clone, Debug)]
 pub(super) struct Candidate {
@@ -45,24 +40,25 @@ impl Group {
         }
     }
 
-    pub(super) fn is_fit_to_lead(&self, cx: &Context) -> bool {
-        self.fitness(cx) > Fitness::Unfit
-    }
-
     /// Whether to campaign. An unfit replica lets the others try first. But it may have the only log that can win,
     /// and once elected it brings a follower up to date and transfers the leadership.
     fn should_stand(&self, cx: &Context) -> bool {
         let Phase::Follower(follower) = &self.phase else { return false };
+        let own = self.condition(cx);
         let has_waited = |since_us| cx.now_us - since_us > cx.timing.quorum_us;
         // While it saves another's ballot, that one's owner may be silent for the same reason. On slow disks the two would
         // outbid each other for ever.
         self.saved().promised >= self.hard.promised
-            && (self.is_fit_to_lead(cx)
-                || (self.can_campaign(cx) && follower.leaderless_since_us.is_some_and(has_waited)))
+            && (own.fitness(cx) > Fitness::Unfit
+                || (own.can_campaign(cx) && follower.leaderless_since_us.is_some_and(has_waited)))
     }
 
     pub(super) fn tick_follower(&mut self, cx: &mut Context) {
-        self.check_silent_leader(cx);
+        if let Phase::Follower(follower) = &mut self.phase
+            && let Some(wait_us) = follower.watch.as_mut().and_then(|watch| watch.check(&self.detector, cx))
+        {
+            follower.wait_for_leader(wait_us, cx);
+        }
         let stands = self.should_stand(cx);
         let Phase::Follower(follower) = &mut self.phase else { return };
         if cx.now_us < follower.pre_vote_us {
@@ -105,8 +101,7 @@ impl Group {
     }
 
     pub(super) fn on_timeout_now(&mut self, ballot: Ballot, cx: &mut Context) {
-        if ballot == self.hard.promised && self.can_campaign(cx) {
-            self.took_over_us = Some(cx.now_us);
+        if ballot == self.hard.promised && self.condition(cx).can_campaign(cx) {
             self.campaign(cx);
         }
     }
@@ -116,7 +111,7 @@ impl Group {
         assert!(!self.awaiting_snapshot, "a replica campaigns while its log may be replaced");
         cx.mark(Mark::Campaigned);
         if let Phase::Follower(follower) = &self.phase {
-            self.busy_leaders.on_giving_up(follower.watch);
+            self.detector.on_giving_up(follower.watch);
         }
         self.hard.promised = self.hard.promised.next_for(cx.me.replica, self.boot_id);
         self.phase = Phase::Candidate(Candidate {
@@ -132,12 +127,13 @@ impl Group {
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
         let is_saved = self.saving.saved().promised >= self.hard.promised;
         let save_began_us = cx.now_us - self.saving.wait_us(cx);
-        let is_slow = self.slow_wait_us(cx).is_some();
+        let is_slow = self.saving.slow_wait_us(cx).is_some();
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         if !is_saved {
             candidate.since_us = cx.now_us;
         }
-        let patience_us = cx.timing.quorum_us * if candidate.is_answered { SAVES_PER_PROMISE } else { 1 };
+        // Without any answer it gives up sooner: its peers may hear it although it cannot hear them, and would keep waiting.
+        let patience_us = if candidate.is_answered { ANSWER.us(cx) } else { cx.timing.quorum_us };
         candidate.slow_peers.search(self.hard.promised, candidate.since_us, cx);
         let (slow_peers, has_promised) = (&candidate.slow_peers, |peer| candidate.promises.has(peer));
         let awaits_disks = slow_peers.make_a_majority(cx)

@@ -141,6 +141,17 @@ impl Follower {
 }
 
 impl Group {
+    /// A peer's process has answered the check that began at `asked_us`.
+    pub fn on_alive(&mut self, asked_us: u64, cx: &mut Context) {
+        self.detector.on_answer(cx.monotonic_us - asked_us, cx);
+        if let Phase::Follower(follower) = &mut self.phase
+            && let Some(wait_us) =
+                follower.watch.as_mut().and_then(|it| it.on_alive(asked_us, &self.detector, cx))
+        {
+            follower.wait_for_leader(wait_us, cx);
+        }
+    }
+
     /// Part of a large message has come from a peer. If that is the leader, its heartbeats may be queued behind the message.
     /// So this counts as one, and the ack is repeated, or else the leader would give up for lack of a majority.
     pub fn on_arriving(&mut self, from: NodeId, cx: &Context) {
@@ -172,7 +183,7 @@ impl Group {
             return;
         }
         self.unsafe_recovery = None;
-        self.busy_leaders.count = append.busy_leaders;
+        self.detector.busy_leaders = append.busy_leaders;
         cx.peers().for_each(|peer| self.note_acked(peer.replica, append.everyone_holds));
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
         let congested = self.is_congested(cx);
@@ -187,7 +198,7 @@ impl Group {
             (follower.matched, follower.fetch_us) = (matched, 0);
         }
         self.commit = self.commit.max(append.commit.min(follower.matched));
-        self.everyone_holds = append.everyone_holds;
+        self.retention.everyone_holds = append.everyone_holds;
         // A replica that takes no blocks may have nothing to answer.
         follower.is_heard = append.is_heard || congested;
         (follower.is_leader_muted, follower.leaders_log_hangs) = (append.is_muted, append.log_hangs);

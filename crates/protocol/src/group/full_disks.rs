@@ -8,7 +8,7 @@
 //!
 //! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
 
-use super::Group;
+use super::{Group, Log};
 use crate::context::Context;
 use crate::{Health, Index, MAX_REPLICAS, NodeId};
 
@@ -22,7 +22,7 @@ const LOG_BYTES: u64 = 1 << 20;
 const PAGE_BYTES: u64 = 4 << 10;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct FullDisks {
+pub(crate) struct FullDisks {
     pub own: bool,
     tell_us: u64,
     /// Until when each replica's disk counts as full.
@@ -32,7 +32,56 @@ pub(super) struct FullDisks {
     small_margins: [(u64, u64); MAX_REPLICAS],
 }
 
+fn disk_bytes(log: &Log, after: Index, to: Index) -> u64 {
+    log.bytes_between(after, to) + to.saturating_sub(after) * PAGE_BYTES
+}
+
 impl FullDisks {
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        if is_full && !self.own {
+            self.tell_us = 0;
+        }
+        self.own = is_full;
+    }
+
+    pub fn set_small_margin(&mut self, bytes: u64) {
+        self.own_small_margin_bytes = Some(bytes);
+    }
+
+    pub fn on_small_margin(&mut self, from: NodeId, bytes: u64, cx: &Context) {
+        self.small_margins[usize::from(from.replica)] = (bytes, cx.now_us + cx.timing.quorum_us);
+    }
+
+    /// The smallest margin among the replicas that are up, if any is smaller than usual.
+    pub fn small_margin_bytes(&self, cx: &Context) -> Option<u64> {
+        let valid = self.small_margins.iter().filter(|(_, until_us)| cx.now_us < *until_us);
+        valid.map(|(bytes, _)| *bytes).chain(self.own_small_margin_bytes).min()
+    }
+
+    /// Tells the peers if this replica's disk is full or small.
+    pub fn announce(&mut self, cx: &mut Context) {
+        if cx.now_us >= self.wake_us() {
+            self.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
+            let full = self.own.then_some(Health::DiskFull);
+            for message in full.into_iter().chain(self.own_small_margin_bytes.map(Health::SmallMargin)) {
+                cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, message.clone()));
+            }
+        }
+    }
+
+    pub fn on_disk_full(&mut self, from: NodeId, cx: &mut Context) {
+        self.until_us[usize::from(from.replica)] = cx.now_us + cx.timing.quorum_us;
+    }
+
+    pub fn is_shard_full(&self, cx: &Context) -> bool {
+        self.until_us.iter().filter(|&&until_us| cx.now_us < until_us).count() >= cx.settings.majority()
+    }
+
+    /// Whether the reserve is too small to keep the log after `base` for a lagging peer.
+    pub fn cannot_keep_log(&self, log: &Log, base: Index) -> bool {
+        self.own && disk_bytes(log, base, log.tail().index) > LOG_BYTES
+    }
+
     /// When this replica next has to say that its disk is full or small.
     pub fn wake_us(&self) -> u64 {
         if self.own || self.own_small_margin_bytes.is_some() { self.tell_us } else { u64::MAX }
@@ -40,66 +89,21 @@ impl FullDisks {
 }
 
 impl Group {
-    pub fn set_disk_full(&mut self, is_full: bool) {
-        if is_full && !self.full_disks.own {
-            self.full_disks.tell_us = 0;
-        }
-        self.full_disks.own = is_full;
-    }
-
-    pub fn set_small_margin(&mut self, bytes: u64) {
-        self.full_disks.own_small_margin_bytes = Some(bytes);
-    }
-
-    pub fn on_small_margin(&mut self, from: NodeId, bytes: u64, cx: &Context) {
-        self.full_disks.small_margins[usize::from(from.replica)] = (bytes, cx.now_us + cx.timing.quorum_us);
-    }
-
-    /// The smallest margin among the replicas that are up, if any is smaller than usual.
     pub fn small_margin_bytes(&self, cx: &Context) -> Option<u64> {
-        let valid = self.full_disks.small_margins.iter().filter(|(_, until_us)| cx.now_us < *until_us);
-        valid.map(|(bytes, _)| *bytes).chain(self.full_disks.own_small_margin_bytes).min()
-    }
-
-    fn disk_bytes(&self, after: Index, to: Index) -> u64 {
-        self.log.bytes_between(after, to) + to.saturating_sub(after) * PAGE_BYTES
-    }
-
-    /// Tells the peers if this replica's disk is full or small.
-    pub fn announce_full_disk(&mut self, cx: &mut Context) {
-        if cx.now_us >= self.full_disks.wake_us() {
-            self.full_disks.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
-            let full = self.full_disks.own.then_some(Health::DiskFull);
-            for message in
-                full.into_iter().chain(self.full_disks.own_small_margin_bytes.map(Health::SmallMargin))
-            {
-                cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, message.clone()));
-            }
-        }
-    }
-
-    pub fn on_disk_full(&mut self, from: NodeId, cx: &mut Context) {
-        self.full_disks.until_us[usize::from(from.replica)] = cx.now_us + cx.timing.quorum_us;
-    }
-
-    pub fn is_shard_full(&self, cx: &Context) -> bool {
-        self.full_disks.until_us.iter().filter(|&&until_us| cx.now_us < until_us).count()
-            >= cx.settings.majority()
+        self.full_disks.small_margin_bytes(cx)
     }
 
     /// Whether the shard that this replica leads must log no new part until its store has saved more.
     pub fn must_pause_log(&self, cx: &Context) -> bool {
-        self.must_stop_growth(cx) && self.disk_bytes(self.checkpointed, self.log.tail().index) > LOG_BYTES
-    }
-
-    /// Whether the reserve is too small to keep the log after `base` for a lagging peer.
-    pub(super) fn cannot_keep_log(&self, base: Index) -> bool {
-        self.full_disks.own && self.disk_bytes(base, self.log.tail().index) > LOG_BYTES
+        self.must_stop_growth(cx)
+            && disk_bytes(&self.log, self.retention.checkpointed, self.log.tail().index) > LOG_BYTES
     }
 
     /// Whether a leader whose last checkpoint was at `last` needs one at `index`, so that its log is not paused.
     pub fn full_disks_need_checkpoint(&self, last: Index, index: Index, cx: &Context) -> bool {
-        self.start().is_some() && self.must_stop_growth(cx) && self.disk_bytes(last, index) > LOG_BYTES / 2
+        self.start().is_some()
+            && self.must_stop_growth(cx)
+            && disk_bytes(&self.log, last, index) > LOG_BYTES / 2
     }
 
     /// Whether the shard that this replica leads must take no more data.

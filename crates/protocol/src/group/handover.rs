@@ -34,7 +34,11 @@ const SUCCESSOR_TIMEOUT_QUORUMS: u64 = 2;
 
 /// A replica's state as either side of a handover. Most replicas are neither.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Handover {
+pub(crate) struct Handover {
+    /// The node is about to stop, and should not lead.
+    pub is_stopping: bool,
+    /// A successor is about to take its place, or has. It should not lead either.
+    pub is_draining: bool,
     /// Set while this server is a learner.
     copying: Option<Copying>,
     /// This process was a learner, so its predecessor may answer its recovery.
@@ -81,6 +85,18 @@ impl Handover {
         self.is_promoted.then_some(cx.me)
     }
 
+    /// Whether a successor has been heard from lately.
+    pub fn has_successor(&self) -> bool {
+        self.successor.is_some()
+    }
+
+    /// Has a learner take its predecessor's place, after `drain_us`.
+    pub fn promote(&mut self, cx: &Context) {
+        if let Some(copying) = &mut self.copying {
+            (copying.promoted_us, copying.ask_us) = (copying.promoted_us.or(Some(cx.now_us)), 0);
+        }
+    }
+
     /// The log after this index must be kept for the successor.
     pub fn successor_holds(&self) -> Index {
         self.successor.map_or(Index::MAX, |successor| successor.tail)
@@ -109,41 +125,29 @@ impl Group {
         cx.is_learner || self.is_retired(cx)
     }
 
-    /// Whether a successor has been heard from lately.
-    pub fn has_successor(&self) -> bool {
-        self.handover.successor.is_some()
-    }
-
     /// `None` unless it is a learner.
     pub fn learner_state(&self, cx: &Context) -> Option<LearnerState> {
         let Copying { heard_us, caught_up_us, promoted_us, .. } = *self.handover.copying.as_ref()?;
         let is_recent =
             |at_us: Option<u64>| at_us.is_some_and(|at_us| cx.now_us - at_us <= cx.timing.quorum_us);
+        let own = self.condition(cx);
         Some(match () {
             () if promoted_us.is_some() => LearnerState::Promoted,
             // It copies into memory, and so keeps up for a while with a disk that saves nothing.
-            () if self.log_hangs(cx) || self.stall(cx).is_some() || self.full_disks.own => {
-                LearnerState::BadDisk
-            }
+            () if own.log_hangs(cx) || own.stall(cx).is_some() || own.is_disk_full => LearnerState::BadDisk,
             () if !is_recent(heard_us) => LearnerState::NoAnswer,
-            () if is_recent(caught_up_us) && !cx.store_lags && !self.awaiting_snapshot => {
+            () if is_recent(caught_up_us) && !own.store_lags && !own.awaits_snapshot => {
                 LearnerState::CaughtUp
             }
             () => LearnerState::Copying,
         })
     }
 
-    /// Has a learner take its predecessor's place, after `drain_us`.
-    pub fn promote(&mut self, cx: &Context) {
-        if let Some(copying) = &mut self.handover.copying {
-            (copying.promoted_us, copying.ask_us) = (copying.promoted_us.or(Some(cx.now_us)), 0);
-        }
-    }
-
     pub(super) fn tick_handover(&mut self, cx: &mut Context) {
         let timeout_us = SUCCESSOR_TIMEOUT_QUORUMS * cx.timing.quorum_us;
         self.handover.successor.take_if(|successor| cx.now_us - successor.heard_us > timeout_us);
-        cx.is_draining = self.is_retired(cx) || self.handover.successor.is_some_and(|it| it.wants_drain);
+        self.handover.is_draining =
+            self.is_retired(cx) || self.handover.successor.is_some_and(|it| it.wants_drain);
 
         // A peer that has answered may have fallen silent, and the shard must not wait for the recovery's long timeout.
         if self.handover.retry_us.take_if(|retry_us| cx.now_us >= *retry_us).is_some()
@@ -233,7 +237,7 @@ impl Group {
 
     /// The header keeps this process's own epoch, so nothing that it still sends can pass for the successor's.
     fn retire(&mut self, successor: Epoch, cx: &mut Context) {
-        self.transfer_leadership(cx);
+        self.consult_policy(true, cx);
         self.step_down(cx);
         self.handover.displaced_epochs[usize::from(cx.me.replica)] = Some(self.hard.epochs.of(cx.me));
         self.hard.epochs = self.hard.epochs.with(cx.me, successor);

@@ -12,14 +12,13 @@
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
 //! An [`idle`] shard sends fewer heartbeats.
-//! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has. [`slow_disks`] cost no leader.
+//! The [`detector`] says when a leader has failed, and its [`condition`] when a replica's own disk has. [`slow_disks`] cost no leader.
 //! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
 //! [`origin`] starts a shard, and [`epochs`] shuts out its former processes. An operator's [`confirmation`] ends a recovery's wait.
-//! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
-//! other shards can reach them, and [`save_time`] off machines that are slow.
+//! [`leadership`] is the policy by which a leader gives way, and [`retention`] says how much log is kept.
 
 mod catch_up;
-mod complaints;
+mod condition;
 mod confirmation;
 mod detector;
 mod divergence;
@@ -28,36 +27,33 @@ mod epochs;
 mod follow;
 mod full_disks;
 mod handover;
-mod health;
 mod idle;
 mod lead;
+mod leadership;
 mod log;
 mod origin;
-mod preferred_leader;
 mod promises;
 mod recovery;
+mod retention;
 mod rollback;
-mod save_time;
 mod saving;
 mod slow_disks;
+mod timers;
 
-use std::collections::VecDeque;
-
-use self::complaints::Complaints;
+use self::condition::StoreProgress;
 use self::confirmation::Confirmation;
-use self::detector::{BusyLeaders, CheckLateness};
+use self::detector::Detector;
 use self::election::Candidate;
 use self::follow::Follower;
 use self::full_disks::FullDisks;
 use self::handover::Handover;
-use self::health::StoreProgress;
 use self::lead::Leader;
+use self::leadership::Leadership;
 pub(crate) use self::log::Log;
 use self::origin::UnsafeRecovery;
-use self::preferred_leader::PreferredLeader;
 use self::recovery::Recovery;
+use self::retention::Retention;
 use self::rollback::Witnesses;
-use self::save_time::SaveTime;
 use self::saving::Saving;
 use crate::context::Context;
 use crate::{Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, History, Index, NodeId, Stored};
@@ -71,42 +67,27 @@ pub(crate) struct Group {
     log: Log,
     phase: Phase,
     saving: Saving,
-    store: StoreProgress,
-    full_disks: FullDisks,
     /// A majority holds the log up to here.
     commit: Index,
-    /// Every replica holds the log up to here, as far as the leader has said.
-    everyone_holds: Index,
-    /// The store has saved everything up to here.
-    checkpointed: Index,
-    /// The checkpoints that the kept log spans, the oldest first.
-    checkpoints: VecDeque<Index>,
-    /// A peer needs a snapshot that reaches this far.
-    checkpoint_needed: Index,
     /// The log is frozen, and the replica stands for no election, until its host is done with a snapshot.
     awaiting_snapshot: bool,
     /// The peer to ask for the next snapshot. Each failure moves on to the next peer.
     snapshot_source: Option<NodeId>,
-    /// Until then a peer is thought to be copying a snapshot, and will need the log that follows it.
-    serving_snapshot_until_us: u64,
     boot_id: BootId,
     /// The round of the fence with which this replica recovered.
     incarnation: Option<u32>,
-    /// When the leadership was last transferred to this replica.
-    took_over_us: Option<u64>,
-    /// When it last led, or followed a leader that heard it. `None` once it has stepped down for lack of a quorum.
-    had_leader_us: Option<u64>,
-    handover: Handover,
+    pub handover: Handover,
     /// From an unsafe recovery until the shard has a leader, or this replica another process.
     unsafe_recovery: Option<UnsafeRecovery>,
     confirmation: Confirmation,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,
-    preferred_leader: PreferredLeader,
-    complaints: Complaints,
-    save_time: SaveTime,
-    noise: CheckLateness,
-    busy_leaders: BusyLeaders,
+    // No vote, ack or commit depends on the rest, which others may therefore use directly.
+    pub store: StoreProgress,
+    pub full_disks: FullDisks,
+    pub retention: Retention,
+    pub detector: Detector,
+    pub leadership: Leadership,
 }
 
 /// The replica's role, with the state that only this role needs.
@@ -138,27 +119,18 @@ impl Group {
             log,
             phase: Phase::Recovering(Box::new(Recovery::new(nonce))),
             commit: 0,
-            everyone_holds: 0,
-            checkpointed: 0,
-            checkpoints: VecDeque::new(),
-            checkpoint_needed: 0,
             awaiting_snapshot: false,
             snapshot_source: None,
-            serving_snapshot_until_us: 0,
             boot_id: nonce,
             incarnation: None,
-            took_over_us: None,
-            had_leader_us: Some(0),
             handover: Handover::new(cx),
             unsafe_recovery: None,
             confirmation: Confirmation::default(),
             disk_loss: None,
             witnesses: Witnesses::default(),
-            preferred_leader: PreferredLeader::default(),
-            complaints: Complaints::default(),
-            save_time: SaveTime::default(),
-            noise: CheckLateness::default(),
-            busy_leaders: BusyLeaders::default(),
+            retention: Retention::default(),
+            detector: Detector::new(),
+            leadership: Leadership::default(),
         };
         if group.is_retired(cx) {
             cx.report(Event::Retired);
@@ -175,11 +147,6 @@ impl Group {
 
     pub fn commit(&self) -> Index {
         self.commit
-    }
-
-    /// The store has saved the log up to here.
-    pub fn checkpointed(&self) -> Index {
-        self.checkpointed
     }
 
     pub fn promised(&self) -> Ballot {
@@ -207,11 +174,6 @@ impl Group {
             Phase::Follower(follower) if follower.has_leader() => Some(self.hard.promised),
             _ => None,
         }
-    }
-
-    /// Whether it has been without a leader that hears it for far longer than a failover takes.
-    pub fn is_cut_off(&self, cx: &Context) -> bool {
-        self.had_leader_us.is_none_or(|had_us| cx.now_us - had_us > cx.timing.quorum_us)
     }
 
     /// Whether another replica leads, as far as this one hears.
@@ -242,7 +204,9 @@ impl Group {
             GroupMessage::TooFarBehind { base, committed } => {
                 self.on_too_far_behind(from, base, committed, cx)
             }
-            GroupMessage::NeedCheckpoint(index) => self.checkpoint_needed = self.checkpoint_needed.max(index),
+            GroupMessage::NeedCheckpoint(index) => {
+                self.retention.checkpoint_needed = self.retention.checkpoint_needed.max(index)
+            }
             GroupMessage::Append(append) => self.on_append(from, append, cx),
             GroupMessage::Superseded | GroupMessage::FetchAsLearner { .. } => {}
             _ if matches!(self.phase, Phase::Recovering(_)) => {}
@@ -276,9 +240,10 @@ impl Group {
         cx.is_muted = matches!(&self.phase, Phase::Leader(leader) if leader.is_muted);
         let is_unheard = matches!(&self.phase, Phase::Follower(follower) if !follower.is_heard);
         if self.known_leader().is_some() && !is_unheard {
-            self.had_leader_us = Some(cx.now_us);
+            self.detector.had_leader_us = Some(cx.now_us);
         }
-        self.trim(cx);
+        let (handed, successor_holds) = (self.saving.handed(), self.handover.successor_holds());
+        self.retention.trim(&mut self.log, handed, successor_holds, &self.full_disks, cx);
     }
 
     /// Sends and saves everything that has accumulated. Returns whether that has confirmed reads, which it does in a sole
@@ -296,8 +261,9 @@ impl Group {
     /// on could lose commits.
     fn assert_invariants(&self, cx: &Context) {
         let (base, tail, promised) = (self.log.base(), self.log.tail(), self.hard.promised);
-        assert!(base.index <= self.checkpointed, "the log was trimmed past the store's checkpoint");
-        assert!(self.checkpointed <= self.commit, "the store has saved an uncommitted block");
+        let checkpointed = self.retention.checkpointed;
+        assert!(base.index <= checkpointed, "the log was trimmed past the store's checkpoint");
+        assert!(checkpointed <= self.commit, "the store has saved an uncommitted block");
         assert!(self.commit <= tail.index, "the log has lost a committed block");
         if !matches!(self.phase, Phase::Recovering(_)) {
             assert!(self.saved().complete, "a replica takes part with an incomplete disk");
@@ -319,7 +285,8 @@ impl Group {
             Phase::Follower(follower) => follower.wake_us(cx),
             Phase::Leader(leader) => leader.wake_us(cx),
         };
-        phase_us.min(self.full_disks.wake_us()).min(self.probe_due_us(cx))
+        let probe_us = if self.full_disks.own { u64::MAX } else { self.saving.probe_due_us(cx) };
+        phase_us.min(self.full_disks.wake_us()).min(probe_us)
     }
 
     /// Records a ballot of this shard. If it is higher than the promised one, all work under the promised one ends.
@@ -328,7 +295,8 @@ impl Group {
             return;
         }
         // A fence only means that a peer has restarted. A leader or candidate campaigns again above it.
-        let resumes = self.leads_or_campaigns() && ballot.owner.is_none() && !self.log_hangs(cx);
+        let resumes =
+            self.leads_or_campaigns() && ballot.owner.is_none() && !self.condition(cx).log_hangs(cx);
         match &mut self.phase {
             Phase::Recovering(_) => {}
             Phase::Follower(follower) if ballot.owner.is_none() => follower.start_over(cx),

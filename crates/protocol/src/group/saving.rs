@@ -6,6 +6,7 @@
 //! A replica with nothing to save **probes** its disk now and then, by saving the same state again. If the disk hangs, its
 //! acks then stop as they would under writes, and it reports the stall.
 
+use super::timers::{DISK_PROBE, SLOW_SAVE, UNFIT};
 use super::{Group, Log, Phase};
 use crate::context::Context;
 use crate::{Effect, HardState, Index, Message, NodeId, Receipt, Save};
@@ -23,8 +24,8 @@ pub(super) struct Saving {
     busy_since_us: Option<u64>,
     /// When the last save ended.
     idle_since_us: u64,
-    /// How long that save took, if it was longer than `quorum_us`.
-    pub slow_save_us: Option<u64>,
+    /// How long that save took, if it was longer than [`UNFIT`].
+    slow_save_us: Option<u64>,
     /// To be sent once the present state is saved.
     deferred: Vec<(NodeId, Message)>,
 }
@@ -85,6 +86,18 @@ impl Saving {
         self.busy_since_us.is_none() && !self.is_behind(hard, log)
     }
 
+    /// How long a save takes, if the disk is slow. It counts as slow until a save shows otherwise, for between two probes its
+    /// acks come at once.
+    pub fn slow_wait_us(&self, cx: &Context) -> Option<u64> {
+        let wait_us = self.wait_us(cx).max(self.slow_save_us.unwrap_or(0));
+        (wait_us > SLOW_SAVE.us(cx)).then_some(wait_us)
+    }
+
+    /// When the disk is next probed. The heartbeats of an idle shard may come too seldom to wake the replica for that.
+    pub fn probe_due_us(&self, cx: &Context) -> u64 {
+        if self.busy_since_us.is_none() { self.idle_since_us + DISK_PROBE.us(cx) } else { u64::MAX }
+    }
+
     /// How long the save that is under way has taken.
     pub fn wait_us(&self, cx: &Context) -> u64 {
         self.busy_since_us.map_or(0, |since_us| cx.now_us - since_us)
@@ -92,12 +105,6 @@ impl Saving {
 }
 
 impl Group {
-    /// When the disk is next probed. The heartbeats of an idle shard may come too seldom to wake the replica for that.
-    pub(super) fn probe_due_us(&self, cx: &Context) -> u64 {
-        let is_probed = self.saving.busy_since_us.is_none() && !self.full_disks.own;
-        if is_probed { self.saving.idle_since_us + cx.timing.quorum_us } else { u64::MAX }
-    }
-
     /// Starts the next save, unless one is under way.
     pub(super) fn save(&mut self, cx: &mut Context) {
         if self.saving.busy_since_us.is_some() {
@@ -106,7 +113,7 @@ impl Group {
         let mut messages = std::mem::take(&mut self.saving.deferred);
         // A peer that recovers may need its epoch saved for a confirmation or an unsafe recovery.
         let owes_epoch = !messages.is_empty() && self.hard.epochs != self.saving.hard.epochs;
-        let health = (self.fitness(cx), self.save_time.save_us(cx));
+        let health = self.leadership.report(&self.condition(cx), cx);
         match &mut self.phase {
             Phase::Follower(follower) => follower.ack(self.hard, &self.log, health, cx, &mut messages),
             Phase::Leader(leader) => leader.ack(self.hard, cx, &mut messages),
@@ -115,7 +122,6 @@ impl Group {
         self.note_acked(cx.me.replica, self.log.tail().index);
         self.hard.commit = self.committed().index;
         let hard = self.hard_to_save();
-        let must_prove_disk = self.must_prove_disk();
         let saving = &mut self.saving;
         let changed = saving.is_behind(hard, &self.log);
         if !changed {
@@ -123,7 +129,9 @@ impl Group {
         }
         // A full disk is known to be in trouble, and needs what room it has for deletes.
         let may_probe = !self.full_disks.own || owes_epoch;
-        let is_due = must_prove_disk || cx.now_us - saving.idle_since_us >= cx.timing.quorum_us;
+        // A leader that looks for a transferee may have nothing against this replica but its last save.
+        let is_needed = matches!(&self.phase, Phase::Follower(it) if it.has_leader() && it.leaders_log_hangs);
+        let is_due = is_needed && saving.slow_save_us.is_some() || cx.now_us >= saving.probe_due_us(cx);
         let needs_probe = is_due && may_probe;
         if changed || needs_probe {
             assert!(self.hard.promised >= saving.hard.promised, "the promised ballot has gone back");
@@ -140,8 +148,8 @@ impl Group {
     pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
         let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
         cx.measure_sync(took_us);
-        self.saving.slow_save_us = Some(took_us).filter(|&took_us| took_us > cx.timing.quorum_us);
-        self.save_time.on_saved(took_us, self.start().is_some(), cx);
+        self.saving.slow_save_us = Some(took_us).filter(|&took_us| took_us > UNFIT.us(cx));
+        self.leadership.on_saved(took_us, self.start().is_some(), cx);
         (self.saving.saved, self.saving.idle_since_us) = (self.saving.hard, cx.now_us);
         receipt.into_messages().for_each(|(to, message)| cx.send(to, message));
     }
@@ -149,12 +157,7 @@ impl Group {
     /// Whether the disk or the store is so far behind that the log must not grow.
     pub(super) fn is_congested(&self, cx: &Context) -> bool {
         self.log.bytes_after(self.saving.handed) > cx.settings.limits.backlog_bytes
-            || self.log.bytes_between(self.checkpointed, self.commit) > self.unflushed_limit_bytes(cx)
-    }
-
-    /// The limit on committed log beyond the last checkpoint: room for the checkpoint that is accumulating, for those
-    /// being written, and for a backlog.
-    pub(super) fn unflushed_limit_bytes(&self, cx: &Context) -> u64 {
-        4 * cx.settings.limits.checkpoint_bytes + 2 * cx.settings.limits.backlog_bytes
+            || self.log.bytes_between(self.retention.checkpointed, self.commit)
+                > cx.settings.limits.unflushed_bytes()
     }
 }

@@ -11,32 +11,23 @@
 //!
 //! A slow disk may turn out to hang, and a write that has been sent cannot be refused. So a leader that has waited `quorum_us`
 //! for its majority is **muted**. It goes on replicating, but tells whoever asks that it does not lead, so nodes hold and
-//! refuse requests as if it had stepped down. The next acks end that, without an election. After [`HUNG_QUORUMS`] it does step down.
+//! refuse requests as if it had stepped down. The next acks end that, without an election. After [`HUNG`] it does step down.
 //!
 //! None of this counts towards a commit, a read or an election.
 
+use super::timers::{HUNG, REPORT, SEARCH, SLOW_SAVE};
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId, Search};
 
-/// A leader or candidate waits for slow disks for at most this many `quorum_us`. An answer may take two saves.
-const HUNG_QUORUMS: u64 = 10;
-
-/// A follower reports a save that has taken `quorum_us` divided by this. The report counts for twice as long, which
-/// bridges the start of the next save.
-const REPORT_PARTS: u64 = 4;
-
-/// The searches in `quorum_us`. What one finds counts for as long as a report, so that a few may get lost.
-const SEARCHES_PER_QUORUM: u64 = 8;
-
 /// Whether a report that came at `heard_us` still counts.
 fn is_recent(heard_us: u64, cx: &Context) -> bool {
-    cx.now_us - heard_us <= 2 * cx.timing.quorum_us / REPORT_PARTS
+    cx.now_us - heard_us <= REPORT.us(cx)
 }
 
 /// Whether a wait that began at `since_us` is too long even for a slow disk.
 pub(super) fn is_hung(since_us: u64, cx: &Context) -> bool {
-    cx.now_us - since_us > HUNG_QUORUMS * cx.timing.quorum_us
+    cx.now_us - since_us > HUNG.us(cx)
 }
 
 /// What a leader or candidate knows of the peers that keep it waiting, under one ballot.
@@ -81,9 +72,9 @@ impl SlowPeers {
 
     /// Starts a search if one is due. The majority has owed its answers since `since_us`.
     pub fn search(&mut self, ballot: Ballot, since_us: u64, cx: &mut Context) {
-        let due_us = self.next_search_us.max(since_us + cx.timing.quorum_us / REPORT_PARTS);
+        let due_us = self.next_search_us.max(since_us + SLOW_SAVE.us(cx));
         if cx.now_us >= due_us && self.needs_search(cx) {
-            self.next_search_us = cx.now_us + cx.timing.quorum_us / SEARCHES_PER_QUORUM;
+            self.next_search_us = cx.now_us + SEARCH.us(cx);
             cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Search(ballot, Search::Ask)));
         }
     }
@@ -108,24 +99,11 @@ impl SlowPeers {
 }
 
 impl Group {
-    /// How long a save takes, if the disk is slow. It counts as slow until a save shows otherwise, for between two probes its
-    /// acks come at once.
-    pub(super) fn slow_wait_us(&self, cx: &Context) -> Option<u64> {
-        let wait_us = self.saving.wait_us(cx).max(self.saving.slow_save_us.unwrap_or(0));
-        (wait_us > cx.timing.quorum_us / REPORT_PARTS).then_some(wait_us)
-    }
-
     /// Tells the owner of the promised ballot if the answer that it waits for is held up by the disk.
     pub(super) fn report_slow_save(&self, to: NodeId, cx: &mut Context) {
-        if let Some(wait_us) = self.slow_wait_us(cx) {
+        if let Some(wait_us) = self.saving.slow_wait_us(cx) {
             cx.send(to, GroupMessage::Saving { ballot: self.hard.promised, wait_us });
         }
-    }
-
-    /// Whether its leader is looking for a transferee, and only its last save speaks against this replica.
-    pub(super) fn must_prove_disk(&self) -> bool {
-        let is_needed = matches!(&self.phase, Phase::Follower(it) if it.has_leader() && it.leaders_log_hangs);
-        is_needed && self.saving.slow_save_us.is_some()
     }
 
     pub(super) fn on_slow_save(&mut self, from: NodeId, ballot: Ballot, wait_us: u64, cx: &Context) {

@@ -217,38 +217,38 @@ impl Replica {
 
     /// Says that the disk is too small for a reserve whose margin holds every transaction, and how large the margin is.
     pub fn set_small_margin(&mut self, bytes: u64) {
-        self.group.set_small_margin(bytes);
+        self.group.full_disks.set_small_margin(bytes);
     }
 
     /// Says whether the disk is down to its reserve, which must be kept for deleting data.
     pub fn set_disk_full(&mut self, is_full: bool) {
-        self.group.set_disk_full(is_full);
+        self.group.full_disks.set_disk_full(is_full);
     }
 
     /// Says whether the host's reads of the store, which requests wait for, have stopped making progress.
     pub fn set_reads_stuck(&mut self, are_stuck: bool) {
-        self.group.watch_reads(are_stuck, &self.cx);
+        self.group.store.reading_since_us = are_stuck.then_some(self.cx.now_us);
     }
 
     /// Whether most of its shard's disks are full.
     pub fn is_shard_full(&self) -> bool {
-        self.group.is_shard_full(&self.cx)
+        self.group.full_disks.is_shard_full(&self.cx)
     }
 
     /// Transfers the leadership to a follower. Returns false if this replica does not lead, or no follower is fit.
     pub fn transfer_leadership(&mut self) -> bool {
-        self.group.transfer_leadership(&mut self.cx)
+        self.group.consult_policy(true, &mut self.cx)
     }
 
     /// The node is about to stop. It transfers its leadership as soon as it can and never campaigns again, but
     /// otherwise serves as before.
     pub fn leave(&mut self) {
-        self.cx.leaving = true;
+        self.group.handover.is_stopping = true;
     }
 
     /// Has a learner take its predecessor's place. This cannot be undone, and does nothing to any other replica.
     pub fn promote(&mut self) {
-        self.group.promote(&self.cx);
+        self.group.handover.promote(&self.cx);
     }
 
     /// Tells a replica with an empty disk that its shard is new. Returns the disk's origin, unless it is copying.
@@ -291,13 +291,11 @@ impl Replica {
         self.cx.stalls = self.stopwatch.stalls();
         let tail = self.group.log().tail().index;
         self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(tail, &self.cx));
-        let unapplied_bytes = self.group.log().bytes_between(self.apply_queue.applied(), self.group.commit());
-        self.cx.store_lags = unapplied_bytes > self.cx.settings.limits.backlog_bytes / 32;
         self.apply_queue.report_progress(&mut self.group, &self.cx);
         while let Some(input) = self.inbox.pop_front() {
             self.take_in(input, store);
         }
-        self.group.announce_full_disk(&mut self.cx);
+        self.group.full_disks.announce(&mut self.cx);
         self.group.tick(&mut self.cx);
         self.work(store);
         if self.cx.now_us >= self.sweep_us {
@@ -407,11 +405,11 @@ impl Replica {
         Status {
             role,
             waiting,
-            stall: self.group.stall(&self.cx),
-            is_cut_off: self.group.is_cut_off(&self.cx),
+            stall: self.group.condition(&self.cx).stall(&self.cx),
+            is_cut_off: self.group.detector.is_cut_off(&self.cx),
             awaits_slow_disks: self.group.awaits_slow_disks(),
-            has_successor: self.group.has_successor(),
-            is_draining: self.cx.is_draining,
+            has_successor: self.group.handover.has_successor(),
+            is_draining: self.group.handover.is_draining,
             ballot: self.group.promised(),
             origin: self.group.saved().origin,
             former_origin: self.group.saved().former_origin,
@@ -432,7 +430,7 @@ impl Replica {
             requests: self.delegate.requests(),
             round_trip_us: self.cx.round_trip_us(),
             clock_skew_us: self.cx.peer_clocks.own_skew_us(self.cx.clocks(), self.cx.settings.majority()),
-            election_timeout_us: self.group.election_timeout_us(&self.cx),
+            election_timeout_us: self.group.detector.election_timeout_us(&self.cx),
         }
     }
 

@@ -104,7 +104,7 @@ impl Replica {
             Message::Ping(sent_us) => cx.on_ping(from, sent_us),
             Message::Pong { sent_us, wall_us } => {
                 cx.on_pong(from, sent_us, wall_us);
-                self.group.on_pong(from, cx);
+                self.group.leadership.on_pong(from, cx);
             }
         }
     }
@@ -112,8 +112,8 @@ impl Replica {
     fn on_health(&mut self, from: NodeId, health: Health) {
         let cx = &mut self.cx;
         match health {
-            Health::DiskFull => self.group.on_disk_full(from, cx),
-            Health::SmallMargin(bytes) => self.group.on_small_margin(from, bytes, cx),
+            Health::DiskFull => self.group.full_disks.on_disk_full(from, cx),
+            Health::SmallMargin(bytes) => self.group.full_disks.on_small_margin(from, bytes, cx),
             Health::PassedOn(complaint, tail, complainant) if self.scheduler.is_some() => {
                 self.group.on_complaint(from, complaint, tail, complainant, cx)
             }

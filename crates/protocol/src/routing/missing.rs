@@ -2,7 +2,7 @@
 //!
 //! A node that suspects a leader is probing that shard anyway. After a while it asks the followers to answer too. If
 //! one keeps answering while the leader never does, the fault is neither this node's nor the whole shard's, and the
-//! probes to that follower become complaints. The shard acts on them in `group/complaints.rs`.
+//! probes to that follower become complaints. The shard acts on them in `group/leadership/complaints.rs`.
 
 use std::collections::BTreeMap;
 

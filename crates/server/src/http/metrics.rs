@@ -15,7 +15,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use skein_protocol::{NodeId, Role, Shortfall, Status, Waiting};
+use skein_protocol::{Mark, NodeId, Role, Shortfall, Status, TransferReason, Waiting};
 
 use crate::clock;
 use crate::monitoring::overview::Overview;
@@ -110,13 +110,7 @@ impl Collector for Metrics {
             "Messages received from other nodes, by kind.",
             received,
         )?;
-        let marks = marks.into_iter().map(|(mark, count)| (format!("{mark:?}"), count));
-        encode_kinds(
-            &mut encoder,
-            "skein_protocol_events",
-            "Uncommon events in the protocol, such as elections, by kind.",
-            marks,
-        )
+        encode_marks(&mut encoder, marks)
     }
 }
 
@@ -287,6 +281,25 @@ fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Ve
         ("skein_peer_sent_bytes", "Bytes sent to other nodes.", peers.bytes_sent),
         ("skein_peer_messages_dropped", "Messages dropped because a link was slow.", peers.dropped),
     ]
+}
+
+fn encode_marks(encoder: &mut DescriptorEncoder, marks: Vec<(Mark, u64)>) -> fmt::Result {
+    let transfers = TransferReason::MARKS
+        .into_iter()
+        .filter_map(|(reason, mark)| Some((format!("{reason:?}"), marks.get(mark as usize)?.1)));
+    encode_kinds(
+        encoder,
+        "skein_leadership_transfers",
+        "Times that this node has transferred its leadership, by reason.",
+        transfers,
+    )?;
+    let marks = marks.into_iter().map(|(mark, count)| (format!("{mark:?}"), count));
+    encode_kinds(
+        encoder,
+        "skein_protocol_events",
+        "Uncommon events in the protocol, such as elections, by kind.",
+        marks,
+    )
 }
 
 fn encode_kinds(

@@ -247,6 +247,7 @@ impl Checkers {
             | Event::Diverged(_)
             | Event::Promoted
             | Event::Retired
+            | Event::Transferred(..)
             | Event::SteppedDown(_) => Ok(()),
         }
     }

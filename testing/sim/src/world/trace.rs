@@ -56,6 +56,7 @@ impl Topic {
             | Event::Promoted
             | Event::Retired
             | Event::Elected(_)
+            | Event::Transferred(..)
             | Event::SteppedDown(_) => Self::Group,
             _ => Self::Transaction,
         }
@@ -204,6 +205,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Retired => "retires".into(),
         Event::Recovered => "has recovered".into(),
         Event::Elected(ballot) => format!("is elected under {ballot:?}"),
+        Event::Transferred(to, reason) => format!("transfers its leadership to {to:?}: {reason:?}"),
         Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),
         Event::Multicast(id, ticket) => format!("multicasts #{ticket} as {id:?}"),
         Event::Expiring(id, expiry) => format!("multicasts {id:?}: {}", list(&expiry.steps, step)),

@@ -47,6 +47,7 @@ mod time;
 mod time_races;
 mod timers;
 mod tolerance;
+mod transfers;
 mod unchecked;
 mod unsafe_recovery;
 mod verdicts;

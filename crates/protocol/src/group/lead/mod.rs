@@ -1,7 +1,8 @@
 //! The leader's side of replication: collect entries into blocks, send them in [`rounds`], count the acks and pass on
-//! [`summaries`] of them; confirm reads ([`read_index`]); and decide when to stop leading ([`transfer`]).
+//! [`summaries`] of them; confirm reads ([`read_index`]); and stop leading, for lack of a [`quorum`] or by a [`transfer`].
 
 mod heartbeats;
+mod quorum;
 mod read_index;
 mod rounds;
 mod summaries;
@@ -14,9 +15,8 @@ use serde::Serialize;
 use self::heartbeats::Heartbeats;
 use self::read_index::ReadIndex;
 use self::rounds::FULL_ROUND;
-use super::election::SAVES_PER_PROMISE;
-use super::preferred_leader::Probation;
 use super::slow_disks::SlowPeers;
+use super::timers::ANSWER;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ack, Block, Event, Fitness, HardState, Index, MAX_REPLICAS, Mark, Message, QuorumAck};
@@ -57,11 +57,6 @@ pub(super) struct Leader {
     progressed_us: u64,
     /// See [`slow_disks`](super::slow_disks).
     pub is_muted: bool,
-    /// Since when a follower has been far quicker.
-    starved_since_us: Option<u64>,
-    /// Since when its wall clock has disagreed with its followers'.
-    skewed_since_us: Option<u64>,
-    probation: Probation,
     pub heartbeats: Heartbeats,
     read_index: ReadIndex,
 }
@@ -106,9 +101,7 @@ impl Leader {
     /// Whether a peer's answers arrive. An ack waits for the peer's disk, as a promise does.
     fn hears(&self, peer: NodeId, cx: &Context) -> bool {
         let is_awaited = self.is_majority_late(cx) && self.slow_peers.is_saving(peer, cx);
-        is_awaited
-            || self.progress(peer).has_answered
-                && self.silent_us(peer, cx) <= SAVES_PER_PROMISE * cx.timing.quorum_us
+        is_awaited || self.progress(peer).has_answered && self.silent_us(peer, cx) <= ANSWER.us(cx)
     }
 
     fn is_majority_late(&self, cx: &Context) -> bool {
@@ -159,13 +152,11 @@ impl Group {
             progressed_us: cx.now_us,
             is_muted: false,
             read_index: ReadIndex::default(),
-            starved_since_us: None,
-            skewed_since_us: None,
             heartbeats: Heartbeats::default(),
-            probation: Probation::new(self.commit, cx),
         }));
         (self.unsafe_recovery, self.hard.former_origin) = (None, None);
-        self.busy_leaders.on_leading(true, cx);
+        self.detector.on_leading(true, cx);
+        self.leadership.on_elected();
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }
@@ -223,8 +214,8 @@ impl Group {
     pub fn is_log_full(&self, cx: &Context) -> bool {
         let backlog_bytes = cx.settings.limits.backlog_bytes;
         self.log.bytes_after(self.commit.min(self.saving.handed())) > 2 * backlog_bytes
-            || self.log.bytes_between(self.checkpointed, self.commit)
-                > self.unflushed_limit_bytes(cx) + backlog_bytes
+            || self.log.bytes_between(self.retention.checkpointed, self.commit)
+                > cx.settings.limits.unflushed_bytes() + backlog_bytes
     }
 
     pub fn on_ack(&mut self, from: NodeId, ack: Ack, cx: &Context) {
@@ -241,7 +232,8 @@ impl Group {
         (progress.fitness, progress.save_us) = (ack.fitness.min(best), ack.save_us);
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
-        self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
+        self.retention.everyone_holds =
+            matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
         self.note_acked(from.replica, ack.index.min(self.commit));
     }
 

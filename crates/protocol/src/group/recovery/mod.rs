@@ -28,8 +28,8 @@ mod waiting;
 
 use self::answers::Answers;
 use self::census::Census;
-use super::election::SAVES_PER_PROMISE;
 use super::origin::UnsafeRecovery;
+use super::timers::SAVES_PER_PROMISE;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{

@@ -5,7 +5,7 @@
 //! replica saves the same rounds, and measuring it costs nothing.
 //!
 //! A leader has more work than a follower, so leading may be what makes a replica slow. A replica that has given up
-//! the leadership therefore adds a **surcharge** to the save times that it reports for a while: how much slower its
+//! the leadership therefore adds a **surcharge** to the save times that it reports in its cooldown: how much slower its
 //! best time as leader was than its time as follower. A large surcharge keeps the leadership from moving in circles.
 //! A small one shows that the machine was the cause, and lets the replica lead again as soon as that has passed.
 
@@ -25,9 +25,8 @@ pub(super) struct SaveTime {
     /// The average when it last followed, and how many saves it has made as leader since.
     as_follower_us: u64,
     saves_as_leader: u64,
-    /// The least that leading added to that average, and until when the replica includes this in its reports.
+    /// The least that leading added to that average.
     surcharge_us: u64,
-    remembered_until_us: u64,
 }
 
 impl SaveTime {
@@ -37,21 +36,29 @@ impl SaveTime {
 
     pub fn on_saved(&mut self, took_us: u64, leads: bool, cx: &Context) {
         let Some(starved_us) = cx.timing.starved_us else { return };
-        self.sum_us = self.sum_us - self.average_us() + took_us.min(LONGEST_SAVE * starved_us);
+        let took_us = took_us.min(LONGEST_SAVE * starved_us);
+        self.sum_us = self.sum_us - self.average_us() + took_us;
         if leads {
             self.saves_as_leader += 1;
-            // At first the average is still partly that of a follower.
-            let least_us = if self.saves_as_leader > 2 * SAVES { self.surcharge_us } else { u64::MAX };
-            self.surcharge_us = least_us.min(self.average_us().saturating_sub(self.as_follower_us));
+            self.surcharge_us = if self.saves_as_leader > 2 * SAVES {
+                self.surcharge_us.min(self.average_us().saturating_sub(self.as_follower_us))
+            } else {
+                // At first the average is still partly that of a follower, so this takes one over fewer saves.
+                (7 * self.surcharge_us + took_us.saturating_sub(self.as_follower_us)) / 8
+            };
         } else {
             (self.as_follower_us, self.saves_as_leader) = (self.average_us(), 0);
         }
     }
 
     /// How long its saves take, as far as the choice of a leader goes.
-    pub fn save_us(&self, cx: &Context) -> u64 {
-        let remembers = cx.now_us < self.remembered_until_us;
-        self.average_us() + if remembers { self.surcharge_us } else { 0 }
+    pub fn save_us(&self, has_surcharge: bool) -> u64 {
+        self.average_us() + if has_surcharge { self.surcharge_us } else { 0 }
+    }
+
+    /// Whether it has been slower throughout its term than it was as a follower.
+    pub fn is_slowed_by_leading(&self, cx: &Context) -> bool {
+        cx.timing.starved_us.is_some_and(|starved_us| self.surcharge_us > starved_us)
     }
 
     /// Whether a replica that reports `other_us` would make a far better leader than this one.
@@ -63,9 +70,5 @@ impl SaveTime {
     pub fn is_matched_by(&self, other_us: u64, cx: &Context) -> bool {
         let own_us = self.average_us();
         cx.timing.starved_us.is_none_or(|starved_us| other_us <= own_us + own_us / 2 + starved_us / 4)
-    }
-
-    pub fn give_up_lead(&mut self, cx: &Context) {
-        self.remembered_until_us = cx.now_us + cx.timing.preferred_leader_us;
     }
 }
