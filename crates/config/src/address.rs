@@ -24,13 +24,13 @@ impl Address {
     }
 
     /// The address that the node binds. Others may reach it by a name or through NAT, so it listens on every interface
-    /// unless the address is a loopback address.
+    /// unless the address is a loopback address. A name may lead to IPv4 or IPv6, and `[::]` stands for both.
     pub fn listen_on(&self) -> SocketAddr {
         let ip = match self.host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             Err(_) if self.host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, self.port)
     }
@@ -96,7 +96,7 @@ mod tests {
             ("localhost:1", "127.0.0.1:1"),
             ("[::1]:1", "[::1]:1"),
             ("10.0.0.1:1", "0.0.0.0:1"),
-            ("db-1.example:1", "0.0.0.0:1"),
+            ("db-1.example:1", "[::]:1"),
             ("[2001:db8::1]:1", "[::]:1"),
         ] {
             let address: Address = text.parse().unwrap();

@@ -9,9 +9,10 @@ use skein_data::Rights;
 
 use crate::credentials::CredentialsFile;
 use crate::users::Users;
-use crate::{Error, PeerIdentity, files};
+use crate::{Error, Expiry, PeerIdentity, expiry, files};
 
 const KEY: &str = "authority.key";
+const CREDENTIALS: &str = "credentials";
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// A certificate that expires locks out all clients at once, so they are made to outlive its machines.
@@ -32,9 +33,43 @@ impl Authority {
     /// Makes its key and certificate. It has no nodes or users yet.
     pub fn create(&self) -> Result<(), Error> {
         let key = new_key()?;
-        files::write(&self.keys_dir().join(files::CA), &own_params(&key)?.self_signed(&key)?.pem())?;
+        files::write(&self.ca_path(), &own_params(&key)?.self_signed(&key)?.pem())?;
         Users::default().save(&self.users_path())?;
         files::write(&self.dir.join(KEY), &key.serialize_pem())
+    }
+
+    /// Extends its certificate, also in the users' credentials that are in its folder. Its key and name stay, so the old
+    /// certificate and the new one vouch for the same nodes.
+    pub fn renew(&self) -> Result<(), Error> {
+        let (key, _lock) = (self.key()?, files::lock(&self.keys_dir())?);
+        let old = files::read(&self.ca_path())?;
+        let keys = expiry::read_each(&old, |it| it.public_key().subject_public_key.data.to_vec());
+        if !keys.eq([key.public_key_raw()]) {
+            return Err(Error::OtherAuthority(self.ca_path()));
+        }
+        let paths = std::fs::read_dir(self.dir.join(CREDENTIALS)).into_iter().flatten().flatten();
+        let paths = paths.map(|entry| entry.path()).filter(|path| path.extension() == Some("toml".as_ref()));
+        let users = paths.map(|path| Ok((CredentialsFile::load(&path)?, path)));
+        let users = users.collect::<Result<Vec<_>, Error>>()?;
+        let ca = own_params(&key)?.self_signed(&key)?.pem();
+        users
+            .into_iter()
+            .try_for_each(|(old, path)| CredentialsFile { ca: ca.clone(), ..old }.save(&path))?;
+        files::write(&self.ca_path(), &ca)
+    }
+
+    /// When its certificate expires, if the folder has that.
+    pub fn expiry(&self) -> Option<Expiry> {
+        Expiry::of(&files::read(&self.ca_path()).ok()?, "the authority's certificate in keys/ca.pem")
+    }
+
+    fn key(&self) -> Result<KeyPair, Error> {
+        let path = self.dir.join(KEY);
+        KeyPair::from_pem(&files::read_secret(&path)?).map_err(files::malformed(&path, "a key"))
+    }
+
+    fn ca_path(&self) -> PathBuf {
+        self.keys_dir().join(files::CA)
     }
 
     /// The folder from which nodes get their [`Keys`](crate::Keys).
@@ -44,7 +79,7 @@ impl Authority {
 
     /// The file that holds a user's [`Credentials`](crate::Credentials).
     pub fn credentials_path(&self, user: &str) -> PathBuf {
-        self.dir.join("credentials").join(format!("{user}.toml"))
+        self.dir.join(CREDENTIALS).join(format!("{user}.toml"))
     }
 
     /// Gives node `id` a new key and a certificate, valid for `identity` among its peers and for `hosts` among clients. Returns its file.
@@ -54,9 +89,7 @@ impl Authority {
         identity: PeerIdentity,
         hosts: &[&str],
     ) -> Result<PathBuf, Error> {
-        let path = self.dir.join(KEY);
-        let own_key =
-            KeyPair::from_pem(&files::read_secret(&path)?).map_err(files::malformed(&path, "a key"))?;
+        let own_key = self.key()?;
         let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity.name()]).collect();
         names.dedup();
         let mut params = params(&format!("Skein node {id}"), names)?;
@@ -76,10 +109,10 @@ impl Authority {
     pub fn set_user(&self, user: &str, role: Rights) -> Result<PathBuf, Error> {
         let _lock = files::lock(&self.keys_dir())?;
         let mut users = Users::load(&self.users_path())?;
-        let (password, ca) = (users.set_user(user, role)?, files::read(&self.keys_dir().join(files::CA))?);
+        let (password, ca) = (users.set_user(user, role)?, files::read(&self.ca_path())?);
         let (file, path) =
             (CredentialsFile { user: user.to_owned(), password, ca }, self.credentials_path(user));
-        files::write(&path, &toml::to_string(&file).expect("credentials can be written as TOML"))?;
+        file.save(&path)?;
         users.save(&self.users_path())?;
         Ok(path)
     }
@@ -112,6 +145,8 @@ fn own_params(key: &KeyPair) -> Result<CertificateParams, Error> {
         params(&format!("Skein authority {}", hex::encode(&key.public_key_raw()[1..9])), vec![])?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    // Browsers refuse a renewed certificate that has the old one's serial number.
+    params.serial_number = Some(params.not_after.unix_timestamp().unsigned_abs().into());
     Ok(params)
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::{Channel, Error, Stream, TlsSession, files, tls};
+use crate::{Channel, Error, Expiry, Stream, TlsSession, files, tls};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,24 +20,40 @@ pub(crate) struct CredentialsFile {
     pub ca: String,
 }
 
+impl CredentialsFile {
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        toml::from_str(&files::read_secret(path)?).map_err(files::malformed(path, "a user's credentials"))
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        files::write(path, &toml::to_string(self).expect("credentials can be written as TOML"))
+    }
+}
+
 /// A user's name and password, and the CA certificate that verifies the cluster's nodes. Clones are cheap.
 #[derive(Clone)]
 pub struct Credentials {
     user: Arc<str>,
     password: Arc<str>,
     connector: TlsConnector,
+    expiry: Option<Expiry>,
 }
 
 impl Credentials {
     /// Reads a file that `skein init` or `skein user` wrote.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
-        let CredentialsFile { user, password, ca } = toml::from_str(&files::read_secret(path)?)
-            .map_err(files::malformed(path, "a user's credentials"))?;
+        let CredentialsFile { user, password, ca } = CredentialsFile::load(path)?;
         let config = tls::tls13(ClientConfig::builder_with_provider(tls::provider()))
             .with_root_certificates(tls::roots(&ca, path)?)
             .with_no_client_auth();
-        Ok(Self { user: user.into(), password: password.into(), connector: tls::connector(config) })
+        let expiry = Expiry::of(&ca, "the authority's certificate in your credentials");
+        Ok(Self { user: user.into(), password: password.into(), connector: tls::connector(config), expiry })
+    }
+
+    /// When their copy of the authority's certificate expires.
+    pub fn expiry(&self) -> Option<Expiry> {
+        self.expiry
     }
 
     /// The user's name.

@@ -15,6 +15,8 @@ pub enum Error {
     Exposed(PathBuf),
     #[error("{} is not valid for this node: {cause}; make another with `skein issue-cert`", path.display())]
     InvalidCertificate { path: PathBuf, cause: rustls::Error },
+    #[error("{} must hold the certificate of authority.key, and no other; put back the two that `skein init` wrote", .0.display())]
+    OtherAuthority(PathBuf),
     #[error("cannot make a certificate: {0}; check the hosts' names")]
     Certificate(#[from] rcgen::Error),
     #[error("`{0}` cannot be a user's name; use up to 64 letters, digits, `-` and `_`")]

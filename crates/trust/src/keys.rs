@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::users::Users;
-use crate::{Error, Stream, files, tls};
+use crate::{Error, Expiry, Stream, files, tls};
 
 /// The time at which a node checks certificates: 1976, which all that the authority issues cover. So a node whose wall clock
 /// is wrong still reaches its peers.
@@ -81,6 +81,7 @@ pub struct Keys {
     for_users: TlsAcceptor,
     for_peers: TlsAcceptor,
     to_peers: TlsConnector,
+    expiry: Option<Expiry>,
 }
 
 impl Keys {
@@ -88,7 +89,8 @@ impl Keys {
     /// they are valid for `identity` and for `hosts`.
     pub fn load(dir: &Path, id: &str, identity: PeerIdentity, hosts: &[&str]) -> Result<Self, Error> {
         let (path, ca_path) = (files::of_node(dir, id), dir.join(files::CA));
-        let (pem, roots) = (files::read_secret(&path)?, tls::roots(&files::read(&ca_path)?, &ca_path)?);
+        let (pem, ca) = (files::read_secret(&path)?, files::read(&ca_path)?);
+        let roots = tls::roots(&ca, &ca_path)?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(files::malformed(&path, "a key"))?;
         let own = CertificateDer::from_pem_slice(pem.as_bytes())
             .map_err(files::malformed(&path, "a certificate"))?;
@@ -120,7 +122,16 @@ impl Keys {
             for_users: acceptor(Arc::new(NoClientAuth)).map_err(invalid)?,
             for_peers: acceptor(peers).map_err(invalid)?,
             to_peers: tls::connector(dialler.map_err(invalid)?),
+            expiry: [(ca, "the authority's certificate in its ca.pem"), (pem, "its own certificate")]
+                .iter()
+                .filter_map(|(pem, what)| Expiry::of(pem, what))
+                .min(),
         })
+    }
+
+    /// When the node's certificate or the authority's expires, whichever is first.
+    pub fn expiry(&self) -> Option<Expiry> {
+        self.expiry
     }
 
     /// The user's role, if the password is right.

@@ -20,6 +20,7 @@ mod authority;
 mod channel;
 mod credentials;
 mod error;
+mod expiry;
 mod files;
 mod keys;
 #[cfg(test)]
@@ -31,5 +32,6 @@ pub use authority::Authority;
 pub use channel::{Channel, TlsSession};
 pub use credentials::Credentials;
 pub use error::Error;
+pub use expiry::Expiry;
 pub use keys::{Keys, PeerIdentity, Port};
 pub use tls::{Stream, provider};

@@ -161,3 +161,29 @@ fn changes_to_users_that_are_made_at_once_all_count() {
         assert_eq!(logging_in(&users), 0);
     }
 }
+
+#[test]
+fn each_copy_of_a_certificate_warns_in_its_last_ninety_days_and_afterwards() {
+    let cluster = Cluster::new();
+    for expiry in [cluster.0.expiry(), cluster.keys(0).expiry(), cluster.user(Rights::Admin).expiry()] {
+        let expiry = expiry.unwrap();
+        let warning = |left_s: i64| {
+            expiry.warning(
+                std::time::UNIX_EPOCH + std::time::Duration::from_secs((expiry.unix_s - left_s) as u64),
+            )
+        };
+        assert_eq!(expiry.warning(std::time::SystemTime::now()).or(warning(90 * 86_400)), None);
+        assert!(warning(90 * 86_400 - 1).unwrap().contains("expires within 90 days"));
+        assert!(warning(0).unwrap().contains("expires within a day"));
+        assert!(warning(-1).unwrap().contains("has expired"));
+    }
+}
+
+#[test]
+fn an_authority_is_not_renewed_with_the_key_of_another() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let [key, other] = [&ours, &theirs].map(|cluster| cluster.0.keys_dir().with_file_name("authority.key"));
+    fs::copy(other, key).unwrap();
+    assert!(matches!(ours.0.renew(), Err(Error::OtherAuthority(_))));
+    ours.keys(0);
+}

@@ -85,7 +85,8 @@ fn note(node: &NodeReport) -> String {
 
 /// The nodes' own warnings, causes before symptoms, except those that the table already shows.
 fn warnings(status: &ClusterStatus) -> String {
-    let mut lines = Vec::from_iter(tolerance_warning(status).map(|text| (false, format!("! {text}\n"))));
+    let general = tolerance_warning(status).into_iter().chain(status.warnings.clone());
+    let mut lines = Vec::from_iter(general.map(|text| (false, format!("! {text}\n"))));
     for node in status.nodes() {
         let warnings = node.status.iter().flat_map(|status| &status.warnings);
         for warning in warnings.filter(|warning| Some(&warning.text) != node.problem.as_ref()) {

@@ -89,3 +89,18 @@ fn the_unit_of_a_deployment_names_a_user_for_each_node() {
     let longest = user.replace("%i", &"x".repeat(skein_cluster::MAX_ID_BYTES));
     assert!(longest.len() <= 31, "systemd refuses the user {longest}");
 }
+
+/// With a dynamic user, systemd keeps the state directory under /var/lib/private.
+#[test]
+fn the_unit_of_a_deployment_waits_for_the_volume_of_its_node() {
+    let scratch = TempDir::new().unwrap();
+    fs::write(scratch.path().join("hosts"), "db1\ndb2\ndb3\n").unwrap();
+    for (out, option) in [("locked", ""), ("open", "--insecure")] {
+        init(scratch.path(), &format!("--out {out} {option}"));
+        let unit = fs::read_to_string(scratch.path().join(out).join("skein@.service")).unwrap();
+        let (general, service) = unit.split_once("[Service]").unwrap();
+        let state = service.lines().find_map(|line| line.strip_prefix("StateDirectory=")).unwrap();
+        let mounts = general.lines().find_map(|line| line.strip_prefix("RequiresMountsFor=")).unwrap();
+        assert!(mounts.split(' ').any(|path| path == format!("/var/lib/private/{state}")), "{mounts}");
+    }
+}

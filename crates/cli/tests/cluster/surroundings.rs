@@ -2,12 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::process::Command;
 
 use skein_check::unix_ms;
-use skein_cluster::{ClusterStatus, Fault, LocalCluster, Spec};
+use skein_cluster::resp::Connection;
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, RemoteCluster, Spec};
 
+use crate::deployment::Deployment;
 use crate::harness::{Cluster, SKEIN, eventually, ok, preloading, script, succeeds, text};
 
 #[test]
@@ -61,4 +64,43 @@ fn locked_nodes_accept_each_other_whatever_their_clocks_say() {
         cluster.local.start().unwrap();
         cluster.wait_until(ClusterStatus::is_healthy);
     }
+}
+
+/// Runs two shards on the host `name`, which leads only to `ip`, and uses all their ports.
+fn serve_by_name(name: &str, ip: &str, has_ipv6: bool) {
+    let mut prod = Deployment::on(name, "--replicas 1 --shards 2");
+    let program = preloading("ip_versions.c", "NAMES_LEAD_TO", ip.as_ref(), &prod.path(""));
+    let dir = prod.path("");
+    let preloaded = |plain: Command| {
+        let mut command = Command::new(&program);
+        command.args(plain.get_args()).current_dir(&dir).envs((!has_ipv6).then_some(("NO_IPV6", "1")));
+        command
+    };
+    ["s0a", "s1a"].into_iter().for_each(|id| prod.spawn(id, preloaded(prod.node(id, id))));
+    let mut status = preloaded(prod.skein("status --dir prod"));
+    eventually("a healthy status", || succeeds(&mut status).contains("Healthy"));
+
+    let RemoteCluster { config, credentials } = prod.remote();
+    let (node, user) = (config.find("s0a").unwrap().1, credentials.unwrap());
+    for port in [node.client.port, node.cluster_port.unwrap()] {
+        eventually("a commit on both shards", || {
+            let tcp = TcpStream::connect((ip, port)).unwrap();
+            let mut client = Connection::over(user.secure_blocking(name, tcp).unwrap());
+            assert_eq!(client.call(&format!("AUTH admin {}", user.password())).unwrap(), ok());
+            client.call("MSET seat{a} ada seat{b} bob").unwrap() == ok()
+        });
+    }
+}
+
+#[test]
+fn names_that_lead_to_ipv4_work_whether_or_not_the_kernel_has_ipv6() {
+    [true, false].into_iter().for_each(|has_ipv6| serve_by_name("db1.test", "127.0.0.1", has_ipv6));
+}
+
+#[test]
+fn names_that_lead_only_to_ipv6_work() {
+    if TcpListener::bind("[::1]:0").is_err() {
+        return eprintln!("\nSKIPPED: a test of IPv6, which this machine lacks\n");
+    }
+    ["db1.test", "localhost"].into_iter().for_each(|name| serve_by_name(name, "::1", true));
 }

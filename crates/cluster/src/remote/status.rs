@@ -1,7 +1,7 @@
 //! The status of every node, and the availability of each shard that follows from it.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig};
@@ -32,6 +32,8 @@ pub struct ClusterStatus {
     pub cluster: ClusterId,
     /// Its shards, in order.
     pub shards: Vec<ShardStatus>,
+    /// What is wrong in the files by which the cluster was reached. Each node has its own warnings too.
+    pub warnings: Vec<String>,
 }
 
 /// One shard's replicas.
@@ -91,7 +93,11 @@ impl RemoteCluster {
             Err(Error::Unreachable { cause, .. }) => Err(NoStatus::Silent(cause)),
             Err(refusal) => Err(NoStatus::Refused(refusal)),
         });
-        Ok(ClusterStatus::from_answers(&self.config, answers))
+        let mut status = ClusterStatus::from_answers(&self.config, answers);
+        status
+            .warnings
+            .extend(self.credentials.as_ref().and_then(|it| it.expiry()?.warning(SystemTime::now())));
+        Ok(status)
     }
 }
 
@@ -117,7 +123,7 @@ impl ClusterStatus {
         for ((place, learner), answer) in config.servers().skip(config.nodes().count()).zip(answers) {
             shards[usize::from(place.shard)].learners.push(NodeReport::new(config.cluster, learner, answer));
         }
-        Self { cluster: config.cluster, shards }
+        Self { cluster: config.cluster, shards, warnings: Vec::new() }
     }
 
     /// Every node, shard by shard.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use skein_protocol::{Inspection, MAX_CLOCK_SKEW_US, Stall};
@@ -190,6 +190,9 @@ fn of_machine(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
             "clock_skew",
             format!("has a clock that is {skew_s:.1} s {side} its peers'; check NTP on its shard's hosts"),
         );
+    }
+    if let Some(warning) = node.expiry.and_then(|expiry| expiry.warning(SystemTime::now())) {
+        note("certificate_expires", format!("finds that {warning}"));
     }
     if node.disk.forces_all.load(Relaxed) {
         let advice = "once its shard serves, take `all` out of its `force-apply` file, and restart it";

@@ -9,6 +9,7 @@ use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
 use skein_protocol::{Mark, Stall, Waiting};
 use skein_storage::Quarantined;
+use skein_trust::Expiry;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::frontend::Frontends;
@@ -28,6 +29,8 @@ pub(crate) struct Observer {
     pub stats: Arc<Stats>,
     pub disk: Arc<DiskState>,
     pub shutdown: Shutdown,
+    /// The first end among its certificates, if it is locked.
+    pub expiry: Option<Expiry>,
     pub report: Mutex<MonitorReport>,
 }
 

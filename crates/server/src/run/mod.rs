@@ -100,6 +100,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         stats: host.stats.clone(),
         disk: host.state.clone(),
         shutdown,
+        expiry: keys.as_deref().and_then(Keys::expiry),
         report: Default::default(),
     });
     // Loading can take long, and a liveness probe must be answered meanwhile.

@@ -1,10 +1,11 @@
 //! Listens for clients and peers, and hands each connection to the thread that serves it.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::io::Errno;
 use skein_config::Address;
 use skein_disk::Transfer;
 use skein_storage::Reader;
@@ -46,7 +47,7 @@ pub(super) async fn try_check_not_running(connector: &Arc<Connector>) -> Result<
 
 /// `setting` is the address's name in the config.
 pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
-    let address = address.listen_on();
+    let address = local_address(address);
     bind(address).and_then(|socket| socket.listen(BACKLOG)).map_err(|cause| Error::Listen {
         setting,
         address,
@@ -54,8 +55,26 @@ pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpList
     })
 }
 
+/// Even `localhost` may have only an IPv6 address.
+fn local_address(address: &Address) -> SocketAddr {
+    let (usual, other) = (address.listen_on(), SocketAddr::from((Ipv6Addr::LOCALHOST, address.port)));
+    let has_only_other =
+        || address.to_connect().to_socket_addrs().is_ok_and(|mut all| all.all(|it| it == other));
+    if usual.ip().is_loopback() && has_only_other() { other } else { usual }
+}
+
+/// `[::]` takes IPv4 too, whatever the system's default is, and only that if the kernel has no IPv6.
 fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    let takes_both = address.ip() == Ipv6Addr::UNSPECIFIED;
+    let socket = match if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() } {
+        Err(error) if takes_both && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) => {
+            return bind((Ipv4Addr::UNSPECIFIED, address.port()).into());
+        }
+        socket => socket?,
+    };
+    if takes_both {
+        SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     Ok(socket)
