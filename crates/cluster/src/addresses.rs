@@ -28,7 +28,7 @@ pub(crate) fn node(id: String, host: &str, first: u16, nth: usize) -> Result<Nod
     check_range(first, nth + 1)?;
     let port = first + (nth * PORTS_PER_NODE) as u16;
     let [client, peer, http] = [0, 1, 2].map(|at| Address { host: host.to_owned(), port: port + at });
-    Ok(NodeConfig { id, client, peer, http, cluster_port: None, generation: 0 })
+    Ok(NodeConfig { id, zone: None, client, peer, http, cluster_port: None, generation: 0 })
 }
 
 /// The first port after all those that `nodes` use on `host`, if they use any there.

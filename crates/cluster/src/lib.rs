@@ -25,7 +25,7 @@ pub use folder::{CONFIG_FILE, issue_certificate};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Stuck, Turn, resp};
 pub use replacement::{Start, add_successor, cancel_learner, promote_learner, successors_of};
-pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig};
+pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone};
 pub use skein_monitoring::NodeStatus;
 pub use skein_protocol::{LearnerState, NodeId, Order, Role};
 pub use skein_trust::{Authority, Credentials};

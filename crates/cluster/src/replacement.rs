@@ -18,7 +18,7 @@ use skein_protocol::{Generation, NodeId};
 
 use crate::error::Context;
 use crate::{
-    Authority, CONFIG_FILE, ClusterStatus, Error, RemoteCluster, addresses, folder, issue_certificate,
+    Authority, CONFIG_FILE, ClusterStatus, Error, Host, RemoteCluster, addresses, folder, issue_certificate,
 };
 
 /// Two rivals that are added in the same second get the same generation once in 268 million times.
@@ -39,7 +39,7 @@ pub enum Start {
 pub fn add_successor(
     dir: &Path,
     id: &str,
-    host: &str,
+    Host { name: host, zone }: &Host,
     port: Option<u16>,
     start: Start,
 ) -> Result<NodeConfig, Error> {
@@ -56,8 +56,11 @@ pub fn add_successor(
         let servers = || config.servers().map(|(_, node)| node);
         let first = port.or(addresses::next_port(servers(), host)).unwrap_or(old.client.port);
         let generation = next_generation(old.generation);
-        let mut node =
-            NodeConfig { generation, ..addresses::node(next_id(old, generation), host, first, 0)? };
+        let mut node = NodeConfig {
+            generation,
+            zone: zone.clone(),
+            ..addresses::node(next_id(old, generation), host, first, 0)?
+        };
         node.cluster_port = old.cluster_port.and(addresses::next_port(servers().chain([&node]), host));
         match start {
             Start::AsLearner => {

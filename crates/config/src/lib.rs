@@ -24,6 +24,7 @@ mod generation;
 mod origin;
 #[cfg(test)]
 mod tests;
+mod zone;
 
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -40,6 +41,7 @@ pub use address::Address;
 pub use cluster_id::ClusterId;
 pub use origin::Origin;
 pub use skein_format::FolderId;
+pub use zone::Zone;
 
 /// The longest id of a node. A deployment runs each as the user `skein-ID`, and systemd allows a user's name 31 bytes.
 pub const MAX_ID_BYTES: usize = 25;
@@ -143,6 +145,9 @@ impl ShardConfig {
 pub struct NodeConfig {
     /// Its name, unique in the cluster.
     pub id: String,
+    /// Its failure domain, if that is known. Only tools use it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Zone>,
     /// Where it speaks RESP.
     pub client: Address,
     /// A second RESP port on the same host, which the slot map gives to Redis Cluster clients. Those ask every shard for its

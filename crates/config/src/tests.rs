@@ -88,3 +88,47 @@ fn founders_cannot_be_edited_but_a_shard_may_be_added_with_its_own() {
         assert!(matches!(edited.validate(), Err(ConfigError::Founders(_))), "{edited:?}");
     }
 }
+
+/// One shard, with a node in each of these zones. `-` stands for an unknown one.
+fn in_zones(zones: &str) -> Config {
+    let node = |(at, zone)| {
+        let zone = if zone == '-' { String::new() } else { format!("zone = '{zone}',") };
+        format!("{{ id = 'n{at}', {zone} client = 'n{at}:1', peer = 'n{at}:2', http = 'n{at}:3' }},")
+    };
+    let nodes = String::from_iter(zones.chars().enumerate().map(node));
+    Config::parse(&format!("cluster = '1'\n[[shards]]\nnodes = [{nodes}]")).unwrap()
+}
+
+#[test]
+fn a_zone_with_a_majority_is_found_however_it_is_spelled() {
+    for (zones, found) in [
+        ("a", ""),
+        ("abc", ""),
+        ("---", ""),
+        ("a--", ""),
+        ("baA", "a"),
+        ("a-a", "a"),
+        ("aabbc", ""),
+        ("abbab", "b"),
+    ] {
+        let config = in_zones(zones);
+        assert_eq!(config.shards[0].majority_zone(), found.parse().ok().as_ref(), "{zones}");
+        assert_eq!(Config::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
+    }
+}
+
+#[test]
+fn a_successor_makes_a_majority_with_other_places_and_their_learners() {
+    let peers = |config: &Config, zone: &str| {
+        let peers = config.majority_with(NodeId { shard: 0, replica: 0 }, &zone.parse().unwrap());
+        String::from_iter(peers.iter().map(|node| node.id.as_str()))
+    };
+    assert_eq!(["a", "b", "d"].map(|zone| peers(&in_zones("abc"), zone)), ["", "n1", ""]);
+    let mut five = in_zones("aabbc");
+    assert_eq!(["a", "b", "c"].map(|zone| peers(&five, zone)), ["", "n2n3", ""]);
+    for (replaces, found) in [("n4", ""), ("n1", "newn4")] {
+        let node = NodeConfig { id: "new".into(), ..five.shards[0].nodes[4].clone() };
+        five.learners = vec![LearnerConfig { replaces: replaces.into(), node }];
+        assert_eq!(peers(&five, "c"), found);
+    }
+}

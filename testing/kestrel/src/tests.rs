@@ -26,6 +26,7 @@ pub(crate) fn target(cluster: &FakeCluster, shards: usize) -> Target {
         client: cluster.address(node).parse().unwrap(),
         peer: Address::loopback(1),
         http: Address::loopback(1),
+        zone: None,
         cluster_port: None,
         generation: 0,
     };

@@ -130,7 +130,13 @@ impl Deployment {
         let is_it =
             |node: &&NodeReport| node.id == id && node.status.as_ref().is_some_and(NodeStatus::has_started);
         eventually("the node to start", || {
-            found = self.status().nodes().find(is_it).cloned();
+            found = self
+                .status()
+                .shards
+                .iter()
+                .flat_map(|it| it.nodes.iter().chain(&it.learners))
+                .find(is_it)
+                .cloned();
             found.is_some()
         });
         found.unwrap()

@@ -53,3 +53,4 @@ mod types;
 #[cfg(target_os = "linux")]
 mod upgrades;
 mod verdicts;
+mod zones;

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use skein_config::{Address, FolderId};
+use skein_config::{Address, FolderId, Zone};
 
 use super::list;
 use crate::Error;
@@ -12,8 +12,8 @@ use crate::Error;
 pub struct Host {
     /// The name or IP address by which clients and other nodes reach it.
     pub name: String,
-    /// Its failure domain: a rack, a building or a cloud's zone. Empty if none was given.
-    pub zone: String,
+    /// Its failure domain, if one was given.
+    pub zone: Option<Zone>,
 }
 
 impl Host {
@@ -22,11 +22,11 @@ impl Host {
         let (mut hosts, mut names) = (Vec::<Self>::new(), HashSet::new());
         for row in list::rows(file)? {
             let (name, zone) = match &row.words[..] {
-                [name] => (name, ""),
-                [name, zone] => (name, zone.as_str()),
+                [name] => (name, None),
+                [name, zone] => (name, Some(zone)),
                 _ => return Err(row.mistake("write a host, and then perhaps its zone, as one word")),
             };
-            if zone.parse::<FolderId>().is_ok() {
+            if zone.is_some_and(|zone| zone.parse::<FolderId>().is_ok()) {
                 return Err(row.mistake("folder ids go in a file of their own, for --founders"));
             }
             let name = Self::parse_name(name)
@@ -36,10 +36,12 @@ impl Host {
                     row.mistake("list each host once; ask for more shards to put several nodes on it")
                 );
             }
-            if hosts.first().is_some_and(|first| first.zone.is_empty() != zone.is_empty()) {
+            if hosts.first().is_some_and(|first| first.zone.is_some() != zone.is_some()) {
                 return Err(row.mistake("give a zone for every host, or for none"));
             }
-            hosts.push(Self { name, zone: zone.to_lowercase() });
+            let zone =
+                zone.map(|zone| zone.parse()).transpose().map_err(|advice: &str| row.mistake(advice))?;
+            hosts.push(Self { name, zone });
         }
         Ok(hosts)
     }
@@ -58,11 +60,13 @@ mod tests {
     #[test]
     fn a_list_is_read_or_its_mistake_is_named() {
         let hosts = Host::parse_list(b"# ours\nDB1 East # old\n\n::1  west\n").unwrap();
-        let hosts: Vec<_> = hosts.iter().map(|host| (&*host.name, &*host.zone)).collect();
-        assert_eq!(hosts, [("db1", "east"), ("::1", "west")]);
+        let hosts: Vec<_> =
+            hosts.iter().map(|host| format!("{} {}", host.name, host.zone.as_ref().unwrap())).collect();
+        assert_eq!(hosts, ["db1 east", "::1 west"]);
         for (text, advice) in [
             ("a\na", "once"),
             ("a\nA", "once"),
+            ("a x\nb z\u{fffd}rich", "UTF-8"),
             (&format!("a x\nb {}", FolderId(1)), "--founders"),
             ("a x\nb", "every host"),
             ("a\nb:6379", "or a port"),

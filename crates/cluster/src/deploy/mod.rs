@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
-use skein_config::{ClusterId, Config, ConfigError, ShardConfig};
+use skein_config::{ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
 
 pub use self::founders::format_folder;
 pub use self::hosts::Host;
@@ -39,7 +39,8 @@ impl Deployment {
             let mut nodes = Vec::new();
             for (replica, host) in members.into_iter().enumerate() {
                 let id = addresses::name(shard, replica);
-                nodes.push(addresses::node(id, &hosts[host].name, port, nodes_on[host])?);
+                let node = addresses::node(id, &hosts[host].name, port, nodes_on[host])?;
+                nodes.push(NodeConfig { zone: hosts[host].zone.clone(), ..node });
                 nodes_on[host] += 1;
             }
             laid_out.push(ShardConfig::new(nodes));

@@ -87,7 +87,9 @@ mod tests {
 
     /// Listed zone by zone, as people do.
     fn hosts(zones: usize, each: usize) -> Vec<Host> {
-        (0..zones * each).map(|at| Host { name: format!("h{at}"), zone: format!("z{}", at / each) }).collect()
+        (0..zones * each)
+            .map(|at| Host { name: format!("h{at}"), zone: format!("z{}", at / each).parse().ok() })
+            .collect()
     }
 
     fn spread(hosts: usize, chosen: impl Iterator<Item = usize>) -> usize {

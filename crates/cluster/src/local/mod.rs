@@ -23,11 +23,12 @@ mod spec;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use skein_config::Config;
+use skein_config::{Config, Zone};
 
 use crate::error::Context;
 use crate::{
-    CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, Start, folder, format_folder, replacement,
+    CONFIG_FILE, ClusterStatus, Credentials, Error, Host, RemoteCluster, Start, folder, format_folder,
+    replacement,
 };
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
@@ -109,15 +110,22 @@ impl LocalCluster {
     /// Starts a successor in the place of node `id`, on new ports, and returns a handle that knows it. This handle goes on
     /// knowing the old node, which is left as it is.
     pub fn replace(&self, id: &str, port: Option<u16>) -> Result<Self, Error> {
-        self.start_successor(id, port, Start::InPlace)
+        self.start_successor(id, port, None, Start::InPlace)
     }
 
-    /// As [`replace`](Self::replace), but the successor may also start as a learner.
-    pub fn start_successor(&self, id: &str, port: Option<u16>, start: Start) -> Result<Self, Error> {
+    /// As [`replace`](Self::replace), but the successor may also start as a learner, or count as in another zone.
+    pub fn start_successor(
+        &self,
+        id: &str,
+        port: Option<u16>,
+        zone: Option<Zone>,
+        start: Start,
+    ) -> Result<Self, Error> {
         let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
         let before = Config::load(self.config_path())?;
-        let successor =
-            replacement::add_successor(&self.dir, id, &before.find(id)?.1.client.host, port, start)?;
+        let (_, old) = before.find(id)?;
+        let host = Host { name: old.client.host.clone(), zone: zone.or(old.zone.clone()) };
+        let successor = replacement::add_successor(&self.dir, id, &host, port, start)?;
         folder::save(&before, &self.run_file(id, "toml"), &self.dir.join(RUN))?;
         let cluster = Self { remote: RemoteCluster::load(&self.dir)?, ..self.clone() };
         cluster.fault(Fault::Restart, &successor.id)?;

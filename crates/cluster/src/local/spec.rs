@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use skein_config::{ClusterId, Config, ConfigError, ShardConfig};
+use skein_config::{ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
 use skein_protocol::Order;
 
 use crate::{Error, addresses};
@@ -72,7 +72,9 @@ impl Spec {
             let moved = lay_out(shards, replicas, port)?.into_iter().flat_map(|shard| shard.nodes);
             // The nodes remember a successor's address themselves, so it cannot move.
             let nodes = config.shards.iter_mut().flat_map(|shard| &mut shard.nodes).zip(moved);
-            nodes.filter(|(node, _)| node.generation == 0).for_each(|(node, moved)| *node = moved);
+            nodes
+                .filter(|(node, _)| node.generation == 0)
+                .for_each(|(node, moved)| *node = NodeConfig { zone: node.zone.take(), ..moved });
         }
         self.with_settings(config)
     }

@@ -1,10 +1,11 @@
 //! The status of every node, and the availability of each shard that follows from it.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
-use skein_config::{Address, ClusterId, Config, NodeConfig};
+use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
 use skein_data::ShardId;
 use skein_monitoring::NodeStatus;
 use skein_protocol::{NodeId, Role};
@@ -32,7 +33,7 @@ pub struct ClusterStatus {
     pub cluster: ClusterId,
     /// Its shards, in order.
     pub shards: Vec<ShardStatus>,
-    /// What is wrong in the files by which the cluster was reached. Each node has its own warnings too.
+    /// What is wrong in its config, or in the credentials that reached it. Each node has its own warnings too.
     pub warnings: Vec<String>,
 }
 
@@ -59,6 +60,8 @@ pub struct NodeReport {
     /// a follower that has stalled, or has another origin, is recovering.
     #[serde(serialize_with = "role_or_down")]
     pub role: Option<Role>,
+    /// Its failure domain, if the config has that.
+    pub zone: Option<Zone>,
     /// Its RESP address.
     pub client: Address,
     /// The address that the slot map gives to cluster-mode clients, if that is another.
@@ -101,6 +104,25 @@ impl RemoteCluster {
     }
 }
 
+/// One for each zone that holds the majority of some shard.
+fn zone_warnings(config: &Config) -> Vec<String> {
+    let mut shards_in = BTreeMap::<_, Vec<_>>::new();
+    for (id, shard) in config.shards.iter().enumerate() {
+        shard
+            .majority_zone()
+            .into_iter()
+            .for_each(|zone| shards_in.entry(zone).or_default().push(id.to_string()));
+    }
+    let warning = |(zone, shards): (_, Vec<_>)| {
+        format!(
+            "zone {zone} has the majority of shard {}, which would stop with it; move a node to another zone with \
+             `skein replace --zone`",
+            shards.join(", ")
+        )
+    };
+    shards_in.into_iter().map(warning).collect()
+}
+
 impl ClusterStatus {
     /// How long to wait for nodes so that a whole command still answers within a second.
     pub const TIMEOUT: Duration = Duration::from_millis(600);
@@ -123,7 +145,7 @@ impl ClusterStatus {
         for ((place, learner), answer) in config.servers().skip(config.nodes().count()).zip(answers) {
             shards[usize::from(place.shard)].learners.push(NodeReport::new(config.cluster, learner, answer));
         }
-        Self { cluster: config.cluster, shards, warnings: Vec::new() }
+        Self { cluster: config.cluster, shards, warnings: zone_warnings(config) }
     }
 
     /// Every node, shard by shard.
@@ -226,6 +248,7 @@ impl NodeReport {
                 Role::Follower if status.stall.is_some() => Role::Recovering,
                 role => role,
             }),
+            zone: node.zone.clone(),
             client: node.client.clone(),
             cluster_client: node.cluster_client(),
             http: node.http.clone(),

@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use skein_cluster::{
     ClusterStatus, Config, LearnerState, NodeConfig, NodeId, NodeReport, NodeStatus, Origin, RemoteCluster,
-    Role,
+    Role, Zone,
 };
 
 use super::TIMEOUT;
@@ -82,6 +82,19 @@ pub fn check_before_resuming(status: &ClusterStatus, place: NodeId) -> anyhow::R
     if is_untold && replicas.any(|node| is(node, is_recovering)) {
         check_peers_without(status, place, "the old server")?;
     }
+    Ok(())
+}
+
+/// Fails if a successor at `place` would give `zone` a majority of its shard. One that stays in the old server's zone makes
+/// nothing worse.
+pub fn check_zone(config: &Config, place: NodeId, zone: Option<&Zone>) -> anyhow::Result<()> {
+    let Some(zone) = zone.filter(|_| zone != config.node(place).zone.as_ref()) else { return Ok(()) };
+    let peers = Vec::from_iter(config.majority_with(place, zone).iter().map(|peer| peer.id.as_str()));
+    ensure!(
+        peers.is_empty(),
+        "zone {zone} has {} of the same shard, so losing it would stop the shard; choose a host in another zone, or add --force",
+        peers.join(" and ")
+    );
     Ok(())
 }
 

@@ -8,11 +8,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use skein_cluster::{Config, Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn};
+use skein_cluster::{
+    Config, Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn, Zone,
+};
 use skein_cluster::{add_successor, cancel_learner, promote_learner, successors_of};
 
 use self::checks::{
-    check_before_resuming, check_folder, check_not_promoted, check_other_successors, check_peers,
+    check_before_resuming, check_folder, check_not_promoted, check_other_successors, check_peers, check_zone,
     learner_state,
 };
 
@@ -23,7 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 If the node is up, its successor first copies its data as a non-voting learner, and is promoted once it has caught up. Until then the
 shard keeps all of its replicas, and --cancel undoes everything. If the node is down, its successor takes its place at once.
 
-In a real deployment, run the command with --host, install the successor, and run it again without --host. It can be interrupted and
+In a real deployment, run the command with --host and --zone, install the successor, and run it again without them. It can be interrupted and
 repeated at any point.")]
 pub struct Args {
     /// The folder that `skein init` wrote, or that of a cluster on this machine
@@ -34,6 +36,9 @@ pub struct Args {
     /// The new server's name or IP address. A cluster on this machine needs none
     #[arg(long)]
     host: Option<String>,
+    /// Its zone. Needed if the old server has one, unless the config has the new host already
+    #[arg(long)]
+    zone: Option<Zone>,
     /// Its client port; it takes the next two as well, and a later one for cluster-mode clients [default: the next free on that host, or the old node's]
     #[arg(long)]
     port: Option<u16>,
@@ -41,12 +46,12 @@ pub struct Args {
     #[arg(long, conflicts_with = "now")]
     no_promote: bool,
     /// Cancel a replacement whose learner has not been promoted
-    #[arg(long, conflicts_with_all = ["host", "port", "no_promote", "now", "force"])]
+    #[arg(long, conflicts_with_all = ["host", "zone", "port", "no_promote", "now", "force"])]
     cancel: bool,
     /// Do not wait for a copy from the old server. The shard has one replica fewer until the successor has caught up
     #[arg(long)]
     now: bool,
-    /// Go ahead although too few of the node's peers answer from here or have their data, one is on that host, or they know newer servers
+    /// Go ahead although too few of the node's peers answer from here or have their data, one is on that host, a majority would be in that zone, or they know newer servers
     #[arg(long)]
     force: bool,
 }
@@ -54,7 +59,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = RemoteCluster::load(&args.dir)?;
     let (config, status) = (&cluster.config, cluster.status(TIMEOUT)?);
-    let names_server = args.host.is_some() || args.port.is_some();
+    let names_server = args.host.is_some() || args.zone.is_some() || args.port.is_some();
     if names_server {
         check_not_replaced(config, &args.node)?;
     }
@@ -115,7 +120,7 @@ fn check_not_replaced(config: &Config, id: &str) -> anyhow::Result<()> {
     match successor_of(config, id)?.filter(|_| config.find(id).is_err()) {
         Some((_, NodeConfig { id: successor, client, .. })) => bail!(
             "{id} has already been replaced by {successor} at {client}; install and start that if need be, and run the \
-             command without --host and --port to wait for it. To replace it in turn, give its id"
+             command without --host, --zone and --port to wait for it. To replace it in turn, give its id"
         ),
         None => Ok(()),
     }
@@ -148,7 +153,11 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
 /// Starts the successor in a cluster on this machine.
 fn begin_here(args: &Args, place: NodeId, start: Start) -> anyhow::Result<()> {
     ensure!(args.host.is_none(), "this cluster runs on this machine alone; leave out --host");
-    let cluster = LocalCluster::open(&args.dir)?.start_successor(&args.node, args.port, start)?;
+    let cluster = LocalCluster::open(&args.dir)?;
+    if !args.force {
+        check_zone(cluster.config(), place, args.zone.as_ref())?;
+    }
+    let cluster = cluster.start_successor(&args.node, args.port, args.zone.clone(), start)?;
     if start == Start::InPlace {
         let NodeConfig { id, client, .. } = cluster.config().node(place);
         say!(
@@ -169,7 +178,11 @@ fn begin(args: &Args, cluster: &RemoteCluster, place: NodeId, start: Start) -> a
     {
         bail!("{host} has {} of the same shard, and one failure would take both; choose another", peer.id);
     }
-    let NodeConfig { id, .. } = add_successor(&args.dir, &args.node, host, args.port, start)?;
+    let server = Host { name: host.clone(), zone: zone_of(host, args, &cluster.config, place)? };
+    if !args.force {
+        check_zone(&cluster.config, place, server.zone.as_ref())?;
+    }
+    let NodeConfig { id, .. } = add_successor(&args.dir, &args.node, &server, args.port, start)?;
     let (dir, old) = (args.dir.display(), &args.node);
     let how = if start == Start::AsLearner {
         format!("as a learner for {old}")
@@ -188,6 +201,23 @@ fn begin(args: &Args, cluster: &RemoteCluster, place: NodeId, start: Start) -> a
         }
     }
     Ok(())
+}
+
+/// The zone of `host`, which is to take `place`. It is never guessed, or the config would hide a majority in one zone.
+fn zone_of(host: &str, args: &Args, config: &Config, place: NodeId) -> anyhow::Result<Option<Zone>> {
+    let is_there = |node: &&NodeConfig| node.client.host.eq_ignore_ascii_case(host);
+    let others = config.servers().filter(|(at, _)| *at != place).map(|(_, node)| node);
+    let known = others.filter(is_there).find_map(|node| node.zone.as_ref());
+    if let Some((known, given)) = known.zip(args.zone.as_ref()) {
+        ensure!(known == given, "the config has {host} in zone {known}, not {given}; correct one of them");
+    }
+    let old = config.node(place);
+    match (args.zone.as_ref().or(known), &old.zone) {
+        (None, Some(zone)) if !is_there(&old) => {
+            bail!("give the zone of {host} as --zone; {} is in {zone}", old.id)
+        }
+        (zone, of_old) => Ok(zone.or(of_old.as_ref()).cloned()),
+    }
 }
 
 /// Waits for the learner of the node at `place`, and promotes it.
