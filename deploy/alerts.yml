@@ -62,6 +62,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot reach its shard's leader."
 
+      - alert: SkeinCertificateExpires
+        expr: min by (job) (skein_certificate_expiry_seconds) - time() < 90 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: A certificate of {{ $labels.job }} has {{ $value | humanizeDuration }} left.
+
       - alert: SkeinClockSkew
         # The second test finds a shard whose clocks are all wrong together. It allows for a slow scrape.
         expr: |

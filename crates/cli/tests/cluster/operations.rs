@@ -218,7 +218,7 @@ fn a_stuck_transaction_and_a_hot_key_can_be_asked_for() {
 
 #[test]
 fn the_alerts_use_only_metrics_that_exist() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start_like(Spec { locked: true, ..Spec::default() }, 1);
     let [leader, ..] = cluster.replicas(0);
     let rules = include_str!("../../../../deploy/alerts.yml");
     let names = rules

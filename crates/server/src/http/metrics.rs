@@ -233,7 +233,16 @@ fn times_us(node: &Observer, status: &Status, report: &MonitorReport) -> Vec<Sam
         "How far this node's clock is ahead of its peers'.",
         status.clock_skew_us.unwrap_or(0),
     );
-    unsigned.into_iter().map(|(name, help, time_us)| (name, help, time_us as i64)).chain([skew]).collect()
+    let expiry = node.expiry.map(|expiry| {
+        let help = "The Unix time at which this node's certificate or its authority's expires.";
+        ("skein_certificate_expiry_seconds", help, expiry.unix_s * 1_000_000)
+    });
+    unsigned
+        .into_iter()
+        .map(|(name, help, time_us)| (name, help, time_us as i64))
+        .chain([skew])
+        .chain(expiry)
+        .collect()
 }
 
 fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sample> {

@@ -68,4 +68,9 @@ fn nodes_warn_before_a_certificate_expires() {
     prod.shorten(30, &["keys/ca.pem"]);
     prod.start(&["s0a"]);
     eventually("a warning", || prod.printed_status().contains("in its ca.pem expires within 30 days"));
+    let (remote, name) = (prod.remote(), "skein_certificate_expiry_seconds");
+    let metrics = remote.metrics(&remote.config.shards[0].nodes[0]).unwrap();
+    let (_, end_s) = metrics.lines().find_map(|line| line.strip_prefix(name)?.rsplit_once(' ')).unwrap();
+    let left_s = end_s.parse::<f64>().unwrap() - skein_check::unix_ms() as f64 / 1e3;
+    assert_eq!((left_s / 86_400.0).round(), 30.0);
 }
