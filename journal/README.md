@@ -46,6 +46,7 @@ A few words come up everywhere:
 - [A machine that is reverted with its memory](reverted-machines.md)
 - [Starting a shard once](origins.md)
 - [The config names each shard's founders](founders.md)
+- [Zones in the config](zones.md)
 - [Two histories of one shard](two-histories.md)
 - [A leader that only other shards cannot reach](complaints.md)
 - [Timers from measurement](timers.md)

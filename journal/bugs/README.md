@@ -194,6 +194,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Five replicas can have no leader if a link is broken, and two are down or slow](five-replicas-with-a-broken-link-can-have-no-leader.md)
 - [Simultaneous bootstraps that are all interrupted cannot always be resumed](simultaneous-bootstraps-cannot-be-resumed.md)
 - [A bootstrap that is interrupted twice can be refused](bootstrap-interrupted-twice-is-refused.md)
+- [The systemd unit did not wait for its volume](unit-does-not-wait-for-its-volume.md)
+- [Nobody could reach a node whose name has only IPv6 addresses](names-with-only-ipv6-never-connect.md)
 
 ## A failed shard held up healthy ones
 
@@ -246,6 +248,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [The status said Healthy while an expired authority locked clients out](expired-authority-goes-unnoticed.md)
 - [`WATCH` did not notice an `LTRIM` that removed nothing](watch-misses-a-trim-of-nothing.md)
 - [A shard whose disks were all rolled back could go unreported until it was used again](question-about-lost-commits-is-not-repeated.md)
 - [Periodic load kept a leader from noticing its wrong clock](periodic-load-hides-a-wrong-clock.md)
