@@ -16,6 +16,8 @@ pub(crate) enum Error {
     Protocol(#[from] ProtocolError),
     #[error("ERR unknown command '{name}', with args beginning with: {args}")]
     UnknownCommand { name: String, args: String },
+    #[error("ERR Unknown Redis command called from script: '{0}'")]
+    UnknownCall(String),
     #[error("ERR unknown subcommand '{name}'. Try {parent} HELP.")]
     UnknownSubcommand { parent: &'static str, name: String },
     #[error("ERR wrong number of arguments for '{0}' command")]

@@ -28,7 +28,7 @@ pub struct EscrowBounds {
     pub down: i128,
     /// The sum of its positive adds.
     pub up: i128,
-    /// Each `t` at which one of its conditions answers differently for `t - 1` and for `t`.
+    /// Each `t` at which one of its conditions answers differently if the part finds the counter at `t - 1` and at `t`.
     pub thresholds: SmallVec<[i128; 1]>,
 }
 
@@ -50,13 +50,15 @@ impl Claim {
         }
     }
 
+    /// Takes in the claim of a later step.
     fn widen(&mut self, other: Self) {
         match (&mut *self, other) {
             (Self::Read, Self::Read) => {}
             (Self::Count(bounds), Self::Count(more)) if bounds.thresholds.len() < MAX_THRESHOLDS => {
+                let added = bounds.down + bounds.up;
+                bounds.thresholds.extend(more.thresholds.iter().map(|threshold| threshold - added));
                 bounds.down += more.down;
                 bounds.up += more.up;
-                bounds.thresholds.extend(more.thresholds);
             }
             _ => *self = Self::Write,
         }
@@ -78,7 +80,8 @@ impl Part {
         if self.is_batch() {
             claims.extend(self.tested_after_adds().filter_map(|key| Some((name(key)?, Claim::Write))));
         }
-        claims.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        // The steps on each key must stay in their order.
+        claims.sort_by(|a, b| a.0.cmp(&b.0));
         claims.dedup_by(|(key, claim), (kept_key, kept)| {
             let same = key == kept_key;
             if same {
@@ -90,7 +93,7 @@ impl Part {
     }
 
     /// The keys that a member of a batch tests after an earlier member has added to them. Escrow does not cover those,
-    /// because it takes a test to see the counter as it was before the part's own adds.
+    /// because those adds count only if their member is not rejected.
     #[cold]
     fn tested_after_adds(&self) -> impl Iterator<Item = &Key> {
         let mut first_adders = BTreeMap::new();

@@ -3,13 +3,13 @@
 use crate::executor::{Executor, WriteSet, format_integer};
 use crate::limits::{MAX_COST_BYTES, MAX_OUTPUT_BYTES};
 use crate::record::{counter, string};
-use crate::{ExpiryOp, Key, Op, Output, Part, Rejection, Step, StepError, Value, View};
+use crate::{Condition, ExpiryOp, Key, Op, Output, Part, Rejection, Step, StepError, Value, View};
 
 /// A run of a script has half of the cost limit, and so may see as much as a plain transaction may output.
 const SEEN_FACTOR: u64 = MAX_COST_BYTES / 2 / MAX_OUTPUT_BYTES as u64;
 
 impl<V: View> Executor<'_, V> {
-    /// Runs the steps other than conditions, as far as the first that fails.
+    /// Runs the steps as far as it takes to know the verdict, but for the tests of the state before the transaction.
     pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
         let writing = part.steps.iter().filter(|step| step.op.writes()).count();
         self.written.writes.reserve_exact(writing + usize::from(part.token.is_some()));
@@ -18,18 +18,50 @@ impl<V: View> Executor<'_, V> {
             return self.validate(&part.steps);
         }
         let mut outputs = Vec::new();
-        for Step { position, key, op } in &part.steps {
-            let failed = |error| Rejection::Failed { position: *position, error };
-            let output = match self.skips(op, outputs.len()) {
-                true => Some(Output::Nil),
-                false => self.step(key, op).map_err(failed)?,
-            };
-            self.afford(0).map_err(failed)?;
-            if let Some(output) = output {
-                self.keep(*position, output, &mut outputs).map_err(failed)?;
+        for (at, step) in part.steps.iter().enumerate() {
+            if let Err(rejection) = self.run_step(step, &mut outputs) {
+                return Err(self.unless_declined(rejection, &part.steps[at + 1..]));
             }
         }
         Ok(outputs)
+    }
+
+    #[inline]
+    fn run_step(&mut self, step: &Step, outputs: &mut Vec<(u32, Output)>) -> Result<(), Rejection> {
+        let &Step { position, ref key, ref op } = step;
+        let failed = |error| Rejection::Failed { position, error };
+        if self.declines(key, op).map_err(failed)? {
+            return Err(Rejection::Declined { position });
+        }
+        let output = match self.skips(op, outputs.len()) {
+            true => Some(Output::Nil),
+            false => self.step(key, op).map_err(failed)?,
+        };
+        self.afford(0).map_err(failed)?;
+        output.map_or(Ok(()), |output| self.keep(position, output, outputs).map_err(failed))
+    }
+
+    /// A false requirement on another shard would outrank a failure here, and the answer must not depend on where keys
+    /// live. So the `rest` goes on as far as its last requirement.
+    #[cold]
+    fn unless_declined(&mut self, rejection: Rejection, rest: &[Step]) -> Rejection {
+        let last = rest.iter().rposition(|step| matches!(step.op, Op::Require(_)));
+        if let (Rejection::Failed { .. }, Some(last)) = (rejection, last)
+            && let Err(declined @ Rejection::Declined { .. }) = self.validate(&rest[..=last])
+        {
+            return declined;
+        }
+        rejection
+    }
+
+    /// Whether `op` is a requirement that is false after the steps so far.
+    #[inline]
+    pub fn declines(&mut self, key: &Key, op: &Op) -> Result<bool, StepError> {
+        Ok(match op {
+            Op::Require(field @ Condition::Field(_)) => !self.holds_before(key, field)?,
+            Op::Require(condition) => !condition.holds(self.get(key)?.as_ref())?,
+            _ => false,
+        })
     }
 
     #[inline]
@@ -80,7 +112,8 @@ impl<V: View> Executor<'_, V> {
 
     pub fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {
         Ok(Some(match op {
-            Op::Guard(_) | Op::Require(_) | Op::Expect(_) | Op::Fail(_) => return Ok(None),
+            Op::Guard(_) | Op::Require(_) | Op::RequireBefore(_) => return Ok(None),
+            Op::Expect(_) | Op::Fail(_) | Op::ReadTime => return Ok(None),
             Op::Return(output) => output.clone(),
             Op::Token(_) => unreachable!("a batch is split into its members before they run"),
             Op::Eval(_) => unreachable!("a script is run before its transaction is sent"),

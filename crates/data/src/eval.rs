@@ -21,8 +21,7 @@ pub struct Eval {
     pub rights: Rights,
     /// It may not write, whatever its user may.
     pub is_read_only: bool,
-    /// It was merged with other requests of a pipeline, so the state before the transaction is not the state before the
-    /// script.
+    /// It was merged with other requests of a pipeline.
     pub is_merged: bool,
     /// Its node has seen it write before. This only chooses the quicker way to run it.
     pub has_written: bool,

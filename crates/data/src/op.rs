@@ -11,14 +11,14 @@ use crate::{
 
 /// One operation. This is a stored format: add variants only at the end.
 ///
-/// [`Guard`](Op::Guard) and [`Require`](Op::Require) look at the state just before the transaction. The
+/// [`Guard`](Op::Guard) and [`RequireBefore`](Op::RequireBefore) look at the state just before the transaction. The
 /// others run in order, and each sees the writes before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
     /// If false, the transaction ends in a conflict. No output.
     Guard(Condition),
-    /// If false, the transaction is declined. No output.
-    Require(Condition),
+    /// As [`Require`](Op::Require), but blind to the transaction's own writes. Only logs of version 0.1.0 have it.
+    RequireBefore(Condition),
     /// Outputs the string, or `Nil`.
     Get,
     /// Outputs 1 if the key exists, else 0.
@@ -66,6 +66,11 @@ pub enum Op {
     String(Box<StringOp>),
     /// The token of a member of a [batch](crate::Transaction::batch), with its `SENT`. The step's key is the token's.
     Token(Box<(Option<u64>, TokenUse)>),
+    /// If false, the transaction is declined, even if an earlier step has failed. No output.
+    Require(Condition),
+    /// A script has read `TIME`, so the transaction must take effect soon. It comes last but for a [`Fail`](Self::Fail), and its
+    /// key only says which shard sees to that.
+    ReadTime,
 }
 
 impl Op {
@@ -83,11 +88,12 @@ impl Op {
     /// Whether the operation can change its key.
     pub fn writes(&self) -> bool {
         match self {
-            Self::Guard(_) | Self::Require(_) | Self::Get | Self::GetIfString | Self::Exists => false,
+            Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => false,
+            Self::Get | Self::GetIfString | Self::Exists => false,
             Self::Type | Self::Length | Self::Version | Self::Walk(_) => false,
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
-            Self::Expect(_) | Self::Return(_) | Self::Fail(_) => false,
+            Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
             Self::Expiry(op) => !op.only_reads(),
             Self::String(op) => op.writes(),
             Self::Collection(op) => op.writes(),
@@ -97,7 +103,7 @@ impl Op {
 
     /// Whether it reads or writes its key itself.
     pub fn uses_key(&self) -> bool {
-        !matches!(self, Self::Expect(_) | Self::Return(_) | Self::Fail(_))
+        !matches!(self, Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime)
     }
 
     /// Whether it can put values in a verdict, and not just a number or the like.
@@ -111,7 +117,7 @@ impl Op {
     /// or deleting a field is not among those, for it stores the value or the page again.
     pub fn moves_no_value(&self) -> bool {
         match self {
-            Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) => true,
+            Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => true,
             Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
             Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
             _ => false,
@@ -121,7 +127,9 @@ impl Op {
     /// The bytes of the values that it carries.
     pub fn payload_bytes(&self) -> usize {
         match self {
-            Self::Guard(condition) | Self::Require(condition) => condition.payload_bytes(),
+            Self::Guard(condition) | Self::Require(condition) | Self::RequireBefore(condition) => {
+                condition.payload_bytes()
+            }
             Self::SetIf(condition, value) => condition.payload_bytes() + value.len(),
             Self::Set(value) | Self::Append(value) | Self::Fail(value) => value.len(),
             Self::Return(output) => output.payload_bytes(),

@@ -2,16 +2,17 @@
 
 use skein_data::limits::MAX_VALUE_BYTES;
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Op, Output, Step};
+use skein_data::{Output, Step};
 use skein_lua::{Host, Stop};
 
 use super::position::call_position;
 use crate::Args;
-use crate::error::Error;
-use crate::family::{connection, server};
+use crate::error::{Error, quote};
+use crate::family::connection::{self, Database};
+use crate::family::server;
 use crate::login::Login;
 use crate::one_clock::OneClock;
-use crate::plan::Plan;
+use crate::plan::{Plan, is};
 use crate::procedure::{Access, Procedure};
 use crate::resp::{Protocol, Writer};
 use crate::table::{self, Action, Command, Planner, Scope};
@@ -24,6 +25,7 @@ pub(super) struct Calls<'r, 'a> {
     clock: &'r mut OneClock,
     unix_us: u64,
     count: u32,
+    database: Database,
     /// These two are scratch space for one call, reused to save allocations.
     plan: Plan,
     outputs: Vec<(u32, Output)>,
@@ -37,6 +39,11 @@ impl Host for Calls<'_, '_> {
         let mut out = Writer { bytes: reply, protocol };
         let result = self.dispatch(words, &mut out);
         self.count += 1;
+        if let [name, args @ ..] = words
+            && is(name, "select")
+        {
+            self.database.select(args, result.is_ok());
+        }
         match result {
             Ok(()) => {}
             // These can leave a command half done, or the transaction without room, so no `pcall` may go on.
@@ -65,7 +72,18 @@ impl<'r, 'a> Calls<'r, 'a> {
         unix_us: u64,
     ) -> Self {
         let (plan, outputs) = (Plan::for_block(0), Vec::new());
-        Self { eval, position, recorder, clock, unix_us, count: 0, plan, outputs, fatal: None }
+        Self {
+            eval,
+            position,
+            recorder,
+            clock,
+            unix_us,
+            count: 0,
+            database: Database::Zero,
+            plan,
+            outputs,
+            fatal: None,
+        }
     }
 
     fn dispatch(&mut self, words: Args, out: &mut Writer) -> Result<(), Error> {
@@ -89,8 +107,11 @@ impl<'r, 'a> Calls<'r, 'a> {
     fn admit<'w>(&self, words: Args<'w>) -> Result<(&'static Command, Args<'w>), Error> {
         let found = words.split_first().and_then(|(name, args)| Some((table::find(name)?, args)));
         let Some((command, args)) = found else {
-            return Err(Error::Invalid("Unknown Redis command called from script"));
+            return Err(Error::UnknownCall(quote(words.first().copied().unwrap_or_default())));
         };
+        if command.name != "select" {
+            self.database.check()?;
+        }
         let wrong_arity = |_| Error::Invalid("Wrong number of args calling Redis command from script");
         command.check_arity(words.len()).map_err(wrong_arity)?;
         Login::Done(self.eval.rights).permits(command.name, command.needs)?;
@@ -115,11 +136,6 @@ impl<'r, 'a> Calls<'r, 'a> {
             return Err(Error::PttlOfTwoShards);
         }
         if !recorder.has_room(plan.steps()) {
-            return Err(Error::TransactionTooLarge);
-        }
-        // `REQUIRE` would miss the writes of the scripts merged before this one. The error makes the pipeline run them
-        // separately, and no client sees it.
-        if self.eval.is_merged && plan.steps().iter().any(|step| matches!(step.op, Op::Require(_))) {
             return Err(Error::TransactionTooLarge);
         }
         let position = call_position(self.position, self.count);

@@ -128,13 +128,18 @@ pub(super) fn run(
     // If merged scripts fail, the pipeline runs them separately, and no client sees the error.
     let is_merged = program.scripts().any(|eval| eval.is_merged);
     let mut one_clock = if is_merged { OneClock::for_pipeline } else { OneClock::for_unit }(source.slots());
-    let mut failure = None;
+    let (mut failure, mut skipped) = (None, BTreeSet::new());
     for step in &program.steps {
         let position = step.position << CALL_BITS;
         let step = match &step.op {
-            // Conditions are about the state before the transaction, and outrank a failure wherever they stand.
+            // A false condition outranks a failure wherever it stands, unless it would have seen a write that is now skipped.
+            Op::Require(_) if skipped.contains(&step.key) || skipped.contains(&Key::all()) => continue,
             Op::Guard(_) | Op::Require(_) => Ok(Step { position, ..step.clone() }),
-            _ if failure.is_some() => continue,
+            op if failure.is_some() => {
+                let key = if matches!(op, Op::Eval(_)) { Key::all() } else { step.key.clone() };
+                skipped.extend(op.writes().then_some(key));
+                continue;
+            }
             Op::Eval(eval) if eval.is_procedure => run_procedure(eval, position, &mut recorder),
             Op::Eval(eval) => {
                 let reply = evaluate(eval, position, &mut recorder, &mut one_clock, unix_us, &mut budget);

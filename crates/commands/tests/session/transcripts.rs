@@ -128,6 +128,7 @@ transcripts!(
     noscript,
     lost_multi,
     select,
+    requirements,
     overdue,
     tokens,
     scripts,

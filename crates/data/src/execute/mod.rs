@@ -201,7 +201,9 @@ fn replay_one(
             Executor::new(view, timestamp, window.time(), Budget { allowance_bytes: u64::MAX, ..budget });
         (executor.voted, executor.period) = (Some(&outputs[..]), window.period);
         applied.writes.clear();
-        if executor.run(part).is_ok() {
+        let mut unconditional = part.clone();
+        unconditional.steps.retain(|step| !matches!(step.op, Op::Require(_)));
+        if executor.run(&unconditional).is_ok() {
             applied = applied.with_writes(executor);
         }
     }
@@ -305,7 +307,7 @@ fn unmet_condition(step: &Step, executor: &mut Executor<impl View>) -> Option<Re
     let (condition, rejection) = match &step.op {
         _ if executor.is_exhausted => return None,
         Op::Guard(condition) => (condition, Rejection::Conflict),
-        Op::Require(condition) => (condition, Rejection::Declined { position }),
+        Op::RequireBefore(condition) => (condition, Rejection::Declined { position }),
         _ => return None,
     };
     match executor.holds_before(&step.key, condition) {

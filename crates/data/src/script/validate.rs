@@ -152,6 +152,11 @@ impl<V: View> Executor<'_, V> {
             }
             let result = match next {
                 _ if self.is_exhausted => Err(StepError::TooExpensive),
+                _ if matches!(op, Op::Require(_)) => self.declines(key, op).map(|declines| {
+                    let declined = declines.then_some(Rejection::Declined { position: *position });
+                    failure = declined.into_iter().chain(failure).min();
+                    None
+                }),
                 Some(Op::Expect(_)) => self.observed_step(key, op),
                 // The limit on outputs no longer ends the run, so they must count toward its cost.
                 _ if failure.is_some() => self.observed_step(key, op),

@@ -38,6 +38,17 @@ fn only_adds_and_bounds_make_a_counter_claim() {
 }
 
 #[test]
+fn a_threshold_allows_for_the_adds_before_it_among_any_number_of_steps() {
+    for others in 0..200 {
+        let mut steps = Vec::from_iter((0..others).map(|number| (["c", "a", "b"][number % 3], Op::Add(1))));
+        steps.insert(others / 2, ("a", Op::Require(Condition::AtLeast(0))));
+        let added = steps[..others / 2].iter().filter(|(key, _)| *key == "a").count() as i128;
+        let Claim::Count(bounds) = claims(transaction(steps)).remove(0).1 else { panic!() };
+        assert_eq!(bounds.thresholds[..], [-added]);
+    }
+}
+
+#[test]
 fn a_token_is_claimed_apart_from_the_key_of_its_name() {
     let token = Some(Token { key: Key::token("a"), sent_ms: None, purpose: TokenUse::Outcome });
     let claims = claims(Transaction { token, ..transaction([("a", Op::Get)]) });

@@ -320,11 +320,11 @@ fn a_stored_collection_replaces_a_larger_one_and_can_be_changed() {
 }
 
 #[test]
-fn a_requirement_on_a_field_sees_the_hash_before_the_transaction() {
+fn a_requirement_on_a_field_sees_the_steps_before_it() {
     let mut database = Database::default();
     database.output(Contents::Hash((0..1_000).map(|number| (small(number), "2".into())).collect()));
     let mut take_seat = || {
-        let require = Op::Require(Condition::Field(Box::new((small(7), Condition::AtLeast(1)))));
+        let require = Op::Require(Condition::Field(Box::new((small(7), Condition::AtLeast(0)))));
         database.run(transaction([("a", HashOp::Increment(small(7), -1).into()), ("a", require)]))
     };
     let left = |seats| Answer::Committed(vec![(0, Output::Integer(seats))]);

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use skein_data::limits::{MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
-use skein_data::{Answer, Condition, Op, Output, Rejection, StepError, parse_integer};
+use skein_data::{Answer, Condition, Op, Output, Rejection, Step, StepError, Transaction, parse_integer};
 
 use crate::{Database, any_database, any_transaction, set, transaction};
 
@@ -11,11 +11,47 @@ fn failed(position: usize, error: StepError) -> Answer {
 }
 
 #[test]
-fn steps_see_earlier_writes_but_conditions_do_not() {
-    let ops =
-        [set(1), Op::Require(Condition::Absent), Op::Guard(Condition::Absent), Op::Increment(2), Op::Get];
+fn steps_see_earlier_writes_but_guards_and_old_requirements_do_not() {
+    let ops = [
+        set(1),
+        Op::RequireBefore(Condition::Absent),
+        Op::Guard(Condition::Absent),
+        Op::Increment(2),
+        Op::Get,
+    ];
     let answer = Database::default().run(transaction(ops.map(|op| ("a", op))));
     assert_eq!(answer, Answer::Committed(vec![(3, Output::Integer(3)), (4, Output::String("3".into()))]));
+}
+
+#[test]
+fn a_requirement_sees_the_steps_before_it() {
+    let pay = [Op::Require(Condition::AtLeast(120)), Op::Add(-120)];
+    let basket = |balance| {
+        let mut database = Database::default();
+        database.run(transaction([("a", set(balance))]));
+        database.run(transaction(pay.iter().chain(&pay).map(|op| ("a", op.clone()))))
+    };
+    assert_eq!(basket(239), Answer::Rejected(Rejection::Declined { position: 2 }));
+    assert_eq!(basket(240), Answer::Committed(Vec::new()));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2_000))]
+
+    #[test]
+    fn the_first_requirement_declines_that_would_if_each_step_ran_alone(
+        mut database in any_database(),
+        mut whole in any_transaction(),
+    ) {
+        // Alone, a key could also expire between two steps.
+        whole.steps.retain(|step| !matches!(step.op, Op::Guard(_) | Op::Expiry(_)));
+        database.records.values_mut().for_each(|record| record.deadline_ms = None);
+        let mut singly = database.clone();
+        let is_decline = |answer: &Answer| matches!(answer, Answer::Rejected(Rejection::Declined { .. }));
+        let alone = |step: &Step| singly.run(Transaction { steps: vec![step.clone()], token: None });
+        let first = whole.steps.iter().map(alone).find(is_decline);
+        prop_assert_eq!(Some(database.run(whole)).filter(is_decline), first);
+    }
 }
 
 #[test]
@@ -23,7 +59,7 @@ fn a_conflict_outranks_the_first_decline_which_outranks_a_failure() {
     let ops = [
         ("a", set("x")),
         ("a", Op::Add(1)),
-        ("a", Op::Require(Condition::Exists)),
+        ("a", Op::Require(Condition::Absent)),
         ("b", Op::Require(Condition::Exists)),
         ("c", Op::Guard(Condition::Exists)),
     ];

@@ -65,6 +65,22 @@ pub(super) fn writes(
         .then(|| changed.map(|key| (key.clone(), after.get(key).cloned())).chain(saved).collect())
 }
 
+/// Whether `answer` names the first requirement that is false if the steps run one at a time, or rightly names none.
+pub(super) fn declines_alike(steps: &[Step], answer: &Answer, state: &Records) -> bool {
+    let has = |is_it: fn(&Op) -> bool| steps.iter().any(|step| is_it(&step.op));
+    let is_decline = |answer: &Answer| matches!(answer, Answer::Rejected(Rejection::Declined { .. }));
+    // A step of `MSETNX` cannot run alone.
+    if !has(|op| matches!(op, Op::Require(_))) || has(|op| matches!(op, Op::Msetnx(_))) {
+        return true;
+    }
+    let modelled = Model::new(state, Timestamp::default()).run(steps).0;
+    modelled == *answer || !(is_decline(&modelled) || is_decline(answer))
+}
+
+fn may_write(step: &Step, key: &Key) -> bool {
+    matches!(step.op, Op::Eval(_) | Op::Flush) || (step.op.writes() && step.key == *key)
+}
+
 fn failure(position: u32, cause: Cause) -> Answer {
     Answer::ScriptFailed(Box::new(ScriptFailure { position, cause }))
 }
@@ -97,12 +113,16 @@ impl<'a> Model<'a> {
 
     /// The answer, and the state afterwards.
     fn run(mut self, steps: &[Step]) -> (Answer, Records) {
-        let (mut outputs, mut raised) = (Vec::new(), None);
-        for Step { position, key, op } in steps {
+        let (mut outputs, mut raised, mut skipped) = (Vec::new(), None, Vec::<&Step>::new());
+        for step @ Step { position, key, op } in steps {
             (self.position, self.call) = (*position, None);
             let output = match op {
+                Op::Require(_) if skipped.iter().any(|step| may_write(step, key)) => None,
                 Op::Guard(_) | Op::Require(_) => self.step_or_reject(key, op),
-                _ if raised.is_some() => None,
+                _ if raised.is_some() => {
+                    skipped.push(step);
+                    None
+                }
                 Op::Eval(eval) => {
                     let error = |text| raised = Some(failure(*position, Cause::Error(text)));
                     self.evaluate(eval).map_err(error).ok()
@@ -165,7 +185,7 @@ impl<'a> Model<'a> {
     /// Runs one operation as a transaction of its own.
     fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Rejection> {
         let steps = vec![Step { position: self.position, key: key.clone(), op: op.clone() }];
-        let looks_back = matches!(op, Op::Guard(_) | Op::Require(_) | Op::Version);
+        let looks_back = matches!(op, Op::Guard(_) | Op::Version);
         let view = if looks_back { self.before } else { &self.state };
         let part = Part::from(Transaction { steps, token: None });
         let applied = skein_data::apply_alone(&part, window(), self.timestamp, view);

@@ -8,7 +8,10 @@
 
 use std::borrow::Cow;
 
-use skein_data::{Answer, MapStore, Output, Part, Precision, Records, Step, Timestamp, Transaction, Write};
+use skein_data::Rejection::{Declined, Failed};
+use skein_data::{
+    Answer, MapStore, Output, Part, Precision, Records, Step, Timestamp, Transaction, Verdict, Write,
+};
 
 use super::deletions::{Deletions, window};
 use super::history::{Call, CallRole, History};
@@ -139,7 +142,13 @@ impl<'a> Candidate<'a> {
             Cow::Owned(changed) => &Part::from(changed.clone()),
         };
         let verdicts = self.shards.and_then(|shards| shards.if_too_expensive(&transaction, state));
-        let verdicts = verdicts.unwrap_or_else(|| vec![skein_data::certify(whole, window(), state)]);
+        let verdicts = verdicts.or_else(|| {
+            let verdicts = vec![skein_data::certify(whole, window(), state)];
+            let has_run =
+                matches!(verdicts[0], Verdict::Yes(_) | Verdict::No(Declined { .. } | Failed { .. }));
+            (!has_run || scripts::declines_alike(&whole.steps, &Answer::of(&verdicts), state))
+                .then_some(verdicts)
+        })?;
         let is_same = |told: &Answer| {
             let [told, modelled] =
                 [told.clone(), Answer::of(&verdicts)].map(|answer| without_times(answer, &transaction));

@@ -72,6 +72,8 @@ impl Wire {
             }
             ('*' | '~', Ok(length)) => Frame::Aggregate(kind, (0..length).map(|_| self.receive()).collect()),
             ('%', Ok(length)) => Frame::Aggregate(kind, (0..2 * length).map(|_| self.receive()).collect()),
+            // Only Skein names the unknown command that a script has called.
+            ('-', _) => Frame::Simple(kind, rest.replace("from script: 'NONSENSE'", "from script")),
             _ => Frame::Simple(kind, rest.to_owned()),
         }
     }

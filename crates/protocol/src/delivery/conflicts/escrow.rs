@@ -33,7 +33,7 @@ impl Escrow {
     pub fn admit(&mut self, bounds: &EscrowBounds) -> bool {
         let Some(value) = self.value else { return true };
         (self.low, self.high) = (self.low + bounds.down, self.high + bounds.up);
-        // A test sees the counter as it was before its own transaction's adds.
+        // A threshold is about the counter as its transaction finds it, before its own adds.
         for &threshold in &bounds.thresholds {
             if threshold <= value {
                 self.least = self.least.max(threshold + bounds.down);
