@@ -104,6 +104,7 @@ A few words come up everywhere:
 - [Ranges, bits and floats](strings-and-floats.md)
 - [Hashes](hashes.md)
 - [Lists, sets and sorted sets](collections.md)
+- [Reading RDB, and `RESTORE`](rdb-reader.md)
 - [Expiry](expiry.md)
 - [A shard's time without the wall clock](shard-time.md)
 - [A time that agrees with the order](dating.md)
@@ -142,6 +143,7 @@ A few words come up everywhere:
 ## Operating
 
 - [Running a cluster on one machine](local-cluster.md)
+- [`skein import`](import.md)
 - [Placing replicas on hosts](placement.md)
 - [One budget for clients' memory](client-memory.md)
 - [Who gets in](who-gets-in.md)

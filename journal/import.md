@@ -48,3 +48,27 @@ digests of all keys must agree. That doubles the reading, and misses only a chan
 The masters of a Redis Cluster are read in turn, each at its own moment, for the cluster has no common one. All must agree on their slots before and after, with none moving.
 A Skein node's port for cluster-mode clients shows one shard's keys and cannot be told from the ordinary one through a tunnel. So a scan that
 finds only that node's slots is an error unless the port's number is the ordinary one.
+
+## Measurements
+
+Three shards of three replicas on one machine of 32 cores, whose load average was 50 to 70 from other work. So the wall times are noisy, and the CPU times, summed over the nine nodes, say more.
+
+| Data | Loader | Wall | Nodes' CPU | Loader's CPU and memory |
+| --- | --- | --- | --- | --- |
+| A million short strings; the dev profile; three runs | `skein import` | 7.3–8.4 s | 16–17 s | 3.5 s, 40 MB |
+| | `redis-cli --pipe` | 4.7–6.0 s | 10–11 s | 0.4 s, 7 MB |
+| A list, a set, a hash and a sorted set of a million each; release nodes; one run | `skein import` | 85 s | 288 s | 4.2 s, about 20 MB |
+| | `redis-cli --pipe`, 1,000 to a command | 270 s, with 273 of 4,000 commands refused | 480 s | 0.2 s |
+
+For small keys the import is slower than the pipe, because it looks each key up twice: before anything is written, and in the transaction. `--replace` does neither.
+A second run, which compares everything, took 12 s for the strings and 29 s for the collections. Reading the strings from a Skein twice and writing them took 39 s.
+
+The list took under 5 s. The other three went at 10,000 to 17,000 elements a second each, which is the leader's rate when every element rewrites a page of its own.
+Sorting a collection by the shard's hash function would let about twenty share a page. I did not try it, for it would tie the importer to the stored layout.
+
+Without a rate limit, three imports of 200,000 keys and 3.3 million values met 30 kills, pauses and cuts of leaders, in the last one also of the source's. Every list came out exact.
+
+## What failed on the way
+
+- I first charged `DUMP` for its payload as well as for its read, and a list of 7 MiB could not be dumped.
+- Of 42 variants of a JSON file, as editors and other tools save it, none was misread. But a deadline written as `4102444800000.0`, or in quotes, was rejected. Both are now taken.
