@@ -228,9 +228,7 @@ impl Context {
     }
 
     /// The largest number that a majority of `values`, one for each replica, reaches.
-    pub fn majority_of(&self, mut values: [u64; crate::MAX_REPLICAS]) -> u64 {
-        let values = &mut values[..self.settings.replicas.into()];
-        values.sort_unstable();
-        values[values.len() - self.settings.majority()]
+    pub fn majority_of(&self, values: [u64; crate::MAX_REPLICAS]) -> u64 {
+        skein_multicast::majority_of(values, self.settings.replicas)
     }
 }

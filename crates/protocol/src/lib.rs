@@ -1,13 +1,5 @@
-//! Skein's commit protocol: Skeen's atomic multicast merged with each shard's Paxos, with certification votes
-//! sent alongside the acks.
-//!
-//! ```text
-//!        delegate     each destination's leader                    its followers
-//! 0 δ    parts ─────▶
-//! 1 δ                 propose a timestamp to the others, append it ───▶
-//! 2 δ                 certify, vote                                save it with a clock past the timestamp, ack
-//! 3 δ    the delegate and the leaders hold all acks and votes: final timestamp and outcome
-//! ```
+//! One node's part in Skein's commit protocol. [`skein_multicast`] has the rules that order and decide transactions. This crate
+//! gives them a replicated log, locks, data and clients.
 //!
 //! A [`Replica`] is a state machine with no sockets, files, threads, clocks or randomness, so the simulator
 //! runs the very code that serves clients. Its host feeds it with the `handle_*` methods, lets it work with
@@ -17,7 +9,7 @@
 //! Read in this order:
 //!
 //! - `group` keeps one shard's log and clock the same on its replicas, and knows nothing of transactions.
-//! - `multicast` draws final timestamps and outcomes from proposals, acks and votes.
+//! - `learner` has the multicast draw final timestamps and outcomes from the messages that arrive.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
 //! - `delegate` sends out the parts that `prepared` has split a client's transaction into, and waits for its outcome.
 //! - `measurements` derives the timers from round trips and sync times.
@@ -38,9 +30,9 @@ mod effect;
 mod group;
 mod inspection;
 mod lanes;
+mod learner;
 mod mark;
 mod measurements;
-mod multicast;
 mod outbox;
 mod prepared;
 mod replica;

@@ -4,7 +4,7 @@
 //! cargo run -p skein-sim --example digests -- 3000 > before.txt
 //! ```
 //!
-//! That runs 3,000 plain, lifetimes and storage seeds, whose digests cover their whole traces. It also runs a hundredth as many
+//! That runs 3,000 plain, lifetimes and storage seeds, whose digests cover their whole traces. It also runs a thousandth as many
 //! in each family of load runs, whose digests cover their counts of events and branches, and their reports.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -20,7 +20,7 @@ fn main() -> io::Result<()> {
     print_digests("lifetimes", seeds, |seed, text| trace_lifetimes(seed, false, text))?;
     print_digests("storage", seeds, trace_storage)?;
     for (name, family) in Family::NAMED {
-        print_digests(name, seeds / 100, |seed, text| {
+        print_digests(name, seeds / 1_000, |seed, text| {
             let (run, report) = run_load(family, seed);
             text.extend(format!("\n{report:?}").bytes());
             Ok(run)

@@ -3,7 +3,7 @@
 //! A leader may abandon a transaction that it did not inherit and has never voted on, because without this shard's vote
 //! it cannot have been decided. Once the abandon entry has committed, no later leader will vote on it either, so it is
 //! refused everywhere. The delegate then retries it. This is how keys are freed from a transaction whose other shard is
-//! down; [`flow`](super::flow) decides when. An inherited one has had no vote either if it lacks a [date](super::dating) that it needs.
+//! down; [`flow`](super::flow) advises when. An inherited one has had no vote either if it lacks a [date](super::dating) that it needs.
 //!
 //! A read-only transaction may be abandoned even after the vote, so that it never leaves a key in doubt. Its shards may
 //! then disagree on its outcome, which is harmless because it writes nothing. But its delegate cannot conclude from the
@@ -11,25 +11,17 @@
 //! stood at the time of the last one. A leader confirms this only after its proposal has committed, because until then
 //! the vote that counted may be a successor's.
 
-use skein_data::ShardId;
+use skein_data::{Applied, ShardId, View};
 
-use super::{Ending, Entry, Env, Open, Scheduler};
-use crate::{Mark, NodeId, Outcome, Routing, TxnId};
+use super::flow::Objection;
+use super::{Ending, Entry, Env, Open, Owner, Scheduler};
+use crate::{Mark, NodeId, Outcome, Request, Routing, TxnId};
 
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
-        (!self.inherited || self.part.takes_snapshot().is_some())
-            && (self.vote.is_none() || self.is_revocable())
-            && self.outcome.is_none()
-            && !self.is_ending
-    }
-
-    fn is_revocable(&self) -> bool {
-        self.part.is_cross_shard_read
-    }
-
-    pub(super) fn others(&self) -> impl Iterator<Item = ShardId> {
-        self.proposed.destinations.iter().copied().filter(|&shard| shard != self.proposed.timestamp.shard)
+        let is_revocable = self.part.is_cross_shard_read
+            && (!self.progress.is_inherited() || self.part.takes_snapshot().is_some());
+        self.progress.is_undecided() && (self.progress.is_unvoted() || is_revocable)
     }
 }
 
@@ -37,7 +29,7 @@ impl Scheduler {
     /// Handles another shard's reply that it never saw the transaction, or has forgotten it. A shard forgets a decision
     /// only after this shard has committed its end. So if this abandon entry commits, there was no decision.
     pub(super) fn on_too_old(&mut self, id: TxnId, env: &mut Env) {
-        if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.is_ending) {
+        if self.open.get(&id).is_some_and(|open| open.progress.is_undecided()) {
             self.abandon(id, Mark::AbandonedTooOld, env);
         }
     }
@@ -49,9 +41,10 @@ impl Scheduler {
         id: TxnId,
         asker: NodeId,
         destinations: &[ShardId],
-        why: Mark,
+        objection: Objection,
         env: &mut Env,
     ) {
+        let why = tell_delegate(id, objection, env);
         if env.group.is_log_full(env.cx) {
             env.cx.mark(Mark::LogFull);
             env.cx.send(asker, Routing::NotLeader(None));
@@ -67,8 +60,48 @@ impl Scheduler {
         self.log_end(id, Entry::Abandon(id), Ending::OnCommit(Outcome::Refused), env);
         env.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
-            assert!(open.outcome.is_none(), "{id:?} is abandoned although its outcome is known");
-            open.is_ending = true;
+            open.progress.end();
         }
     }
+
+    /// Abandons a transaction because of what its `run` has shown.
+    pub(super) fn abandon_after_run(&mut self, id: TxnId, why: Objection, run: &Applied, env: &mut Env) {
+        self.abandon(id, tell_delegate(id, why, env), env);
+        self.throttle.charge(run.cost.total_bytes(), env.cx);
+    }
+
+    /// Gives up what flow control finds to be stalled in the way of others, or waiting behind a transaction in doubt.
+    pub(super) fn shed(&mut self, store: &impl View, env: &mut Env) {
+        self.find_stalls(env).into_iter().for_each(|id| self.abandon(id, Mark::AbandonedInTheWay, env));
+        for lock in self.conflicts.waiters_if_any_in_doubt(env.cx) {
+            let Some(doubt) = self.doubt_before(lock, store, env.cx) else { continue };
+            match self.conflicts.owner(lock) {
+                Owner::Reads => self.refuse_reads(lock, doubt, env),
+                Owner::Transaction(id) if self.open[&id].may_be_abandoned() => {
+                    env.cx.send(id.delegate, self.contention(id, &self.open[&id].part, doubt, env.cx));
+                    self.abandon(id, doubt.mark(), env);
+                }
+                Owner::Transaction(_) => {}
+            }
+        }
+    }
+
+    /// Gives up what should wait no longer at the throttle. A read is dropped, and its delegate asks again or refuses.
+    pub(super) fn shed_throttled(&mut self, env: &mut Env) {
+        for id in self.throttled_before_flush() {
+            self.abandon(id, Mark::AbandonedInTheWay, env);
+        }
+        for request in self.throttle.take_overdue(|id| self.open.contains_key(&id), env.cx) {
+            if let Request::Part { id, destinations, .. } = request
+                && self.is_new(id, env)
+            {
+                self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded.into(), env);
+            }
+        }
+    }
+}
+
+fn tell_delegate(id: TxnId, Objection { mark, notice }: Objection, env: &mut Env) -> Mark {
+    notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
+    mark
 }

@@ -5,9 +5,10 @@
 
 use skein_data::Verdict;
 
-use super::{Env, Scheduler};
+use super::reads::Reads;
+use super::{Env, Open};
 use crate::context::Context;
-use crate::{Decision, Mark, PreparedPart, QuorumAck, TxnId};
+use crate::{Decision, Mark, PreparedPart, TxnId};
 
 /// Returns the verdict to vote, and the full verdict if that differs. Only the delegate needs the values of a read, so
 /// unless they are tiny, votes and log entries carry only their sizes.
@@ -28,20 +29,25 @@ pub(super) fn withhold(
     }
 }
 
-impl Scheduler {
+impl Reads {
     /// Sends the delegate this shard's reply to a read that has just been decided.
-    pub(super) fn answer_cross_shard_read(&mut self, id: TxnId, decision: &Decision, env: &mut Env) {
-        let open = self.open.get_mut(&id).expect("only an open read is answered");
+    pub fn answer_cross_shard_read(
+        &mut self,
+        id: TxnId,
+        open: &mut Open,
+        decision: &Decision,
+        env: &mut Env,
+    ) {
         let Ok(own) = open.proposed.destinations.binary_search(&env.cx.me.shard) else { return };
         // The reply waits for the proposal to commit. A successor then inherits the read, and never abandons it.
-        let needs = open.index;
+        let needs = open.index();
         // If this leader's vote could not count, the decision rests on a successor's, which may have seen later writes.
-        let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: decision.timestamp.counter };
-        let vote_counts = open.vote.as_ref().is_some_and(|vote| vote.timestamp == decision.timestamp)
+        let needed = open.progress.proposal().with_clock(decision.timestamp.counter);
+        let vote_counts = open.progress.has_voted_for(decision.timestamp)
             && env.learner.held(env.cx.me.shard).covers(needed);
         // A delegate that receives only the sizes of the values retries the read.
         let verdict = open.withheld.take().filter(|_| vote_counts);
         let verdict = verdict.unwrap_or_else(|| decision.verdicts[own].clone());
-        self.reads.answer_once_committed(id, verdict, needs, env);
+        self.answer_once_committed(id, verdict, needs, env);
     }
 }

@@ -35,10 +35,10 @@
 
 use std::cmp::Ordering;
 
-use skein_data::{Applied, Precision, ShardTime, Timestamp, TokenWindow, View};
+use skein_data::{Applied, Precision, ShardTime, Timestamp, View};
 
-use super::flow::PartCosts;
-use super::{Entry, Env, Open, Owner, Scheduler};
+use super::certify::Run;
+use super::{Entry, Env, Open, Scheduler};
 use crate::{Dating, Evidence, Index, Mark, TxnId};
 
 /// The longest that a script keeps its locks to wait for its time.
@@ -48,7 +48,8 @@ impl Open {
     /// A snapshot of keys has a time that its verdict does not show. None is taken for an inherited transaction.
     pub(super) fn needs_date(&self, run: &Applied) -> bool {
         !self.proposed.is_dated
-            && (run.depends_on_time() || (self.part.takes_snapshot().is_some() && !self.inherited))
+            && (run.depends_on_time()
+                || (self.part.takes_snapshot().is_some() && !self.progress.is_inherited()))
     }
 
     /// Whether a decided transaction may have a date that only a successor knows. A batch's `replay` skips its rejected
@@ -56,12 +57,13 @@ impl Open {
     pub(super) fn may_lack_date(&self, timestamp: Timestamp, replay: &Applied) -> bool {
         (replay.depends_on_time() || self.part.is_batch())
             && !self.proposed.is_dated
-            && self.date_index == 0
-            && self.vote.as_ref().is_none_or(|vote| vote.timestamp != timestamp)
+            && self.dating().index == 0
+            && !self.progress.has_voted_for(timestamp)
     }
 
-    fn can_do_without_vote(&self) -> bool {
-        self.proposed.destinations.len() == 1 && !self.part.is_cross_shard_read && self.outcome.is_none()
+    /// Whether it has got its lock for `timestamp` ahead of its vote.
+    pub(super) fn is_granted(&self, timestamp: Timestamp) -> bool {
+        self.dating().grant.is_some_and(|(granted, _)| granted == timestamp)
     }
 }
 
@@ -74,17 +76,12 @@ impl Scheduler {
         let now_ms = self.time_ms(env.cx);
         let open = self.open.get_mut(&id).expect("only an open transaction has a turn");
         env.cx.mark(Mark::AwaitedLocks);
-        open.locked_at = Some(timestamp);
+        let dating = Dating::Needed(open.part.shows_time().unwrap_or(Precision::Bound));
+        open.dating_mut().grant = Some((timestamp, dating));
         // A timestamp may come back, and then the first grant for it counts.
-        let earliest_ms = if open.inherited { open.proposed.window.now_ms } else { now_ms };
-        self.key_snapshots.on_locked(id, *open.earliest_ms.get_or_insert(earliest_ms));
-        open.dating = Dating::Needed(open.part.shows_time().unwrap_or(Precision::Bound));
-        open.note_progress(env.cx);
-        // Another shard may date it from here on, so reads of its keys must wait.
-        self.conflicts.mark_voted(open.lock, timestamp.counter);
-        let audience = env.audience(id, &open.proposed.destinations);
-        let locked = Evidence::Locked(id, self.ballot, timestamp, open.dating);
-        env.publish_with_summary(&audience, locked, open.index, |_| true);
+        let earliest_ms = if open.progress.is_inherited() { open.proposed.window.now_ms } else { now_ms };
+        self.key_snapshots.on_locked(id, *open.dating_mut().earliest_ms.get_or_insert(earliest_ms));
+        self.publish_grant(id, timestamp, Evidence::Locked(id, self.ballot(), timestamp, dating), env);
     }
 
     /// Takes the next step of a transaction whose vote was put off, if it is ready for one.
@@ -97,13 +94,13 @@ impl Scheduler {
     ) {
         let open = &self.open[&id];
         if !open.proposed.is_dated
-            && let Some(others) = open.others_dating
+            && let Some(others) = open.dating().others
         {
             let Some(date_ms) = self.choose_date(id, timestamp, others, store, env) else { return };
             let index = self.date(id, date_ms, env);
             self.dated.push_back((index, id));
             env.group.hurry();
-        } else if open.proposed.is_dated && open.date_index <= env.group.commit() {
+        } else if open.proposed.is_dated && open.dating().index <= env.group.commit() {
             self.vote(id, timestamp, store, env);
         }
     }
@@ -117,7 +114,8 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) -> Option<u64> {
-        match self.open[&id].dating.cmp(&others) {
+        let (_, own) = self.open[&id].dating().grant.expect("it has had its turn");
+        match own.cmp(&others) {
             Ordering::Greater => self.date_of_reference(id, store, env),
             Ordering::Less if others != Dating::Done => None,
             _ => self.date_in_span(id, timestamp, store, env),
@@ -126,12 +124,12 @@ impl Scheduler {
 
     /// The present, or the time that its script expects. If that is yet to come, the transaction is woken then.
     fn date_of_reference(&mut self, id: TxnId, store: &impl View, env: &Env) -> Option<u64> {
-        if self.open[&id].awaited_ms.is_none() && self.is_early(id, store, env) {
+        if self.open[&id].dating().awaited_ms.is_none() && self.is_early(id, store, env) {
             let open = self.open.get_mut(&id).expect("it was just seen");
-            open.awaited_ms = open.part.expected_time_ms();
+            open.dating_mut().awaited_ms = open.part.expected_time_ms();
         }
         let now_ms = self.time_ms(env.cx);
-        let date_ms = self.open[&id].awaited_ms.unwrap_or(now_ms);
+        let date_ms = self.open[&id].dating().awaited_ms.unwrap_or(now_ms);
         if date_ms > now_ms {
             self.early.insert((date_ms, id));
             return None;
@@ -150,11 +148,10 @@ impl Scheduler {
         let now_ms = self.time_ms(env.cx);
         let open = self.open.get_mut(&id).expect("it was just seen");
         // A wait for the throttle does not widen the span.
-        let latest_ms = *open.latest_ms.get_or_insert(now_ms);
+        let latest_ms = *open.dating_mut().latest_ms.get_or_insert(now_ms);
         let Some(precision) = open.part.shows_time() else { return Some(latest_ms) };
-        let earliest_ms = open.earliest_ms.expect("it has had its turn");
-        let window = TokenWindow { now_ms: earliest_ms, ..open.proposed.window };
-        let run = self.run_or_defer_at(window, id, timestamp, None, store, env)?;
+        let earliest_ms = open.dating().earliest_ms.expect("it has had its turn");
+        let run = self.certify(id, Run::VoteAt(timestamp, earliest_ms), store, env)?;
         self.throttle.charge(run.cost.total_bytes(), env.cx);
         env.cx.mark(Mark::SpanChecked);
         if run.true_until_ms <= latest_ms || precision == Precision::Millis {
@@ -172,7 +169,7 @@ impl Scheduler {
     }
 
     /// The same, however far off its time is. In its turn it is a round of replication from its date, and that may take long.
-    fn is_ahead(&mut self, id: TxnId, store: &impl View, env: &Env) -> bool {
+    pub(super) fn is_ahead(&mut self, id: TxnId, store: &impl View, env: &Env) -> bool {
         let Open { part, proposed, .. } = &self.open[&id];
         let Some(at_ms) = part.expected_time_ms() else { return false };
         let (now_ms, limits) = (self.timekeeper.window(env.cx).now_ms, &env.cx.settings.limits);
@@ -187,15 +184,15 @@ impl Scheduler {
         let open = self.open.get_mut(&id).expect("only an open transaction is dated");
         self.key_snapshots.on_dated(id, now_ms, open.proposed.destinations.len() == 1);
         open.proposed.date(now_ms);
-        open.date_index = env.log(Entry::Date(id, now_ms));
-        open.date_index
+        open.dating_mut().index = env.log(Entry::Date(id, now_ms));
+        open.dating().index
     }
 
     /// Has a decided transaction wait for an entry that changes nothing. If that commits, no successor has dated it.
     pub(super) fn confirm_undated(&mut self, id: TxnId, env: &mut Env) {
         let window = self.timekeeper.window(env.cx);
         let index = env.log(Entry::Forget { horizons: Vec::new(), ended_everywhere: Vec::new(), window });
-        self.open.get_mut(&id).expect("only an open transaction is delivered").date_index = index;
+        self.open.get_mut(&id).expect("only an open transaction is delivered").dating_mut().index = index;
         self.dated.push_back((index, id));
         env.group.hurry();
     }
@@ -211,69 +208,5 @@ impl Scheduler {
         while let Some((_, id)) = self.dated.pop_front_if(|(index, _)| *index <= env.group.commit()) {
             self.open.get(&id).into_iter().for_each(|open| self.conflicts.wake(open.lock));
         }
-    }
-
-    /// Delivers a waiting transaction if it may pass all that are ahead of it. Otherwise a key with a deadline could
-    /// have only one write for each round of replication.
-    pub(super) fn pass_delivered(
-        &mut self,
-        id: TxnId,
-        timestamp: Timestamp,
-        store: &impl View,
-        env: &mut Env,
-    ) {
-        let open @ &Open { lock, .. } = &self.open[&id];
-        let Some(Owner::Transaction(ahead)) = self.conflicts.delivered_blocker(lock) else { return };
-        if open.can_do_without_vote()
-            && open.program.is_none()
-            && self.open[&ahead].program.is_none()
-            && !self.throttle.holds(id)
-            && !self.is_ahead(id, store, env)
-            && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)
-            && let Some(run) = self.run_or_defer(id, timestamp, None, store, env)
-        {
-            self.throttle.charge(run.cost.total_bytes(), env.cx);
-            self.run_without_vote(id, self.open[&id].needs_date(&run), store, env);
-        }
-    }
-
-    fn run_without_vote(&mut self, id: TxnId, needs_date: bool, store: &impl View, env: &mut Env) {
-        let Open { proposed, part, inherited, .. } = &self.open[&id];
-        // The script is not in the log, so only its delegate can have it run at a later time. It has had no vote.
-        if needs_date && *inherited && part.has_seen_lifetime() {
-            return self.abandon(id, Mark::AbandonedOverdue, env);
-        }
-        let (part, timestamp) = (part.clone(), proposed.timestamp);
-        let mut window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
-        if needs_date {
-            window.now_ms = self.time_ms(env.cx);
-        }
-        let Some(applied) = self.run_alone(&part, window, timestamp, self.allowance(env), store, env) else {
-            self.throttle.charge_attempt(env.cx);
-            return self.throttle.defer(id, None, false, env.cx);
-        };
-        if self.abandon_for_room(id, part.disk_bytes(&applied), env) {
-            return self.throttle.charge(applied.cost.total_bytes(), env.cx);
-        }
-        self.deliver_in_turn(id, window, applied, env);
-    }
-
-    /// Delivers a transaction of this shard alone that has run at `window`. It keeps its keys until that has committed.
-    pub(super) fn deliver_in_turn(
-        &mut self,
-        id: TxnId,
-        window: TokenWindow,
-        applied: Applied,
-        env: &mut Env,
-    ) {
-        let Open { proposed, part, .. } = &self.open[&id];
-        let (part, timestamp, logged) = (part.clone(), proposed.timestamp, proposed.window);
-        if window.now_ms != logged.now_ms {
-            self.date(id, window.now_ms, env);
-        }
-        self.deliver_alone(id, &part, timestamp, applied, window.token_clock_ms - logged.token_clock_ms, env);
-        let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
-        open.is_ending = true;
-        open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);
     }
 }

@@ -5,43 +5,45 @@
 
 use std::sync::Arc;
 
-use skein_data::{Applied, Cost, Timestamp, TokenWindow, View, Write, run_within};
-use smallvec::smallvec;
+use skein_data::{Cost, TokenWindow, View, Write};
 
+use super::certify::Run;
 use super::flow::{LOGGING_FACTOR, PartCosts};
-use super::{Ending, Entry, Env, Open, Scheduler};
-use crate::{Decision, Event, Evidence, Index, Outcome, PreparedPart, TxnId};
+use super::{Entry, Env, Open, Owner, Scheduler};
+use crate::{Decision, Event, Evidence, Index, Outcome, TxnId};
+
+/// A logged end that the transaction table does not have yet.
+#[derive(Clone, Debug)]
+pub(super) enum Ending {
+    /// The outcome is certain: the votes prove it, or its entry has committed.
+    Proven(Outcome),
+    /// The outcome depends on the entry, so nobody is told before that has committed.
+    OnCommit(Outcome),
+}
 
 impl Scheduler {
     /// Delivers a decided transaction. Nobody waits for the entry, because the committed proposals determine the
     /// outcome.
     pub(super) fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, env: &mut Env) {
         // Only a successor's vote can have come before this leader's date has committed.
-        if self.open[&id].date_index > env.group.commit() {
+        if self.open[&id].dating().index > env.group.commit() {
             return;
         }
-        let Some(mut applied) = self.run_or_defer(id, decision.timestamp, Some(&decision), store, env) else {
+        let Some(mut applied) = self.certify(id, Run::Delivery(&decision), store, env) else {
             return;
         };
         if self.open[&id].may_lack_date(decision.timestamp, &applied) {
             self.throttle.charge(applied.cost.total_bytes(), env.cx);
             return self.confirm_undated(id, env);
         }
-        let Open { ref proposed, ref part, lock, timestamp, is_final, .. } = self.open[&id];
-        assert!(is_final && timestamp == Some(decision.timestamp), "{id:?} is delivered out of its turn");
-        assert!(decision.timestamp.counter <= self.clock, "{id:?} is delivered above the clock");
+        let Open { ref proposed, ref part, lock, .. } = self.open[&id];
+        assert!(self.conflicts.floor(lock) == decision.timestamp, "{id:?} is delivered out of its turn");
+        assert!(decision.timestamp.counter <= self.leader.clock(), "{id:?} is delivered above the clock");
         // A vote from before an unsafe recovery may contradict this shard's data, and the part is then skipped. Any
         // other contradiction is corruption, and stops each replica that finds it when it applies the entry.
         let spans_origins = decision.spans_origins || proposed.origin != env.cx.origin();
         if spans_origins && applied.verdict != *proposed.own_verdict(&decision) {
-            self.close(id);
-            self.log_end(
-                id,
-                Entry::Skip(id, decision.clone()),
-                Ending::Proven(Outcome::Decided(decision)),
-                env,
-            );
-            return;
+            return self.discard(id, Entry::Skip(id, decision.clone()), Outcome::Decided(decision), env);
         }
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         let token_delay_ms = part.has_token().then(|| window.token_clock_ms - proposed.window.token_clock_ms);
@@ -56,50 +58,8 @@ impl Scheduler {
         self.close(id);
     }
 
-    /// Certifies a part that is a whole transaction, and works out its writes, unless that would cost more than `allowance`.
-    pub(super) fn run_alone(
-        &mut self,
-        part: &PreparedPart,
-        window: TokenWindow,
-        timestamp: Timestamp,
-        allowance: u64,
-        store: &impl View,
-        env: &Env,
-    ) -> Option<Applied> {
-        let store = self.overlay.shortcut(part, store);
-        let budget = env.cx.settings.limits.budget(allowance);
-        let mut applied = run_within(budget, part, window, timestamp, &self.overlay.over(&store))?;
-        if part.logging_bytes(&applied.verdict) > allowance {
-            return None;
-        }
-        applied.settle_alone(part, window);
-        Some(applied)
-    }
-
-    /// Delivers a transaction of this shard alone without a vote, usually right after its proposal. No other shard can
-    /// move its timestamp and it waits for no lock, so only a change of leader can put anything before it. Then its
-    /// entry is lost, and so are all later proposals, which follow it in the log.
-    pub(super) fn deliver_alone(
-        &mut self,
-        id: TxnId,
-        part: &PreparedPart,
-        timestamp: Timestamp,
-        applied: Applied,
-        token_delay_ms: u64,
-        env: &mut Env,
-    ) {
-        self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
-        self.throttle.rest_after_writing(applied.written_bytes() + part.reply_bytes(&applied), env);
-        let Applied { verdict, writes, cost, .. } = applied;
-        let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
-        env.cx.trace(|| Event::RanAhead(id, timestamp));
-        let token_delay_ms = part.has_token().then_some(token_delay_ms);
-        self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);
-        env.reserve(timestamp, &[]);
-    }
-
     /// `token_delay_ms` is `None` for a part without a token. Returns the entry's block.
-    fn log_delivery(
+    pub(super) fn log_delivery(
         &mut self,
         id: TxnId,
         decision: Arc<Decision>,
@@ -127,6 +87,12 @@ impl Scheduler {
         index
     }
 
+    /// Ends a transaction whose outcome is known, and which changes nothing here.
+    pub(super) fn discard(&mut self, id: TxnId, entry: Entry, outcome: Outcome, env: &mut Env) {
+        self.close(id);
+        self.log_end(id, entry, Ending::Proven(outcome), env);
+    }
+
     /// Logs a transaction's end, and returns the entry's block.
     pub(super) fn log_end(&mut self, id: TxnId, entry: Entry, ending: Ending, env: &mut Env) -> Index {
         let index = env.log(entry);
@@ -135,6 +101,27 @@ impl Scheduler {
         assert!(self.ending_in_order.back().is_none_or(|&(last, _)| last <= index), "the log went back");
         self.ending_in_order.push_back((index, id));
         index
+    }
+
+    /// Announces the ends that have committed, and drops those that the transaction table has. That advances only as fast as the store.
+    pub(super) fn announce_committed(&mut self, env: &mut Env) {
+        while let Some(&(_, id)) =
+            self.ending_in_order.get(self.ending_held).filter(|(index, _)| *index <= env.group.commit())
+        {
+            self.ending_held += 1;
+            if let Some(Ending::OnCommit(outcome)) = self.ending.get(&id).cloned() {
+                self.ending.insert(id, Ending::Proven(outcome.clone()));
+                self.announce(id, outcome, env);
+            }
+        }
+        let absorbed = env.txn_table.position.index;
+        while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
+            assert!(
+                matches!(self.ending.remove(&id), Some(Ending::Proven(_))),
+                "{id:?} is applied before it commits"
+            );
+            self.ending_held -= 1;
+        }
     }
 
     /// Publishes an outcome whose entry has committed, and releases the transaction's lock.
@@ -152,6 +139,7 @@ impl Scheduler {
 
     pub(super) fn close(&mut self, id: TxnId) -> Option<Open> {
         let open = self.open.remove(&id)?;
+        assert_eq!(self.conflicts.owner(open.lock), Owner::Transaction(id), "{id:?} releases another's lock");
         self.conflicts.leave(open.lock, &mut self.overlay);
         Some(open)
     }

@@ -112,7 +112,7 @@ impl Scheduler {
         for (&id, snapshot) in &self.key_snapshots.0 {
             match self.open.get(&id) {
                 Some(open) => {
-                    let is_slow = now_us - open.opened_us > timing.failover_us();
+                    let is_slow = now_us - open.timers.opened_us > timing.failover_us();
                     let blocks = self.conflicts.waits_for_doubt(open.lock)
                         || (is_slow && self.conflicts.has_waiters(open.lock));
                     in_the_way.extend((blocks && open.may_be_abandoned()).then_some(id));

@@ -1,31 +1,34 @@
-//! Ordering, certifying and applying a shard's part of a transaction.
+//! What a leader does with its shard's part of a transaction. [`skein_multicast`] has the rules, and the [`Scheduler`] gives them
+//! a log, locks and data.
 //!
-//! The leader's [`Scheduler`] takes a part through three steps. Read them in this order:
+//! A part goes through these files once each, from top to bottom:
 //!
-//! 1. [`proposing`]: it proposes a timestamp above its clock, to its followers and to the other destinations.
-//! 2. [`voting`]: once it has every destination's proposal, it waits in the lock table ([`conflicts`]) for the
-//!    transactions that may come first, certifies the part, and votes.
-//! 3. [`delivering`]: once it knows the outcome, it logs the decision and puts the writes in its [`overlay`].
+//! 1. [`proposing`] admits it, logs it with a timestamp, and queues it in the lock table ([`conflicts`]).
+//! 2. [`voting`] learns its timestamp, waits for its turn, has [`certify`] run it, and votes.
+//! 3. [`delivering`] logs the decision, puts the writes in the [`overlay`], and releases the lock.
+//! 4. [`applying`] hands the committed entry to the store, on every replica.
 //!
 //! This is strictly serializable for the same reason as two-phase locking. A vote keeps conflicting transactions from
 //! voting until it is delivered, so at its last vote a transaction holds all its keys, and that moment lies between the
 //! client's request and the reply. The timestamps make all shards grant their locks in one order, so there is no
 //! deadlock to detect.
 //!
-//! The other modules build on those three:
+//! The other files are side roads:
 //!
-//! - Replication: every replica applies the committed entries ([`TxnTable`], [`applying`]), and in time drops the
-//!   records of ended transactions ([`forgetting`]).
-//! - Failures: a transaction that makes no progress gets a [`status`] query, or is abandoned ([`abandoning`]).
+//! - A transaction of this shard [`alone`] often needs no vote.
+//! - Failures: a transaction that makes no progress gets a [`status`] query, or is abandoned ([`abandoning`]). Ended ones
+//!   are remembered for such queries until [`forgetting`] drops them.
 //! - Other kinds of request: [`reads`] and [`walks`] of one shard bypass the log. See also [`cross_shard_reads`],
 //!   [`key_snapshots`] and [`scripts`].
 //! - Packets: [`publishing`] lets messages share them.
 //! - Time: [`timekeeping`] fixes the time that a transaction sees, for expiry and for tokens. [`dating`] gives it a
 //!   later one if it meets a key with a deadline.
-//! - Overload and full disks: [`flow`] delays or refuses work. No safety rule depends on it.
+//! - Overload and full disks: [`flow`] advises the scheduler to delay or refuse work. No safety rule depends on it.
 
 mod abandoning;
+mod alone;
 mod applying;
+mod certify;
 mod conflicts;
 mod cross_shard_reads;
 mod dating;
@@ -35,6 +38,7 @@ mod flow;
 mod forgetting;
 mod inspecting;
 mod key_snapshots;
+mod open;
 mod overlay;
 mod proposing;
 mod publishing;
@@ -46,29 +50,29 @@ mod voting;
 mod walks;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 
 pub(crate) use applying::{ApplyQueue, LoggedEntries};
 use skein_data::limits::RECORD_COST_BYTES;
-use skein_data::{Map, Timestamp, Transaction, Verdict, View};
+use skein_data::{Map, View};
 use skein_format::{Entry, TxnTable};
+use skein_multicast::Leader;
 
 use self::conflicts::{Conflicts, LockId, Owner};
+use self::delivering::Ending;
 use self::flow::{Room, StallTimeout, Throttle};
 use self::forgetting::Forgetting;
 use self::key_snapshots::KeySnapshots;
+use self::open::Open;
 use self::overlay::Overlay;
+use self::proposing::Arrival;
 use self::reads::Reads;
 use self::timekeeping::Timekeeper;
 use self::walks::WaitingChunk;
 use crate::context::Context;
 use crate::group::Group;
-use crate::multicast::Learner;
+use crate::learner::Learner;
 use crate::routing::Directory;
-use crate::time::Backoff;
-use crate::{
-    Ballot, Dating, Index, NodeId, Outcome, PreparedPart, Proposed, Request, TimeLimit, TxnId, Vote,
-};
+use crate::{Ballot, Index, NodeId, Proposed, Request, TxnId};
 
 /// A scheduler's environment: the rest of its replica.
 pub(crate) struct Env<'a> {
@@ -85,9 +89,7 @@ pub(crate) struct Env<'a> {
 /// the transaction table.
 #[derive(Clone, Debug)]
 pub(crate) struct Scheduler {
-    ballot: Ballot,
-    /// The Lamport clock. The next proposal is above it, and so above every timestamp voted for.
-    clock: u64,
+    leader: Leader,
     open: Map<TxnId, Open>,
     conflicts: Conflicts,
     overlay: Overlay,
@@ -112,73 +114,13 @@ pub(crate) struct Scheduler {
     timekeeper: Timekeeper,
 }
 
-/// A logged end that the transaction table does not have yet.
-#[derive(Clone, Debug)]
-enum Ending {
-    /// The outcome is certain: the votes prove it, or its entry has committed.
-    Proven(Outcome),
-    /// The outcome depends on the entry, so nobody is told before that has committed.
-    OnCommit(Outcome),
-}
-
-/// A transaction that is proposed and has not ended.
-#[derive(Clone, Debug)]
-struct Open {
-    proposed: Proposed,
-    part: Arc<PreparedPart>,
-    /// The request, if it is a script that this leader may run again.
-    program: Option<Arc<Transaction>>,
-    /// It applies again if the proposal is lost before it is logged.
-    limit: Option<TimeLimit>,
-    /// The log up to this index contains the proposal.
-    index: Index,
-    /// The clock that the replicas were told to save for it.
-    reserved: u64,
-    /// The summary of acks is not sent to the other leaders until their proposals have arrived.
-    withholds_summary: bool,
-    lock: LockId,
-    /// An earlier leader proposed it, and may have voted on it.
-    inherited: bool,
-    /// The largest proposal, once all are in.
-    timestamp: Option<Timestamp>,
-    is_final: bool,
-    /// Another destination has a small disk.
-    meets_small_disk: bool,
-    /// The timestamp for which it has got its lock and no vote, because it must be dated first.
-    locked_at: Option<Timestamp>,
-    /// The time that a script expects, if it held its locks on all shards no later. That will be its date.
-    awaited_ms: Option<u64>,
-    /// A time of the shard that is not after the moment at which it takes effect.
-    earliest_ms: Option<u64>,
-    /// One that is not before that moment.
-    latest_ms: Option<u64>,
-    /// What this shard has said with that lock.
-    dating: Dating,
-    /// What the others have said, once it is locked everywhere.
-    others_dating: Option<Dating>,
-    /// The log up to this index contains its date, if it has one.
-    date_index: Index,
-    vote: Option<Vote>,
-    /// The verdict with its outputs, if the vote has only their sizes.
-    withheld: Option<Verdict>,
-    outcome: Option<Outcome>,
-    /// Its end is logged but has not committed. It keeps its lock until then.
-    is_ending: bool,
-    opened_us: u64,
-    /// Its deadline counts from then: when it was opened, or another destination was last known to be receiving its part.
-    counted_us: u64,
-    /// When it was last voted on, or else opened.
-    progress_us: u64,
-    next_query: Backoff,
-}
-
 impl Scheduler {
     pub fn new(start: Index, env: &mut Env) -> Self {
         let logged_us = env.txn_table.window.now_ms * 1_000;
         env.cx.shard_clock.lead(env.group.promised(), logged_us, env.cx.monotonic_us, env.cx.wall_us);
-        let mut leader = Self {
-            ballot: env.group.promised(),
-            clock: env.group.clock().max(env.txn_table.highest),
+        let clock = env.group.clock().max(env.txn_table.highest);
+        let mut scheduler = Self {
+            leader: Leader::new(env.cx.me.shard, env.group.promised(), clock, env.cx.settings.reservation_us),
             open: Map::default(),
             conflicts: Conflicts::new(env.cx.settings.order),
             overlay: Overlay::new(start, env.cx.wall_us),
@@ -198,13 +140,13 @@ impl Scheduler {
             timekeeper: Timekeeper::new(env.txn_table.window, env.txn_table.token_history.clone()),
         };
         for (&id, proposed) in &env.txn_table.open {
-            leader.inherit(id, proposed.clone(), start, env);
+            scheduler.inherit(id, proposed.clone(), start, env);
         }
-        leader
+        scheduler
     }
 
     pub fn ballot(&self) -> Ballot {
-        self.ballot
+        self.leader.ballot()
     }
 
     /// The other delegates that wait for an answer which no successor would send unasked. It would for an open transaction,
@@ -218,7 +160,7 @@ impl Scheduler {
 
     /// The parts proposed after `index`, in the order of their timestamps.
     pub fn parts_after(self, index: Index) -> impl Iterator<Item = (NodeId, Request)> {
-        let mut unlogged: Vec<_> = self.open.into_iter().filter(|(_, open)| open.index > index).collect();
+        let mut unlogged: Vec<_> = self.open.into_iter().filter(|(_, open)| open.index() > index).collect();
         unlogged.sort_unstable_by_key(|(_, open)| open.proposed.timestamp);
         unlogged.into_iter().map(|(id, open)| {
             let Proposed { destinations, origin, .. } = open.proposed;
@@ -252,13 +194,7 @@ impl Scheduler {
         self.throttle.charge(RECORD_COST_BYTES, env.cx);
         match request {
             Request::Part { id, destinations, part, origin, limit } => {
-                if self.is_new(id, env)
-                    && !self.throttle.holds(id)
-                    && self.is_addressed(id, origin, &destinations, env)
-                    && limit.is_none_or(|limit| self.is_in_time(id, limit, &destinations, env))
-                {
-                    self.admit(id, destinations, part, limit, store, env);
-                }
+                self.on_part(Arrival { id, destinations, part, limit }, origin, store, env)
             }
             Request::Read(id, part) => match part.walk() {
                 Some(walk) => self.on_walk(id, walk.clone(), env),
@@ -291,26 +227,25 @@ impl Scheduler {
         ran || self.serve_throttled(store, env)
     }
 
+    /// Resumes the request or transaction at the head of the throttle's queue, if it may. Returns whether it did.
+    fn serve_throttled(&mut self, store: &impl View, env: &mut Env) -> bool {
+        if !self.may_serve_throttled(env) {
+            return false;
+        }
+        match self.throttle.start_serving() {
+            (id, Some(request)) => self.receive(id.delegate, request, store, env),
+            (id, None) if self.open.contains_key(&id) => self.step(id, store, env),
+            (_, None) => {}
+        }
+        self.throttle.stop_serving();
+        true
+    }
+
     /// Acts on the entries that have been committed or applied since the last call.
     pub fn catch_up(&mut self, applied: Index, env: &mut Env) {
         let absorbed = env.txn_table.position.index;
         self.overlay.prune(applied);
-        while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
-            self.ending_held = self.ending_held.saturating_sub(1);
-            if let Some(Ending::OnCommit(outcome)) = self.ending.remove(&id) {
-                self.announce(id, outcome, env);
-            }
-        }
-        // The transaction table advances only as fast as the store, so committed outcomes are announced ahead of it.
-        while let Some(&(_, id)) =
-            self.ending_in_order.get(self.ending_held).filter(|(index, _)| *index <= env.group.commit())
-        {
-            self.ending_held += 1;
-            if let Some(Ending::OnCommit(outcome)) = self.ending.get(&id).cloned() {
-                self.ending.insert(id, Ending::Proven(outcome.clone()));
-                self.announce(id, outcome, env);
-            }
-        }
+        self.announce_committed(env);
         self.wake_dated(env);
         self.throttle.on_applied(applied);
         self.timekeeper.on_committed(absorbed);
@@ -320,11 +255,15 @@ impl Scheduler {
 
     /// Acts on the timers.
     pub fn sweep(&mut self, store: &impl View, env: &mut Env) {
+        if cfg!(debug_assertions) {
+            let locks = self.open.iter().map(|(&id, open)| (open.lock, Owner::Transaction(id)));
+            self.conflicts
+                .assert_consistent(locks.chain(self.reads.locks().map(|lock| (lock, Owner::Reads))));
+        }
         self.query_overdue(env);
         self.shed(store, env);
         self.sweep_reads(env);
         self.sweep_key_snapshots(env);
-        self.clear_way_for_flush(env);
         self.shed_throttled(env);
         self.sweep_room(env);
         self.forgetting.sweep(&mut self.timekeeper, env);

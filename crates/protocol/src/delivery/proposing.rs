@@ -6,152 +6,71 @@
 
 use std::sync::Arc;
 
-use skein_data::{Claim, ShardId, Timestamp, View};
+use skein_data::{Claim, Timestamp, TokenWindow, View};
 
-use super::flow::PartCosts;
+use super::flow::{Admission, Objection, PartCosts};
 use super::overlay::RowId;
 use super::scripts::Refreshed;
 use super::{Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
 use crate::context::Context;
-use crate::time::Backoff;
-use crate::{
-    Ballot, Dating, Destinations, Evidence, Index, Mark, OriginTag, PreparedPart, Proposal, Routing,
-    TimeLimit, TxnId,
-};
+use crate::{Destinations, Index, Mark, OriginTag, PreparedPart, Request, Routing, TimeLimit, TxnId};
 
-impl Open {
-    fn new(proposed: Proposed, part: Arc<PreparedPart>, index: Index, lock: LockId, cx: &Context) -> Self {
-        Self {
-            proposed,
-            part,
-            program: None,
-            limit: None,
-            index,
-            reserved: 0,
-            withholds_summary: false,
-            lock,
-            inherited: false,
-            timestamp: None,
-            is_final: false,
-            meets_small_disk: false,
-            locked_at: None,
-            awaited_ms: None,
-            earliest_ms: None,
-            latest_ms: None,
-            dating: Dating::Unneeded,
-            others_dating: None,
-            date_index: 0,
-            vote: None,
-            withheld: None,
-            outcome: None,
-            is_ending: false,
-            opened_us: cx.now_us,
-            counted_us: cx.now_us,
-            progress_us: cx.now_us,
-            next_query: Backoff::new(cx.now_us, cx.timing.retry_us),
-        }
-    }
-
-    pub(super) fn note_progress(&mut self, cx: &Context) {
-        (self.progress_us, self.next_query) = (cx.now_us, Backoff::new(cx.now_us, cx.timing.retry_us));
-    }
-
-    pub(super) fn proposal(&self, id: TxnId, ballot: Ballot, env: &Env) -> Evidence {
-        let Proposed { timestamp, destinations, .. } = &self.proposed;
-        Evidence::Proposal(Proposal {
-            id,
-            destinations: destinations.clone(),
-            ballot,
-            index: self.index,
-            timestamp: *timestamp,
-            has_small_disk: env.group.small_margin_bytes(env.cx).is_some(),
-        })
-    }
+/// A part that has come from its delegate.
+pub(super) struct Arrival {
+    pub id: TxnId,
+    pub destinations: Destinations,
+    pub part: Arc<PreparedPart>,
+    pub limit: Option<TimeLimit>,
 }
 
 impl Scheduler {
-    /// Whether a new part is addressed to this shard's current origin. If it names another, it may have been proposed
-    /// before an unsafe recovery, so it is rejected.
-    pub(super) fn is_addressed(
+    /// Proposes, defers or rejects a part that is addressed to the history `origin` of this shard.
+    pub(super) fn on_part(
         &mut self,
-        id: TxnId,
+        arrival: Arrival,
         origin: Option<OriginTag>,
-        destinations: &[ShardId],
-        env: &mut Env,
-    ) -> bool {
-        if origin == Some(env.cx.origin()) {
-            return true;
-        }
-        env.cx.send(id.delegate, Routing::Origin(env.cx.origin()));
-        if origin.is_some() {
-            self.reject(id, id.delegate, destinations, Mark::AbandonedWrongOrigin, env);
-        }
-        origin.is_none()
-    }
-
-    /// Whether a new part is within its time limit. If not, it is rejected.
-    pub(super) fn is_in_time(
-        &mut self,
-        id: TxnId,
-        limit: TimeLimit,
-        destinations: &[ShardId],
-        env: &mut Env,
-    ) -> bool {
-        let now = env.cx.leaders_time();
-        if limit.is_outdated(now, env.cx.settings.timing.failover_us()) {
-            env.cx.send(id.delegate, Routing::ShardTime(now));
-        }
-        let is_in_time = limit.allows(|sent| env.cx.shard_clock.age_us(sent, env.cx.monotonic_us));
-        if !is_in_time {
-            self.reject(id, id.delegate, destinations, Mark::AbandonedLate, env);
-        }
-        is_in_time
-    }
-
-    /// Proposes a part that flow control has admitted. `allowance` is the cost that running it now may have.
-    ///
-    /// A transaction of this shard alone that conflicts with nothing is delivered at once, if it comes from the
-    /// leader's own client or is a script.
-    pub(super) fn on_admitted(
-        &mut self,
-        id: TxnId,
-        destinations: Destinations,
-        part: Arc<PreparedPart>,
-        (allowance, limit): (u64, Option<TimeLimit>),
         store: &impl View,
         env: &mut Env,
     ) {
-        let timestamp = self.next_timestamp(env);
-        let mut window = self.timekeeper.window_for(part.latest_sent_ms(), env.cx);
-        if part.flushes() {
-            // Its record must not outlast that of a deletion which is proposed already but ordered after it.
-            env.cx.count_steps(self.open.len());
-            let undelivered = self.open.values().filter(|open| !open.is_ending);
-            window.period = undelivered.map(|open| open.proposed.window.period).fold(window.period, u64::min);
+        let id = arrival.id;
+        if !self.is_new(id, env) || self.throttle.holds(id) {
+            return;
         }
-        let (mut part, mut ran) = (part, None);
-        let mut program = part.program().filter(|_| destinations.len() == 1).cloned();
-        match program
-            .as_ref()
-            .map(|program| self.refresh_arrival(&part, program, (window, timestamp), store, env))
-        {
-            None => {}
-            Some(Refreshed::Fresh(fresh, applied)) => (part, ran) = (fresh, Some(applied)),
-            Some(Refreshed::Predicted(predicted)) => part = predicted,
-            Some(Refreshed::Stale(applied)) => (program, ran) = (None, Some(applied)),
-            Some(Refreshed::Throttled) => return self.defer_part(id, destinations, part, limit, env),
+        match screen(&arrival, origin, env.cx).and_then(|()| self.admission(id, &arrival.part, store, env)) {
+            Ok(Admission::Now { allowance, warning }) => {
+                warning.into_iter().for_each(|warning| env.cx.send(id.delegate, warning));
+                let logged_bytes = arrival.part.packed().len() as u64;
+                self.propose(arrival, allowance, store, env);
+                self.throttle.rest_after_writing(logged_bytes, env);
+            }
+            Ok(Admission::Later) => self.defer(arrival, env),
+            Err(objection) => self.reject(id, id.delegate, &arrival.destinations, objection, env),
         }
-        let proposed = Proposed {
-            timestamp,
-            destinations,
-            part: part.packed().clone(),
-            window,
-            is_dated: false,
-            origin: env.cx.origin(),
-        };
+    }
+
+    /// Logs an admitted part with a timestamp. `allowance` is the cost that running it now may have.
+    ///
+    /// A transaction of this shard [alone](super::alone) that conflicts with nothing is delivered at once, if it comes from the
+    /// leader's own client or is a script.
+    fn propose(&mut self, mut arrival: Arrival, allowance: u64, store: &impl View, env: &mut Env) {
+        let timestamp = self.leader.next_timestamp(env.cx.wall_us);
+        let window = self.window_for(&arrival.part, env.cx);
+        let is_alone = arrival.destinations.len() == 1;
+        let (mut program, mut ran) = (arrival.part.program().filter(|_| is_alone).cloned(), None);
+        if let Some(script) = &program {
+            match self.refresh_arrival(&arrival.part, script, (window, timestamp), store, env) {
+                Refreshed::Fresh(fresh, applied) => (arrival.part, ran) = (fresh, Some(applied)),
+                Refreshed::Predicted(predicted) => arrival.part = predicted,
+                Refreshed::Stale(applied) => (program, ran) = (None, Some(applied)),
+                Refreshed::Throttled => return self.defer(arrival, env),
+            }
+        }
+        let Arrival { id, destinations, part, limit } = arrival;
+        let (packed, origin) = (part.packed().clone(), env.cx.origin());
+        let proposed = Proposed { timestamp, destinations, part: packed, window, is_dated: false, origin };
         let index = env.log(Entry::Propose(id, proposed.clone()));
         let is_script = program.is_some();
-        if (is_script || (proposed.destinations.len() == 1 && id.delegate == env.cx.me))
+        if (is_script || (is_alone && id.delegate == env.cx.me))
             && part.expected_time_ms() <= Some(window.now_ms)
             && self.is_uncontended(id, &part, timestamp, is_script, store, env.cx)
             && let Some(applied) =
@@ -165,7 +84,37 @@ impl Scheduler {
             self.conflicts.note_script(lock);
         }
         self.overlay.keep_fetched(&part, store);
-        self.propose(id, Open { program, limit, ..Open::new(proposed, part, index, lock, env.cx) }, env);
+        let open = Open::new(self.leader.propose(timestamp, index), proposed, part, lock, env.cx);
+        self.publish_proposal(id, Open { program, limit, ..open }, env);
+    }
+
+    /// Sends out the proposal, and opens the transaction. It goes on in [`voting`](super::voting) once all proposals are in.
+    fn publish_proposal(&mut self, id: TxnId, mut open: Open, env: &mut Env) {
+        let audience = env.audience(id, &open.proposed.destinations);
+        // A delegate receives the other proposals with their summaries, which is usually after its own summary is
+        // ready.
+        open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
+        env.group.reserve(open.progress.needed().clock, if open.withholds_summary { &[] } else { &audience });
+        open.others().for_each(|shard| env.directory.expect(shard, env.cx));
+        env.publish_with_summary(&audience, env.proposal(id, &open), open.index(), |to| to == id.delegate);
+        if open.part.takes_snapshot().is_some() {
+            self.key_snapshots.on_proposed(id, env.cx);
+        }
+        assert!(self.open.insert(id, open).is_none(), "{id:?} is proposed twice");
+    }
+
+    /// Repeats an earlier leader's proposal: the same timestamp, under this ballot.
+    pub(super) fn inherit(&mut self, id: TxnId, proposed: Proposed, start: Index, env: &mut Env) {
+        if proposed.destinations.len() > 1 {
+            env.cx.mark(Mark::Inherited);
+        }
+        let part = Arc::new(PreparedPart::from(&proposed.part));
+        let lock = self.request_lock(id, &part, &proposed);
+        self.conflicts.mark_voted(lock, self.leader.clock());
+        let progress = self.leader.inherit(proposed.timestamp, start);
+        self.publish_proposal(id, Open::new(progress, proposed, part, lock, env.cx), env);
+        // The other destinations may have sent their proposals only to the old leader, or be done already.
+        self.query_status(id, env);
     }
 
     /// Whether a part may still be proposed. If it already has been, its delegate is sent its status.
@@ -181,41 +130,27 @@ impl Scheduler {
         }
     }
 
-    /// Whether a part would get its lock at once at `timestamp`. Only keys that others have claimed are examined.
-    fn is_uncontended(
-        &mut self,
-        id: TxnId,
-        part: &PreparedPart,
-        timestamp: Timestamp,
-        is_script: bool,
-        store: &impl View,
-        cx: &mut Context,
-    ) -> bool {
-        if self.conflicts.has_slot_reader() || part.takes_snapshot().is_some() {
-            return false;
+    /// Queues a part at the throttle, or rejects it if that queue is full.
+    fn defer(&mut self, Arrival { id, destinations, part, limit }: Arrival, env: &mut Env) {
+        if !self.throttle.has_room(env.cx) {
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded.into(), env);
         }
-        let contested =
-            part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
-        let lock = self.enter(id, part, contested, timestamp);
-        if is_script {
-            self.conflicts.note_script(lock);
-        }
-        let passes = self.conflicts.may_pass(lock, timestamp, &self.overlay.over(store), cx);
-        self.conflicts.leave(lock, &mut self.overlay);
-        passes
+        // A flush holds up all the other shards meanwhile.
+        let goes_first = part.flushes();
+        let request = Request::Part { id, destinations, part, origin: Some(env.cx.origin()), limit };
+        self.throttle.defer(id, Some(request), goes_first, env.cx);
     }
 
-    /// Repeats an earlier leader's proposal: the same timestamp, under this ballot.
-    pub(super) fn inherit(&mut self, id: TxnId, proposed: Proposed, start: Index, env: &mut Env) {
-        if proposed.destinations.len() > 1 {
-            env.cx.mark(Mark::Inherited);
+    /// The times that a part is proposed with.
+    fn window_for(&mut self, part: &PreparedPart, cx: &mut Context) -> TokenWindow {
+        let mut window = self.timekeeper.window_for(part.latest_sent_ms(), cx);
+        if part.flushes() {
+            // Its record must not outlast that of a deletion which is proposed already but ordered after it.
+            cx.count_steps(self.open.len());
+            let undelivered = self.open.values().filter(|open| !open.progress.is_ending());
+            window.period = undelivered.map(|open| open.proposed.window.period).fold(window.period, u64::min);
         }
-        let part = Arc::new(PreparedPart::from(&proposed.part));
-        let lock = self.request_lock(id, &part, &proposed);
-        self.conflicts.mark_voted(lock, self.clock);
-        self.propose(id, Open { inherited: true, ..Open::new(proposed, part, start, lock, env.cx) }, env);
-        // The other destinations may have sent their proposals only to the old leader, or be done already.
-        self.query_status(id, env);
+        window
     }
 
     fn request_lock(&mut self, id: TxnId, part: &PreparedPart, proposed: &Proposed) -> LockId {
@@ -227,7 +162,7 @@ impl Scheduler {
         lock
     }
 
-    fn enter(
+    pub(super) fn enter(
         &mut self,
         id: TxnId,
         part: &PreparedPart,
@@ -249,30 +184,22 @@ impl Scheduler {
         }
         lock
     }
+}
 
-    fn propose(&mut self, id: TxnId, mut open: Open, env: &mut Env) {
-        let proposed = &open.proposed;
-        assert_eq!(proposed.timestamp.shard, env.cx.me.shard, "{id:?} has another shard's proposal");
-        assert!(proposed.timestamp.counter <= self.clock, "{id:?} is proposed above the clock");
-        let audience = env.audience(id, &proposed.destinations);
-        // A delegate receives the other proposals with their summaries, which is usually after its own summary is
-        // ready.
-        open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
-        open.reserved = env.reserve(proposed.timestamp, if open.withholds_summary { &[] } else { &audience });
-        open.others().for_each(|shard| env.directory.expect(shard, env.cx));
-        env.publish_with_summary(&audience, open.proposal(id, self.ballot, env), open.index, |to| {
-            to == id.delegate
-        });
-        if open.part.takes_snapshot().is_some() {
-            self.key_snapshots.on_proposed(id, env.cx);
+/// Objects to a part that is past its time limit, or that names another origin than the shard's. That one may have been proposed
+/// before an unsafe recovery. A delegate whose idea of the origin or the time is outdated gets the right one.
+fn screen(arrival: &Arrival, origin: Option<OriginTag>, cx: &mut Context) -> Result<(), Objection> {
+    if origin != Some(cx.origin()) {
+        cx.send(arrival.id.delegate, Routing::Origin(cx.origin()));
+        if origin.is_some() {
+            return Err(Mark::AbandonedWrongOrigin.into());
         }
-        assert!(self.open.insert(id, open).is_none(), "{id:?} is proposed twice");
     }
-
-    /// A timestamp above all that this shard has proposed or voted for. Following the wall clock keeps the shards'
-    /// proposals close together; nothing breaks if it is wrong.
-    pub(super) fn next_timestamp(&mut self, env: &Env) -> Timestamp {
-        self.clock = (self.clock + 1).max(env.cx.wall_us);
-        Timestamp { counter: self.clock, shard: env.cx.me.shard }
+    let Some(limit) = arrival.limit else { return Ok(()) };
+    let now = cx.leaders_time();
+    if limit.is_outdated(now, cx.settings.timing.failover_us()) {
+        cx.send(arrival.id.delegate, Routing::ShardTime(now));
     }
+    let is_in_time = limit.allows(|sent| cx.shard_clock.age_us(sent, cx.monotonic_us));
+    if is_in_time { Ok(()) } else { Err(Mark::AbandonedLate.into()) }
 }

@@ -4,11 +4,11 @@
 //! A learner needs all three, so they share packets wherever that does not delay the client. Only the proposals for
 //! leaders other than the delegate are sent alone, because the votes that the delegate needs depend on them.
 
-use skein_data::{ShardId, Timestamp};
+use skein_data::ShardId;
 use smallvec::SmallVec;
 
-use super::Env;
-use crate::{Evidence, Index, NodeId, QuorumAck, TxnId};
+use super::{Env, Open};
+use crate::{Evidence, Index, NodeId, Proposal, QuorumAck, TxnId};
 
 impl Env<'_> {
     /// The other nodes that learn a transaction's outcome: its delegate, and the leaders of its other shards.
@@ -21,11 +21,12 @@ impl Env<'_> {
         audience
     }
 
-    /// Has the replicas save a clock of at least `timestamp` and ack it to the audience. Returns that clock.
-    pub(super) fn reserve(&mut self, timestamp: Timestamp, audience: &[NodeId]) -> u64 {
-        let clock = timestamp.counter + self.cx.settings.reservation_us;
-        self.group.reserve(clock, audience);
-        clock
+    /// This shard's proposal, as a message.
+    pub(super) fn proposal(&self, id: TxnId, open: &Open) -> Evidence {
+        let skein_multicast::Proposal { ballot, index, timestamp } = open.progress.proposal();
+        let destinations = open.proposed.destinations.clone();
+        let has_small_disk = self.group.small_margin_bytes(self.cx).is_some();
+        Evidence::Proposal(Proposal { id, destinations, ballot, index, timestamp, has_small_disk })
     }
 
     /// Gives evidence to the audience, and to this node's own learner.

@@ -21,8 +21,7 @@ use std::sync::Arc;
 
 use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within};
 
-use super::flow::Backpressure;
-use super::flow::PartCosts;
+use super::flow::{Backpressure, PartCosts};
 use super::{Env, LockId, Owner, Scheduler};
 use crate::context::Context;
 use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};
@@ -82,6 +81,10 @@ impl Reads {
         waiting.chain(evaluated.map(|read| read.id))
     }
 
+    pub fn locks(&self) -> impl Iterator<Item = LockId> {
+        self.locked.keys().copied()
+    }
+
     pub fn large_answer_bytes(&self) -> u64 {
         self.large_answer_bytes
     }
@@ -118,7 +121,7 @@ impl Scheduler {
         self.throttle.charge(handling_bytes, env.cx);
         let doubt = self.doubt_before_reads(&part.claims_by(|key| self.overlay.find(key)), store, env.cx);
         if let Some(backpressure) = doubt {
-            return self.report(id, &part, backpressure, env.cx);
+            return env.cx.send(id.delegate, self.contention(id, &part, backpressure, env.cx));
         }
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
         if !self.reads.waiting.contains_key(&keys) {
@@ -172,7 +175,7 @@ impl Scheduler {
         let keys = &self.reads.locked[&lock].0;
         for (id, part, _) in self.reads.waiting.remove(keys).unwrap_or_default().reads {
             self.reads.waiting_count -= 1;
-            self.report(id, &part, backpressure, env.cx);
+            env.cx.send(id.delegate, self.contention(id, &part, backpressure, env.cx));
         }
         self.unlock_reads(lock);
         env.cx.mark(Mark::ReadYielded);

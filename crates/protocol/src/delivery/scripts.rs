@@ -214,7 +214,7 @@ impl Scheduler {
         let open = self
             .open
             .get(&id)
-            .filter(|open| !open.is_ending && open.part.steps.len() <= MAX_PREDICTED_STEPS)?;
+            .filter(|open| !open.progress.is_ending() && open.part.steps.len() <= MAX_PREDICTED_STEPS)?;
         let mut written = None;
         for step in &open.part.steps {
             let Op::Set(value) = &step.op else { return None };
@@ -240,9 +240,9 @@ impl Scheduler {
         let is_outdated = now_ms != proposed.window.now_ms && part.has_seen_lifetime();
         let refreshed = self.refresh(&part, &program, (window, timestamp), is_outdated, store, env);
         if let Refreshed::Fresh(fresh, applied) = &refreshed
-            && self.abandon_for_room(id, fresh.disk_bytes(applied), env)
+            && let Some(objection) = self.open[&id].lacks_room(id, fresh.disk_bytes(applied), env)
         {
-            return self.throttle.charge(applied.cost.total_bytes(), env.cx);
+            return self.abandon_after_run(id, objection, applied, env);
         }
         let ran = match refreshed {
             Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => {

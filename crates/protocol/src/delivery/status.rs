@@ -7,7 +7,7 @@
 use super::{Ending, Env, Open, Scheduler};
 use crate::context::Context;
 use crate::time::{Backoff, most_urgent};
-use crate::{Destinations, Evidence, Mark, NodeId, Notice, QuorumAck, Request, TxnId};
+use crate::{Destinations, Evidence, Mark, NodeId, Notice, Request, TxnId};
 use skein_data::ShardId;
 
 /// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
@@ -33,7 +33,7 @@ impl Scheduler {
     /// Queries the status of every transaction that involves `shard`, whose leader has just been found.
     pub fn on_leader_found(&mut self, shard: ShardId, env: &mut Env) {
         env.cx.count_steps(self.open.len());
-        let waits = |open: &Open| open.outcome.is_none() && open.others().any(|other| other == shard);
+        let waits = |open: &Open| open.outcome().is_none() && open.others().any(|other| other == shard);
         let ids: Vec<_> = self.open.iter().filter(|(_, open)| waits(open)).map(|(&id, _)| id).collect();
         ids.into_iter().for_each(|id| self.query_status(id, env));
     }
@@ -51,7 +51,7 @@ impl Scheduler {
             env.cx.send(id.delegate, Notice::AskRelease(id));
         } else {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
-            self.reject(id, from, &[], Mark::AbandonedUnknown, env);
+            self.reject(id, from, &[], Mark::AbandonedUnknown.into(), env);
         }
         if matches!(self.ending.get(&id), Some(Ending::OnCommit(_))) && !self.open.contains_key(&id) {
             self.queriers.entry(id).or_default().insert(from);
@@ -61,7 +61,7 @@ impl Scheduler {
     /// Another destination may be receiving its part. That is no reason to give the transaction up, unless it is in the way.
     pub(super) fn on_part_arriving(&mut self, id: TxnId, env: &Env) {
         if let Some(open) = self.open.get_mut(&id) {
-            (open.counted_us, open.next_query) =
+            (open.timers.counted_us, open.timers.next_query) =
                 (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
         }
     }
@@ -71,17 +71,17 @@ impl Scheduler {
         let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
         for (&id, open) in &self.open {
-            if open.outcome.is_none() {
+            if open.outcome().is_none() {
                 open.others().for_each(|shard| env.directory.need(shard, env.cx));
             }
             // The throttle lets a large part vote only once the followers have it. An abandon entry would commit no sooner.
-            let is_replicating = || open.index > env.group.commit() && self.throttle.holds(id);
-            let is_overdue = || open.may_be_abandoned() && now_us - open.counted_us > refuse_us;
+            let is_replicating = || open.index() > env.group.commit() && self.throttle.holds(id);
+            let is_overdue = || open.may_be_abandoned() && now_us - open.timers.counted_us > refuse_us;
             // On slow disks, abandoning those that wait at a key would not free it: each keeps its place for another save, and the
             // next is overdue by then. Its client may give up meanwhile, so reads must not show that it has had no effect.
             // One that votes late has not asked for its turn yet, and so has no blocker.
             let mut keeps_its_place = || {
-                open.index > env.group.commit()
+                open.index() > env.group.commit()
                     && open.others().next().is_none()
                     && open.program.is_none()
                     && (self.conflicts.waits_for(open.lock).is_some()
@@ -92,17 +92,19 @@ impl Scheduler {
                 break;
             } else if is_overdue() && !is_replicating() && !keeps_its_place() {
                 to_abandon.push(id);
-            } else if open.is_final && self.conflicts.waits_for(open.lock).is_some() {
+            } else if open.progress.is_final() && self.conflicts.waits_for(open.lock).is_some() {
                 // It needs nothing from the others until its turn comes.
-            } else if open.outcome.is_none() && !open.is_ending {
+            } else if open.progress.is_undecided() {
                 // A suspected shard is queried when its leader is found, or answers again.
                 let is_suspected = |shard| env.directory.suspected_us(shard, env.cx).is_some();
                 let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_suspected);
-                due.extend(open.next_query.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
+                due.extend(
+                    open.timers.next_query.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)),
+                );
             }
         }
         for id in most_urgent(due, QUERIES_PER_SWEEP) {
-            self.open.get_mut(&id).expect("it was just seen").next_query.fire(now_us);
+            self.open.get_mut(&id).expect("it was just seen").timers.next_query.fire(now_us);
             self.query_status(id, env);
         }
         to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
@@ -117,34 +119,34 @@ impl Scheduler {
         let open = self.open.get(&id);
         let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
         let (outcome, ended) = match self.ending.get(&id) {
-            Some(Ending::Proven(outcome)) => (Some(outcome), None),
+            Some(Ending::Proven(outcome)) => (Some(outcome.clone()), None),
             Some(Ending::OnCommit(_)) => (None, None),
-            None => (open.and_then(|open| open.outcome.as_ref()), env.txn_table.ended.get(id)),
+            None => (open.and_then(Open::outcome), env.txn_table.ended.get(id)),
         };
         if let Some(outcome) = outcome {
             if may_send(outcome.size_bytes(), env.cx) {
-                env.cx.send(to, Evidence::Outcome(id, outcome.clone()));
+                env.cx.send(to, Evidence::Outcome(id, outcome));
             }
         } else if let Some(ended) = ended {
             if may_send(ended.size_bytes(), env.cx) {
                 env.cx.send(to, Evidence::Outcome(id, ended.outcome()));
             }
         } else if let Some(open) = open {
-            env.cx.send(to, open.proposal(id, self.ballot, env));
+            env.cx.send(to, env.proposal(id, open));
             env.cx.send(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)));
-            if let Some(timestamp) = open.locked_at {
-                env.cx.send(to, Evidence::Locked(id, self.ballot, timestamp, open.dating));
+            if let Some((timestamp, dating)) = open.dating().grant {
+                env.cx.send(to, Evidence::Locked(id, self.leader.ballot(), timestamp, dating));
             }
             if let Some(vote) =
-                open.vote.as_ref().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))
+                open.progress.vote().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))
             {
                 env.cx.send(to, Evidence::Vote(vote.clone()));
             }
             if to != env.cx.me {
                 // The remaining acks may be addressed to other nodes only.
-                env.group.reserve(open.reserved, &[to]);
+                let needed = open.progress.needed();
+                env.group.reserve(needed.clock, &[to]);
                 // It may also be unable to reach a majority of the replicas, so it gets a summary too.
-                let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
                 if !env.learner.held(env.cx.me.shard).covers(needed) {
                     env.group.owe_summary(needed, &[to]);
                 }

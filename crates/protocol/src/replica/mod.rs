@@ -12,7 +12,7 @@ use crate::delegate::Delegate;
 use crate::delivery::{ApplyQueue, LoggedEntries, Scheduler};
 use crate::group::Group;
 use crate::lanes::Lanes;
-use crate::multicast::Learner;
+use crate::learner::Learner;
 use crate::routing::{Directory, Gossip};
 use crate::time::Stopwatch;
 use crate::{
@@ -83,12 +83,12 @@ impl Replica {
         let mut cx = Context::new(me, settings, now);
         Self {
             group: Group::new(stored, &history, nonce, &mut cx),
+            learner: Learner::new(&cx),
             cx,
             stopwatch: Stopwatch::new(now),
             inbox: VecDeque::new(),
             apply_queue,
             logged: LoggedEntries::default(),
-            learner: Learner::new(shards),
             directory: Directory::new(shards),
             gossip: Gossip::new(shards),
             delegate: Delegate::default(),

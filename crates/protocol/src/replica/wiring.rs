@@ -5,7 +5,7 @@ use skein_data::View;
 use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
-use crate::multicast::Learned;
+use crate::learner::Learned;
 use crate::{
     Ballot, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag, Position,
     Request, Routing,
@@ -171,6 +171,9 @@ impl Replica {
             if from.shard == cx.me.shard {
                 self.group.observe(ballot, cx);
             }
+        }
+        if matches!(&evidence, Evidence::Proposal(proposal) if proposal.has_small_disk) {
+            self.directory.hear_small_disk(from.shard, cx);
         }
         self.directory.hear(from);
         self.learner.hear(from.shard, evidence, cx);

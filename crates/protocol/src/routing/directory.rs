@@ -21,6 +21,9 @@ const SHARDS_PER_PROBE: u64 = 2;
 /// For how long a message from a leader shows that it still leads, in units of `quorum_us`.
 const VERIFIED_QUORUMS: u64 = 2;
 
+/// For how long a proposal shows that its shard has a small disk. That is far longer than a transaction may wait for a first vote.
+const SMALL_DISK_US: u64 = 4_000_000;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Directory {
     shards: Vec<LeaderEntry>,
@@ -49,6 +52,8 @@ struct LeaderEntry {
     ask_time_us: u64,
     /// Until then the shard is believed to take no more data.
     full_until_us: u64,
+    /// Until then it is believed to have a small disk.
+    small_disk_until_us: u64,
     /// The highest ballot known, and since when a leader has been heard acting under a lower one.
     superseded: Option<(Ballot, u64)>,
 }
@@ -181,6 +186,14 @@ impl Directory {
         if !is_muted {
             self.shards[usize::from(cx.me.shard)].verified_us = ballot.map(|_| cx.monotonic_us);
         }
+    }
+
+    pub fn hear_small_disk(&mut self, shard: ShardId, cx: &Context) {
+        self.shards[usize::from(shard)].small_disk_until_us = cx.now_us + SMALL_DISK_US;
+    }
+
+    pub fn has_small_disk(&self, shard: ShardId, cx: &Context) -> bool {
+        cx.now_us < self.shards[usize::from(shard)].small_disk_until_us
     }
 
     /// Records that a shard has rejected a part for lack of disk space.

@@ -52,6 +52,10 @@ impl KeyLocks {
         self.totals.as_ref().is_some_and(|totals| totals.is_clear(record))
     }
 
+    pub fn is_claimed(&self) -> bool {
+        !(self.readers.is_empty() && self.counters.is_empty() && self.writers.is_empty())
+    }
+
     pub fn list(&mut self, claim: &Claim) -> &mut LockList {
         match claim {
             Claim::Read => &mut self.readers,

@@ -10,6 +10,7 @@
 
 mod congestion;
 mod escrow;
+mod invariants;
 mod key_locks;
 mod lock_list;
 mod slot_readers;
@@ -223,6 +224,10 @@ impl Conflicts {
                     self.in_doubt.remove(row);
                 }
             }
+            assert!(
+                queue.is_claimed() || queue.voted_writers + queue.waiting == 0,
+                "a free key delays others"
+            );
             if queue.counters.is_empty() {
                 queue.totals = None;
             } else if let (Some(totals), Claim::Count(bounds)) = (&mut queue.totals, claim) {
@@ -263,9 +268,7 @@ impl Conflicts {
     }
 
     pub fn is_claimed(&self, row: RowId) -> bool {
-        self.queues.get(row).is_some_and(|KeyLocks { readers, counters, writers, .. }| {
-            [readers, counters, writers].iter().any(|list| !list.is_empty())
-        })
+        self.queues.get(row).is_some_and(KeyLocks::is_claimed)
     }
 
     /// Whether the lock's owner may proceed at `timestamp`. If not, it is woken when that may have changed.
@@ -411,6 +414,10 @@ impl Conflicts {
 
     pub fn owner(&self, id: LockId) -> Owner {
         self.locks[id].owner
+    }
+
+    pub fn floor(&self, id: LockId) -> Timestamp {
+        self.locks[id].floor
     }
 
     pub fn waits_for(&self, id: LockId) -> Option<LockId> {

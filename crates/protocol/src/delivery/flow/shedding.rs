@@ -17,7 +17,7 @@ use skein_data::{Claim, Part, View};
 
 use crate::context::Context;
 use crate::delivery::overlay::RowId;
-use crate::delivery::{Env, Open, Owner, Scheduler};
+use crate::delivery::{Env, LockId, Open, Owner, Scheduler};
 use crate::{Contention, Mark, Notice, PreparedPart, TxnId};
 
 /// The wait at which a key is congested, in multiples of the [`StallTimeout`].
@@ -51,10 +51,10 @@ impl StallTimeout {
         (factor * usual_us.min(timing.refuse_us / 8)).max(timing.patience_us)
     }
 
-    /// Samples the time that `open` has taken to get its final timestamp. Call it before that is recorded.
+    /// Samples the time that `open` has taken to get its final timestamp.
     pub fn on_final(&mut self, open: &Open, cx: &Context) {
-        if !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
-            self.add_sample(cx.now_us - open.opened_us, cx);
+        if !open.progress.is_inherited() && open.proposed.destinations.len() > 1 {
+            self.add_sample(cx.now_us - open.timers.opened_us, cx);
         }
     }
 
@@ -78,10 +78,11 @@ pub(crate) struct Backpressure {
 
 impl Open {
     fn is_stalled(&self, patience_us: u64, env: &Env) -> bool {
-        let still_us = env.cx.now_us - self.progress_us;
+        let still_us = env.cx.now_us - self.timers.progress_us;
         // It may also wait for a shard that answers, and there for something that cannot be abandoned.
-        let is_overdue = still_us > if self.is_final { env.cx.timing.failover_us() } else { patience_us };
-        self.outcome.is_none()
+        let is_overdue =
+            still_us > if self.progress.is_final() { env.cx.timing.failover_us() } else { patience_us };
+        self.progress.is_undecided()
             && self.proposed.destinations.len() > 1
             && (is_overdue || self.misses_a_shard(patience_us, env))
     }
@@ -130,23 +131,24 @@ impl Scheduler {
         self.doubt_in_the_way(claims, store).filter(|doubt| doubt.stalled_since_us.is_some_and(is_old))
     }
 
-    /// Tells a request's delegate which of its keys is congested or in doubt.
-    pub fn report(&self, id: TxnId, part: &Part, backpressure: Backpressure, cx: &mut Context) {
+    /// The notice that tells a request's delegate which of its keys is congested or in doubt.
+    pub fn contention(&self, id: TxnId, part: &Part, backpressure: Backpressure, cx: &Context) -> Notice {
         let key = self.overlay.key(backpressure.row);
         let at = part.steps.iter().position(|step| step.key == *key).unwrap_or(part.steps.len()) as u32;
         let stalled_us = backpressure.stalled_since_us.map(|since_us| cx.now_us - since_us);
-        cx.send(id.delegate, Notice::Contended(id, Contention { at, stalled_us }));
+        Notice::Contended(id, Contention { at, stalled_us })
     }
 
-    /// Applies the three rules.
-    pub fn shed(&mut self, store: &impl View, env: &mut Env) {
+    /// Marks the locks that are in doubt and the keys that are congested. Returns the stalled transactions that should be abandoned.
+    pub fn find_stalls(&mut self, env: &mut Env) -> Vec<TxnId> {
         let patience_us = self.stall_timeout.us(env.cx);
         let (mut in_the_way, mut slow) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
-        for (&id, open) in self.open.iter().filter(|(_, open)| !open.is_ending) {
-            let (is_stalled, waited_us) = (open.is_stalled(patience_us, env), env.cx.now_us - open.opened_us);
+        for (&id, open) in self.open.iter().filter(|(_, open)| !open.progress.is_ending()) {
+            let (is_stalled, waited_us) =
+                (open.is_stalled(patience_us, env), env.cx.now_us - open.timers.opened_us);
             if is_stalled && !open.may_be_abandoned() {
-                self.conflicts.doubt(open.lock, open.progress_us);
+                self.conflicts.doubt(open.lock, open.timers.progress_us);
             } else if is_stalled && self.conflicts.is_in_the_way(open.lock) {
                 in_the_way.push(id);
                 // If the other shards answer, it is only slow. Omitting its sample would bias the timeout downwards.
@@ -159,25 +161,17 @@ impl Scheduler {
                 slow.extend(self.conflicts.queued_at(open.lock).map(|row| (row, waited_us)));
             }
         }
-        in_the_way.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedInTheWay, env));
         self.conflicts.set_slow(slow);
-        self.refuse_behind_doubt(store, env);
+        in_the_way
     }
 
-    fn refuse_behind_doubt(&mut self, store: &impl View, env: &mut Env) {
-        for lock in self.conflicts.waiters_if_any_in_doubt(env.cx) {
-            let claims = self.conflicts.claims(lock);
-            env.cx.count_steps(claims.len());
-            let Owner::Transaction(id) = self.conflicts.owner(lock) else {
-                let doubt = self.doubt_before_reads(claims, store, env.cx);
-                doubt.into_iter().for_each(|doubt| self.refuse_reads(lock, doubt, env));
-                continue;
-            };
-            let open = &self.open[&id];
-            if let Some(doubt) = self.doubt_in_the_way(claims, store).filter(|_| open.may_be_abandoned()) {
-                self.report(id, &open.part, doubt, env.cx);
-                self.abandon(id, doubt.mark(), env);
-            }
+    /// The transaction in doubt for which a waiting lock should wait no longer, if any.
+    pub fn doubt_before(&self, lock: LockId, store: &impl View, cx: &mut Context) -> Option<Backpressure> {
+        let claims = self.conflicts.claims(lock);
+        cx.count_steps(claims.len());
+        match self.conflicts.owner(lock) {
+            Owner::Transaction(_) => self.doubt_in_the_way(claims, store),
+            Owner::Reads => self.doubt_before_reads(claims, store, cx),
         }
     }
 }

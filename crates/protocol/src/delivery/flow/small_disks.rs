@@ -14,9 +14,9 @@
 //!
 //! No delivery waits for room. It would keep its locks, and through the transactions behind it those of other shards.
 
-use skein_data::Verdict;
+use skein_data::{Applied, Verdict};
 
-use super::{PartCosts, Throttle};
+use super::{Objection, PartCosts, Throttle};
 use crate::delivery::{Env, Open, Scheduler};
 use crate::{Decision, Mark, Notice, TxnId};
 
@@ -49,41 +49,26 @@ impl Room {
 }
 
 impl Scheduler {
-    /// Abandons an open transaction that would take `bytes`, if there is no room for that. Returns whether it did.
-    pub(in crate::delivery) fn abandon_for_room(&mut self, id: TxnId, bytes: u64, env: &mut Env) -> bool {
-        let open = &self.open[&id];
-        let Some(why) = open.part.lacks_room(id, bytes, env).filter(|_| open.may_be_abandoned()) else {
-            return false;
-        };
-        env.cx.send(id.delegate, why);
-        self.abandon(id, Mark::AbandonedDiskFull, env);
-        true
-    }
-
-    /// Abandons an open transaction if a small disk, here or on another shard, is not ready for the verdicts. Returns whether it did.
-    pub(in crate::delivery) fn abandon_for_replies(
-        &mut self,
+    /// Objects to a vote on this run if there is no room for it, or if a small disk, here or on another shard, is not ready for the verdicts.
+    pub(in crate::delivery) fn objection_to_vote(
+        &self,
         id: TxnId,
-        verdict: &Verdict,
-        env: &mut Env,
-    ) -> bool {
-        let open = &self.open[&id];
-        if !open.may_be_abandoned() {
-            return false;
-        }
-        if let Some(bytes) = open.unannounced_bytes(verdict, env) {
-            env.cx.send(id.delegate, Notice::LargeReply(id, bytes));
-        } else if !self.awaits_too_many_replies(id, env) {
-            return false;
-        }
-        self.abandon(id, Mark::AbandonedDiskFull, env);
-        true
+        run: &Applied,
+        env: &Env,
+    ) -> Option<Objection> {
+        let open = Some(&self.open[&id]).filter(|open| open.may_be_abandoned())?;
+        let unannounced =
+            || Some(Objection::no_room(Notice::LargeReply(id, open.unannounced_bytes(&run.verdict, env)?)));
+        open.lacks_room(id, open.part.disk_bytes(run), env)
+            .or_else(unannounced)
+            .or_else(|| self.awaits_too_many_replies(id, env).then(|| Mark::AbandonedDiskFull.into()))
     }
 
     /// Whether the margin cannot hold the other shards' verdicts on this transaction, and on those with a vote out. A rest would
     /// not do, because all of them may come at once, however late.
     fn awaits_too_many_replies(&self, id: TxnId, env: &Env) -> bool {
-        let awaited = self.open.iter().filter(|&(&other, open)| other == id || open.vote.is_some());
+        let awaited =
+            self.open.iter().filter(|&(&other, open)| other == id || open.progress.vote().is_some());
         let awaited = awaited.map(|(_, open)| open.part.others_replies_bytes());
         self.open[&id].part.others_replies_bytes() > 0
             && env
@@ -120,9 +105,15 @@ impl Scheduler {
 }
 
 impl Open {
+    /// Objects if there is no room for the `bytes` that it would take, and it may still be abandoned.
+    pub(in crate::delivery) fn lacks_room(&self, id: TxnId, bytes: u64, env: &Env) -> Option<Objection> {
+        self.part.lacks_room(id, bytes, env).filter(|_| self.may_be_abandoned()).map(Objection::no_room)
+    }
+
     /// The size of this verdict, if it is more than another shard's small disks expect. Unannounced verdicts are cheap in sum.
     fn unannounced_bytes(&self, verdict: &Verdict, env: &Env) -> Option<u32> {
-        let bytes = self.meets_small_disk.then(|| self.part.logged_bytes(verdict))?;
+        let meets_small_disk = self.others().any(|shard| env.directory.has_small_disk(shard, env.cx));
+        let bytes = meets_small_disk.then(|| self.part.logged_bytes(verdict))?;
         let share_bytes = env.cx.settings.limits.cheap_bytes / self.others().count() as u64;
         (bytes > share_bytes.max(self.part.announced.own_bytes.into())).then_some(bytes as u32)
     }

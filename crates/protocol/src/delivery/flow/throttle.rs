@@ -16,12 +16,12 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Applied, Cost, Map, Timestamp, TokenWindow, Verdict, View, replay, run_within};
+use skein_data::{Cost, Map};
 
-use super::{LOGGING_FACTOR, PartCosts};
+use super::PartCosts;
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::delivery::{Env, Open, Scheduler};
-use crate::{Decision, Index, Mark, Request, TxnId};
+use crate::{Index, Mark, Request, TxnId};
 
 /// Work may take this many times as long as its bytes suggest. The rest of a longer turn is put down to other things.
 const MAX_UNDERESTIMATE: u64 = 16;
@@ -90,12 +90,6 @@ impl Throttle {
         self.rest_until_us = self.rest_until_us.max(cx.now_us) + for_us;
     }
 
-    /// Charges for certifying a part, and for sending the verdict to `recipients` nodes.
-    pub fn charge_vote(&mut self, run_bytes: u64, verdict: &Verdict, recipients: usize, cx: &Context) {
-        self.charge(run_bytes, cx);
-        self.charge((verdict.size_bytes() * recipients) as u64, cx);
-    }
-
     /// Charges for a run that exceeded its allowance. Most do so early, at their first large record.
     pub fn charge_attempt(&mut self, cx: &Context) {
         self.charge(cx.settings.limits.cheap_bytes / 8, cx);
@@ -136,6 +130,32 @@ impl Throttle {
         self.queue.len() < cx.settings.limits.open && self.queued_bytes < cx.settings.limits.backlog_bytes
     }
 
+    /// Takes the head of the queue. Its allowance has no limit until [`stop_serving`](Self::stop_serving).
+    pub fn start_serving(&mut self) -> (TxnId, Option<Request>) {
+        let Queued { id, request, .. } = self.queue.pop_front().expect("the queue is not empty");
+        self.forget(id);
+        self.is_serving = true;
+        (id, request)
+    }
+
+    pub fn stop_serving(&mut self) {
+        self.is_serving = false;
+    }
+
+    /// Takes out old requests, soon enough for those that are served to be answered before their delegates give up. Open
+    /// transactions stay until they are abandoned as overdue.
+    pub fn take_overdue(&mut self, is_open: impl Fn(TxnId) -> bool, cx: &Context) -> Vec<Request> {
+        let before_us = cx.now_us.saturating_sub(cx.timing.refuse_us / 2);
+        let mut taken = Vec::new();
+        self.queue.retain_mut(|Queued { id, request, arrived_us }| {
+            let stays = *arrived_us >= before_us || (request.is_none() && is_open(*id));
+            taken.extend((!stays).then(|| (*id, request.take())));
+            stays
+        });
+        taken.iter().for_each(|(id, _)| self.forget(*id));
+        taken.into_iter().filter_map(|(_, request)| request).collect()
+    }
+
     fn forget(&mut self, id: TxnId) {
         self.queued_bytes -= self.queued.remove(&id).expect("all that is queued is listed");
     }
@@ -161,50 +181,6 @@ impl Throttle {
 }
 
 impl Scheduler {
-    /// Certifies an open transaction's part, or replays it if there is a `decision`. Returns `None` if it is throttled.
-    pub(in crate::delivery) fn run_or_defer(
-        &mut self,
-        id: TxnId,
-        timestamp: Timestamp,
-        decision: Option<&Decision>,
-        store: &impl View,
-        env: &mut Env,
-    ) -> Option<Applied> {
-        self.run_or_defer_at(self.open[&id].proposed.window, id, timestamp, decision, store, env)
-    }
-
-    /// The same at another time than the transaction's own.
-    pub(in crate::delivery) fn run_or_defer_at(
-        &mut self,
-        window: TokenWindow,
-        id: TxnId,
-        timestamp: Timestamp,
-        decision: Option<&Decision>,
-        store: &impl View,
-        env: &mut Env,
-    ) -> Option<Applied> {
-        if self.throttle.holds(id) {
-            return None;
-        }
-        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
-        let known_bytes =
-            part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
-        let view = self.overlay.over(store);
-        let run = || match decision {
-            Some(decision) => {
-                replay(allowance, proposed.own_verdict(decision), part, window, timestamp, &view)
-            }
-            None => run_within(env.cx.settings.limits.budget(allowance), part, window, timestamp, &view),
-        };
-        let applied = (known_bytes <= allowance).then(run).flatten();
-        let applied = applied.filter(|run| part.logging_bytes(&run.verdict) <= allowance);
-        if applied.is_none() {
-            self.throttle.charge_attempt(env.cx);
-            self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
-        }
-        applied
-    }
-
     /// Starts a turn of the event loop. The pause after expensive work is counted from here, when that work is over.
     ///
     /// It lasts as long as the turn that did the work, which may be far longer than the bytes suggest. A cheap request takes
@@ -266,52 +242,15 @@ impl Scheduler {
         if is_free { u64::MAX } else { env.cx.settings.limits.cheap_bytes }
     }
 
-    /// Serves the head of the queue, if it may. Returns whether it did.
-    pub(in crate::delivery) fn serve_throttled(&mut self, store: &impl View, env: &mut Env) -> bool {
-        if self.throttle.is_idle() || !self.has_time(env.cx) || !self.may_do_expensive_work(env) {
-            return false;
-        }
-        let Queued { id, request, .. } = self.throttle.queue.pop_front().expect("the queue is not empty");
-        self.throttle.forget(id);
-        self.throttle.is_serving = true;
-        match request {
-            Some(request) => self.receive(id.delegate, request, store, env),
-            None if self.open.contains_key(&id) => self.step(id, store, env),
-            None => {}
-        }
-        self.throttle.is_serving = false;
-        true
+    /// Whether the head of the throttle's queue may be served now.
+    pub(in crate::delivery) fn may_serve_throttled(&self, env: &Env) -> bool {
+        !self.throttle.is_idle() && self.has_time(env.cx) && self.may_do_expensive_work(env)
     }
 
-    /// Abandons throttled transactions while a flush is open, because it waits for them and all others wait for it.
-    pub(in crate::delivery) fn clear_way_for_flush(&mut self, env: &mut Env) {
-        let queued =
-            self.throttle.queue.iter().take_while(|_| self.conflicts.has_flush()).map(|queued| queued.id);
-        let in_the_way = queued.filter(|id| {
-            self.open.get(id).is_some_and(|open| open.may_be_abandoned() && !open.part.flushes())
-        });
-        for id in in_the_way.collect::<Vec<_>>() {
-            self.abandon(id, Mark::AbandonedInTheWay, env);
-        }
-    }
-
-    /// Sheds requests soon enough for those that are served to be answered before their delegates give up. A read is
-    /// dropped, and its delegate asks again or refuses. Open transactions stay until they are abandoned as overdue.
-    pub(in crate::delivery) fn shed_throttled(&mut self, env: &mut Env) {
-        let before_us = env.cx.now_us.saturating_sub(env.cx.timing.refuse_us / 2);
-        let mut shed = Vec::new();
-        self.throttle.queue.retain_mut(|Queued { id, request, arrived_us }| {
-            let stays = *arrived_us >= before_us || (request.is_none() && self.open.contains_key(id));
-            shed.extend((!stays).then(|| (*id, request.take())));
-            stays
-        });
-        for (id, request) in shed {
-            self.throttle.forget(id);
-            if let Some(Request::Part { destinations, .. }) = request
-                && self.is_new(id, env)
-            {
-                self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
-            }
-        }
+    /// The throttled transactions that should be abandoned because a flush is open. It waits for them, and all others wait for it.
+    pub(in crate::delivery) fn throttled_before_flush(&self) -> Vec<TxnId> {
+        let is_in_the_way = |open: &Open| open.may_be_abandoned() && !open.part.flushes();
+        let queued = self.throttle.ids().take_while(|_| self.conflicts.has_flush());
+        queued.filter(|id| self.open.get(id).is_some_and(is_in_the_way)).collect()
     }
 }

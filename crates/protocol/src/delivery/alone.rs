@@ -1,0 +1,137 @@
+//! Delivering a transaction of this shard alone without a vote.
+//!
+//! No other shard can move its timestamp, so once it waits for no lock, only a change of leader can put anything before it. Then its
+//! entry is lost, and so are all later proposals, which follow it in the log. Nobody is told its outcome before that entry has committed.
+//!
+//! Most are delivered so right after their proposals. One that has had to wait is too if it needs a [date](super::dating), or is an
+//! amended [script](super::scripts).
+
+use std::sync::Arc;
+
+use skein_data::{Applied, Timestamp, TokenWindow, View};
+use smallvec::smallvec;
+
+use super::certify::Run;
+use super::flow::PartCosts;
+use super::{Ending, Env, Open, Owner, Scheduler};
+use crate::context::Context;
+use crate::{Decision, Event, Mark, PreparedPart, TxnId};
+
+impl Open {
+    pub(super) fn can_do_without_vote(&self) -> bool {
+        self.proposed.destinations.len() == 1
+            && !self.part.is_cross_shard_read
+            && self.progress.is_undecided()
+    }
+}
+
+impl Scheduler {
+    /// Whether a part would get its lock at once at `timestamp`. Only keys that others have claimed are examined.
+    pub(super) fn is_uncontended(
+        &mut self,
+        id: TxnId,
+        part: &PreparedPart,
+        timestamp: Timestamp,
+        is_script: bool,
+        store: &impl View,
+        cx: &mut Context,
+    ) -> bool {
+        if self.conflicts.has_slot_reader() || part.takes_snapshot().is_some() {
+            return false;
+        }
+        let contested =
+            part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
+        let lock = self.enter(id, part, contested, timestamp);
+        if is_script {
+            self.conflicts.note_script(lock);
+        }
+        let passes = self.conflicts.may_pass(lock, timestamp, &self.overlay.over(store), cx);
+        self.conflicts.leave(lock, &mut self.overlay);
+        passes
+    }
+
+    /// Logs the delivery of a part that has [run alone](Self::run_alone).
+    pub(super) fn deliver_alone(
+        &mut self,
+        id: TxnId,
+        part: &PreparedPart,
+        timestamp: Timestamp,
+        applied: Applied,
+        token_delay_ms: u64,
+        env: &mut Env,
+    ) {
+        self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
+        self.throttle.rest_after_writing(applied.written_bytes() + part.reply_bytes(&applied), env);
+        let Applied { verdict, writes, cost, .. } = applied;
+        let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
+        env.cx.trace(|| Event::RanAhead(id, timestamp));
+        let token_delay_ms = part.has_token().then_some(token_delay_ms);
+        self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);
+        env.group.reserve(self.leader.clock_to_save(timestamp), &[]);
+    }
+
+    /// Delivers a waiting transaction if it may pass all that are ahead of it. Otherwise a key with a deadline could
+    /// have only one write for each round of replication.
+    pub(super) fn pass_delivered(
+        &mut self,
+        id: TxnId,
+        timestamp: Timestamp,
+        store: &impl View,
+        env: &mut Env,
+    ) {
+        let open @ &Open { lock, .. } = &self.open[&id];
+        let Some(Owner::Transaction(ahead)) = self.conflicts.delivered_blocker(lock) else { return };
+        if open.can_do_without_vote()
+            && open.program.is_none()
+            && self.open[&ahead].program.is_none()
+            && !self.throttle.holds(id)
+            && !self.is_ahead(id, store, env)
+            && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)
+            && let Some(run) = self.certify(id, Run::Vote(timestamp), store, env)
+        {
+            self.throttle.charge(run.cost.total_bytes(), env.cx);
+            self.run_without_vote(id, self.open[&id].needs_date(&run), store, env);
+        }
+    }
+
+    /// Runs and delivers a transaction whose turn has come.
+    pub(super) fn run_without_vote(&mut self, id: TxnId, needs_date: bool, store: &impl View, env: &mut Env) {
+        let Open { proposed, part, progress, .. } = &self.open[&id];
+        // The script is not in the log, so only its delegate can have it run at a later time. It has had no vote.
+        if needs_date && progress.is_inherited() && part.has_seen_lifetime() {
+            return self.abandon(id, Mark::AbandonedOverdue, env);
+        }
+        let (part, timestamp) = (part.clone(), proposed.timestamp);
+        let mut window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
+        if needs_date {
+            window.now_ms = self.time_ms(env.cx);
+        }
+        let Some(applied) = self.run_alone(&part, window, timestamp, self.allowance(env), store, env) else {
+            self.throttle.charge_attempt(env.cx);
+            return self.throttle.defer(id, None, false, env.cx);
+        };
+        if let Some(objection) = self.open[&id].lacks_room(id, part.disk_bytes(&applied), env) {
+            return self.abandon_after_run(id, objection, &applied, env);
+        }
+        self.deliver_in_turn(id, window, applied, env);
+    }
+
+    /// Delivers a transaction of this shard alone that has run at `window`. It keeps its keys until that has committed.
+    pub(super) fn deliver_in_turn(
+        &mut self,
+        id: TxnId,
+        window: TokenWindow,
+        applied: Applied,
+        env: &mut Env,
+    ) {
+        let Open { proposed, part, .. } = &self.open[&id];
+        let (part, timestamp, logged) = (part.clone(), proposed.timestamp, proposed.window);
+        if window.now_ms != logged.now_ms {
+            self.date(id, window.now_ms, env);
+        }
+        self.deliver_alone(id, &part, timestamp, applied, window.token_clock_ms - logged.token_clock_ms, env);
+        let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
+        open.progress.end();
+        open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);
+    }
+}

@@ -1,0 +1,78 @@
+//! Running a part on the leader's data, which gives its verdict and its writes. Nothing here changes that data.
+//!
+//! Each run has an [allowance](Scheduler::allowance) from flow control. An open transaction that needs more is queued at the
+//! throttle, and takes the same [step](Scheduler::step) again when it is served.
+
+use skein_data::{Applied, Timestamp, TokenWindow, View, replay, run_within};
+
+use super::flow::{LOGGING_FACTOR, PartCosts};
+use super::{Env, Open, Scheduler};
+use crate::{Decision, PreparedPart, TxnId};
+
+/// What a part is run for.
+#[derive(Clone, Copy)]
+pub(super) enum Run<'a> {
+    /// For a vote on this timestamp.
+    Vote(Timestamp),
+    /// To see what that vote would be at this time of the shard.
+    VoteAt(Timestamp, u64),
+    /// For its writes, now that it is decided.
+    Delivery(&'a Decision),
+}
+
+impl Scheduler {
+    /// Runs an open transaction's part. Returns `None` if it is throttled.
+    pub(super) fn certify(
+        &mut self,
+        id: TxnId,
+        run: Run,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Option<Applied> {
+        if self.throttle.holds(id) {
+            return None;
+        }
+        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
+        let decision = if let Run::Delivery(decision) = run { Some(decision) } else { None };
+        let known_bytes =
+            part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
+        let (budget, view) = (env.cx.settings.limits.budget(allowance), self.overlay.over(store));
+        let window = proposed.window;
+        let applied = match run {
+            _ if known_bytes > allowance => None,
+            Run::Vote(timestamp) => run_within(budget, part, window, timestamp, &view),
+            Run::VoteAt(timestamp, now_ms) => {
+                run_within(budget, part, TokenWindow { now_ms, ..window }, timestamp, &view)
+            }
+            Run::Delivery(decision) => {
+                replay(allowance, proposed.own_verdict(decision), part, window, decision.timestamp, &view)
+            }
+        };
+        let applied = applied.filter(|run| part.logging_bytes(&run.verdict) <= allowance);
+        if applied.is_none() {
+            self.throttle.charge_attempt(env.cx);
+            self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
+        }
+        applied
+    }
+
+    /// Certifies a part that is a whole transaction, and works out its writes, unless that would cost more than `allowance`.
+    pub(super) fn run_alone(
+        &mut self,
+        part: &PreparedPart,
+        window: TokenWindow,
+        timestamp: Timestamp,
+        allowance: u64,
+        store: &impl View,
+        env: &Env,
+    ) -> Option<Applied> {
+        let store = self.overlay.shortcut(part, store);
+        let budget = env.cx.settings.limits.budget(allowance);
+        let mut applied = run_within(budget, part, window, timestamp, &self.overlay.over(&store))?;
+        if part.logging_bytes(&applied.verdict) > allowance {
+            return None;
+        }
+        applied.settle_alone(part, window);
+        Some(applied)
+    }
+}

@@ -1,0 +1,101 @@
+//! What a leader keeps of a transaction from its proposal to its end.
+
+use std::sync::Arc;
+
+use skein_data::{ShardId, Timestamp, Transaction, Verdict};
+use skein_multicast::Phase;
+
+use super::LockId;
+use crate::context::Context;
+use crate::time::Backoff;
+use crate::{Dating, Decision, Index, Outcome, PreparedPart, Proposed, TimeLimit, Vote};
+
+pub(super) type Progress = skein_multicast::Progress<Vote, Arc<Decision>>;
+
+#[derive(Clone, Debug)]
+pub(super) struct Open {
+    pub progress: Progress,
+    /// What the log has.
+    pub proposed: Proposed,
+    pub part: Arc<PreparedPart>,
+    pub lock: LockId,
+    pub timers: Timers,
+    /// The request, if it is a script that this leader may run again.
+    pub program: Option<Arc<Transaction>>,
+    /// It applies again if the proposal is lost before it is logged.
+    pub limit: Option<TimeLimit>,
+    /// The summary of acks is not sent to the other leaders until their proposals have arrived.
+    pub withholds_summary: bool,
+    /// The verdict with its outputs, if the vote has only their sizes.
+    pub withheld: Option<Verdict>,
+    /// Present only if the time matters to some part of the transaction.
+    pub dating: Option<Box<DatingRecord>>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Timers {
+    pub opened_us: u64,
+    /// Its deadline counts from then: when it was opened, or another destination was last known to be receiving its part.
+    pub counted_us: u64,
+    /// When it was last voted on, or else opened.
+    pub progress_us: u64,
+    pub next_query: Backoff,
+}
+
+/// How far the [dating](super::dating) of a transaction has come.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct DatingRecord {
+    /// The timestamp for which it has got its lock and no vote, and what this shard has said with that.
+    pub grant: Option<(Timestamp, Dating)>,
+    /// What the other shards have said, once it is locked everywhere.
+    pub others: Option<Dating>,
+    /// The time that a script expects, if it held its locks on all shards no later. That will be its date.
+    pub awaited_ms: Option<u64>,
+    /// A time of the shard that is not after the moment at which it takes effect.
+    pub earliest_ms: Option<u64>,
+    /// One that is not before that moment.
+    pub latest_ms: Option<u64>,
+    /// The log up to this index contains its date, if it has one.
+    pub index: Index,
+}
+
+impl Open {
+    pub fn new(
+        progress: Progress,
+        proposed: Proposed,
+        part: Arc<PreparedPart>,
+        lock: LockId,
+        cx: &Context,
+    ) -> Self {
+        let (now_us, next_query) = (cx.now_us, Backoff::new(cx.now_us, cx.timing.retry_us));
+        let timers = Timers { opened_us: now_us, counted_us: now_us, progress_us: now_us, next_query };
+        let (program, limit, withholds_summary, withheld, dating) = Default::default();
+        Self { progress, proposed, part, lock, timers, program, limit, withholds_summary, withheld, dating }
+    }
+
+    /// The log up to this index contains the proposal.
+    pub fn index(&self) -> Index {
+        self.progress.proposal().index
+    }
+
+    /// Its other destinations.
+    pub fn others(&self) -> impl Iterator<Item = ShardId> {
+        self.proposed.destinations.iter().copied().filter(|&shard| shard != self.proposed.timestamp.shard)
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        match self.progress.phase() {
+            Phase::Decided(_, decision) => Some(Outcome::Decided(decision.clone())),
+            Phase::Refused => Some(Outcome::Refused),
+            _ => None,
+        }
+    }
+
+    pub fn dating(&self) -> DatingRecord {
+        self.dating.as_deref().copied().unwrap_or_default()
+    }
+
+    pub fn dating_mut(&mut self) -> &mut DatingRecord {
+        self.dating.get_or_insert_default()
+    }
+}

@@ -1,0 +1,125 @@
+//! Passes the evidence in messages to the multicast's learner, and turns the votes that count into outcomes. A node has one
+//! learner, which it uses both as leader and as delegate.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use skein_data::{ShardId, Timestamp, Verdict};
+use skein_multicast::{self as multicast, Grant};
+
+use crate::context::Context;
+use crate::routing::LogWatch;
+use crate::{
+    Ack, Ballot, Dating, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote,
+};
+
+/// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
+/// query.
+const KEEP_EVIDENCE_US: u64 = 4_000_000;
+
+/// A conclusion about one transaction; see [`multicast::Learned`].
+#[derive(Clone, Debug)]
+pub(crate) enum Learned {
+    Tentative(Timestamp),
+    Final(Timestamp),
+    LockedEverywhere(Dating),
+    Outcome(Outcome),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Learner {
+    /// A vote is a verdict, and whether it [spans origins](Vote::spans_origins).
+    multicast: multicast::Learner<(Verdict, bool), Dating>,
+    learned: VecDeque<(TxnId, Learned)>,
+    pub logs: LogWatch,
+}
+
+impl Learner {
+    pub fn new(cx: &Context) -> Self {
+        let shards = cx.settings.slots.shards();
+        let multicast = multicast::Learner::new(cx.me.shard, shards, cx.settings.replicas);
+        Self { multicast, learned: VecDeque::new(), logs: LogWatch::new(shards) }
+    }
+
+    pub fn poll(&mut self) -> Option<(TxnId, Learned)> {
+        self.learned.pop_front()
+    }
+
+    /// The log position and clock that a majority of `shard` is known to have saved.
+    pub fn held(&self, shard: ShardId) -> QuorumAck {
+        self.multicast.held(shard)
+    }
+
+    pub fn hear(&mut self, from: ShardId, evidence: Evidence, cx: &mut Context) {
+        match evidence {
+            Evidence::Proposal(Proposal { id, destinations, ballot, index, timestamp, .. }) => {
+                let proposal = multicast::Proposal { ballot, index, timestamp };
+                self.multicast.hear_proposal(id, destinations.len(), proposal, cx.now_us);
+            }
+            Evidence::Vote(Vote { id, ballot, timestamp, verdict, spans_origins, is_dated }) => {
+                let note = if is_dated { Dating::Done } else { Dating::Unneeded };
+                let grant = Grant { ballot, timestamp, note };
+                self.multicast.hear_vote(id, from, grant, (verdict, spans_origins), cx.now_us);
+            }
+            Evidence::Locked(id, ballot, timestamp, note) => {
+                self.multicast.hear_grant(id, from, Grant { ballot, timestamp, note }, cx.now_us);
+            }
+            Evidence::QuorumAck(held) => {
+                let rechecked = self.multicast.hear_held(from, held);
+                self.watch_log(from, held.ballot, rechecked, cx);
+            }
+            Evidence::Outcome(id, outcome) => {
+                self.multicast.forget(id);
+                self.learn(id, Learned::Outcome(outcome), cx);
+            }
+        }
+        self.conclude(cx);
+    }
+
+    pub fn hear_ack(&mut self, from: NodeId, Ack { ballot, index, clock, .. }: Ack, cx: &mut Context) {
+        let rechecked = self.multicast.hear_ack(from, QuorumAck { ballot, index, clock });
+        self.watch_log(from.shard, ballot, rechecked, cx);
+        self.conclude(cx);
+    }
+
+    /// Drops old evidence: late duplicates, and that of transactions whose outcome never reached this node.
+    pub fn tidy(&mut self, cx: &Context) {
+        self.multicast.forget_old(KEEP_EVIDENCE_US, cx.now_us);
+    }
+
+    fn watch_log(&mut self, shard: ShardId, ballot: Ballot, rechecked: Option<usize>, cx: &mut Context) {
+        self.logs.check(shard, ballot, cx);
+        if let Some(transactions) = rechecked {
+            cx.count_steps(2 * transactions);
+            self.logs.on_committed(shard, self.held(shard), cx);
+        }
+    }
+
+    fn conclude(&mut self, cx: &mut Context) {
+        while let Some((id, learned)) = self.multicast.poll() {
+            let learned = match learned {
+                multicast::Learned::Tentative(timestamp) => Learned::Tentative(timestamp),
+                multicast::Learned::Final(timestamp) => Learned::Final(timestamp),
+                multicast::Learned::LockedEverywhere(others) => {
+                    Learned::LockedEverywhere(others.unwrap_or(Dating::Unneeded))
+                }
+                multicast::Learned::Decided(timestamp, votes) => {
+                    let spans_origins = votes.iter().any(|&(_, spans_origins)| spans_origins);
+                    let verdicts = votes.into_iter().map(|(verdict, _)| verdict).collect();
+                    let decision = Decision { timestamp, verdicts, spans_origins };
+                    Learned::Outcome(Outcome::Decided(Arc::new(decision)))
+                }
+            };
+            self.learn(id, learned, cx);
+        }
+    }
+
+    fn learn(&mut self, id: TxnId, learned: Learned, cx: &mut Context) {
+        match &learned {
+            Learned::Final(timestamp) => cx.trace(|| Event::Final(id, *timestamp)),
+            Learned::Outcome(outcome) => cx.trace(|| Event::Learned(id, outcome.clone())),
+            Learned::Tentative(_) | Learned::LockedEverywhere(_) => {}
+        }
+        self.learned.push_back((id, learned));
+    }
+}
