@@ -32,6 +32,9 @@ pub struct Args {
     /// Give most keys lifetimes, and fail leaders while they date transactions
     #[arg(long, conflicts_with_all = ["load", "reach_all"])]
     lifetimes: bool,
+    /// Have clients speak RESP to real frontends, and give up on their connections, while nodes fail
+    #[arg(long, conflicts_with_all = ["load", "reach_all", "storage", "lifetimes"])]
+    sessions: bool,
     /// Print all that happens under --seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
@@ -70,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn play(seed: u64, args: &Args) -> skein_sim::Run {
     match (args.lifetimes, args.storage) {
+        _ if args.sessions => skein_sim::run_sessions(seed),
         (true, storage) => skein_sim::run_lifetimes(seed, storage),
         (false, true) => skein_sim::run_storage(seed),
         (false, false) => skein_sim::run(seed),
@@ -80,6 +84,7 @@ fn play_one(seed: u64, args: &Args) -> anyhow::Result<()> {
     let (mut out, trace) = (BufWriter::new(io::stdout()), args.trace);
     let run = match (args.lifetimes, args.storage) {
         _ if !trace => Ok(play(seed, args)),
+        _ if args.sessions => skein_sim::trace_sessions(seed, &mut out),
         (true, storage) => skein_sim::trace_lifetimes(seed, storage, &mut out),
         (false, true) => skein_sim::trace_storage(seed, &mut out),
         (false, false) => skein_sim::trace(seed, &mut out),
@@ -127,9 +132,14 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
     };
     let options = match load {
         Some((name, _)) => format!("--load {name}"),
-        None => [(args.lifetimes, "--lifetimes "), (storage, "--storage "), (true, "--trace")]
-            .map(|(is_set, option)| if is_set { option } else { "" })
-            .concat(),
+        None => [
+            (args.lifetimes, "--lifetimes "),
+            (storage, "--storage "),
+            (args.sessions, "--sessions "),
+            (true, "--trace"),
+        ]
+        .map(|(is_set, option)| if is_set { option } else { "" })
+        .concat(),
     };
     let summary = skein_sim::sweep(seeds.clone(), jobs, run, |so_far| bar.set_position(so_far.seeds));
     bar.finish_and_clear();

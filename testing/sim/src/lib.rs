@@ -11,6 +11,7 @@
 //!   minority of its disks stay bad.
 //! - `power_cut` ends some of those runs, with damage on all of a shard's disks.
 //! - `load` replaces the nemesis in a load run: steady traffic, one fault, and bounds on the recovery.
+//! - [`sessions`] replaces it in a session run, where clients speak RESP to the nodes' real frontends.
 //! - `run` and `sweep` run one seed and many, and `expected` lists the load seeds that are known to fail.
 
 mod check;
@@ -27,6 +28,7 @@ mod persistent;
 mod power_cut;
 mod rng;
 mod run;
+pub mod sessions;
 mod sweep;
 mod volume;
 pub mod world;
@@ -38,7 +40,7 @@ pub use expected::ExpectedFailures;
 pub use load::{Family, Report};
 pub use nemesis::eval;
 pub use run::{
-    Run, STORAGE_RUNS_LEAK, run, run_lifetimes, run_load, run_small_disks, run_storage, trace,
-    trace_lifetimes, trace_small_disks, trace_storage,
+    Run, STORAGE_RUNS_LEAK, run, run_lifetimes, run_load, run_sessions, run_small_disks, run_storage, trace,
+    trace_lifetimes, trace_sessions, trace_small_disks, trace_storage,
 };
 pub use sweep::{Summary, sweep};

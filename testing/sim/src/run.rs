@@ -10,6 +10,7 @@ use crate::check::{CheckResult, Invariant, Violation};
 use crate::coverage::Coverage;
 use crate::load::{Family, Load, Report};
 use crate::nemesis::{AMPLE_MARGIN_BYTES, Disks, Nemesis, Theme};
+use crate::sessions::workload::Workload;
 use crate::world::{TraceLine, World};
 
 /// The result of one seed.
@@ -72,6 +73,12 @@ pub fn run_load(family: Family, seed: u64) -> (Run, Option<Report>) {
     (play(seed, &mut world, |world| load.play(world)), load.report)
 }
 
+/// Runs the [session](crate::sessions) run of `seed`.
+pub fn run_sessions(seed: u64) -> Run {
+    let (mut world, workload) = Workload::draw(seed);
+    play(seed, &mut world, |world| workload.play(world))
+}
+
 /// Runs `seed`, and writes down its cluster and all that happens to it.
 pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     trace_on(Disks::Model, Theme::Drawn, seed, out)
@@ -92,12 +99,28 @@ pub fn trace_lifetimes(seed: u64, storage: bool, out: &mut impl Write) -> io::Re
     trace_on(disks_for_lifetimes(seed, storage), Theme::Lifetimes, seed, out)
 }
 
+/// The same for its session run.
+pub fn trace_sessions(seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    let (world, workload) = Workload::draw(seed);
+    play_traced(seed, world, 1_000, |world| workload.play(world), out)
+}
+
 fn trace_on(disks: Disks, theme: Theme, seed: u64, out: &mut impl Write) -> io::Result<Run> {
-    let (mut world, nemesis) = Nemesis::draw(seed, disks, theme);
-    writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.conditions, nemesis.tick_us)?;
-    let tick_us = nemesis.tick_us as f64;
+    let (world, nemesis) = Nemesis::draw(seed, disks, theme);
+    play_traced(seed, world, nemesis.tick_us, |world| run_phases(disks, nemesis, world), out)
+}
+
+fn play_traced(
+    seed: u64,
+    mut world: World,
+    tick_us: u64,
+    course: impl FnOnce(&mut World) -> CheckResult,
+    out: &mut impl Write,
+) -> io::Result<Run> {
+    writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.conditions, tick_us)?;
+    let tick_us = tick_us as f64;
     world.take_trace();
-    let run = play(seed, &mut world, |world| run_phases(disks, nemesis, world));
+    let run = play(seed, &mut world, course);
     for TraceLine { at_us, node, text, .. } in world.take_trace() {
         writeln!(out, "{:8.2} {node:?} {text}", at_us as f64 / tick_us)?;
     }

@@ -7,6 +7,7 @@
 mod conditions;
 mod cpu;
 mod founding;
+mod frontends;
 mod host;
 mod learner;
 mod machine;

@@ -102,7 +102,8 @@ impl World {
             return self.checkers.on_reply(ticket, reply, self.true_wall_us());
         };
         self.checkers.on_reply(ticket, reply.clone(), self.true_wall_us())?;
-        let mut execution = self.executions.remove(&request).expect("an attempt has an execution");
+        // A real session keeps its execution itself.
+        let Some(mut execution) = self.executions.remove(&request) else { return Ok(()) };
         if matches!(reply, Err(Refusal::DiskFull(_))) {
             execution.on_full_shard();
         }

@@ -81,7 +81,7 @@ impl World {
         self.machine_mut(node).process.iter_mut().for_each(|process| process.impatient_until_us = until_us);
     }
 
-    /// Puts a client's request in line for the event loop, if there is room.
+    /// Admits a request that has come through no frontend.
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
         let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
         self.program_of(ticket).into_iter().for_each(|program| request.attach_program(program.into()));
@@ -89,13 +89,19 @@ impl World {
             request.set_script_run(script_run);
         }
         request.set_taken_up(now_us);
-        self.checkers.abandoned.on_taken_up(ticket, &request, now_us);
         if self.rng.percent(self.conditions.sparse_percent) {
             request.mark_sparse(true);
         }
         if self.conditions.are_clients_impatient || now_us < self.process(node).impatient_until_us {
             request.mark_impatient();
         }
+        self.admit_prepared(node, ticket, request)
+    }
+
+    /// Puts a request in line for the event loop, if there is room.
+    pub(super) fn admit_prepared(&mut self, node: NodeId, ticket: Ticket, request: Prepared) -> bool {
+        let now_us = self.now_us;
+        self.checkers.abandoned.on_taken_up(ticket, &request, now_us);
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         request
             .part(node.shard)

@@ -1,5 +1,7 @@
 //! A write without a token takes effect soon or never, because its client may have gone on to later writes.
 
+mod stamps;
+
 use skein_data::{Answer, Output};
 use skein_protocol::Ticket;
 

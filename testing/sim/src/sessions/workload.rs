@@ -1,0 +1,227 @@
+//! A session run: clients send pipelines and give up in every way, while nodes pause, crash and are cut off.
+
+use skein_data::SlotMap;
+use skein_protocol::{NodeId, Settings};
+
+use super::audit::{self, Operation, Outcome};
+use super::requests::{self, Request};
+use super::{Connection, Leaving, Sessions};
+use crate::check::{CheckResult, Invariant, Violation, ensure};
+use crate::rng::Rng;
+use crate::world::{Conditions, Device, Topic, World};
+
+const SECOND_US: u64 = 1_000_000;
+
+/// Clients and faults may act this often, in each of so many steps.
+const STEP_US: u64 = 100_000;
+const STEPS: u64 = 120;
+
+const KEYS: usize = 12;
+
+/// How many clients are connected at once.
+const CLIENTS: usize = 4;
+
+struct Client {
+    connection: Connection,
+    node: NodeId,
+    /// All its requests are `ASYNC` units.
+    is_async: bool,
+    is_proxied: bool,
+    requests: Vec<Request>,
+    left_us: Option<u64>,
+}
+
+pub(crate) struct Workload {
+    rng: Rng,
+    sessions: Sessions,
+    /// With 0, no direct client that stays may be refused for its age.
+    fault_percent: u64,
+    clients: Vec<Client>,
+    history: Vec<Operation>,
+    /// When each crashed node starts again.
+    restarts: Vec<(u64, NodeId)>,
+}
+
+impl Workload {
+    pub fn draw(seed: u64) -> (World, Self) {
+        let mut rng = Rng::new(seed);
+        let mut settings = Settings::new(SlotMap::even(rng.pick(&[1, 2, 3])), 3);
+        settings.run_scripts = Some(skein_commands::script::rerun);
+        let delay_us = rng.pick(&[2_000, 5_000, 10_000]);
+        let conditions =
+            Conditions { jitter_us: delay_us / 4, disk_us: 1_000, ..Conditions::exact(delay_us) };
+        let (world, fault_percent) =
+            (World::new(settings, conditions, 0, rng.any()), rng.pick(&[0, 2, 2, 5]));
+        let (sessions, clients, history, restarts) = Default::default();
+        (world, Self { rng, sessions, fault_percent, clients, history, restarts })
+    }
+
+    pub fn play(mut self, world: &mut World) -> CheckResult {
+        self.sessions.run(world, SECOND_US)?;
+        for _ in 0..STEPS {
+            if self.rng.percent(self.fault_percent) {
+                self.inject_fault(world);
+            }
+            let present =
+                Vec::from_iter((0..self.clients.len()).filter(|&at| self.is_present(&self.clients[at])));
+            if present.len() < CLIENTS {
+                self.connect(world);
+            }
+            present.into_iter().for_each(|at| self.act(world, at));
+            self.step(world)?;
+        }
+        let logs = self.settle(world)?;
+        for client in &self.clients {
+            let replies = self.sessions.replies(client.connection);
+            requests::note_outcomes(&client.requests, client.is_async, replies, &mut self.history)?;
+            let late = replies.iter().find(|reply| reply.text.contains("without a token"));
+            let may_be_late = self.fault_percent > 0 || client.is_proxied || client.left_us.is_some();
+            ensure!(
+                late.is_none() || may_be_late,
+                Invariant::Liveness,
+                "{:?} gets {late:?}",
+                client.connection
+            );
+        }
+        audit::check(&self.history, &logs)
+    }
+
+    fn step(&mut self, world: &mut World) -> CheckResult {
+        let now_us = world.now_us();
+        self.restarts.extract_if(.., |(at_us, _)| *at_us <= now_us).for_each(|(_, node)| world.start(node));
+        self.sessions.run(world, STEP_US)
+    }
+
+    fn is_present(&self, client: &Client) -> bool {
+        client.left_us.is_none() && !self.sessions.has_ended(client.connection)
+    }
+
+    fn is_waiting(&self, client: &Client) -> bool {
+        let awaited = client.requests.iter().map(|request| request.replies).sum();
+        self.is_present(client) && self.sessions.replies(client.connection).len() < awaited
+    }
+
+    fn any_node(&mut self, world: &World) -> NodeId {
+        self.rng.pick(&Vec::from_iter(world.nodes()))
+    }
+
+    fn connect(&mut self, world: &mut World) {
+        let node = self.any_node(world);
+        let connection = self.sessions.connect(world, node);
+        let (is_async, is_proxied) = (self.rng.percent(20), self.rng.percent(25));
+        if is_proxied {
+            self.sessions.send(connection, "PROXY UNKNOWN\r\n");
+        }
+        self.clients.push(Client {
+            connection,
+            node,
+            is_async,
+            is_proxied,
+            requests: Vec::new(),
+            left_us: None,
+        });
+    }
+
+    /// A client that waits may give up, and seldom sends more.
+    fn act(&mut self, world: &mut World, at: usize) {
+        let is_waiting = self.is_waiting(&self.clients[at]);
+        let (client, now_us) = (&mut self.clients[at], world.now_us());
+        let connection = client.connection;
+        if is_waiting && self.rng.percent(4) {
+            let direct = [Leaving::Closes, Leaving::HalfCloses, Leaving::ClosesTls, Leaving::LosesLink];
+            let leaving = if client.is_proxied { Leaving::StaysOpen } else { self.rng.pick(&direct) };
+            world.trace(client.node, Topic::Fault, || format!("{connection:?} {leaving:?}"));
+            self.sessions.leave(connection, leaving);
+            client.left_us = Some(now_us);
+            for request in client.requests.iter().filter(|request| !request.has_token()) {
+                self.history[request.number].abandoned_us = Some(now_us);
+            }
+        } else if self.rng.percent(if is_waiting { 3 } else { 60 }) {
+            let most = if client.is_async { 8 } else { self.rng.pick(&[0, 3, 20, 200]) };
+            let padding_percent = self.rng.pick(&[0, 0, 10]);
+            for _ in 0..=self.rng.up_to(most) {
+                let mut keys = vec![self.rng.index(KEYS), self.rng.index(KEYS)];
+                let (request, text) = Request::draw(
+                    &mut self.rng,
+                    self.history.len(),
+                    &mut keys,
+                    (client.is_async, padding_percent),
+                    now_us,
+                );
+                world.trace(client.node, Topic::Client, || {
+                    format!("{connection:?} sends {request:?} for {keys:?}")
+                });
+                self.sessions.send(connection, &text);
+                self.history.push(Operation {
+                    keys,
+                    writes: request.writes(),
+                    sent_us: now_us,
+                    outcome: Outcome::Unknown,
+                    follows: client.requests.last().filter(|_| !client.is_async).map(|last| last.number),
+                    abandoned_us: None,
+                });
+                client.requests.push(request);
+            }
+        }
+    }
+
+    fn inject_fault(&mut self, world: &mut World) {
+        let (node, for_us) = (self.any_node(world), self.rng.up_to(5 * SECOND_US));
+        let fault = self.rng.pick(&[Fault::Pause, Fault::Pause, Fault::Crash, Fault::Cut, Fault::StallShard]);
+        world.trace(node, Topic::Fault, || format!("{fault:?} for {for_us} us"));
+        match fault {
+            Fault::Pause => world.pause(node, for_us),
+            Fault::Crash => {
+                world.crash(node, 50);
+                self.restarts.push((world.now_us() + for_us, node));
+            }
+            Fault::Cut => world.nodes().filter(|&other| other != node).for_each(|other| {
+                world.cut(node, other, for_us);
+                world.cut(other, node, for_us);
+            }),
+            Fault::StallShard => {
+                world.replicas_of(node.shard).for_each(|it| world.stall(it, Device::Log, for_us))
+            }
+        }
+    }
+
+    /// Waits until every client that has stayed has its replies, and then reads all keys.
+    fn settle(&mut self, world: &mut World) -> CheckResult<Vec<Vec<usize>>> {
+        let mut reader = None;
+        for step in 0..1_200 {
+            self.step(world)?;
+            let reply = reader.and_then(|reader| self.sessions.replies(reader).first());
+            if let Some(logs) = reply.and_then(|reply| requests::logs(&reply.text)) {
+                return Ok(logs);
+            }
+            // Those that have left may still be reading, and what they are told must be in the keys too.
+            let is_open = |client: &Client| {
+                self.sessions
+                    .replies(client.connection)
+                    .last()
+                    .is_some_and(|last| last.at_us + 3 * SECOND_US > world.now_us())
+            };
+            if step >= 80
+                && step % 10 == 0
+                && !self.clients.iter().any(|it| self.is_waiting(it) || is_open(it))
+            {
+                let node = self.any_node(world);
+                let connection = *reader.insert(self.sessions.connect(world, node));
+                self.sessions.send(connection, &requests::read_all(KEYS));
+            }
+        }
+        Err(Violation {
+            invariant: Invariant::Liveness,
+            evidence: "a client still waits after two minutes".into(),
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Pause,
+    Crash,
+    Cut,
+    /// The logs of all its replicas stall.
+    StallShard,
+}

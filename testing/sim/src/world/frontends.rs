@@ -1,0 +1,47 @@
+//! What a node's real [frontend](crate::sessions) needs of the world.
+
+use skein_commands::script::Attempt;
+use skein_protocol::{NodeId, Now, Prepared, Ticket};
+
+use super::{Input, Topic, World, trace};
+use crate::check::history::CallRole;
+
+impl World {
+    /// It changes at every start and crash.
+    pub(crate) fn process_id(&self, node: NodeId) -> u32 {
+        self.machine(node).process_id
+    }
+
+    /// `None` while the node's process is paused.
+    pub(crate) fn clocks_if_awake(&self, node: NodeId) -> Option<Now> {
+        (self.machine(node).paused_until_us <= self.now_us).then(|| self.clocks(node))
+    }
+
+    /// Submits the `request` that a frontend has made of `attempt`. `None` if there is no room for it.
+    ///
+    /// Only the session knows which attempts belong to one script, so each is recorded as a script of its own.
+    /// [`World::check_history`] cannot judge those, but all other checkers do.
+    pub(crate) fn submit_prepared(
+        &mut self,
+        node: NodeId,
+        attempt: &Attempt,
+        request: Prepared,
+    ) -> Option<Ticket> {
+        let Attempt { transaction, program, script_run, .. } = attempt;
+        let mut role = CallRole::Plain;
+        if script_run.is_some() {
+            let script =
+                self.record_request(node, program.as_deref().unwrap_or(transaction), CallRole::Script);
+            self.checkers.history.calls[script as usize].hung_up = true;
+            role = CallRole::Attempt {
+                request: script,
+                has_program: program.is_some(),
+                script_run: *script_run,
+            };
+        }
+        let ticket = self.record_request(node, transaction, role);
+        self.trace(node, Topic::Transaction, || trace::request(ticket, transaction));
+        self.input(0, node, Input::Admitted);
+        self.admit_prepared(node, ticket, request).then_some(ticket)
+    }
+}
