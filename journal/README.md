@@ -126,6 +126,7 @@ A few words come up everywhere:
 - [The seeds that still failed, and other known stalls](known-stalls.md)
 - [Taking the planted bugs out of the rules](mutants.md)
 - [Overload in the simulator](simulated-load.md)
+- [Frontends in the simulator](simulated-sessions.md)
 - [Testing scripts](testing-scripts.md)
 - [Racing commands at the limits](races.md)
 - [Checking real processes under faults](fault-check.md)

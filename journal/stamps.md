@@ -39,7 +39,7 @@ And one half closes behind more input than the node has room for: 32 MiB, or 1 M
 | --- | --- |
 | More probes | Every round found another case. 8 of the 15 landed late. |
 | No renewal | None landed late, but a prototype refused 78% of 20,000 pipelined scripts on a healthy cluster. |
-| Renewal by acknowledgments alone (the prototype) | 1 of 15, the proxy. But it renews a half-closed socket for ever, and ioredis and asyncio both give up that way. |
+| Renewal by acknowledgments alone (the prototype) | 1 of 15, the proxy. But it renews a half-closed socket for ever, and one that is closed only by TLS. |
 | Read only when the session has room, and ask `FIONREAD` every 100 ms | On paper only. A TLS alert cannot be seen without decrypting all before it, and a TCP close waits in the sender's kernel. Waits of under 2 s for each bufferful also add up without bound. |
 | **Read ahead, and renew only as far as the stream has been read** | 1 of 15, and none once the proxy is known. |
 
@@ -53,7 +53,7 @@ And one half closes behind more input than the node has room for: 32 MiB, or 1 M
 
 ## Earlier bugs, and their tests
 
-`late_writes.rs` is in `crates/cli/tests/cluster`, and runs real processes. The tests in `failover.rs` and the simulator's `late_writes.rs` are unchanged.
+`late_writes.rs` is in `crates/cli/tests/cluster`, and runs real processes. The tests in `failover.rs` and the simulator's `late_writes` are unchanged. Each rule also has a test and a mutant [in the simulator](simulated-sessions.md).
 
 | Deleted test | What is as strict |
 | --- | --- |
@@ -71,6 +71,7 @@ And one half closes behind more input than the node has room for: 32 MiB, or 1 M
 
 - A live client's writes that have waited 2 s without any reply are refused. If it was streaming, so are those of the next second, or until the node has caught up with it.
 - A load that half closes at the end of its input, as `nc -N` does, loses what has not started a second later.
+- Input that was read ahead counts in the clients' memory budget. A few slow loads can hold half of that, so other large clients overrun it sooner.
 - A script that needs over 2 s to reach its write [needs a token](bugs/slow-script-without-a-token-is-always-refused.md).
 
 Release builds, on 3 × 3 nodes. The machine had twice as many runnable threads as cores, so times are noisy, and counts are not. CPU times are medians of three runs, but the idle one is a single run.

@@ -21,7 +21,7 @@ What stays: the write can land for about two seconds after the close. If the net
 
 ## Test
 
-- `testing/sim/tests/sim/late_writes.rs`: `a_leader_that_was_cut_off_does_not_resend_its_write`, `a_node_that_was_paused_does_not_resend_its_write`.
+- `testing/sim/tests/sim/late_writes/mod.rs`: `a_leader_that_was_cut_off_does_not_resend_its_write`, `a_node_that_was_paused_does_not_resend_its_write`.
 - `crates/server/src/frontend/clients/tests.rs`: `the_writes_of_a_closed_and_silent_connection_are_refused_unless_they_have_tokens`.
 - The simulator's invariant `AbandonedWrites`, in every seed. The mutants `LateWriteIsProposed` and `TimeLimitLeavesOutPauses`.
 

@@ -22,7 +22,7 @@ What stays:
 
 ## Test
 
-`testing/sim/tests/sim/late_writes.rs`: `a_write_that_a_link_has_held_back_is_refused`, `a_time_that_stood_still_does_not_make_a_late_write_look_new`. Where the limit must not fire: `a_write_that_has_committed_is_not_refused_however_late_its_node_asks`,
+`testing/sim/tests/sim/late_writes/mod.rs`: `a_write_that_a_link_has_held_back_is_refused`, `a_time_that_stood_still_does_not_make_a_late_write_look_new`. Where the limit must not fire: `a_write_that_has_committed_is_not_refused_however_late_its_node_asks`,
 `a_large_write_has_time_to_cross_a_slow_link`, `a_wrong_wall_clock_refuses_nothing`.
 
 Two tests in `slow_links.rs` hold a small write back for 3 s, and expect it to commit. They now run with a token and without one.

@@ -17,7 +17,7 @@ An open transaction remembers its limit, and is queued again with it. A late one
 
 ## Test
 
-`testing/sim/tests/sim/late_writes.rs`: `a_write_that_is_kept_across_a_fence_keeps_its_limit`, with the mutant `FenceLiftsTimeLimit`. Where the limit must not fire: `a_fence_alone_refuses_no_write`.
+`testing/sim/tests/sim/late_writes/mod.rs`: `a_write_that_is_kept_across_a_fence_keeps_its_limit`, with the mutant `FenceLiftsTimeLimit`. Where the limit must not fire: `a_fence_alone_refuses_no_write`.
 
 ## Cost
 

@@ -64,8 +64,7 @@ impl Reservation {
         self.bytes
     }
 
-    /// How far its connection may [read ahead](crate::read_ahead). That uses only memory that is to spare, so that it gets
-    /// nobody evicted.
+    /// How far its connection may [read ahead](crate::read_ahead). That alone never overruns the budget.
     pub fn read_ahead_bytes(&self) -> usize {
         match self.memory.total_bytes.load(Relaxed) / (self.memory.budget_bytes / 4) {
             0 | 1 => MAX_READ_AHEAD_BYTES,

@@ -133,7 +133,7 @@ impl fmt::Display for Refusal {
                 "keys expired just as their snapshot was taken, or a shard has lost it; SCAN needs no snapshot",
             ),
             Self::Late => f.write_str(
-                "a write without a token could not be started in time; send it again, with a ONCE token if it is a slow script",
+                "a write without a token could not be started in time; send it again",
             ),
         }
     }
