@@ -64,7 +64,7 @@ impl Stage {
     }
 
     /// The client sends `input`, which takes over four seconds, and gets no error.
-    fn is_not_refused(mut self, input: &str) -> TestResult {
+    fn never_refuses(mut self, input: &str) -> TestResult {
         let began_us = self.cluster.world.now_us();
         self.sessions.send(self.client, input);
         self.run(30 * SECOND_US)?;
@@ -166,7 +166,7 @@ fn no_stamp_is_renewed_by_a_proxy() -> TestResult {
 
 #[test]
 fn a_long_pipeline_is_renewed() -> TestResult {
-    Stage::new()?.is_not_refused(&(slow_reads(1) + WRITE).repeat(500))
+    Stage::new()?.never_refuses(&(slow_reads(1) + WRITE).repeat(500))
 }
 
 /// More than a node reads ahead.
@@ -176,14 +176,14 @@ fn bulk_load() -> String {
 
 #[test]
 fn a_bulk_load_is_renewed_also_after_a_short_pause() -> TestResult {
-    Stage::paused(1_500_000)?.is_not_refused(&bulk_load())
+    Stage::paused(1_500_000)?.never_refuses(&bulk_load())
 }
 
 #[test]
 fn a_bulk_load_that_reads_no_reply_until_its_end_is_renewed() -> TestResult {
     let mut stage = Stage::new()?;
     stage.sessions.write_before_reading(stage.client);
-    stage.is_not_refused(&bulk_load())
+    stage.never_refuses(&bulk_load())
 }
 
 #[test]
@@ -193,5 +193,5 @@ fn merged_scripts_do_not_stall_their_pipeline() -> TestResult {
     stage.run(SECOND_US)?;
     stage.client = stage.sessions.connect(&stage.cluster.world, node("s0b")?);
     let each = |command: fn(usize) -> String| String::from_iter((0..64).map(command));
-    stage.is_not_refused(&(each(|n| format!("SET a{n} 1\r\n")) + &each(|n| format!("RENAME a{n} b{n}\r\n"))))
+    stage.never_refuses(&(each(|n| format!("SET a{n} 1\r\n")) + &each(|n| format!("RENAME a{n} b{n}\r\n"))))
 }
