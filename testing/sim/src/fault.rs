@@ -69,6 +69,8 @@ enum_with_all! {
         FalseDisconnect,
         HandOver,
         HangLog,
+        /// The logs of all its shard's replicas, or of all but one, hang for longer than a leader waits for its majority.
+        HangMostLogs,
         /// Neither saves nor checkpoints get through.
         FullDisk,
         /// Most of a shard's disks are down to their reserves.

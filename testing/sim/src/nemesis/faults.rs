@@ -84,6 +84,12 @@ impl Nemesis {
     ) {
         match fault {
             Fault::HangLog => world.stall(node, Device::Log, for_us),
+            Fault::HangMostLogs => {
+                let for_us = world.settings.timing.quorum_us + for_us;
+                self.over_us = self.over_us.max(world.now_us() + for_us);
+                let most = world.replicas_of(node.shard).skip(self.rng.pick(&[0, 1]));
+                most.for_each(|node| world.stall(node, Device::Log, for_us));
+            }
             Fault::FullDisk if world.has_real_storage() => {
                 self.inject_disk_fault(DiskFault::FillContinuously, node, world)
             }

@@ -62,6 +62,14 @@ const WRITERS: &[Source] = &[
          redis.call('ADD', KEYS[#KEYS], fare == 2 and fare or -fare)
          return fare",
     ),
+    // A basket, whose second test must see its first payment.
+    (
+        Takes::StringAndCounter,
+        "for _ = 0, #(redis.call('GET', KEYS[1]) or 'x') % 2 do
+           redis.call('REQUIRE', KEYS[#KEYS], 'GE', ARGV[3])
+           redis.call('ADD', KEYS[#KEYS], ARGV[2])
+         end",
+    ),
     // Every run of it claims the counter in the same way, but only some runs claim it at all.
     (
         Takes::StringAndCounter,

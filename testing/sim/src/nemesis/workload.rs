@@ -444,10 +444,14 @@ impl Workload {
                 if roll < 2 { vec![guard] } else { vec![guard, Op::Set(value)] }
             }
             (Kind::Count, 0) => vec![bound],
+            // A basket of two payments, or a test of what is left.
+            (Kind::Count, 1) if calls.len() % 2 == 1 => vec![bound.clone(), add.clone(), bound, add],
+            (Kind::Count, 2) if calls.len() % 2 == 1 => vec![add, bound],
             (Kind::Count, 1 | 2) => vec![bound, add],
             (Kind::Count, _) | (_, 0) => vec![add],
             (_, 1) => vec![Op::Increment(1)],
             (_, 2) => vec![Op::SetIf(Condition::Absent.into(), value)],
+            (_, 3) if calls.len() % 4 == 1 => vec![Op::Set(value), Op::Require(Condition::Exists)],
             (_, 3) => vec![Op::Require(Condition::Absent), Op::Set(value)],
             (_, 4) => vec![Op::Get, Op::Set(value)],
             _ => vec![Op::Get],
