@@ -121,6 +121,7 @@ A few words come up everywhere:
 
 - [The simulator](simulator.md)
 - [The test equipment in detail](test-equipment.md)
+- [Pinning a disk format with real folders](upgrade-fixtures.md)
 - [The benchmark's exact definitions](benchmark-definitions.md)
 - [The real log and store inside the simulator](joint-simulation.md)
 - [The seeds that still failed, and other known stalls](known-stalls.md)

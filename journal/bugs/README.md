@@ -83,6 +83,9 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [Two bookings in one block overdrew a wallet](basket-overdraws-a-wallet.md)
+- [Commands after a failed `SELECT` changed database 0](failed-select-overwrites-database-0.md)
+- [A copy of `cjson` shared its settings, and other differences from Redis](lua-libraries-differ-from-redis.md)
 - [A replaced leader answered a stale read with the help of an excluded replica](replaced-leader-gives-stale-read.md)
 - [OUTCOME said ABORTED of a commit whose token had been forgotten](outcome-says-aborted-for-a-commit.md)
 - [A block committed after a resend or OUTCOME had said EXPIRED](block-commits-after-expired.md)
