@@ -44,11 +44,19 @@ Each shard's hash leaves the other shards out. So a shard can be appended with f
 
 - Installing another cluster's config *and* mounting its folders runs that cluster. No byte tells that from intent.
 - A copy of a formatted folder is an old disk, and counts against `rollback_tolerance`. `init` refuses two nodes with one id, which catches a folder that was formatted in a machine image.
-- After `--lost-shard`, founders that were never used are "the real folders" if a majority of them turns up.
+- After a forced recovery, folders on which a node had started before it are still "the real folders" if a majority of them turns up. [Unused founders are not](bugs/unused-founders-replace-a-forced-shard.md).
 
 ## Cost
 
 A deployment takes one more pass over its servers. On a busy machine, 180 formats in a row took 3.1 s, and their `init` 1.1 s. `skein up` served 60 × 3 after 3.2 s, against 10.3 s with the bootstrap. Each was timed once.
+
+## Review
+
+A model review staged its suspicions on real processes, and found three faults: [unused founders after a forced start](bugs/unused-founders-replace-a-forced-shard.md), which was a wrong answer, and
+[two at a formatted folder's first start](bugs/formatted-folder-owner-and-stray-files.md).
+
+It found none with eight kinds of partial deletion, a formatted copy laid over a used folder, late founders among five, or `replace` of a node that never founded. Deployments of the former version that had been
+bootstrapped kept their data. Those that had not, or only in part, waited and said why. Each changed test is as strict as the one that it replaced.
 
 ## Tests
 

@@ -88,6 +88,12 @@ pub enum Error {
     RolledBack { node: String, shard: ShardId },
     #[error("the nodes are running, but {node} is {problem}")]
     AwaitsConfirmation { node: String, problem: String },
+    #[error(
+        "shard {shard} was not started, because its founders are still in the config of {nodes}. If those folders were never \
+         used, they would start it again, empty. With --dir, this command takes them out of that folder's cluster.toml; copy \
+         that to these servers, restart these nodes, and run the command again"
+    )]
+    FoundersRemain { nodes: String, shard: ShardId },
     #[error("shard {0} serves, so there is nothing to recover")]
     NothingToRecover(ShardId),
     #[error(

@@ -35,6 +35,22 @@ pub(crate) fn save(config: &Config, path: &Path, scratch: &Path) -> Result<(), E
         .while_trying_to("write", path)
 }
 
+/// Changes the config under the folder's lock, and keeps `nodes.txt` in step with it.
+pub(crate) fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, Error>) -> Result<T, Error> {
+    let _lock = fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir)).while_trying_to("lock", dir)?;
+    let mut config = Config::load(dir.join(CONFIG_FILE))?;
+    let result = change(&mut config)?;
+    save(&config, &dir.join(CONFIG_FILE), dir)?;
+    let list = dir.join("nodes.txt");
+    if let Ok(text) = fs::read_to_string(&list) {
+        let mut lines: Vec<_> =
+            config.nodes().map(|(_, node)| format!("{} {}\n", node.client.host, node.id)).collect();
+        lines.sort_by_key(|line| text.find(line).unwrap_or(usize::MAX));
+        fs::write(&list, lines.concat()).while_trying_to("write", &list)?;
+    }
+    Ok(result)
+}
+
 /// Makes an authority in `dir`, keys for every node, and the first users.
 pub(crate) fn lock(dir: &Path, config: &Config) -> Result<(), Error> {
     let authority = Authority::at(dir);

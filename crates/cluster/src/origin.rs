@@ -1,14 +1,16 @@
 //! The two operations that give a running shard a new origin: reinitializing it, and unsafe recovery.
 
 use std::cmp::Reverse;
+use std::path::Path;
 
 use hyper::Method;
-use skein_config::Origin;
+use skein_config::{Config, Origin};
+use skein_data::ShardId;
 use skein_monitoring::NodeStatus;
 use skein_protocol::NodeId;
 
 use crate::remote::TIMEOUT;
-use crate::{ClusterStatus, Error, NodeReport, RemoteCluster, ShardStatus};
+use crate::{ClusterStatus, Error, LocalCluster, NodeReport, RemoteCluster, ShardStatus, folder};
 
 /// What an unsafe recovery of a shard would do.
 pub struct UnsafeRecoveryPlan<'a> {
@@ -54,6 +56,11 @@ impl<'a> UnsafeRecoveryPlan<'a> {
         }
         Ok(Self { kept, left_out })
     }
+
+    /// Whether the best log shows that the shard has had a leader.
+    pub fn has_served(&self) -> bool {
+        self.kept.iter().flat_map(|node| &node.status).any(|status| status.log_index > 0)
+    }
 }
 
 fn started_status(node: &NodeReport) -> Result<&NodeStatus, Error> {
@@ -69,12 +76,13 @@ fn random_origin() -> Origin {
 
 impl RemoteCluster {
     /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
-    /// which turns up later is not overwritten.
-    pub fn initialize_again(&self, shard: &ShardStatus) -> Result<bool, Error> {
+    /// which turns up later is not overwritten. `dir` is the cluster's folder.
+    pub fn initialize_again(&self, dir: &Path, shard: &ShardStatus) -> Result<bool, Error> {
         let statuses = shard.nodes.iter().map(started_status).collect::<Result<Vec<_>, _>>()?;
         if statuses.iter().any(|status| status.log_index > 0 || status.complete) {
             return Ok(false);
         }
+        self.retire_founders(Some(dir), shard.id, &Vec::from_iter(&shard.nodes))?;
         let origin = random_origin().to_string();
         for node in &shard.nodes {
             if self.post(node, &format!("/reinitialize/{origin}"))? != origin {
@@ -82,6 +90,40 @@ impl RemoteCluster {
             }
         }
         Ok(true)
+    }
+
+    /// Takes the founders of `shard` out of the config in `dir`, and fails while any of `nodes` would still start with them.
+    ///
+    /// This must precede a forced start of a shard that may never have served. Its formatted folders may be unused, and would
+    /// start it a second time, empty, if they turned up.
+    pub fn retire_founders(
+        &self,
+        dir: Option<&Path>,
+        shard: ShardId,
+        nodes: &[&NodeReport],
+    ) -> Result<(), Error> {
+        let names_them = |config: &Config| !config.founders(shard).folders.is_empty();
+        if let Some(dir) = dir.filter(|_| names_them(&self.config)) {
+            folder::edit(dir, |config| {
+                config.forget_founders(shard);
+                Ok(())
+            })?;
+        }
+        // Its nodes read that very file when they start.
+        if dir.is_some_and(LocalCluster::is_in) {
+            return Ok(());
+        }
+        let mut outdated = Vec::new();
+        for &node in nodes {
+            if names_them(&self.config_of(self.config.find(&node.id)?.1, TIMEOUT)?) {
+                outdated.push(node);
+            }
+        }
+        if outdated.is_empty() {
+            Ok(())
+        } else {
+            Err(Error::FoundersRemain { nodes: NodeReport::names(&outdated), shard })
+        }
     }
 
     /// Carries out an unsafe recovery. If a replica that is left out has the best copy, commits are lost.

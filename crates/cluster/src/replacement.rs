@@ -7,7 +7,6 @@
 //! From two copies of it they make **rivals**, which is safe as long as those differ in generation: to the protocol the
 //! lower is then one more predecessor of the higher.
 
-use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::time::SystemTime;
@@ -16,10 +15,8 @@ use hyper::Method;
 use skein_config::{Config, LearnerConfig, MAX_ID_BYTES, NodeConfig};
 use skein_protocol::{Generation, NodeId};
 
-use crate::error::Context;
-use crate::{
-    Authority, CONFIG_FILE, ClusterStatus, Error, Host, RemoteCluster, addresses, folder, issue_certificate,
-};
+use crate::folder::edit;
+use crate::{Authority, ClusterStatus, Error, Host, RemoteCluster, addresses, folder, issue_certificate};
 
 /// Two rivals that are added in the same second get the same generation once in 268 million times.
 const RANDOM_BITS: u32 = 28;
@@ -96,22 +93,6 @@ pub fn cancel_learner(dir: &Path, id: &str) -> Result<(), Error> {
 fn take_learner(config: &mut Config, id: &str) -> Result<LearnerConfig, Error> {
     let at = config.learners.iter().position(|learner| learner.node.id == id);
     Ok(config.learners.remove(at.ok_or_else(|| Error::NoLearner(id.to_owned()))?))
-}
-
-/// Changes the config under the folder's lock, and keeps `nodes.txt` in step with it.
-fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, Error>) -> Result<T, Error> {
-    let _lock = fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir)).while_trying_to("lock", dir)?;
-    let mut config = Config::load(dir.join(CONFIG_FILE))?;
-    let result = change(&mut config)?;
-    folder::save(&config, &dir.join(CONFIG_FILE), dir)?;
-    let list = dir.join("nodes.txt");
-    if let Ok(text) = fs::read_to_string(&list) {
-        let mut lines: Vec<_> =
-            config.nodes().map(|(_, node)| format!("{} {}\n", node.client.host, node.id)).collect();
-        lines.sort_by_key(|line| text.find(line).unwrap_or(usize::MAX));
-        fs::write(&list, lines.concat()).while_trying_to("write", &list)?;
-    }
-    Ok(result)
 }
 
 impl RemoteCluster {

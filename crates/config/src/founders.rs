@@ -31,6 +31,12 @@ impl Config {
             .for_each(|(shard, folders)| self.name_founders(shard, folders));
     }
 
+    /// Leaves the shard without founders, so that every formatted folder is an empty disk to it.
+    pub fn forget_founders(&mut self, shard: ShardId) {
+        let shard = &mut self.shards[usize::from(shard)];
+        (shard.origin, shard.founders) = (None, Vec::new());
+    }
+
     pub(crate) fn validate_founders(&self) -> Result<(), ConfigError> {
         let mut seen = HashSet::new();
         for (id, shard) in (0..).zip(&self.shards) {

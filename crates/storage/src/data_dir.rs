@@ -196,11 +196,7 @@ impl DataDir {
     }
 
     fn claim(&self) -> Result<(), Error> {
-        if let Some(name) = self.foreign_entry()? {
-            let why =
-                format!("it is no node's folder, and is not empty, for it holds {name:?}; {START_AFRESH}");
-            return Err(Error::Refused { path: self.path.clone(), why });
-        }
+        self.check_is_empty(&[])?;
         // First, for a start that finds the identity takes the folder to be durable.
         files::sync_folder(&self.path.join(".."))?;
         self.mark_damaged()?;
@@ -210,6 +206,7 @@ impl DataDir {
     /// The commit point is the new identity, which erases the folder's id. Before that the log is never used, and is made anew
     /// after a crash. So the folder always has exactly one of the two, and no loss of the log brings the id back.
     fn claim_formatted(&self, hard: HardState) -> Result<(), Error> {
+        self.check_is_empty(&[IDENTITY, DRAFT, INCOMING])?;
         let incoming = self.path.join(INCOMING);
         if files::exists(&incoming)? {
             files::remove_tree(&incoming)?;
@@ -218,15 +215,25 @@ impl DataDir {
         Identity::write(&self.path, &self.owner)
     }
 
+    fn check_is_empty(&self, but_for: &[&str]) -> Result<(), Error> {
+        if let Some(name) = self.foreign_entry(but_for)? {
+            let why =
+                format!("it is no node's folder, and is not empty, for it holds {name:?}; {START_AFRESH}");
+            return Err(Error::Refused { path: self.path.clone(), why });
+        }
+        Ok(())
+    }
+
     /// A name in the folder that a new volume does not have, an interrupted [`claim`](Self::claim) does not leave, and this
     /// node does not write again if the folder is emptied while it runs.
-    fn foreign_entry(&self) -> Result<Option<OsString>, Error> {
+    fn foreign_entry(&self, but_for: &[&str]) -> Result<Option<OsString>, Error> {
         let entries: Vec<_> = fs::read_dir(&self.path).and_then(Iterator::collect).at(&self.path)?;
         let is_expected = |entry: &fs::DirEntry| {
             let is_empty_file = || entry.metadata().is_ok_and(|file| file.is_file() && file.len() == 0);
             let name = entry.file_name();
             let text = name.to_string_lossy();
             identity::is_in_empty_folder(&name)
+                || but_for.contains(&&*text)
                 || ((name == REBUILD || name == reserve::FILE) && is_empty_file())
                 || text.strip_suffix(".note").is_some_and(|note| self.note(note).is_some())
                 || text.ends_with(".note.new")

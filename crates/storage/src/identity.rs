@@ -13,7 +13,8 @@ use crate::error::{At, Error};
 use crate::files;
 use crate::label::{FORMAT, Owner};
 
-pub(crate) const IDENTITY: &str = "identity";
+/// The name of the file that says whose a folder is.
+pub const IDENTITY: &str = "identity";
 
 pub(crate) const START_AFRESH: &str =
     "give this node its own folder, or an empty one to rebuild it from its peers";
@@ -23,9 +24,10 @@ pub(crate) struct Identity(String);
 
 impl Identity {
     pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
-        match fs::read(folder.join(IDENTITY)) {
+        let path = folder.join(IDENTITY);
+        match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            text => Ok(Some(Self(String::from_utf8_lossy(&text.at(folder)?).into_owned()))),
+            text => Ok(Some(Self(String::from_utf8_lossy(&text.at(&path)?).into_owned()))),
         }
     }
 

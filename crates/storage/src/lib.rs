@@ -40,7 +40,7 @@ mod store;
 
 pub use data_dir::{DataDir, Loaded, ORIGIN_NOTE};
 pub use error::Error;
-pub use identity::format;
+pub use identity::{IDENTITY, format};
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;

@@ -34,6 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         describe_risk(place.shard, &plan)
     );
     ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
+    if !plan.has_served() {
+        cluster.retire_founders(args.target.dir.as_deref(), place.shard, &plan.kept)?;
+    }
     cluster.unsafe_recover(&plan)?;
     say!("Started an unsafe recovery of shard {}. `skein status` shows when it serves.", place.shard);
     Ok(())

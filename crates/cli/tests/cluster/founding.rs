@@ -7,7 +7,7 @@ use skein_cluster::{ClusterStatus, Fault, FolderId, LocalCluster, Spec};
 use tempfile::TempDir;
 
 use crate::deployment::{Deployment, skein_in};
-use crate::harness::{Cluster, commit_on, eventually, fails_saying, ok, succeeds, text};
+use crate::harness::{Cluster, SKEIN, as_root, commit_on, eventually, fails_saying, ok, succeeds, text};
 
 const FIRST: [&str; 3] = ["s0a", "s0b", "s0c"];
 const SECOND: [&str; 3] = ["s1a", "s1b", "s1c"];
@@ -176,6 +176,17 @@ fn a_node_leaves_the_formatted_folder_of_another_alone() {
 }
 
 #[test]
+fn a_node_leaves_a_formatted_folder_with_unknown_files_alone() {
+    let mut prod = Deployment::new("--replicas 1 --shards 1");
+    fs::write(prod.path("s0a/backup.tar"), "").unwrap();
+    prod.spawn("s0a", prod.node("s0a", "s0a"));
+    eventually("a refusal", || fs::read_to_string(prod.path("s0a.log")).unwrap().contains("backup.tar"));
+    fs::remove_file(prod.path("s0a/backup.tar")).unwrap();
+    prod.start(&["s0a"]);
+    prod.assert_founded();
+}
+
+#[test]
 fn an_edited_id_cannot_give_a_node_a_second_founder() {
     let mut prod = Deployment::new(TRUSTING);
     prod.start(&["s0a", "s0b"]);
@@ -296,6 +307,80 @@ fn a_cluster_that_has_served_needs_no_founders_in_its_config() {
     prod.assert_waiting(&FIRST, ALL_EMPTY);
     prod.start(&FIRST);
     assert_eq!(prod.ask("s0a", "GET seat"), text("ada"));
+}
+
+/// The nodes `unmounted` first start without their formatted folders, and an operator forces the shard to serve by `command`.
+fn unused_founders_turn_up_after(command: &str, unmounted: &[&str]) {
+    let mut prod = Deployment::new(&format!("--shards 2 {TRUSTING}"));
+    let (config, founded) = (prod.path("prod/cluster.toml"), prod.remote().config.shards.remove(1));
+    let start = |prod: &mut Deployment, id: &str, suffix: &str| {
+        let words = format!("node --config {id}.toml --keys prod/keys --id {id} --data {id}{suffix}");
+        prod.spawn(id, prod.skein(&words));
+        prod.started(id);
+    };
+    let install = |prod: &mut Deployment, id: &str| {
+        fs::copy(&config, prod.path(&format!("{id}.toml"))).unwrap();
+        start(prod, id, if unmounted.contains(&id) { UNDER } else { "" });
+    };
+    FIRST.into_iter().for_each(|id| install(&mut prod, id));
+    let mut force = prod.skein(&format!("{command} --dir prod --accept-data-loss"));
+    for id in FIRST {
+        fails_saying(&mut force, &format!("still in the config of {id}"));
+        install(&mut prod, id);
+    }
+    succeeds(&mut force);
+    assert_eq!(prod.ask("s0a", "SET seat{b} ada"), ok());
+    assert_eq!(prod.remote().config.shards[1], founded);
+
+    prod.kill(&FIRST);
+    FIRST.into_iter().for_each(|id| start(&mut prod, id, ""));
+    prod.assert_waiting(&FIRST, if unmounted == FIRST { ALL_EMPTY } else { "disks were lost" });
+    FIRST.into_iter().for_each(|id| install(&mut prod, id));
+    assert_eq!(prod.ask("s0b", "GET seat{b}"), text("ada"));
+}
+
+#[test]
+fn unused_founders_do_not_replace_a_shard_that_was_taken_for_lost() {
+    unused_founders_turn_up_after("bootstrap --lost-shard 0", &FIRST);
+}
+
+#[test]
+fn unused_founders_do_not_replace_a_shard_that_was_recovered_without_them() {
+    unused_founders_turn_up_after("unsafe-recover s0a", &["s0b", "s0c"]);
+}
+
+/// Two of five have filled other folders, and a third founder has missed the write.
+#[test]
+fn late_founders_make_no_majority_among_five() {
+    const FIVE: [&str; 5] = ["s0a", "s0b", "s0c", "s0d", "s0e"];
+    let hosts = String::from_iter((2..7).map(|host| format!("127.0.0.{host}\n")));
+    let mut prod = Deployment::on(&hosts, &format!("--replicas 5 {TRUSTING}"));
+    prod.start(&FIVE[..3]);
+    prod.start_on(&FIVE[3..], UNDER);
+    prod.wait_until_healthy();
+    prod.kill(&["s0c"]);
+    assert_eq!(prod.ask("s0a", "SET seat ada"), ok());
+
+    prod.kill(&FIVE);
+    prod.start(&FIVE[2..]);
+    prod.assert_waiting(&FIVE[2..], "waiting for s0a and s0b");
+    prod.start(&FIVE[..2]);
+    prod.assert_founded();
+    assert_eq!(prod.ask("s0e", "GET seat"), text("ada"));
+}
+
+/// The volume belongs to the node's user, and root formats it.
+#[test]
+fn a_folder_that_root_has_formatted_can_be_read_by_its_owner() {
+    let scratch = TempDir::new().unwrap();
+    if !as_root("true").output().is_ok_and(|output| output.status.success()) {
+        return eprintln!("\nSKIPPED: a test that needs root\n");
+    }
+    succeeds(as_root("chown").arg("65534:65533").arg(scratch.path()));
+    succeeds(as_root(SKEIN).arg("format").arg(scratch.path()));
+    let owned = succeeds(as_root("find").arg(scratch.path()).args(["-user", "65534", "-group", "65533"]));
+    succeeds(as_root("rm").arg("-r").arg(scratch.path()));
+    assert!(owned.contains("identity"));
 }
 
 #[test]

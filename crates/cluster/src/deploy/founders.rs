@@ -1,19 +1,30 @@
 //! The folders that found a new cluster: formatting one, and reading the list of their ids.
 
 use std::collections::HashMap;
+use std::fs;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 
 use skein_config::{Config, FolderId};
 
 use super::{Host, list};
 use crate::Error;
+use crate::error::Context;
 
 /// How many nodes without an id an error names.
 const MOST_NAMED: usize = 10;
 
 /// Gives an empty data folder a random id, durably. One that has an id keeps it.
 pub fn format_folder(path: &Path) -> Result<FolderId, Error> {
-    Ok(skein_storage::format(path, FolderId(skein_env::random_u64()))?)
+    let id = skein_storage::format(path, FolderId(skein_env::random_u64()))?;
+    // The node runs as the folder's owner, who could not read a file of root's.
+    let folder = fs::metadata(path).while_trying_to("read", path)?;
+    if rustix::process::geteuid().is_root() && folder.uid() != 0 {
+        let file = path.join(skein_storage::IDENTITY);
+        lchown(&file, Some(folder.uid()), Some(folder.gid()))
+            .while_trying_to("change the owner of", &file)?;
+    }
+    Ok(id)
 }
 
 /// Reads a file with lines of `[HOST] NODE ID`, in any order. Returns the ids in the config's order.

@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 
 use crate::deployment::Deployment;
 use crate::harness::{eventually, ok, succeeds, text};
+use crate::transactions::{is_installed, skip};
 
 const NODES: [&str; 3] = ["s0a", "s0b", "s0c"];
 
@@ -41,6 +42,9 @@ impl Deployment {
 
 #[test]
 fn an_expired_authority_is_reported_and_renewed_one_node_at_a_time() {
+    if !is_installed("openssl", &["version"]) {
+        return skip("expiring certificates", "openssl");
+    }
     let mut prod = Deployment::new("");
     prod.shorten(0, &["keys/ca.pem", "credentials/admin.toml"]);
     prod.start(&NODES);
@@ -64,6 +68,9 @@ fn an_expired_authority_is_reported_and_renewed_one_node_at_a_time() {
 
 #[test]
 fn nodes_warn_before_a_certificate_expires() {
+    if !is_installed("openssl", &["version"]) {
+        return skip("expiring certificates", "openssl");
+    }
     let mut prod = Deployment::new("--replicas 1 --shards 1");
     prod.shorten(30, &["keys/ca.pem"]);
     prod.start(&["s0a"]);
