@@ -83,6 +83,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [Unused founders replaced a shard that an operator had forced to start](unused-founders-replace-a-forced-shard.md)
 - [Two bookings in one block overdrew a wallet](basket-overdraws-a-wallet.md)
 - [Commands after a failed `SELECT` changed database 0](failed-select-overwrites-database-0.md)
 - [A copy of `cjson` shared its settings, and other differences from Redis](lua-libraries-differ-from-redis.md)
@@ -197,6 +198,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Five replicas can have no leader if a link is broken, and two are down or slow](five-replicas-with-a-broken-link-can-have-no-leader.md)
 - [Simultaneous bootstraps that are all interrupted cannot always be resumed](simultaneous-bootstraps-cannot-be-resumed.md)
 - [A bootstrap that is interrupted twice can be refused](bootstrap-interrupted-twice-is-refused.md)
+- [A formatted folder was unreadable to its owner, and stray files in it went unnoticed](formatted-folder-owner-and-stray-files.md)
 - [The systemd unit did not wait for its volume](unit-does-not-wait-for-its-volume.md)
 - [Nobody could reach a node whose name has only IPv6 addresses](names-with-only-ipv6-never-connect.md)
 
