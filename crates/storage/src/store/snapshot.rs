@@ -12,7 +12,7 @@
 //! the log after it is gone, and the replica needs another. The second shares nearly all its tables with the first, so it
 //! is quick, and needs little room.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
@@ -37,8 +37,9 @@ const ALREADY_HELD: u8 = 0;
 const FOLLOWS: u8 = 1;
 
 /// The tables that the receiver of a snapshot has already, by checksum. Holding this keeps them from being deleted.
+/// They are released in a fixed order, so that the simulator reuses their files in one too.
 #[derive(Default)]
-pub struct LocalTables(HashMap<u128, Arc<Table>>);
+pub struct LocalTables(pub(super) BTreeMap<u128, Arc<Table>>);
 
 impl LocalTables {
     /// What the sender of a snapshot is told to leave out.

@@ -105,3 +105,14 @@ fn a_write_that_the_disk_lost_does_not_bring_back_the_table_before() {
         Err(Error::Corrupt { .. } | Error::Damaged { .. })
     ));
 }
+
+/// The order in which tables are released decides which file is reused next, and a seed must replay that.
+#[test]
+fn the_tables_that_a_snapshots_receiver_holds_are_released_in_a_fixed_order() {
+    let mut rig = Rig::new(0);
+    rig.fill(0);
+    for _ in 0..64 {
+        let released = Vec::from_iter(rig.reader.local_tables().0.into_keys());
+        assert!(released.len() > 1 && released.is_sorted());
+    }
+}
