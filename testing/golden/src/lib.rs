@@ -51,7 +51,7 @@ impl Formats {
         self
     }
 
-    /// Gives the byte strings in the type `name` these contents, because it does not accept any.
+    /// Gives the strings and byte strings in the type `name` these contents, because it rejects arbitrary ones.
     pub fn with_bytes_in(mut self, name: &'static str, bytes: Vec<u8>) -> Self {
         self.exceptions.bytes.insert(name, bytes);
         self

@@ -176,7 +176,8 @@ impl<'de> de::Deserializer<'de> for &mut Sampler<'_> {
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_string(self.put("string", self.place.to_string()))
+        let given = self.exceptions.bytes.get(self.parent).map(|bytes| String::from_utf8_lossy(bytes).into());
+        visitor.visit_string(self.put("string", given.unwrap_or(self.place.to_string())))
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

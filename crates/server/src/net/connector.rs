@@ -375,3 +375,9 @@ pub(crate) fn ready(stream: Stream) -> io::Result<Channel> {
     socket.set_tcp_user_timeout(Some(UNACKED_TIMEOUT))?;
     Ok(channel)
 }
+
+#[test]
+fn a_hello_is_encoded_as_its_golden_files_say() {
+    let formats = skein_golden::Formats::default().with_bytes_in("Hello", ClusterId(1).to_string().into());
+    formats.sent::<Hello>().only_of_crate("server").check("tests/golden");
+}
