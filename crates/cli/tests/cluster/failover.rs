@@ -4,7 +4,7 @@ use std::thread;
 
 use skein_cluster::Fault;
 
-use crate::harness::{Cluster, commit_on, ok, text};
+use crate::harness::{Cluster, commit_on, eventually, ok, text};
 
 #[test]
 fn killing_every_process_under_load_loses_and_doubles_nothing() {
@@ -114,6 +114,18 @@ fn a_leader_that_only_other_shards_cannot_reach_gives_way() {
     cluster.fault(Fault::Heal, &isolated);
     commit_on(&load);
     cluster.audit(load);
+}
+
+#[test]
+fn the_log_and_the_metrics_give_the_reason_for_a_transfer() {
+    let cluster = Cluster::start(2);
+    let [isolated, ..] = cluster.replicas(1);
+    cluster.fault(Fault::CutCrossShard, &isolated);
+    assert_eq!(cluster.ask("s0a", &[format!("SET {} 1", cluster.key(1, "seat"))]), ok());
+    cluster.wait_until_logged(&isolated, &["transferring leadership", "Unreachable"]);
+    eventually("a count of the transfer", || {
+        cluster.metric(&isolated, "skein_leadership_transfers_total", |kind| kind.contains("Unreachable")) > 0
+    });
 }
 
 #[test]

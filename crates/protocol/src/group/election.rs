@@ -85,7 +85,8 @@ impl Group {
             Phase::Candidate(_) => tail > self.log.tail(),
             Phase::Leader(_) | Phase::Recovering(_) => false,
         };
-        if supports {
+        // A replica whose disk has hung for good would never promise, and only keep a candidate waiting.
+        if supports && !is_hung(cx.now_us - self.saving.wait_us(cx), cx) {
             cx.send(from, GroupMessage::PreVoteGranted { promised: self.hard.promised });
         }
     }
@@ -94,7 +95,10 @@ impl Group {
         let Phase::Follower(follower) = &mut self.phase else { return };
         let Some(pre_votes) = &mut follower.pre_votes else { return };
         *pre_votes |= 1 << from.replica;
-        if is_majority(*pre_votes, cx) && self.should_stand(cx) {
+        if is_majority(*pre_votes, cx)
+            && self.should_stand(cx)
+            && self.leadership.turns.take_turn(self.hard.promised.max(promised), cx)
+        {
             self.hard.promised = self.hard.promised.max(promised);
             self.campaign(cx);
         }
@@ -138,12 +142,15 @@ impl Group {
         let (slow_peers, has_promised) = (&candidate.slow_peers, |peer| candidate.promises.has(peer));
         let awaits_disks = slow_peers.make_a_majority(cx)
             && !slow_peers.may_be_bypassed(is_slow, has_promised, cx)
-            || slow_peers.are_needed(has_promised, cx);
+            || slow_peers.are_needed(has_promised, self.leadership.turns.is_last_resort(), cx);
         let is_overdue = cx.now_us - candidate.since_us > patience_us && !awaits_disks;
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
         if candidate.promises.is_complete(cx) && is_saved {
             self.lead(cx);
         } else if is_overdue || is_hung(candidate.since_us.min(save_began_us), cx) {
+            if is_slow || slow_peers.any(cx) {
+                self.leadership.turns.give_up(self.hard.promised);
+            }
             self.step_down(cx);
         } else if cx.now_us >= candidate.prepare_us {
             candidate.prepare_us = cx.now_us + cx.timing.heartbeat_us;

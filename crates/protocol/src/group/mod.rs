@@ -242,6 +242,10 @@ impl Group {
         if self.known_leader().is_some() && !is_unheard {
             self.detector.had_leader_us = Some(cx.now_us);
         }
+        let is_late = matches!(&self.phase, Phase::Leader(leader) if leader.is_majority_late(cx));
+        self.leadership
+            .turns
+            .watch(self.known_leader().is_some() && !is_late && !self.awaits_slow_disks(), cx);
         let (handed, successor_holds) = (self.saving.handed(), self.handover.successor_holds());
         self.retention.trim(&mut self.log, handed, successor_holds, &self.full_disks, cx);
     }

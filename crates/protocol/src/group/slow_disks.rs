@@ -53,6 +53,10 @@ impl SlowPeers {
         self.reports[usize::from(peer.replica)].is_some_and(|report| is_recent(report.heard_us, cx))
     }
 
+    pub fn any(&self, cx: &Context) -> bool {
+        cx.peers().any(|peer| self.is_saving(peer, cx))
+    }
+
     /// Whether this replica is a majority together with the peers that are saving.
     pub fn make_a_majority(&self, cx: &Context) -> bool {
         1 + cx.peers().filter(|&peer| self.is_saving(peer, cx)).count() >= cx.settings.majority()
@@ -67,7 +71,7 @@ impl SlowPeers {
 
     /// Among three, one slow follower makes a majority, so silent peers do not matter.
     fn needs_search(&self, cx: &Context) -> bool {
-        cx.settings.majority() > 2 && cx.peers().any(|peer| self.is_saving(peer, cx))
+        cx.settings.majority() > 2 && self.any(cx)
     }
 
     /// Starts a search if one is due. The majority has owed its answers since `since_us`.
@@ -80,14 +84,14 @@ impl SlowPeers {
     }
 
     /// Whether it is a majority with the peers that are saving and those that `answer`, needs a slow disk for that, and has searched
-    /// for the others in vain.
-    pub fn are_needed(&self, answers: impl Fn(NodeId) -> bool, cx: &Context) -> bool {
+    /// for the others in vain or `is_last_resort` (see `leadership/turns.rs`).
+    pub fn are_needed(&self, answers: impl Fn(NodeId) -> bool, is_last_resort: bool, cx: &Context) -> bool {
         let is_in_touch = |peer| answers(peer) || self.is_saving(peer, cx);
         let is_found =
             |peer: NodeId| self.found_us[usize::from(peer.replica)].is_some_and(|it| is_recent(it, cx));
         self.needs_search(cx)
             && 1 + cx.peers().filter(|&peer| is_in_touch(peer)).count() >= cx.settings.majority()
-            && cx.peers().all(|peer| is_in_touch(peer) || !is_found(peer))
+            && (is_last_resort || cx.peers().all(|peer| is_in_touch(peer) || !is_found(peer)))
     }
 
     /// How long the save has taken that held up a peer's ack of `round`, if it has reported one.

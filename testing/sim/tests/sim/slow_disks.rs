@@ -288,15 +288,63 @@ fn five_replicas_are_quick_again_once_a_silent_one_is_back() -> TestResult {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/five-replicas-with-a-broken-link-can-have-no-leader.md`.
 #[test]
-#[should_panic(expected = "too few commits")]
 fn five_replicas_serve_with_a_hung_disk_a_slow_one_and_a_broken_link() {
     let commits = || {
         let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
         stall(&mut cluster, &["s0d"], FOR_EVER_US)?;
         cluster.world.slow_down(node("s0e")?, 2_148_000);
         cluster.world.cut(node("s0c")?, node("s0a")?, FOR_EVER_US);
+        commits_in_a_minute(&mut cluster, "s0b", "set x0 a")
+    };
+    assert!(commits().unwrap() >= 7, "too few commits");
+}
+
+/// Each replica is sound (`.`), slow, hung or dead, and each pair of letters is a link that is cut one way.
+#[test]
+fn five_replicas_take_turns_until_one_can_lead_across_broken_links() -> TestResult {
+    for (replicas, cuts, save_ms) in [
+        ("..dss", "ab", 1_973),
+        (".ssd.", "ab ba", 1_439),
+        ("..ss.", "ab ba", 1_296),
+        (".sdsd", "ad", 1_478),
+        (".hds.", "ae ea", 1_409),
+        ("dh.s.", "ce ec", 1_357),
+        ("..shh", "ab ba", 2_459),
+        ("hs...", "de", 2_049),
+    ] {
+        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+        for (node, state) in cluster.world.nodes().zip(replicas.chars()) {
+            match state {
+                's' => cluster.world.slow_down(node, save_ms * 1_000),
+                'h' => cluster.world.stall(node, Device::Log, FOR_EVER_US),
+                'd' => cluster.world.crash(node, 0),
+                _ => {}
+            }
+        }
+        for (from, to) in cuts.split(' ').map(|link| link.split_at(1)) {
+            cluster.world.cut(node(&format!("s0{from}"))?, node(&format!("s0{to}"))?, FOR_EVER_US);
+        }
+        cluster.run(40 * SECOND_US)?;
+        let leader = cluster.world.leader(0).ok_or(format!("{replicas} has no leader"))?;
+        let commits = commits_in_a_minute(&mut cluster, &format!("{leader:?}"), "set x0 a")?;
+        ensure(commits >= 7, (replicas, commits))?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/five-replicas-cannot-elect-the-one-that-lags.md`.
+#[test]
+#[should_panic(expected = "too few commits")]
+fn five_replicas_serve_although_the_only_one_that_reaches_a_majority_lags() {
+    let commits = || {
+        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+        cluster.world.cut(node("s0a")?, node("s0b")?, FOR_EVER_US);
+        cluster.world.cut(node("s0c")?, node("s0d")?, FOR_EVER_US);
+        cluster.ask("s0a", "set x0 a")?;
+        cluster.run(20 * DELAY_US)?;
+        ["s0a", "s0e"].iter().try_for_each(|name| node(name).map(|node| cluster.world.crash(node, 0)))?;
         commits_in_a_minute(&mut cluster, "s0b", "set x0 a")
     };
     assert!(commits().unwrap() >= 7, "too few commits");

@@ -104,7 +104,7 @@ impl Leader {
         is_awaited || self.progress(peer).has_answered && self.silent_us(peer, cx) <= ANSWER.us(cx)
     }
 
-    fn is_majority_late(&self, cx: &Context) -> bool {
+    pub fn is_majority_late(&self, cx: &Context) -> bool {
         cx.now_us - self.answered_us > cx.timing.quorum_us
     }
 

@@ -30,9 +30,17 @@ impl Leader {
     }
 
     /// Whether it should wait for a majority that is late, because no other leader could do without those disks.
-    pub(super) fn awaits_disks(&self, is_own_slow: bool, log_hangs: bool, cx: &Context) -> bool {
+    pub(super) fn awaits_disks(
+        &self,
+        is_own_slow: bool,
+        log_hangs: bool,
+        is_last_resort: bool,
+        cx: &Context,
+    ) -> bool {
         let is_timely = |peer| self.silent_us(peer, cx) <= cx.timing.quorum_us;
         self.is_in_touch(false, cx) && !self.slow_peers.may_be_bypassed(is_own_slow, is_timely, cx)
-            || !log_hangs && self.is_in_touch(true, cx) && self.slow_peers.are_needed(is_timely, cx)
+            || (!log_hangs || is_last_resort)
+                && self.is_in_touch(true, cx)
+                && self.slow_peers.are_needed(is_timely, is_last_resort, cx)
     }
 }

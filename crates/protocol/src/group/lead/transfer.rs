@@ -13,13 +13,17 @@ impl Group {
         let (own, ballot) = (self.condition(cx), self.hard.promised);
         let (is_slow, log_hangs) = (self.saving.slow_wait_us(cx).is_some(), own.log_hangs(cx));
         self.detector.on_leading(own.is_taking_over, cx);
+        let is_last_resort = self.leadership.turns.is_last_resort();
         let leader = self.leader();
         leader.watch_majority(own.log_wait_us, cx);
         leader.slow_peers.search(ballot, leader.answered_us, cx);
-        if leader.is_majority_late(cx) && leader.awaits_disks(is_slow, log_hangs, cx) {
+        if leader.is_majority_late(cx) && leader.awaits_disks(is_slow, log_hangs, is_last_resort, cx) {
             cx.mark(Mark::AwaitedSlowDisks);
         } else if leader.is_majority_late(cx) && !(log_hangs && leader.is_in_touch(true, cx)) {
             cx.mark(Mark::QuorumLost);
+            if is_slow || leader.slow_peers.any(cx) {
+                self.leadership.turns.give_up(ballot);
+            }
             self.detector.had_leader_us = None;
             self.step_down(cx);
         } else {
@@ -34,6 +38,7 @@ impl Group {
             own: self.condition(cx),
             has_wrong_clock: cx.peer_clocks.is_outlier(cx.me.replica),
             is_serving_snapshot: self.retention.is_serving_snapshot(cx),
+            ballot: self.hard.promised,
             commit: self.commit,
             peers: Default::default(),
         };

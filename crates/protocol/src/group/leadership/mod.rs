@@ -12,7 +12,8 @@
 //! | `SlowMachine` | `Ready` | Adds a [surcharge](save_time) to its save time |
 //! | `Unreachable` | The follower that forwards the [complaint](complaints) | Is only `Able`, and gains nothing by a complaint |
 //!
-//! So when all replicas have the same trouble, the leader stays and the shard serves what it can.
+//! So when all replicas have the same trouble, the leader stays and the shard serves what it can. After giving up over slow
+//! disks, replicas take [`turns`].
 //!
 //! The **preferred leader** is the shard's first replica. The config spreads those evenly over the machines, and every
 //! failover upsets that a little. So it gets the leadership back once it has kept up for a while.
@@ -21,14 +22,16 @@ mod complaints;
 mod save_time;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use self::complaints::{Complainant, Complaints};
 use self::save_time::SaveTime;
+use self::turns::Turns;
 use super::condition::Condition;
 use super::timers::{CLOCK_SKEW, STALL, Streak, UNFIT};
 use crate::TransferReason::{self, *};
 use crate::context::Context;
-use crate::{Complaint, Fitness, Index, MAX_REPLICAS, NodeId};
+use crate::{Ballot, Complaint, Fitness, Index, MAX_REPLICAS, NodeId};
 
 /// A follower that lacks no more blocks than this counts as caught up.
 const BLOCKS_ON_THEIR_WAY: u64 = 16;
@@ -43,6 +46,7 @@ pub(super) struct Observation {
     pub own: Condition,
     pub has_wrong_clock: bool,
     pub is_serving_snapshot: bool,
+    pub ballot: Ballot,
     pub commit: Index,
     /// The followers that answer, by replica.
     pub peers: [Option<Peer>; MAX_REPLICAS],
@@ -75,6 +79,7 @@ pub(crate) struct Leadership {
     /// The node whose complaint it last gave way to.
     complainant: Option<Complainant>,
     term: Term,
+    pub(super) turns: Turns,
 }
 
 /// What a leader is timing. It is reset at each election.
@@ -180,7 +185,15 @@ impl Leadership {
     /// A leader that has its majority calls this in every turn.
     pub(super) fn advise(&mut self, seen: &Observation, cx: &Context) -> Option<Advice> {
         if let Some((reason, least)) = seen.emergency(cx) {
-            return seen.best(least, cx).map(|to| Advice::Transfer(to, reason));
+            let to = seen.best(least, cx)?;
+            if reason == HungLog {
+                let needs_own_disk = seen.peers.iter().flatten().count() < cx.settings.majority();
+                if needs_own_disk && self.turns.is_last_resort() {
+                    return None;
+                }
+                self.turns.give_up(seen.ballot);
+            }
+            return Some(Advice::Transfer(to, reason));
         }
         let (to, reason) = if seen.own.stalls.is_chronic()
             && let Some(to) = seen.best(Fitness::Ready, cx)
