@@ -43,8 +43,6 @@ pub(crate) struct Context {
     pub header: GroupHeader,
     /// It does not hold its place yet, and talks only to its predecessor. See `group/handover.rs`.
     pub is_learner: bool,
-    /// It leads, but must not show it, or it would be sent more writes. See `group/slow_disks.rs`.
-    pub is_muted: bool,
     /// Until then the leader may be busy with a large request, so its silence does not start an election.
     pub bulk_until_us: u64,
     /// For each node, when part of a large message last came from it, and the read that this answers, if any.
@@ -67,7 +65,6 @@ impl Context {
             timing: measurements.timing(&settings.timing),
             measurements,
             is_learner: settings.starts_as_learner,
-            is_muted: false,
             peers_keep_tokens_ms: std::array::from_fn(|replica| {
                 if replica < settings.replicas.into() { settings.keep_tokens_ms } else { 0 }
             }),
@@ -103,16 +100,19 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
-        let mut message = message.into();
-        // These would verify a muted leader. The receiver asks for them again once it has found a leader.
-        if self.is_muted
-            && matches!(
+        let message = message.into();
+        debug_assert!(
+            !matches!(
                 message,
                 Message::Routing(Routing::Leading(..)) | Message::ReadReply(..) | Message::Evidence(_)
-            )
-        {
-            message = Message::Routing(Routing::NotLeader(None));
-        }
+            ),
+            "a message that verifies a leader goes through `Group::send_as_leader`"
+        );
+        self.send_any(to, message);
+    }
+
+    /// Also takes the messages that verify a leader.
+    pub fn send_any(&mut self, to: NodeId, mut message: Message) {
         if let Message::Group(header, _) = &mut message {
             let (time, keep_tokens_ms) =
                 (self.shard_clock.read(self.monotonic_us), self.settings.keep_tokens_ms);
@@ -170,9 +170,6 @@ impl Context {
 
     /// Holds `message` until the next one for `to` is sent, but for no longer than `linger_us`.
     pub fn send_with_next(&mut self, to: NodeId, message: impl Into<Message>) {
-        if self.is_muted {
-            return self.send(to, message);
-        }
         self.outbox.put(to, message.into(), self.now_us + self.timing.linger_us);
     }
 

@@ -25,13 +25,13 @@ impl Env<'_> {
     pub(super) fn proposal(&self, id: TxnId, open: &Open) -> Evidence {
         let skein_multicast::Proposal { ballot, index, timestamp } = open.progress.proposal();
         let destinations = open.proposed.destinations.clone();
-        let has_small_disk = self.group.small_margin_bytes(self.cx).is_some();
+        let has_small_disk = self.group.full_disks.small_margin_bytes(self.cx).is_some();
         Evidence::Proposal(Proposal { id, destinations, ballot, index, timestamp, has_small_disk })
     }
 
     /// Gives evidence to the audience, and to this node's own learner.
     pub(super) fn publish(&mut self, audience: &[NodeId], evidence: Evidence) {
-        audience.iter().for_each(|&to| self.cx.send(to, evidence.clone()));
+        audience.iter().for_each(|&to| self.group.send_as_leader(to, evidence.clone(), self.cx));
         self.learner.hear(self.cx.me.shard, evidence, self.cx);
     }
 
@@ -45,10 +45,11 @@ impl Env<'_> {
         can_wait: impl Fn(NodeId) -> bool,
     ) {
         for &to in audience {
-            if self.group.is_busy() && can_wait(to) && self.group.owes(to, index) {
+            let sends_summaries = self.group.is_busy() && !self.group.awaits_slow_disks();
+            if sends_summaries && can_wait(to) && self.group.owes(to, index) {
                 self.cx.send_with_next(to, evidence.clone());
             } else {
-                self.cx.send(to, evidence.clone());
+                self.group.send_as_leader(to, evidence.clone(), self.cx);
             }
         }
         self.publish(&[], evidence);
@@ -56,7 +57,7 @@ impl Env<'_> {
 
     /// Sends `audience` the summary that was withheld, now or as soon as a majority has acked `needed`.
     pub(super) fn release_summary(&mut self, needed: QuorumAck, audience: &[NodeId]) {
-        self.group.promise_summary(needed, audience);
+        self.group.leader().promise_summary(needed, audience);
         self.group.relay(self.learner.held(self.cx.me.shard), self.cx);
     }
 }

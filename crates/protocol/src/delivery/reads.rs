@@ -64,7 +64,7 @@ impl Reads {
     /// Sends a verdict that needs no confirmation, as soon as the log is committed up to `needs`.
     pub fn answer_once_committed(&mut self, id: TxnId, verdict: Verdict, needs: Index, env: &mut Env) {
         if needs <= env.group.commit() {
-            return env.cx.send(id.delegate, Message::ReadReply(id, verdict));
+            return env.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), env.cx);
         }
         self.count_answer(&verdict, env.cx);
         self.confirmed.push(Evaluated { id, verdict, needs });
@@ -219,14 +219,14 @@ impl Scheduler {
         self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
         let verdict = run.verdict;
         self.reads.count_answer(&verdict, env.cx);
-        let read_round = env.group.request_read_round();
+        let read_round = env.group.leader().read_index.request();
         let needs = view.rests_on();
         self.reads.evaluated.push_back((read_round, Evaluated { id, verdict, needs }));
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {
         let Reads { evaluated, confirmed, answer_bytes, large_answer_bytes, .. } = &mut self.reads;
-        let (read_round, commit) = (env.group.confirmed_read_round(), env.group.commit());
+        let (read_round, commit) = (env.group.leader().read_index.confirmed, env.group.commit());
         while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= read_round) {
             confirmed.push(read);
         }
@@ -235,7 +235,7 @@ impl Scheduler {
             *answer_bytes -= bytes;
             *large_answer_bytes -= if_large(bytes, env.cx);
             self.throttle.on_answered(bytes, env.cx);
-            env.cx.send(id.delegate, Message::ReadReply(id, verdict));
+            env.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), env.cx);
         }
     }
 }

@@ -125,22 +125,26 @@ impl Scheduler {
         };
         if let Some(outcome) = outcome {
             if may_send(outcome.size_bytes(), env.cx) {
-                env.cx.send(to, Evidence::Outcome(id, outcome));
+                env.group.send_as_leader(to, Evidence::Outcome(id, outcome), env.cx);
             }
         } else if let Some(ended) = ended {
             if may_send(ended.size_bytes(), env.cx) {
-                env.cx.send(to, Evidence::Outcome(id, ended.outcome()));
+                env.group.send_as_leader(to, Evidence::Outcome(id, ended.outcome()), env.cx);
             }
         } else if let Some(open) = open {
-            env.cx.send(to, env.proposal(id, open));
-            env.cx.send(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)));
+            env.group.send_as_leader(to, env.proposal(id, open), env.cx);
+            env.group.send_as_leader(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)), env.cx);
             if let Some((timestamp, dating)) = open.dating().grant {
-                env.cx.send(to, Evidence::Locked(id, self.leader.ballot(), timestamp, dating));
+                env.group.send_as_leader(
+                    to,
+                    Evidence::Locked(id, self.leader.ballot(), timestamp, dating),
+                    env.cx,
+                );
             }
             if let Some(vote) =
                 open.progress.vote().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))
             {
-                env.cx.send(to, Evidence::Vote(vote.clone()));
+                env.group.send_as_leader(to, Evidence::Vote(vote.clone()), env.cx);
             }
             if to != env.cx.me {
                 // The remaining acks may be addressed to other nodes only.
@@ -148,7 +152,7 @@ impl Scheduler {
                 env.group.reserve(needed.clock, &[to]);
                 // It may also be unable to reach a majority of the replicas, so it gets a summary too.
                 if !env.learner.held(env.cx.me.shard).covers(needed) {
-                    env.group.owe_summary(needed, &[to]);
+                    env.group.leader().owe_summary(needed, &[to]);
                 }
             }
         }

@@ -49,7 +49,7 @@ impl Scheduler {
                 conflicts.has_voted(open.lock) && conflicts.writes_in(open.lock, &slots, &self.overlay)
             });
             let undelivered = voted.map(|(id, _)| *id).collect();
-            Awaited::Store { read_round: env.group.request_read_round(), undelivered, index: None }
+            Awaited::Store { read_round: env.group.leader().read_index.request(), undelivered, index: None }
         };
         self.chunks.push(WaitingChunk { id, walk, arrived_us: env.cx.now_us, awaits });
     }
@@ -58,7 +58,7 @@ impl Scheduler {
         if self.chunks.is_empty() {
             return;
         }
-        let (confirmed, cx) = (env.group.confirmed_read_round(), &mut *env.cx);
+        let (confirmed, cx) = (env.group.leader().read_index.confirmed, &mut *env.cx);
         let end = cursor_at(cx.settings.slots.slots(cx.me.shard).end() + 1);
         self.chunks.retain_mut(|WaitingChunk { id, walk, arrived_us, awaits }| {
             let ready = match awaits {
@@ -71,7 +71,11 @@ impl Scheduler {
                 }
                 Awaited::Snapshot(taker) => {
                     let Some(snapshot) = self.key_snapshots.get(*taker) else {
-                        cx.send(id.delegate, Message::ReadReply(*id, Verdict::No(Rejection::Conflict)));
+                        env.group.send_as_leader(
+                            id.delegate,
+                            Message::ReadReply(*id, Verdict::No(Rejection::Conflict)),
+                            cx,
+                        );
                         return false;
                     };
                     let taken = snapshot.taken.filter(|taken| taken.index <= applied);

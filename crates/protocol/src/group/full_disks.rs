@@ -89,10 +89,6 @@ impl FullDisks {
 }
 
 impl Group {
-    pub fn small_margin_bytes(&self, cx: &Context) -> Option<u64> {
-        self.full_disks.small_margin_bytes(cx)
-    }
-
     /// Whether the shard that this replica leads must log no new part until its store has saved more.
     pub fn must_pause_log(&self, cx: &Context) -> bool {
         self.must_stop_growth(cx)

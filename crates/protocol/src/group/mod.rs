@@ -237,7 +237,6 @@ impl Group {
             Phase::Candidate(_) => self.tick_candidate(cx),
             Phase::Leader(_) => self.tick_leader(cx),
         }
-        cx.is_muted = matches!(&self.phase, Phase::Leader(leader) if leader.is_muted);
         let is_unheard = matches!(&self.phase, Phase::Follower(follower) if !follower.is_heard);
         if self.known_leader().is_some() && !is_unheard {
             self.detector.had_leader_us = Some(cx.now_us);
@@ -253,7 +252,7 @@ impl Group {
     /// Sends and saves everything that has accumulated. Returns whether that has confirmed reads, which it does in a sole
     /// replica.
     pub fn flush(&mut self, cx: &mut Context) -> bool {
-        let confirmed = |group: &mut Self| group.start().map(|_| group.confirmed_read_round());
+        let confirmed = |group: &mut Self| group.start().map(|_| group.leader().read_index.confirmed);
         let before = confirmed(self);
         self.replicate(cx);
         self.assert_invariants(cx);

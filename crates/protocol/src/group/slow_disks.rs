@@ -18,7 +18,7 @@
 use super::timers::{HUNG, REPORT, SEARCH, SLOW_SAVE};
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId, Search};
+use crate::{Ballot, GroupMessage, MAX_REPLICAS, Message, NodeId, Routing, Search};
 
 /// Whether a report that came at `heard_us` still counts.
 fn is_recent(heard_us: u64, cx: &Context) -> bool {
@@ -145,6 +145,13 @@ impl Group {
                 }
             }
         }
+    }
+
+    /// Sends a message from which its receiver would conclude that this replica leads. A muted leader denies that instead, and
+    /// is asked again once the receiver has found a leader.
+    pub fn send_as_leader(&self, to: NodeId, message: impl Into<Message>, cx: &mut Context) {
+        let is_muted = matches!(&self.phase, Phase::Leader(leader) if leader.is_muted);
+        cx.send_any(to, if is_muted { Routing::NotLeader(None).into() } else { message.into() });
     }
 
     /// Whether the leader that it is or follows is muted.

@@ -202,7 +202,7 @@ impl Replica {
     /// An [`Effect::Walk`] has found this.
     pub fn handle_walked(&mut self, id: TxnId, walked: WalkResult) {
         let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
-        self.cx.send(id.delegate, Message::ReadReply(id, verdict));
+        self.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), &mut self.cx);
     }
 
     /// Asks for more of the committed log, although the store is stuck. It can work out a peer's patch from that.

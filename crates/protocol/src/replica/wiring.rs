@@ -5,6 +5,7 @@ use skein_data::View;
 use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
+use crate::group::Group;
 use crate::learner::Learned;
 use crate::{
     Ballot, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag, Position,
@@ -216,7 +217,7 @@ impl Replica {
         match &self.scheduler {
             Some(scheduler) if !self.group.is_log_full(&self.cx) => {
                 let leading = Routing::Leading(scheduler.ballot(), self.cx.origin());
-                say_leading(from, leading, &mut self.cx);
+                say_leading(&self.group, from, leading, &mut self.cx);
             }
             None if !self.group.follows() && !self.leader_queries.contains(&from) => {
                 self.leader_queries.push(from)
@@ -325,9 +326,9 @@ impl Replica {
             directory.confirm(cx.me.shard, group.promised());
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
-            self.leader_queries
-                .drain(..)
-                .for_each(|asker| say_leading(asker, Routing::Leading(group.promised(), cx.origin()), cx));
+            self.leader_queries.drain(..).for_each(|asker| {
+                say_leading(group, asker, Routing::Leading(group.promised(), cx.origin()), cx)
+            });
         }
         if directory.is_waiting_for(cx.me.shard) && group.follows() {
             group.on_leader_needed(cx);
@@ -367,7 +368,7 @@ impl Replica {
 }
 
 /// The shard's time goes first, because `leading` makes its receiver send the parts that have waited for it.
-fn say_leading(to: NodeId, leading: Routing, cx: &mut Context) {
+fn say_leading(group: &Group, to: NodeId, leading: Routing, cx: &mut Context) {
     cx.send(to, Routing::ShardTime(cx.leaders_time()));
-    cx.send(to, leading);
+    group.send_as_leader(to, leading, cx);
 }

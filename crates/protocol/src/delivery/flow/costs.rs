@@ -56,7 +56,7 @@ pub(in crate::delivery) trait PartCosts: Deref<Target = PreparedPart> {
         }
         let is_allowed = self.is_allowed_when_full();
         let bytes = if is_allowed { self.others_replies_bytes() } else { bytes };
-        if env.group.small_margin_bytes(env.cx).is_some_and(|margin_bytes| bytes > margin_bytes) {
+        if env.group.full_disks.small_margin_bytes(env.cx).is_some_and(|margin_bytes| bytes > margin_bytes) {
             Some(Notice::ExceedsMargin(id))
         } else {
             (!is_allowed && env.group.must_stop_growth(env.cx)).then_some(Notice::ShardFull)

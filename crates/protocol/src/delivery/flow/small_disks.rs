@@ -73,6 +73,7 @@ impl Scheduler {
         self.open[&id].part.others_replies_bytes() > 0
             && env
                 .group
+                .full_disks
                 .small_margin_bytes(env.cx)
                 .is_some_and(|margin_bytes| awaited.sum::<u64>() > margin_bytes)
     }
@@ -80,7 +81,9 @@ impl Scheduler {
     /// Notes a decision that is being logged.
     pub(in crate::delivery) fn note_kept(&mut self, id: TxnId, decision: &Decision, env: &Env) {
         let bytes = decision.size_bytes();
-        if bytes > env.cx.settings.limits.cheap_bytes && env.group.small_margin_bytes(env.cx).is_some() {
+        if bytes > env.cx.settings.limits.cheap_bytes
+            && env.group.full_disks.small_margin_bytes(env.cx).is_some()
+        {
             self.room.recent.push(Kept { id, bytes, until_us: env.cx.now_us + env.cx.timing.forget_us });
         }
     }
@@ -89,7 +92,11 @@ impl Scheduler {
     pub(super) fn keeps_many_replies(&self, env: &Env) -> bool {
         let kept_bytes: u64 = self.room.recent.iter().map(|kept| kept.bytes).sum();
         kept_bytes > 0
-            && env.group.small_margin_bytes(env.cx).is_some_and(|bytes| kept_bytes > bytes / KEPT_SHARE)
+            && env
+                .group
+                .full_disks
+                .small_margin_bytes(env.cx)
+                .is_some_and(|bytes| kept_bytes > bytes / KEPT_SHARE)
     }
 
     /// Has large replies forgotten soon.
@@ -123,7 +130,7 @@ impl Throttle {
     /// Lets the replicas look at their disks, if those are small, before more expensive work follows these `bytes`.
     pub fn rest_after_writing(&mut self, bytes: u64, env: &Env) {
         if bytes > env.cx.settings.limits.cheap_bytes
-            && let Some(margin_bytes) = env.group.small_margin_bytes(env.cx)
+            && let Some(margin_bytes) = env.group.full_disks.small_margin_bytes(env.cx)
         {
             self.rest(MARGIN_REST_US * bytes.min(margin_bytes) / margin_bytes.max(1), env.cx);
         }

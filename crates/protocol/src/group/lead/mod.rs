@@ -23,7 +23,7 @@ use crate::{Ack, Block, Event, Fitness, HardState, Index, MAX_REPLICAS, Mark, Me
 use crate::{Lag, NodeId};
 
 #[derive(Clone, Debug)]
-pub(super) struct Leader {
+pub(crate) struct Leader {
     /// The index of its first block. It inherited the blocks before that.
     start: Index,
     /// The entries of the block that comes next.
@@ -39,7 +39,7 @@ pub(super) struct Leader {
     /// Whether the last round was a busy one.
     busy: bool,
     /// The last round sent, when it was sent, and the end of the log at the time.
-    pub round: u64,
+    pub(super) round: u64,
     sent_us: u64,
     sent: Index,
     /// A round that is not full waits until then, to limit the rate of syncs.
@@ -51,14 +51,14 @@ pub(super) struct Leader {
     /// If the leader's own ack is due, the listeners that get it.
     ack_due: Option<Vec<NodeId>>,
     replicas: [Progress; MAX_REPLICAS],
-    pub slow_peers: SlowPeers,
+    pub(super) slow_peers: SlowPeers,
     /// The time up to which a majority has answered, and when that last moved.
     answered_us: u64,
     progressed_us: u64,
     /// See [`slow_disks`](super::slow_disks).
-    pub is_muted: bool,
-    pub heartbeats: Heartbeats,
-    read_index: ReadIndex,
+    pub(super) is_muted: bool,
+    pub(super) heartbeats: Heartbeats,
+    pub read_index: ReadIndex,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -166,7 +166,8 @@ impl Group {
         if let Phase::Leader(leader) = &self.phase { Some(leader.start) } else { None }
     }
 
-    fn leader(&mut self) -> &mut Leader {
+    /// The state of this replica as leader, which it must be.
+    pub fn leader(&mut self) -> &mut Leader {
         let Phase::Leader(leader) = &mut self.phase else { panic!("only a leader writes to the log") };
         leader
     }

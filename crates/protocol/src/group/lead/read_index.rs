@@ -14,7 +14,7 @@ use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId};
 const FULL_READ_ROUND: u32 = 128;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct ReadIndex {
+pub(crate) struct ReadIndex {
     /// The last round sent, and when.
     sent: u64,
     sent_us: u64,
@@ -24,10 +24,16 @@ pub(super) struct ReadIndex {
     waiting: u32,
     /// The last round that each replica has answered, and the last that a majority has.
     answered: [u64; MAX_REPLICAS],
-    confirmed: u64,
+    pub confirmed: u64,
 }
 
 impl ReadIndex {
+    /// Requests a round soon, and returns its number.
+    pub fn request(&mut self) -> u64 {
+        self.waiting += 1;
+        self.sent + 1
+    }
+
     pub fn due_us(&self, cx: &Context) -> u64 {
         let timing = &cx.timing;
         match self.waiting {
@@ -62,18 +68,6 @@ impl ReadIndex {
 }
 
 impl Group {
-    /// Requests a round soon, and returns its number.
-    pub fn request_read_round(&mut self) -> u64 {
-        let read_index = &mut self.leader().read_index;
-        read_index.waiting += 1;
-        read_index.sent + 1
-    }
-
-    /// The last round in which a majority still followed this leader.
-    pub fn confirmed_read_round(&mut self) -> u64 {
-        self.leader().read_index.confirmed
-    }
-
     pub(in crate::group) fn on_read_index(
         &mut self,
         from: NodeId,

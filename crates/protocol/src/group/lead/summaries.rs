@@ -2,10 +2,31 @@
 //!
 //! Nobody can conclude a transaction without it, so the rest of what they need can travel in the same packet.
 
-use super::add_listeners;
+use super::{Leader, add_listeners};
 use crate::context::Context;
 use crate::group::{Group, Phase};
 use crate::{Evidence, Index, NodeId, QuorumAck};
+
+impl Leader {
+    /// Arranges for `listeners` to learn when a majority holds `needed`, which must have been reserved before.
+    pub fn promise_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
+        if needed.index > self.sent {
+            return add_listeners(&mut self.listeners, listeners.iter().copied());
+        }
+        self.owe_summary(needed, listeners);
+    }
+
+    /// As [`Group::promise_summary`], but with a summary even if the next round is a quiet one.
+    pub fn owe_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
+        let owed = &mut self.owed;
+        let at = owed
+            .partition_point(|(earlier, _)| (earlier.index, earlier.clock) < (needed.index, needed.clock));
+        if owed.get(at).is_none_or(|(other, _)| *other != needed) {
+            owed.insert(at, (needed, Vec::new()));
+        }
+        add_listeners(&mut owed[at].1, listeners.iter().copied());
+    }
+}
 
 impl Group {
     /// Whether its last round was busy, and so the next is likely to be.
@@ -23,26 +44,6 @@ impl Group {
         index > self.commit && later.take(2).any(|(_, owed)| owed.binary_search(&listener).is_ok())
     }
 
-    /// Arranges for `listeners` to learn when a majority holds `needed`, which must have been reserved before.
-    pub fn promise_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
-        let leader = self.leader();
-        if needed.index > leader.sent {
-            return add_listeners(&mut leader.listeners, listeners.iter().copied());
-        }
-        self.owe_summary(needed, listeners);
-    }
-
-    /// As [`Group::promise_summary`], but with a summary even if the next round is a quiet one.
-    pub fn owe_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
-        let owed = &mut self.leader().owed;
-        let at = owed
-            .partition_point(|(earlier, _)| (earlier.index, earlier.clock) < (needed.index, needed.clock));
-        if owed.get(at).is_none_or(|(other, _)| *other != needed) {
-            owed.insert(at, (needed, Vec::new()));
-        }
-        add_listeners(&mut owed[at].1, listeners.iter().copied());
-    }
-
     /// Passes on what the majority holds to the listeners who wait for that.
     pub fn relay(&mut self, held: QuorumAck, cx: &mut Context) {
         let Phase::Leader(leader) = &mut self.phase else { return };
@@ -50,6 +51,8 @@ impl Group {
         while let Some((_, owed)) = leader.owed.pop_front_if(|(needed, _)| held.covers(*needed)) {
             add_listeners(&mut listeners, owed);
         }
-        listeners.into_iter().for_each(|listener| cx.send(listener, Evidence::QuorumAck(held)));
+        listeners
+            .into_iter()
+            .for_each(|listener| self.send_as_leader(listener, Evidence::QuorumAck(held), cx));
     }
 }
