@@ -62,6 +62,7 @@ A few words come up everywhere:
 - [The frozen job on 180 machines: passive leaders, and fewer restarts](passive-leaders.md)
 - [On separate machines](separate-machines.md)
 - [Leaders on starved machines](starved-leaders.md)
+- [One policy for leadership transfers](leadership-policy.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Idle shards](idle-shards.md)
 - [The slot map without a full mesh](slot-map-gossip.md)

@@ -86,3 +86,14 @@ That gave 24,000 a second through many delegates, but **2,900 through one**. A k
 - A client that times out in less than 0.7 s gets late answers under overload until its node has seen it hang up, and the node forgets that after 2 s.
 
 [Crowds and conflicts](crowds-and-conflicts.md) continues this, and replaces the floor and the additive increase above.
+
+## The short deadline stays
+
+A model review proposed to delete the 150 ms deadline for impatient clients, about 40 lines. It was switched off for the load seeds 0 to 499 of a464b8ab.
+
+| Seeds that miss | Recovery | Liveness | Goodput | Bystanders | In all |
+| --- | --- | --- | --- | --- | --- |
+| With it | 14 | 0 | 2 | 6 | 22 |
+| With one deadline | 45 | **20** | 3 | 6 | 74 |
+
+So it stays. The rules that an earlier study had found to have no effect (`is_telling`, `needs_silent_shard` and those for standing queues) were already gone.

@@ -196,6 +196,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A shard whose disks all took over a second to save had no leader](slow-disks-leave-a-shard-without-a-leader.md)
 - [Five replicas have no leader if three are down or slow, and only one or two of those are slow](five-replicas-with-a-slow-minority-have-no-leader.md)
 - [Five replicas can have no leader if a link is broken, and two are down or slow](five-replicas-with-a-broken-link-can-have-no-leader.md)
+- [Five replicas have no leader if the only one that reaches a majority lags](five-replicas-cannot-elect-the-one-that-lags.md)
 - [Simultaneous bootstraps that are all interrupted cannot always be resumed](simultaneous-bootstraps-cannot-be-resumed.md)
 - [A bootstrap that is interrupted twice can be refused](bootstrap-interrupted-twice-is-refused.md)
 - [A formatted folder was unreadable to its owner, and stray files in it went unnoticed](formatted-folder-owner-and-stray-files.md)
