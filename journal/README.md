@@ -75,6 +75,8 @@ A few words come up everywhere:
 - [One way to run: fixed threads, and batching that clocks itself](one-way-to-run.md)
 - [Model reviews of the code](reading-the-code.md)
 - [Plain names, with no change of behaviour](plain-names.md)
+- [Pinning the formats](golden-formats.md)
+- [The multicast in a crate of its own](multicast-crate.md)
 - [Thresholds and special cases at 0.1.0](thresholds.md)
 - [What changed before 0.1.0](changes-before-0.1.md)
 

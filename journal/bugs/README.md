@@ -271,3 +271,4 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [The manual promised cluster-mode clients more than their libraries do](manual-misleads-cluster-mode-clients.md)
 - [The README's first command did not run](first-command-finds-no-binary.md)
 - [The simulator's bound on a log counted a retried batch once](log-bound-counts-a-retried-batch-once.md)
+- [A storage seed did not replay](storage-seed-does-not-replay.md)
