@@ -1,7 +1,8 @@
 //! Every error reply. Where Redis has the same error, the text is Redis's.
 
 use skein_data::limits::{
-    MAX_COST_BYTES, MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
+    MAX_COST_BYTES, MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_STREAM_ENTRY_BYTES,
+    MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
 };
 use skein_data::script::Recorder;
 use skein_data::{Rights, StepError};
@@ -62,6 +63,8 @@ pub(crate) enum Error {
     KeyTooLarge,
     #[error("ERR value is too large: the limit is {MAX_VALUE_BYTES} bytes")]
     ValueTooLarge,
+    #[error("ERR stream entry is too large: the limit is {MAX_STREAM_ENTRY_BYTES} bytes")]
+    StreamEntryTooLarge,
     #[error("ERR client name is too large: the limit is {MAX_CLIENT_NAME_BYTES} bytes")]
     NameTooLarge,
     #[error("ERR request is too large: the limits are {MAX_WORDS} words and {MAX_REQUEST_BYTES} bytes")]
@@ -210,6 +213,21 @@ impl From<StepError> for Error {
             }
             StepError::NoSuchKey => Self::Invalid("no such key"),
             StepError::IndexOutOfRange => Self::Invalid("index out of range"),
+            StepError::StreamIdNotNew => {
+                Self::Invalid("The ID specified in XADD is equal or smaller than the target stream top item")
+            }
+            StepError::StreamIdsExhausted => {
+                Self::Invalid("The stream has exhausted the last possible ID, unable to add more items")
+            }
+            StepError::LastIdBelowEntry => {
+                Self::Invalid("The ID specified in XSETID is smaller than the target stream top item")
+            }
+            StepError::LastIdBelowDeleted => {
+                Self::Invalid("The ID specified in XSETID is smaller than current max_deleted_entry_id")
+            }
+            StepError::TooFewEntriesAdded => Self::Invalid(
+                "The entries_added specified in XSETID is smaller than the target stream length",
+            ),
             StepError::PageUnknown => Self::ScriptReadsTooMuch,
         }
     }

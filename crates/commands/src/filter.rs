@@ -40,5 +40,6 @@ pub(crate) fn kind_name(kind: ValueType) -> &'static str {
         ValueType::Set => "set",
         ValueType::SortedSet => "zset",
         ValueType::List => "list",
+        ValueType::Stream => "stream",
     }
 }

@@ -31,6 +31,7 @@ mod resp;
 pub mod script;
 mod script_cache;
 mod session;
+mod stream_reply;
 mod table;
 
 pub use node::{Member, NodeInfo};

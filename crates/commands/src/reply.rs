@@ -10,6 +10,7 @@ use crate::error::Error;
 use crate::filter::{Filter, kind_name};
 use crate::key_scan::KeyScan;
 use crate::resp::{Writer, score_text};
+use crate::stream_reply::StreamShape;
 
 /// The outputs of some steps, with their positions.
 pub(crate) type Outputs<'a> = &'a [(u32, Output)];
@@ -57,6 +58,7 @@ pub(crate) enum Shape {
     Time(u64),
     /// The first output is a script's reply, in RESP3.
     Script,
+    Stream(StreamShape),
 }
 
 /// Which parts of each field the reply includes.
@@ -174,6 +176,7 @@ impl ReplyFormat {
             Self::Command(Shape::Scan(_, filter)) => filter.size_bytes(),
             Self::Command(Shape::Keys(scan)) => scan.size_bytes(),
             Self::Command(Shape::Watch(keys)) => size_of_val(&keys[..]),
+            Self::Command(Shape::Stream(StreamShape::Read { keys, .. })) => size_of_val(&keys[..]),
             Self::Command(_) => 0,
         }
     }
@@ -220,6 +223,7 @@ impl Shape {
                 out.array(2).output(&first.items()[0]).nested_pairs(first.items()[1].items())
             }
             Self::NullableArray | Self::KeyAndPairs => out.null_array(),
+            Self::Stream(shape) => shape.write(outputs, out),
             Self::AllOrNone => out.integer(1),
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),

@@ -41,6 +41,16 @@ pub enum StepError {
     IncrementNotFinite,
     /// A missing key has been watched for longer than its shard remembers deletions.
     WatchTooOld,
+    /// The id for a new entry is not above its stream's last.
+    StreamIdNotNew,
+    /// The stream's last id is the greatest that there is.
+    StreamIdsExhausted,
+    /// The stream's last id would be below that of one of its entries.
+    LastIdBelowEntry,
+    /// The stream's last id would be below that of an entry which was deleted.
+    LastIdBelowDeleted,
+    /// The stream would have more entries than were ever added.
+    TooFewEntriesAdded,
 }
 
 impl StepError {

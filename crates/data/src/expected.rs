@@ -31,6 +31,8 @@ pub enum Expected {
         /// What is left then.
         left_ms: u64,
     },
+    /// Any output. The script has ignored it, and so depends only on the step's not failing.
+    Success,
 }
 
 impl Expected {

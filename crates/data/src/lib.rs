@@ -54,8 +54,8 @@ pub use answer::{BatchVerdict, MemberVerdict, Verdict};
 pub use blob::Blob;
 pub use claim::{Claim, EscrowBounds};
 pub use collection::{
-    AddIf, Boundary, CollectionOp, Contents, End, HashOp, ListOp, RangeQuery, Sample, Search, SetOp,
-    SortedSetOp, Span,
+    AddIf, Boundary, CollectionOp, Contents, End, HashOp, Keep, ListOp, NewId, RangeQuery, Sample, Search,
+    SetOp, SortedSetOp, Span, StreamContents, StreamOp, Trim,
 };
 pub use condition::Condition;
 pub use cost::{Budget, Cost};
@@ -66,7 +66,7 @@ pub use expiry::{ExpireIf, ExpiryOp};
 pub use glob::{Glob, MAX_PATTERN_BYTES};
 pub use guess::Guess;
 pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};
-pub use layout::{Collection, Node, Page};
+pub use layout::{Collection, Node, Page, Stream, StreamCounters, StreamId};
 pub use map::{MapStore, Records};
 pub use msetnx::MsetnxOp;
 pub use op::Op;

@@ -4,6 +4,8 @@
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 /// The longest value.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The largest entry of a stream, with the overhead of each name and value.
+pub const MAX_STREAM_ENTRY_BYTES: usize = 2 * MAX_VALUE_BYTES;
 /// The most operations in one transaction, watched keys included.
 pub const MAX_STEPS: usize = 10_000;
 /// The most bytes of keys and values in one transaction.

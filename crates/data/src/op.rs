@@ -6,7 +6,7 @@ use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::{
     Blob, CollectionOp, Condition, Contents, ExpiryOp, HashOp, ListOp, MsetnxOp, Output, RangeQuery, SetOp,
-    SortedSetOp, StringOp, TokenUse, ValueType, Walk,
+    SortedSetOp, StreamOp, StringOp, TokenUse, ValueType, Walk,
 };
 
 /// One operation. This is a stored format: add variants only at the end.
@@ -45,7 +45,7 @@ pub enum Op {
     Type,
     /// Reads or changes the key's deadline.
     Expiry(Box<ExpiryOp>),
-    /// Reads or changes a hash, a set, a sorted set or a list.
+    /// Reads or changes a hash, a set, a sorted set, a list or a stream.
     Collection(Box<CollectionOp>),
     /// Removes all keys. Its own key is [`Key::all`](crate::Key::all), and it goes to every shard. No output.
     Flush,
@@ -82,7 +82,13 @@ impl Op {
             ValueType::Set => SetOp::All.into(),
             ValueType::SortedSet => SortedSetOp::Range(RangeQuery::ALL).into(),
             ValueType::List => ListOp::Range(0, -1).into(),
+            ValueType::Stream => StreamOp::ALL.into(),
         }
+    }
+
+    pub(crate) fn on_stream(&mut self) -> Option<&mut StreamOp> {
+        let Self::Collection(op) = self else { return None };
+        if let CollectionOp::Stream(op) = &mut **op { Some(op) } else { None }
     }
 
     /// Whether the operation can change its key.
@@ -176,4 +182,5 @@ macro_rules! from_collection_op {
     )*};
 }
 
-from_collection_op!(HashOp => Hash, SetOp => Set, SortedSetOp => SortedSet, ListOp => List, Contents => Store);
+from_collection_op!(HashOp => Hash, SetOp => Set, SortedSetOp => SortedSet, ListOp => List);
+from_collection_op!(StreamOp => Stream, Contents => Store);

@@ -18,6 +18,8 @@ pub enum ValueType {
     SortedSet,
     /// A list.
     List,
+    /// A stream.
+    Stream,
 }
 
 /// Fields and their values, in the order of their names.

@@ -50,7 +50,7 @@ impl Part {
         for run in steps.chunk_by(|step, next| step.key == next.key) {
             let key = &run[0].key;
             let header = executor.stored(key).ok().flatten().map(|record| record.value);
-            if matches!(header, Some(Value::Collection(header)) if !header.is_inline()) {
+            if header.as_ref().and_then(Value::collection).is_some_and(|header| !header.is_inline()) {
                 let mut outputs = Vec::new();
                 // After an error the transaction fails, or the store has changed. Either way the rest is not needed.
                 _ = run.iter().try_for_each(|step| -> Result<(), StepError> {

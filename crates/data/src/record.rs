@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::failure::ScriptFailure;
 use crate::limits::MAX_INTEGER_BYTES;
 use crate::{
-    Blob, Collection, Key, Node, Output, Page, Rejection, RetryReason, ShardTime, StepError, ValueType,
-    Version,
+    Blob, Collection, Key, Node, Output, Page, Rejection, RetryReason, ShardTime, StepError, Stream,
+    ValueType, Version,
 };
 
 /// A value with its type. This is a stored format: add variants only at the end.
@@ -29,14 +29,25 @@ pub enum Value {
     LargeField(Box<(Blob, Blob)>),
     /// A collection's slot that is not in use, and the next one in its free list.
     FreeSlot(Option<u32>),
-    /// A node of a large list or sorted set.
+    /// A node of a large list, sorted set or stream.
     Node(Arc<Node>),
+    /// The header of a stream.
+    Stream(Arc<Stream>),
 }
 
 impl Value {
     /// The type of an ordinary key's value.
     pub fn kind(&self) -> ValueType {
-        if let Self::Collection(collection) = self { collection.value_type } else { ValueType::String }
+        self.collection().map_or(ValueType::String, |collection| collection.value_type)
+    }
+
+    /// The header that says which pages the key has, unless its type has none.
+    pub fn collection(&self) -> Option<&Collection> {
+        match self {
+            Self::Collection(collection) => Some(collection),
+            Self::Stream(stream) => Some(&stream.collection),
+            _ => None,
+        }
     }
 
     /// An auxiliary record, such as a page. The version and the deadline of its owning key apply to it.
@@ -112,7 +123,7 @@ impl Collection {
     ) -> Result<bool, E> {
         let (owner, number) = Self::in_page_name(name);
         let value = find(&Key::data(owner))?.map(|record| record.value);
-        Ok(matches!(value, Some(Value::Collection(collection)) if collection.has_page(number)))
+        Ok(value.as_ref().and_then(Value::collection).is_some_and(|collection| collection.has_page(number)))
     }
 }
 

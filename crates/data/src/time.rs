@@ -24,6 +24,13 @@ pub enum Precision {
     Millis,
 }
 
+impl ShardTime {
+    /// The Unix time by the leader's wall clock, in milliseconds.
+    pub fn unix_ms(self) -> u64 {
+        self.now_ms.saturating_add_signed(self.offset_ms.saturating_neg())
+    }
+}
+
 /// When a key expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Deadline {

@@ -41,6 +41,11 @@ pub trait Host {
     /// Runs one command and appends its RESP reply (RESP3 if `resp3`, that is after `redis.setresp(3)`).
     /// An error reply is raised by `redis.call` and returned by `redis.pcall`. `words` is never empty.
     fn call(&mut self, words: &[&[u8]], resp3: bool, reply: &mut Vec<u8>) -> Result<(), Stop>;
+
+    /// The same for a call that stands as a statement. The script cannot see its reply, unless that is an error.
+    fn call_as_statement(&mut self, words: &[&[u8]], resp3: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
+        self.call(words, resp3, reply)
+    }
 }
 
 /// Why a script returned nothing.

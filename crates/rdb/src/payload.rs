@@ -46,6 +46,7 @@ pub fn encode(value: &Value) -> Vec<u8> {
             put_string(&mut out, string);
         }
         Value::Collection(Contents::List(items)) => put_all(&mut out, LIST, items, put_string),
+        Value::Collection(Contents::Stream(_)) => unreachable!("no reader gives a stream"),
         Value::Collection(Contents::Set(members)) => put_all(&mut out, SET, members, put_string),
         Value::Collection(Contents::Hash(fields)) => put_all(&mut out, HASH, fields, |out, (name, value)| {
             put_string(out, name);

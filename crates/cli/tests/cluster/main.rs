@@ -44,6 +44,7 @@ mod slot_map;
 mod stalls;
 mod strangers;
 #[cfg(target_os = "linux")]
+mod streams;
 mod surroundings;
 #[cfg(target_os = "linux")]
 mod time;

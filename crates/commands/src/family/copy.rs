@@ -1,6 +1,8 @@
 //! `COPY`, `RENAME` and `RENAMENX`. A collection's pages are named after its key, so even a rename copies the whole value.
 
-use skein_data::{Contents, Deadline, ExpireIf, ExpiryOp, Op, Output, StepError, ValueType};
+use skein_data::{
+    Contents, Deadline, ExpireIf, ExpiryOp, Op, Output, StepError, StreamContents, StreamOp, ValueType,
+};
 use skein_rdb::payload::Value;
 
 use super::collections::Parsed;
@@ -76,6 +78,10 @@ pub(super) fn read_value(data: &mut Access, value_type: ValueType, key: &[u8]) -
         (ValueType::Hash, Output::Fields { fields, .. }) => Contents::Hash(fields),
         (ValueType::Set, all) => Contents::Set(all.elements()),
         (ValueType::SortedSet, all) => Contents::SortedSet(all.scored_members()),
+        (ValueType::Stream, all) => {
+            let contents = StreamContents::from_outputs(&data.read(key, StreamOp::Info)?, &all);
+            Contents::Stream(contents.unwrap_or_default().into())
+        }
         (_, all) => Contents::List(all.elements()),
     }))
 }

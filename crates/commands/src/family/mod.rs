@@ -17,11 +17,13 @@ pub(crate) mod scripts;
 pub(crate) mod server;
 pub(crate) mod sets;
 pub(crate) mod sorted_sets;
+pub(crate) mod streams;
 pub(crate) mod strings;
 
 use crate::NodeInfo;
 use crate::error::{Error, quote};
 use crate::login::Login;
+use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
 
 /// The release of Redis whose replies Skein gives. Clients choose features by it.
@@ -57,6 +59,13 @@ pub(crate) struct Subcommands {
 }
 
 impl Subcommands {
+    /// As [`fall_back`](Self::fall_back), for a command that is planned. The help is the same in RESP2 and RESP3.
+    pub fn plan_fall_back(&self, word: &[u8]) -> Result<Shape, Error> {
+        let mut help = Vec::new();
+        self.fall_back(word, &mut Writer { bytes: &mut help, protocol: Protocol::default() })?;
+        Ok(Shape::Written(help.into()))
+    }
+
     /// Handles a subcommand that did not match: `HELP`, a wrong arity, or an unknown name.
     pub fn fall_back(&self, word: &[u8], out: &mut Writer) -> Result<(), Error> {
         let short = |name: &'static str| &name[self.parent.len() + 1..];

@@ -66,6 +66,13 @@ impl Writer<'_> {
         }
     }
 
+    /// A map in RESP3, and an array of pairs in RESP2.
+    pub fn named_outputs(&mut self, pairs: &[(&[u8], &Output)]) -> &mut Self {
+        self.line(self.either(b'*', b'%'), pairs.len());
+        let pair_header = self.either(&b"*2\r\n"[..], b"");
+        pairs.iter().fold(self, |out, (name, output)| out.raw(pair_header).bulk(name).output(output))
+    }
+
     pub fn nested_pairs(&mut self, items: &[Output]) -> &mut Self {
         items.chunks_exact(2).fold(self.array(items.len() / 2), |out, pair| out.array(2).outputs(pair))
     }

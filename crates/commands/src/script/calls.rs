@@ -1,6 +1,5 @@
 //! `redis.call`: a script's commands go through the same table and the same planners as a client's.
 
-use skein_data::limits::MAX_VALUE_BYTES;
 use skein_data::script::{Eval, Recorder};
 use skein_data::{Output, Step};
 use skein_lua::{Host, Stop};
@@ -10,6 +9,7 @@ use crate::Args;
 use crate::error::{Error, quote};
 use crate::family::connection::{self, Database};
 use crate::family::server;
+use crate::limits::is_too_long;
 use crate::login::Login;
 use crate::one_clock::OneClock;
 use crate::plan::{Plan, is};
@@ -25,6 +25,8 @@ pub(super) struct Calls<'r, 'a> {
     clock: &'r mut OneClock,
     unix_us: u64,
     count: u32,
+    /// The script drops the reply to the current call.
+    is_statement: bool,
     database: Database,
     /// These two are scratch space for one call, reused to save allocations.
     plan: Plan,
@@ -61,6 +63,13 @@ impl Host for Calls<'_, '_> {
         }
         Ok(())
     }
+
+    fn call_as_statement(&mut self, words: &[&[u8]], resp3: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
+        self.is_statement = true;
+        let result = self.call(words, resp3, reply);
+        self.is_statement = false;
+        result
+    }
 }
 
 impl<'r, 'a> Calls<'r, 'a> {
@@ -79,6 +88,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             clock,
             unix_us,
             count: 0,
+            is_statement: false,
             database: Database::Zero,
             plan,
             outputs,
@@ -117,7 +127,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         Login::Done(self.eval.rights).permits(command.name, command.needs)?;
         if command.writes && self.eval.is_read_only {
             Err(Error::Invalid("Write commands are not allowed from read-only scripts."))
-        } else if args.iter().any(|word| word.len() > MAX_VALUE_BYTES) {
+        } else if (0..).zip(words).any(|(index, word)| is_too_long(word.len(), index, || words[0])) {
             Err(Error::ValueTooLarge)
         } else {
             Ok((command, args))
@@ -139,9 +149,10 @@ impl<'r, 'a> Calls<'r, 'a> {
             return Err(Error::TransactionTooLarge);
         }
         let position = call_position(self.position, self.count);
+        let observe = if self.is_statement { Recorder::ignore } else { Recorder::show };
         for step in plan.transaction.steps.drain(..).map(|step| Step { position, ..step }) {
             match step.op.is_observed() {
-                true => outputs.extend(recorder.show(step)?.map(|output| (position, output))),
+                true => outputs.extend(observe(recorder, step)?.map(|output| (position, output))),
                 false => recorder.keep(step)?,
             }
         }

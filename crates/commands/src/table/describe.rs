@@ -3,9 +3,11 @@
 use super::{Action, Command, Keys, Scope, all};
 use crate::Args;
 use crate::error::Error;
-use crate::family::{Context, Subcommands};
+use crate::family::{Context, Subcommands, streams};
 use crate::plan::{integer, is};
 use crate::resp::Writer;
+
+const NO_KEYS: Error = Error::Invalid("The command has no key arguments");
 
 const COMMAND: Subcommands = Subcommands {
     parent: "COMMAND",
@@ -65,14 +67,21 @@ fn write_info(command: &Command, out: &mut Writer) {
     let flags = [
         ("write", command.writes),
         ("readonly", !command.writes && !may_write && command.keys != Keys::None),
-        ("movablekeys", matches!(command.keys, Keys::Counted | Keys::CountedFirst | Keys::FirstAndCounted)),
+        (
+            "movablekeys",
+            matches!(
+                command.keys,
+                Keys::Counted | Keys::CountedFirst | Keys::FirstAndCounted | Keys::Streams
+            ),
+        ),
         ("no_multi", matches!(command.scope, Scope::OutsideBlock | Scope::TopLevel)),
     ];
     let flags = flags.iter().filter(|(_, set)| *set);
     out.array(10).bulk(command.name).integer(command.arity).set(flags.clone().count());
     flags.for_each(|(flag, _)| _ = out.status(flag));
     let (first, last, step) = match command.keys {
-        Keys::None | Keys::Counted | Keys::CountedFirst => (0, 0, 0),
+        Keys::None | Keys::Counted | Keys::CountedFirst | Keys::Streams => (0, 0, 0),
+        Keys::Second => (2, 2, 1),
         Keys::First | Keys::FirstAndCounted => (1, 1, 1),
         Keys::FirstTwo => (1, 2, 1),
         Keys::All => (1, -1, 1),
@@ -86,7 +95,7 @@ fn write_info(command: &Command, out: &mut Writer) {
 
 fn write_keys(command: &Command, args: Args, out: &mut Writer) -> Result<(), Error> {
     if command.keys == Keys::None {
-        return Err(Error::Invalid("The command has no key arguments"));
+        return Err(NO_KEYS);
     }
     let wrong_arity = Error::Invalid("Invalid number of arguments specified for command");
     command.check_arity(args.len() + 1).or(Err(wrong_arity))?;
@@ -105,6 +114,8 @@ fn write_keys(command: &Command, args: Args, out: &mut Writer) -> Result<(), Err
         Keys::Counted => counted(1)?.to_vec(),
         Keys::CountedFirst => counted(0)?.to_vec(),
         Keys::FirstAndCounted => [&args[..1], counted(1)?].concat(),
+        Keys::Second => args.get(1..2).ok_or(NO_KEYS)?.to_vec(),
+        Keys::Streams => streams::keys_to_read(args)?.to_vec(),
     };
     out.array(keys.len());
     keys.iter().for_each(|key| _ = out.bulk(key));

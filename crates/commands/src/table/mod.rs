@@ -11,7 +11,7 @@ use crate::error::Error;
 use crate::family::scripts::{self, Call};
 use crate::family::{
     Context, algebra, bits, cluster, conditions, connection, copy, dump, expiry, hashes, keys, lists, scan,
-    server, sets, sorted_sets, strings,
+    server, sets, sorted_sets, streams, strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
@@ -75,6 +75,10 @@ pub(crate) enum Keys {
     CountedFirst,
     /// The first argument, and then as for `Counted`.
     FirstAndCounted,
+    /// The one after a subcommand.
+    Second,
+    /// The first half of the words after `STREAMS`.
+    Streams,
 }
 
 pub(crate) struct Command {
@@ -161,7 +165,7 @@ const fn control(name: &'static str, arity: i8, control: Control, summary: &'sta
 /// Commands in the groups of Redis's documentation.
 #[rustfmt::skip]
 pub(crate) static GROUPS: &[(&str, &[Command])] = {
-    use {Control::*, Keys::{All, AllButFirst, CountedFirst, First, FirstAndCounted, FirstTwo, Pairs}, Scope::*};
+    use {Control::*, Keys::{All, AllButFirst, CountedFirst, First, FirstAndCounted, FirstTwo, Pairs, Second, Streams}, Scope::*};
     &[
         ("string", &[
             data("get", 2, strings::get, "Returns a key's value.").reads(First),
@@ -285,6 +289,23 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             procedure("zunionstore", -4, algebra::zunionstore, "Stores the union.").writes(FirstAndCounted),
             procedure("zinterstore", -4, algebra::zinterstore, "Stores the intersection.").writes(FirstAndCounted),
             procedure("zdiffstore", -4, algebra::zdiffstore, "Stores the difference.").writes(FirstAndCounted),
+        ]),
+        ("stream", &[
+            data("xlen", 2, streams::xlen, "Counts the entries.").reads(First),
+            data("xrange", -4, streams::xrange, "Returns the entries between two ids.").reads(First),
+            data("xrevrange", -4, streams::xrevrange, "Returns the entries between two ids, newest first.").reads(First),
+            data("xread", -4, streams::xread, "Returns the entries after an id in each of several streams.").reads(Streams),
+            data("xinfo", -2, streams::xinfo, "Describes a stream.").reads(Second),
+            data("xadd", -5, streams::xadd, "Appends an entry, and returns its id.").writes(First),
+            data("xtrim", -4, streams::xtrim, "Removes the oldest entries.").writes(First),
+            data("xdel", -3, streams::xdel, "Removes entries.").writes(First),
+            data("xsetid", -3, streams::xsetid, "Sets the id that new entries must exceed.").writes(First),
+            data("xgroup", -2, streams::consumer_groups, "Fails: there are no consumer groups.").writes(Second),
+            data("xreadgroup", -7, streams::consumer_groups, "Fails: there are no consumer groups.").writes(Streams),
+            data("xack", -4, streams::consumer_groups, "Fails: there are no consumer groups.").writes(First),
+            data("xpending", -3, streams::consumer_groups, "Fails: there are no consumer groups.").reads(First),
+            data("xclaim", -6, streams::consumer_groups, "Fails: there are no consumer groups.").writes(First),
+            data("xautoclaim", -6, streams::consumer_groups, "Fails: there are no consumer groups.").writes(First),
         ]),
         ("generic", &[
             procedure("copy", -3, copy::copy, "Copies a key's value and time to live.").writes(FirstTwo),

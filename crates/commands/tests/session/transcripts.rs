@@ -121,6 +121,7 @@ transcripts!(
     expiry,
     time,
     all_keys,
+    streams,
     strings,
     transactions,
     watch,

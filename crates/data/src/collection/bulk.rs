@@ -5,9 +5,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::open::{OpenCollection, Result};
+use super::stream::OpenStream;
 use super::table::CHANGE_WORK_BYTES;
+use crate::layout::StreamState;
 use crate::limits::ELEMENT_OVERHEAD_BYTES;
-use crate::{Blob, Fields, Score, ValueType, View};
+use crate::{Blob, Fields, Score, StreamContents, ValueType, View};
 
 /// Up to this many elements are always removed one by one. Rebuilding would copy the large elements that stay.
 const MAX_ALWAYS_REMOVED: u64 = 1 << 10;
@@ -23,6 +25,8 @@ pub enum Contents {
     SortedSet(Vec<(Score, Blob)>),
     /// A list's elements.
     List(Vec<Blob>),
+    /// A stream's entries and counters.
+    Stream(Box<StreamContents>),
 }
 
 impl Contents {
@@ -32,6 +36,7 @@ impl Contents {
             Self::Set(_) => ValueType::Set,
             Self::SortedSet(_) => ValueType::SortedSet,
             Self::List(_) => ValueType::List,
+            Self::Stream(_) => ValueType::Stream,
         }
     }
 
@@ -40,6 +45,7 @@ impl Contents {
             Self::Hash(fields) => payload_bytes(fields.iter().flat_map(|(name, value)| [name, value])),
             Self::Set(elements) | Self::List(elements) => payload_bytes(elements),
             Self::SortedSet(members) => payload_bytes(members.iter().map(|(_, member)| member)),
+            Self::Stream(contents) => contents.payload_bytes(),
         }
     }
 }
@@ -51,7 +57,7 @@ pub(super) fn payload_bytes<'a>(elements: impl IntoIterator<Item = &'a Blob>) ->
 
 impl<V: View> OpenCollection<'_, '_, V> {
     /// Fills an empty collection of the right type.
-    pub fn fill(&mut self, contents: &Contents) -> Result<()> {
+    pub fn fill(&mut self, contents: &Contents, state: &mut StreamState) -> Result<()> {
         match contents {
             Contents::Hash(fields) => self.fill_table(fields.iter().cloned()),
             Contents::Set(members) => {
@@ -66,6 +72,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
                 members.sort_unstable_by(|one, other| (one.1, &one.0).cmp(&(other.1, &other.0)));
                 self.fill_ordered(members)
             }
+            Contents::Stream(contents) => OpenStream { tree: self, state }.fill(contents),
         }
     }
 

@@ -1,9 +1,9 @@
-//! The operations on collections: hashes, sets, sorted sets and lists. [`layout`](crate::layout) describes their records.
+//! The operations on collections: hashes, sets, sorted sets, lists and streams. [`layout`](crate::layout) describes their records.
 //!
 //! A step reads and writes only the pages that it needs. Every change also writes the key's own record, so the claim on the
 //! key covers the pages, and `WATCH`, expiry and `DEL` need not know about them.
 //!
-//! A missing key counts as an empty collection, and a collection that becomes empty is deleted.
+//! A missing key counts as an empty collection, and a collection that becomes empty is deleted, unless it is a stream.
 
 mod bulk;
 mod hash;
@@ -12,6 +12,7 @@ mod open;
 mod sample;
 mod set;
 mod sorted_set;
+mod stream;
 mod table;
 mod tree;
 
@@ -26,8 +27,10 @@ use self::open::{OpenCollection, Result};
 pub use self::sample::Sample;
 pub use self::set::SetOp;
 pub use self::sorted_set::{AddIf, Boundary, RangeQuery, SortedSetOp, Span};
+use self::stream::OpenStream;
+pub use self::stream::{Keep, NewId, StreamContents, StreamOp, Trim};
 use crate::executor::Executor;
-use crate::layout::Slots;
+use crate::layout::{Slots, Stream, StreamState};
 use crate::{Collection, Condition, Key, Output, StepError, Value, ValueType, View};
 
 /// An operation on a collection. This is a stored format: add variants only at the end.
@@ -43,6 +46,8 @@ pub enum CollectionOp {
     List(ListOp),
     /// Overwrites the key, whatever it holds, without reading it. Outputs `Nil`.
     Store(Contents),
+    /// On a stream.
+    Stream(StreamOp),
 }
 
 impl CollectionOp {
@@ -53,6 +58,7 @@ impl CollectionOp {
             Self::SortedSet(op) => op.writes(),
             Self::List(op) => op.writes(),
             Self::Store(_) => true,
+            Self::Stream(op) => op.writes(),
         }
     }
 
@@ -63,6 +69,7 @@ impl CollectionOp {
             Self::SortedSet(op) => op.payload_bytes(),
             Self::List(op) => op.payload_bytes(),
             Self::Store(contents) => contents.payload_bytes(),
+            Self::Stream(op) => op.payload_bytes(),
         }
     }
 
@@ -73,6 +80,7 @@ impl CollectionOp {
             Self::SortedSet(_) => ValueType::SortedSet,
             Self::List(_) => ValueType::List,
             Self::Store(contents) => contents.value_type(),
+            Self::Stream(_) => ValueType::Stream,
         }
     }
 }
@@ -82,9 +90,14 @@ impl<V: View> Executor<'_, V> {
     pub(crate) fn collection_step(&mut self, key: &Key, op: &CollectionOp) -> Result<Output> {
         let is_blind = matches!(op, CollectionOp::Store(_));
         let old = if is_blind { None } else { self.get(key)? };
+        let (mut state, is_stream) = (StreamState::default(), op.value_type() == ValueType::Stream);
         let header = match old.as_ref().map(|old| &old.value) {
             Some(Value::Collection(header)) if header.value_type == op.value_type() => {
                 Collection::clone(header)
+            }
+            Some(Value::Stream(stream)) if is_stream => {
+                state = stream.state.clone();
+                stream.collection.clone()
             }
             Some(_) => return Err(StepError::WrongType),
             None => Collection::new(op.value_type()),
@@ -95,10 +108,14 @@ impl<V: View> Executor<'_, V> {
             CollectionOp::Set(op) => open.set_step(op),
             CollectionOp::SortedSet(op) => open.sorted_set_step(op),
             CollectionOp::List(op) => open.list_step(op),
-            CollectionOp::Store(contents) => open.fill(contents).map(|()| Output::Nil),
+            CollectionOp::Store(contents) => open.fill(contents, &mut state).map(|()| Output::Nil),
+            CollectionOp::Stream(op) => {
+                OpenStream { tree: &mut open, state: &mut state }.step(op, old.is_some())
+            }
         };
         let OpenCollection { mut header, changed, .. } = open;
         let deadline_ms = old.and_then(|old| old.deadline_ms);
+        let is_gone = header.elements() == 0 && !is_stream;
         match result {
             _ if !changed => {}
             // The pages are half changed. The transaction cannot commit, but its later steps may still be run, to check a
@@ -108,8 +125,8 @@ impl<V: View> Executor<'_, V> {
                 self.written.insert(key, None);
             }
             // Nothing replaces nothing, which must not count as a deletion for `WATCH`.
-            Ok(_) if is_blind && header.elements() == 0 && self.stored(key)?.is_none() => {}
-            Ok(_) if header.elements() == 0 => {
+            Ok(_) if is_blind && is_gone && self.stored(key)?.is_none() => {}
+            Ok(_) if is_gone => {
                 self.written.insert(key, None);
                 self.reschedule(key, deadline_ms, None);
             }
@@ -118,13 +135,17 @@ impl<V: View> Executor<'_, V> {
                     // This lets compaction drop the free list.
                     header.slots = Slots::default();
                 }
-                self.overwrite(key, Value::Collection(Arc::new(header)), deadline_ms);
+                let value = match is_stream {
+                    true => Value::Stream(Arc::new(Stream { collection: header, state })),
+                    false => Value::Collection(Arc::new(header)),
+                };
+                self.overwrite(key, value, deadline_ms);
             }
         }
         result
     }
 
-    /// Whether a guard or a requirement holds. It must be called before any step has run.
+    /// Whether a condition held before the transaction. A field is read as the steps so far have left it.
     #[inline]
     pub(crate) fn holds_before(&mut self, key: &Key, condition: &Condition) -> Result<bool> {
         let (name, condition) = match condition {

@@ -1,7 +1,7 @@
-//! The counted B+ tree that orders a list or a sorted set.
+//! The counted B+ tree that orders a list, a sorted set or the blocks of a stream.
 //!
 //! A branch stores the number of elements under each child, so an element is found by its rank in one descent. In a sorted
-//! set it also stores each child's first item, so a descent by score and member yields the rank. Every change is a
+//! set or a stream it also stores each child's first item, so a search yields the rank. Every change is a
 //! [`splice`](OpenCollection::splice) of a range of ranks, and rewrites the nodes on the paths to that range.
 //!
 //! The root lies in the collection's header. Every other node, and every large element, has a slot.
@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::open::{OpenCollection, Result};
 use crate::layout::{Child, FIRST_SLOT, Item, Node, NodeEntry};
-use crate::{Blob, Score, Value, View};
+use crate::{Blob, Score, Value, ValueType, View};
 
 /// A larger node is split. A write copies one node for each level, so small nodes cost less although there are more levels.
 const MAX_NODE_BYTES: usize = 1280;
@@ -23,7 +23,7 @@ const MIN_NODE_BYTES: usize = MAX_NODE_BYTES / 4;
 /// A longer element goes to an overflow record. This keeps a branch's fan-out at about four or more.
 const MAX_INLINE_BYTES: usize = 128;
 /// What its node keeps of such an element. It decides most comparisons.
-const PREFIX_BYTES: usize = 32;
+pub(super) const PREFIX_BYTES: usize = 32;
 /// The work that is charged for a splice, and for each element that it inserts. The nodes may be paid for already.
 const SPLICE_WORK_BYTES: u64 = 384;
 const INSERT_WORK_BYTES: u64 = 64;
@@ -178,7 +178,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         })
     }
 
-    /// Replaces the elements in `ranks` with `elements`. In a sorted set the caller must keep the order.
+    /// Replaces the elements in `ranks` with `elements`. In a sorted set or a stream the caller must keep the order.
     pub fn splice(
         &mut self,
         ranks: Range<u64>,
@@ -261,7 +261,8 @@ impl<V: View> OpenCollection<'_, '_, V> {
         let mut entries = Vec::new();
         for piece in split(node) {
             let (first, len) = (&piece.entries[0].item, piece.len());
-            let item = if first.score.is_some() { first.clone() } else { Item::default() };
+            let item =
+                if self.header.value_type == ValueType::List { Item::default() } else { first.clone() };
             let value = Value::Node(Arc::new(piece));
             let slot = match slots.pop() {
                 Some(slot) => self.store_slot(slot, value).map(|()| slot)?,

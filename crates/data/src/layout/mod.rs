@@ -1,17 +1,18 @@
-//! The stored formats of collections: hashes, sets, sorted sets and lists.
+//! The stored formats of collections: hashes, sets, sorted sets, lists and streams.
 //!
 //! The key's own record holds a [`Collection`] header. A small collection lies whole in that header. A larger one has
 //! further records in [`Space::Page`], named by the key and a number. There are two kinds:
 //!
 //! - The **pages** of a hash table, numbered from 0. Hashes, sets and sorted sets have a table.
 //! - **Slots**, which are allocated as needed and go to a free list after use. A slot holds a tree's [`Node`] or an
-//!   **overflow record**, which is one large field or element. Lists and sorted sets have a tree.
+//!   **overflow record**, which is one large field or element. Lists, sorted sets and streams have a tree.
 //!
 //! A page or a slot is always written as it comes into use, and never read after it has gone out of use. So deleting or
 //! overwriting a collection writes only its key, and compaction drops the rest: see [`Collection::needs_page`].
 
 mod node;
 mod page;
+mod stream;
 
 use std::sync::Arc;
 
@@ -21,6 +22,8 @@ pub use self::node::Node;
 pub(crate) use self::node::{Child, Item, NodeEntry};
 pub use self::page::Page;
 pub(crate) use self::page::{Entry, Field};
+pub(crate) use self::stream::{Block, Size, StreamState, Summary};
+pub use self::stream::{StreamCounters, StreamId};
 use crate::{Key, Space, ValueType};
 
 /// A slot's record is named like a page, with this added to its number.
@@ -35,6 +38,14 @@ pub struct Collection {
     /// The root of the tree.
     pub(crate) root: Arc<Node>,
     pub(crate) slots: Slots,
+}
+
+/// What a stream keeps under its own key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stream {
+    /// Its tree holds the full blocks. Its hash table is empty, and is reserved for consumer groups.
+    pub(crate) collection: Collection,
+    pub(crate) state: StreamState,
 }
 
 /// The header of a hash table.
@@ -66,9 +77,13 @@ impl Collection {
         Self { value_type, table: Table::default(), root: Arc::default(), slots: Slots::default() }
     }
 
-    /// The number of its fields, members or elements.
+    /// The number of its fields, members or elements. Those of a stream are its full blocks.
     pub fn elements(&self) -> u64 {
-        if self.value_type == ValueType::List { self.root.len() } else { self.table.fields }
+        if matches!(self.value_type, ValueType::List | ValueType::Stream) {
+            self.root.len()
+        } else {
+            self.table.fields
+        }
     }
 
     /// The size of all its fields or members, if it is a hash or a set.

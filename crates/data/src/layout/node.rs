@@ -7,7 +7,7 @@ use crate::{Blob, Score};
 /// What an entry counts for besides its inline bytes and its score.
 const ENTRY_BYTES: usize = 16;
 
-/// A node of the tree that orders a list or a sorted set.
+/// A node of the tree that orders a list, a sorted set or a stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Node {
     /// 0 for a leaf.
@@ -18,7 +18,7 @@ pub struct Node {
 /// An element in a leaf, or a subtree in a branch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct NodeEntry {
-    /// In a branch of a sorted set, a copy of the subtree's first item. In a branch of a list, empty.
+    /// In a branch of a sorted set or a stream, a copy of the subtree's first item. In a branch of a list, empty.
     pub item: Item,
     /// `None` in a leaf.
     pub child: Option<Child>,
@@ -34,7 +34,7 @@ pub(crate) struct Child {
 /// An element as a node stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Item {
-    /// `None` in a list.
+    /// `None` but in a sorted set.
     pub score: Option<Score>,
     /// The whole element, or a prefix of it if it has an overflow record.
     pub inline: Blob,

@@ -89,6 +89,13 @@ impl Op {
     }
 }
 
+/// A script may see the id that a step gives an entry, so that must not depend on when the transaction is logged.
+fn pin_stream_id(op: &mut Op, time: ShardTime) {
+    if let Some(op) = op.on_stream() {
+        op.pin(time.unix_ms());
+    }
+}
+
 impl<'a> Recorder<'a> {
     /// Half of the cost limit, so that a run which fits here also fits at its shards.
     pub const MAX_COST_BYTES: u64 = MAX_COST_BYTES / 2;
@@ -143,7 +150,8 @@ impl<'a> Recorder<'a> {
         let time = self.source.time(&key);
         self.executor.time = time.unwrap_or(ShardTime { now_ms: self.unix_ms, offset_ms: 0 });
         self.catch_up(&key);
-        let op = time.and_then(|_| self.pinned(&key, &op)).unwrap_or(op);
+        let mut op = time.and_then(|_| self.pinned(&key, &op)).unwrap_or(op);
+        pin_stream_id(&mut op, self.executor.time);
         let step = Step { position, key, op };
         let Step { key, op, .. } = &step;
         let result = if self.unreadable.contains(key) {
@@ -211,6 +219,20 @@ impl<'a> Recorder<'a> {
             let left_ms = deadline_ms.saturating_sub(at_ms).min(i64::MAX as u64);
             *expected = Expected::Left { at_ms, left_ms };
             return Ok(Some(Output::Integer(left_ms as i64)));
+        }
+        Ok(output)
+    }
+
+    /// As [`show`](Self::show), for an output that the script drops unseen. A step on a stream then need only succeed again, so
+    /// scripts that append to one do not make each other stale.
+    pub fn ignore(&mut self, mut step: Step) -> Result<Option<Output>, StepError> {
+        let is_on_stream = step.op.on_stream().is_some();
+        let output = self.show(step)?;
+        if is_on_stream
+            && let Some(Step { op: Op::Expect(expected), .. }) = self.steps.last_mut()
+            && *expected != Expected::Unknown
+        {
+            *expected = Expected::Success;
         }
         Ok(output)
     }
@@ -286,6 +308,7 @@ impl<'a> Recorder<'a> {
         }
         self.indexed = self.steps.len();
         for at in self.unrun.remove(key).unwrap_or_default() {
+            pin_stream_id(&mut self.steps[at].op, self.executor.time);
             // Any other failure changes nothing, here as at the shard.
             if !self.unreadable.contains(key)
                 && self.executor.step(key, &self.steps[at].op) == Err(StepError::PageUnknown)

@@ -171,6 +171,7 @@ impl<V: View> Executor<'_, V> {
                     self.compare_lifetime(&steps[at], found_ms as u64, at_ms, left_ms);
                     None
                 }
+                (Ok(_), Some(Op::Expect(Expected::Success))) => None,
                 (result, Some(Op::Expect(expected))) => {
                     let found =
                         self.expectation(key, op, &result.map(|output| output.unwrap_or(Output::Nil)));

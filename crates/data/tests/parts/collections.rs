@@ -45,7 +45,7 @@ fn sample(count: u64, seed: u64) -> Sample {
 
 impl Database {
     /// Runs one operation on the key `a`, and returns its output and its cost.
-    fn metered(&mut self, op: impl Into<Op>) -> (Output, u64) {
+    pub fn metered(&mut self, op: impl Into<Op>) -> (Output, u64) {
         let part = Part::from(transaction([("a", op.into())]));
         let applied = apply_alone(&part, self.window, Default::default(), &self.records);
         self.records.write(applied.writes);
@@ -55,11 +55,11 @@ impl Database {
         }
     }
 
-    fn output(&mut self, op: impl Into<Op>) -> Output {
+    pub fn output(&mut self, op: impl Into<Op>) -> Output {
         self.metered(op).0
     }
 
-    fn error(&mut self, ops: impl IntoIterator<Item = Op>) -> Option<StepError> {
+    pub fn error(&mut self, ops: impl IntoIterator<Item = Op>) -> Option<StepError> {
         match self.run(transaction(ops.into_iter().map(|op| ("a", op)))) {
             Answer::Rejected(Rejection::Failed { error, .. }) => Some(error),
             _ => None,
@@ -67,7 +67,7 @@ impl Database {
     }
 
     /// The pages that compaction would keep, other than the free list.
-    fn live_pages(&mut self) -> usize {
+    pub fn live_pages(&mut self) -> usize {
         self.records.drop_orphans();
         let is_live = |(key, record): &(&Key, &skein_data::Record)| {
             key.space == Space::Page && !matches!(record.value, Value::FreeSlot(_))
@@ -77,7 +77,7 @@ impl Database {
 }
 
 /// What to do, two numbers to do it with, and how many elements.
-fn any_changes() -> impl Strategy<Value = Vec<(u8, u32, u32, u32)>> {
+pub fn any_changes() -> impl Strategy<Value = Vec<(u8, u32, u32, u32)>> {
     let count = prop_oneof![8 => 1..4_u32, 3 => 1..60_u32, 1 => 1..1_500_u32];
     prop::collection::vec((0..100_u8, 0..3_000_u32, 0..3_000_u32, count), 1..60)
 }

@@ -9,6 +9,7 @@ mod lifetimes;
 mod msetnx;
 mod scratch;
 mod steps;
+mod streams;
 mod tokens;
 mod uneven_pages;
 mod watches;

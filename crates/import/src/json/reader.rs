@@ -189,6 +189,7 @@ impl<'de, S: KeySink> Visitor<'de> for Collection<'_, '_, S> {
                 ValueType::Set => array.next_element()?.map(|Word(member)| Element::Member(member)),
                 ValueType::List => array.next_element()?.map(|Word(item)| Element::Item(item)),
                 ValueType::String => unreachable!("a string is no collection"),
+                ValueType::Stream => unreachable!("no reader gives a stream"),
             })
         })
     }

@@ -150,6 +150,7 @@ impl Scan<'_, '_> {
             Some(Ok(table @ (ValueType::Hash | ValueType::Set | ValueType::SortedSet))) => {
                 self.table(key, table)?
             }
+            Some(Ok(ValueType::Stream)) => unreachable!("no reader gives a stream"),
             Some(Err(what)) => self.intake.unsupported(what)?,
         }
         Ok(self.intake.end_key(deadline_ms)?)

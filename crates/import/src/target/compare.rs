@@ -84,6 +84,7 @@ impl Comparer<'_> {
             ValueType::Set => ask("SCARD").await?,
             ValueType::SortedSet => ask("ZCARD").await?,
             ValueType::Hash => ask("HLEN").await?,
+            ValueType::Stream => unreachable!("no reader gives a stream"),
         } as u64;
         if length > entry.count || !is_same_deadline(deadline_ms, entry.expires_at_ms) {
             return Ok(Overlap::Other);
@@ -114,6 +115,7 @@ impl Comparer<'_> {
             ValueType::Set => look_up("SMISMEMBER"),
             ValueType::SortedSet => look_up("ZMSCORE"),
             ValueType::Hash => look_up("HMGET"),
+            ValueType::Stream => unreachable!("no reader gives a stream"),
         };
         self.pace.admit(piece).await;
         let replies = match self.cluster.read(command).await? {

@@ -41,6 +41,7 @@ pub(super) fn add(entry: &Entry, piece: &[Element]) -> Command {
         ValueType::Set => "SADD",
         ValueType::SortedSet => "ZADD",
         ValueType::Hash => "HSET",
+        ValueType::Stream => unreachable!("no reader gives a stream"),
     };
     piece.iter().fold(Command::new(name).key(&entry.name), |command, element| match element {
         Element::String(word) | Element::Item(word) | Element::Member(word) => command.arg(word),

@@ -102,7 +102,10 @@ fn command(stack: &mut Stack) -> Result<bool> {
     reply.clear();
     let meter = stack.meter();
     meter
-        .untimed(|| host.call(&words, run_state.resp3, reply))
+        .untimed(|| match stack.is_statement() {
+            true => host.call_as_statement(&words, run_state.resp3, reply),
+            false => host.call(&words, run_state.resp3, reply),
+        })
         .map_err(|Stop| meter.abort(Abort::Stopped))?;
     stack.charge(steps_for_bytes(reply.len()))?;
     push_reply(stack, reply, run_state.resp3)?;

@@ -11,6 +11,7 @@
 //!    are gone. The only Rust frames ever jumped over are those of the callbacks that Lua
 //!    calls directly, such as `dispatch` and `count_hook`, and they own nothing.
 
+mod call_info;
 mod context;
 mod function;
 mod heap;

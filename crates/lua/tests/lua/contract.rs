@@ -127,6 +127,28 @@ fn the_hosts_time_is_not_the_scripts() {
 }
 
 #[test]
+fn the_host_is_told_of_exactly_the_calls_whose_replies_are_dropped() {
+    struct Kinds(String);
+    impl Host for Kinds {
+        fn call(&mut self, words: &[&[u8]], _: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
+            self.0.push(words[0][0].into());
+            FakeHost::default().call(words, false, reply)
+        }
+
+        fn call_as_statement(&mut self, words: &[&[u8]], _: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
+            self.call(&[&words[0].to_ascii_uppercase()], false, reply)
+        }
+    }
+    let source = "local call = redis.call
+        call('a') redis.pcall('b') local kept = call('c') call('e', call('d').ok) if call('f') then kept = {call('g')} end
+        local function tail() return call('h') end
+        kept = tail() pcall(function() call('i') end) kept = select(2, pcall(call, 'j')) return call('k')";
+    let mut kinds = Kinds(String::new());
+    run_on(&mut kinds, source, &[], &mut { SMALL }).unwrap();
+    assert_eq!(kinds.0, "ABcdEfghIjk");
+}
+
+#[test]
 fn a_host_may_run_another_script() {
     struct Nested;
     impl Host for Nested {

@@ -151,16 +151,22 @@ pub(super) fn decode_record(bytes: &[u8], folder: &Path) -> Result<Option<Record
 
 /// The type of an ordinary key's encoded record.
 pub(super) fn kind(bytes: &[u8], folder: &Path) -> Result<ValueType, Error> {
-    /// The first variants of [`skein_data::Value`], without their contents.
+    /// The variants of [`skein_data::Value`], without their contents.
     #[derive(Deserialize)]
     enum Tag {
         String,
         Token,
         Collection(ValueType),
+        Page,
+        LargeField,
+        FreeSlot,
+        Node,
+        Stream,
     }
     match postcard::from_bytes::<(Option<u64>, Version, Tag)>(bytes) {
         Ok((.., Tag::String)) => Ok(ValueType::String),
         Ok((.., Tag::Collection(value_type))) => Ok(value_type),
+        Ok((.., Tag::Stream)) => Ok(ValueType::Stream),
         _ => Err(Error::corrupt(folder, "a record cannot be decoded")),
     }
 }

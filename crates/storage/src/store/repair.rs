@@ -31,7 +31,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Due, Key, Scratch, Space, Value};
+use skein_data::{Due, Key, Scratch, Space};
 
 use super::encoding::{self, Bounds, SPACES, SortKey, TOMBSTONE};
 use super::gaps::{self, Gaps};
@@ -388,9 +388,9 @@ impl DamagedTable<'_> {
             let in_use = match space {
                 Space::Data => vec![owner.clone()],
                 Space::Deletion => vec![owner.deletion()],
-                Space::Page => match record()?.map(|record| record.value) {
-                    Some(Value::Collection(collection)) => collection.page_keys(owner).collect(),
-                    _ => Vec::new(),
+                Space::Page => match record()?.as_ref().and_then(|record| record.value.collection()) {
+                    Some(collection) => collection.page_keys(owner).collect(),
+                    None => Vec::new(),
                 },
                 Space::Deadline => {
                     let entry = |deadline_ms| Due { deadline_ms, name: owner.name.clone() }.entry();

@@ -100,6 +100,16 @@ pub(super) const COMMANDS: &[&str] = &[
     "ZREMRANGEBYRANK $zset $index $index; ZADD $zset ... 0 $field",
     "ZUNIONSTORE $copy 2 $zset $zset WEIGHTS $integer 1",
     "ZINTER 2 $zset $zset WITHSCORES; ZRANGESTORE $copy $zset $index $index",
+    "XADD $stream * ... $field $short",
+    "XADD $stream MAXLEN ~ 30 * $field $value",
+    "XADD $stream MAXLEN $count * $field $short; XLEN $stream",
+    "XADD $stream NOMKSTREAM MINID ~ $id LIMIT $count $id $field $short",
+    "XRANGE $stream $id $id COUNT $count; XREVRANGE $stream + - COUNT $count",
+    "XREAD COUNT $count STREAMS $stream $stream $id $id",
+    "XDEL $stream ... $id; XADD $stream * $field $short",
+    "XTRIM $stream MINID $id; XSETID $stream $id ENTRIESADDED $count",
+    "XINFO STREAM $stream; XINFO STREAM $stream FULL COUNT $count",
+    "COPY $stream $copy REPLACE; RENAME $stream $stream",
     "COPY $zset $copy REPLACE",
     "COPY $list $copy REPLACE; DEL $copy",
     "RENAME $hash $hash",
@@ -146,6 +156,7 @@ pub(super) const LONG_REPLIES: &[&str] = &[
     "HMGET $hash ... $field",
     "HGETALL $hash",
     "LRANGE $list 0 -1",
+    "XRANGE $stream - +",
     "SRANDMEMBER $set -100000",
     "ZRANDMEMBER $zset -100000",
     "HSCAN $hash 0 MATCH *y COUNT 2000",
@@ -158,8 +169,12 @@ pub(super) const LONG_REPLIES: &[&str] = &[
 pub(super) const FLUSH: &str = "FLUSHALL";
 
 /// The words for the keys of the other collections, and the commands that add an element to each.
-const COLLECTIONS: [(&str, &str); 3] =
-    [("$list", "RPUSH $list"), ("$set", "SADD $set"), ("$zset", "ZADD $zset 0")];
+const COLLECTIONS: [(&str, &str); 4] = [
+    ("$list", "RPUSH $list"),
+    ("$set", "SADD $set"),
+    ("$zset", "ZADD $zset 0"),
+    ("$stream", "XADD $stream 1-* f"),
+];
 
 /// About the most that the strings, the fields or the fresh keys of one attack take together.
 const DATA_BYTES: usize = 64 << 20;
@@ -214,7 +229,7 @@ impl Grammar {
         let bytes = pick(&[400, 3_000, 15_000, 15_000, 100_000, 1_000_000, 1_000_000]);
         let (key_bytes, field_bytes, value_bytes, spread) = match template.split(' ').next() {
             Some("SCAN" | "KEYS") => (MAX_KEY_BYTES, 0, 1, 2_000),
-            Some("LRANGE") => (0, 0, 1, bytes / 40),
+            Some("LRANGE" | "XRANGE") => (0, 0, 1, bytes / 40),
             Some("HSCAN") => (0, bytes, 1, 1),
             Some("HGETALL") if bytes <= 15_000 => (0, 0, 1, bytes / 60),
             _ => (0, 0, bytes, 1),
@@ -297,7 +312,9 @@ impl Grammar {
             "$fresh" => {
                 self.key("fresh", tag, rng.usize(..DATA_BYTES / (self.key_bytes + self.value_bytes + 300)))
             }
-            "$hash" | "$counter" | "$list" | "$set" | "$zset" | "$copy" => self.key(&word[1..], tag, 0),
+            "$hash" | "$counter" | "$list" | "$set" | "$zset" | "$stream" | "$copy" => {
+                self.key(&word[1..], tag, 0)
+            }
             "$token" => self.key("token", tag, rng.usize(..self.spread)),
             "$now" => unix_ms().to_string().into(),
             "$field" => self.field(tag, rng.usize(..self.spread)),
@@ -314,6 +331,10 @@ impl Grammar {
             "$integer" => one_of(&["1", "1", "-1", "0", "9223372036854775807", "-9223372036854775808"]),
             "$offset" => one_of(&["0", "7", "100000", "1048575", "1048575", "8388544", "4294967295"]),
             "$float" => one_of(&["0.1", "1e4900", "-1e4900", "1e-4900", "1e10000", "0x1p-16445"]),
+            "$id" => match one_of(&["", "", "", "", "0", "2", "18446744073709551615-18446744073709551615"]) {
+                edge if Vec::is_empty(&edge) => format!("1-{}", rng.usize(..self.spread)).into(),
+                edge => edge,
+            },
             "$negative" => (-rng.i64(1..)).to_string().into(),
             "$lifetime" => one_of(&["1", "700", "700", "100000", "9000000000000000000"]),
             "$count" => one_of(&["1", "2000", "9223372036854775807"]),

@@ -15,6 +15,7 @@ pub(crate) mod replication;
 pub(crate) mod scratch;
 mod scripts;
 pub(crate) mod serializability;
+pub(crate) mod stream_ids;
 pub(crate) mod tokens;
 pub(crate) mod verdicts;
 pub(crate) mod watches;

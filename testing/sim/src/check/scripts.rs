@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use skein_commands::limits::MAX_SCRIPT_MEMORY_BYTES;
 use skein_data::script::{Cause, Eval, Recorder, ScriptFailure};
-use skein_data::{AddIf, End, ListOp, RangeQuery, Score, SortedSetOp, Span};
+use skein_data::{AddIf, End, ListOp, NewId, RangeQuery, Score, SortedSetOp, Span, StreamOp};
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
 };
@@ -19,6 +19,7 @@ use skein_lua::{Budget, Failure, Host, Invocation, Stop};
 use super::deletions::{Deletions, window};
 use super::history::Call;
 use super::procedures;
+use super::stream_ids::without_timed_ids;
 
 /// What a request writes in `state`, if it gets its client's answer there. If all its shards have applied it, `applied` has
 /// the steps from their logs, and those must leave the same data.
@@ -32,9 +33,12 @@ pub(super) fn writes(
     let told = call.reply.as_ref().and_then(|reply| reply.as_ref().ok());
     let Transaction { steps, token } = &*deletions.as_modelled(call, &call.transaction, told, state);
     let is_told = |answer: &Answer| {
-        call.reply
-            .as_ref()
-            .is_none_or(|reply| reply.as_ref().is_ok_and(|told| deletions.is_same_answer(call, told, answer)))
+        call.reply.as_ref().is_none_or(|reply| {
+            reply.as_ref().is_ok_and(|told| {
+                let [told, answer] = [told, answer].map(|it| without_timed_ids(it.clone()));
+                deletions.is_same_answer(call, &told, &answer)
+            })
+        })
     };
     let token_alone = Part::from(Transaction { steps: Vec::new(), token: token.clone() });
     let (answer, after) = match skein_data::certify(&token_alone, window(), state) {
@@ -301,6 +305,10 @@ fn operation(words: &[&str]) -> Op {
         ["ZRANGE", _, start, stop] => {
             let span = Span::Indexes(number(start), number(stop));
             SortedSetOp::Range(RangeQuery { span, with_scores: false, ..RangeQuery::ALL }).into()
+        }
+        ["XADD", _, ref options @ .., "*", name, value] => {
+            let (words, creates) = (vec![name.into(), value.into()], options != ["NOMKSTREAM"]);
+            StreamOp::Add { id: NewId::Auto, words, creates, trim: None }.into()
         }
         ["FLUSHALL"] => Op::Flush,
         _ => panic!("the reference model does not know {words:?}"),

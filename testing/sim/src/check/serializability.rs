@@ -15,6 +15,7 @@ use skein_data::{
 
 use super::deletions::{Deletions, window};
 use super::history::{Call, CallRole, History};
+use super::stream_ids::without_timed_ids;
 use super::verdicts::Verdicts;
 use super::{CheckResult, Invariant, Violation, ensure, hidden, scripts};
 
@@ -150,8 +151,8 @@ impl<'a> Candidate<'a> {
                 .then_some(verdicts)
         })?;
         let is_same = |told: &Answer| {
-            let [told, modelled] =
-                [told.clone(), Answer::of(&verdicts)].map(|answer| without_times(answer, &transaction));
+            let [told, modelled] = [told.clone(), Answer::of(&verdicts)]
+                .map(|answer| without_times(without_timed_ids(answer), &transaction));
             self.deletions.is_same_answer(self.call, &told, &modelled)
         };
         answer

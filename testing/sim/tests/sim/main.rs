@@ -42,6 +42,7 @@ mod slow_disks;
 mod slow_leaders;
 mod slow_links;
 mod stalls;
+mod streams;
 mod throttle;
 mod time;
 mod time_races;

@@ -68,7 +68,7 @@ impl Dealer {
         filled.collect::<Vec<_>>().join(" ").replace(" -0", " -1")
     }
 
-    fn collection_word(&mut self, name: &str) -> String {
+    pub fn collection_word(&mut self, name: &str) -> String {
         let mut many = |template| {
             let count = self.rng.usize(1..120);
             (0..count).map(|_| self.collection_command(template)).collect::<Vec<_>>().join(" ")
@@ -139,12 +139,22 @@ fn essence(command: &[String], mut reply: Frame) -> Frame {
         ("HGETALL", Frame::Aggregate(_, items)) => {
             *items = BTreeSet::from_iter(items.chunks(2)).into_iter().flatten().cloned().collect()
         }
+        ("XINFO", Frame::Aggregate(_, info)) => hide_layout(info),
         ("TTL", Frame::Simple(':', left)) if !left.starts_with('-') => {
             *left = ((left.parse::<i64>().unwrap() + GRAIN_S / 2) / GRAIN_S).to_string();
         }
         _ => {}
     }
     reply
+}
+
+/// Leaves out of `XINFO STREAM` the two figures that depend on how a server stores a stream.
+fn hide_layout(info: &mut [Frame]) {
+    for pair in info.chunks_mut(2) {
+        if matches!(&pair[0], Frame::Simple(_, name) if name.starts_with("radix-tree-")) {
+            pair[1] = Frame::Null(':');
+        }
+    }
 }
 
 /// The strings and numbers in a reply, however they are nested.
@@ -165,16 +175,16 @@ fn outline(reply: &Frame) -> Frame {
     }
 }
 
-fn in_script(command: &Words, protocol: usize) -> Words {
+pub fn in_script(command: &Words, protocol: usize) -> Words {
     let source = format!("redis.setresp({}) return redis.pcall(unpack(ARGV))", protocol + 2);
     [&["EVAL".to_owned(), source, "0".to_owned()], &command[..]].concat()
 }
 
 /// One connection to each server, in the same protocol.
-struct Pair<'a> {
-    skein: &'a mut Wire,
-    redis: &'a mut Wire,
-    recent: &'a [Words],
+pub struct Pair<'a> {
+    pub skein: &'a mut Wire,
+    pub redis: &'a mut Wire,
+    pub recent: &'a [Words],
 }
 
 impl Pair<'_> {
@@ -191,7 +201,7 @@ impl Pair<'_> {
         assert_eq!(essence(command, ours), essence(command, theirs), "{command:?}, after {recent:#?}");
     }
 
-    fn pipeline(&mut self, commands: &[Words]) {
+    pub fn pipeline(&mut self, commands: &[Words]) {
         for (command, ours) in commands.iter().zip(self.skein.pipeline(commands)) {
             if !ours.is_error("REFUSED") {
                 let theirs = self.redis.call(command);
@@ -201,7 +211,7 @@ impl Pair<'_> {
     }
 
     /// Where Skein undoes a block, a command must fail in Redis too. Redis then runs it on a copy of its data.
-    fn block(&mut self, commands: &[Words]) {
+    pub fn block(&mut self, commands: &[Words]) {
         let block = [&[words("MULTI")], commands, &[words("EXEC")]].concat();
         let ours = self.ask_skein(&block);
         if ours.is_error("EXECABORT") {

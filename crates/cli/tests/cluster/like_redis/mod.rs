@@ -4,6 +4,7 @@
 mod collections;
 mod lua;
 mod scripts;
+mod streams;
 mod strings;
 mod wire;
 

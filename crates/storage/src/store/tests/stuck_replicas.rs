@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use skein_data::{
-    Contents, Deadline, End, ExpireIf, ExpiryOp, HashOp, ListOp, Op, Part, Scratch, Step, Timestamp,
-    TokenWindow, Verdict, View, apply_alone, deletion_floor, replay,
+    Contents, Deadline, End, ExpireIf, ExpiryOp, HashOp, Keep, ListOp, NewId, Op, Part, Scratch, Step,
+    StreamOp, Timestamp, TokenWindow, Trim, Verdict, View, apply_alone, deletion_floor, replay,
 };
 
 use super::*;
@@ -61,6 +61,10 @@ fn any_steps(rng: &mut Rng, state: &Model, now_ms: u64) -> Vec<(Key, Op)> {
             let elements = Vec::from_iter((0..9).map(|_| bytes(rng, 300)));
             vec![ListOp::Push { end: End::Last, elements, creates: true }.into()]
         }
+        (8..=9, None) | (_, Some(skein_data::ValueType::Stream)) => Vec::from_iter((0..9).map(|_| {
+            let trim = Some(Trim { keep: Keep::Newest(rng.u64(..60)), lazy_limit: None });
+            StreamOp::Add { id: NewId::Auto, words: vec![bytes(rng, 150); 2], creates: true, trim }.into()
+        })),
         (kind, _) => Vec::from_iter((0..rng.u8(1..20)).map(|_| match vec![rng.u8(..24); 200].into() {
             field if kind < 10 => HashOp::Delete(field).into(),
             field => HashOp::Set(field, bytes(rng, 100)).into(),
@@ -96,7 +100,7 @@ impl History {
                 keys.extend(
                     deadline_ms.map(|deadline_ms| Due { deadline_ms, name: key.name.clone() }.entry()),
                 );
-                if let Value::Collection(collection) = value {
+                if let Some(collection) = value.collection() {
                     keys.extend(collection.page_keys(&key));
                 }
             }
