@@ -152,6 +152,7 @@ impl<V: View> Executor<'_, V> {
             Op::Expiry(op) => self.expiry_step(key, op)?,
             Op::String(op) => self.string_step(key, op)?,
             Op::Collection(op) => self.collection_step(key, op)?,
+            Op::Inspect(question) => self.inspect(key, *question)?,
             Op::Msetnx(op) => return self.msetnx_step(key, op),
             Op::Flush => {
                 (self.flushed, self.spent, self.written) = (true, self.cost(), WriteSet::default());

@@ -54,8 +54,8 @@ pub use answer::{BatchVerdict, MemberVerdict, Verdict};
 pub use blob::Blob;
 pub use claim::{Claim, EscrowBounds};
 pub use collection::{
-    AddIf, Boundary, CollectionOp, Contents, End, HashOp, Keep, ListOp, NewId, RangeQuery, Sample, Search,
-    SetOp, SortedSetOp, Span, StreamContents, StreamOp, Trim,
+    AddIf, Boundary, CollectionOp, Contents, End, HashOp, Inspect, Keep, ListOp, NewId, RangeQuery, Sample,
+    Search, SetOp, SortedSetOp, Span, StreamContents, StreamOp, Trim,
 };
 pub use condition::Condition;
 pub use cost::{Budget, Cost};

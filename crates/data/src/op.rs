@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::{
-    Blob, CollectionOp, Condition, Contents, ExpiryOp, HashOp, ListOp, MsetnxOp, Output, RangeQuery, SetOp,
-    SortedSetOp, StreamOp, StringOp, TokenUse, ValueType, Walk,
+    Blob, CollectionOp, Condition, Contents, ExpiryOp, HashOp, Inspect, ListOp, MsetnxOp, Output, RangeQuery,
+    SetOp, SortedSetOp, StreamOp, StringOp, TokenUse, ValueType, Walk,
 };
 
 /// One operation. This is a stored format: add variants only at the end.
@@ -71,6 +71,8 @@ pub enum Op {
     /// A script has read `TIME`, so the transaction must take effect soon. It comes last but for a [`Fail`](Self::Fail), and its
     /// key only says which shard sees to that.
     ReadTime,
+    /// Tells how the key's value is stored.
+    Inspect(Inspect),
 }
 
 impl Op {
@@ -96,7 +98,7 @@ impl Op {
         match self {
             Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => false,
             Self::Get | Self::GetIfString | Self::Exists => false,
-            Self::Type | Self::Length | Self::Version | Self::Walk(_) => false,
+            Self::Type | Self::Length | Self::Version | Self::Walk(_) | Self::Inspect(_) => false,
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
@@ -114,7 +116,7 @@ impl Op {
 
     /// Whether it can put values in a verdict, and not just a number or the like.
     pub(crate) fn outputs_value(&self) -> bool {
-        matches!(self, Self::Get | Self::GetIfString | Self::Collection(_))
+        matches!(self, Self::Get | Self::GetIfString | Self::Collection(_) | Self::Inspect(Inspect::Encoding))
             || matches!(self, Self::String(op) if op.outputs_value())
             || !self.uses_key()
     }
@@ -125,6 +127,7 @@ impl Op {
         match self {
             Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => true,
             Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
+            Self::Inspect(_) => true,
             Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
             _ => false,
         }

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 
 use crate::executor::Executor;
 use crate::{
-    Budget, Condition, Key, Op, Part, Record, ShardTime, StepError, Timestamp, Value, View, Watched,
+    Budget, Condition, Inspect, Key, Op, Part, Record, ShardTime, StepError, Timestamp, Value, View, Watched,
 };
 
 /// A view of a store that may change between two lookups.
@@ -71,7 +71,7 @@ impl Part {
 }
 
 fn reads_pages(op: &Op) -> bool {
-    matches!(op, Op::Collection(_) | Op::Require(Condition::Field(_)))
+    matches!(op, Op::Collection(_) | Op::Inspect(Inspect::Size) | Op::Require(Condition::Field(_)))
 }
 
 fn may_read_deletions(op: &Op) -> bool {

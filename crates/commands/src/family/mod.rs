@@ -10,6 +10,7 @@ pub(crate) mod copy;
 pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
+pub(crate) mod inspect;
 pub(crate) mod keys;
 pub(crate) mod lists;
 pub(crate) mod scan;

@@ -10,8 +10,8 @@ use crate::Args;
 use crate::error::Error;
 use crate::family::scripts::{self, Call};
 use crate::family::{
-    Context, algebra, bits, cluster, conditions, connection, copy, dump, expiry, hashes, keys, lists, scan,
-    server, sets, sorted_sets, streams, strings,
+    Context, algebra, bits, cluster, conditions, connection, copy, dump, expiry, hashes, inspect, keys,
+    lists, scan, server, sets, sorted_sets, streams, strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
@@ -318,6 +318,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("exists", -2, keys::exists, "Counts the keys that exist.").reads(All),
             data("touch", -2, keys::exists, "Counts the keys that exist.").reads(All),
             data("type", 2, keys::type_of, "Names the type of a key's value.").reads(First),
+            data("object", -2, inspect::object, "Names the encoding in Redis that is most like a key's.").reads(Second),
             data("expire", -3, expiry::expire, "Ends a key after some seconds.").writes(First),
             data("pexpire", -3, expiry::pexpire, "Ends a key after some milliseconds.").writes(First),
             data("expireat", -3, expiry::expireat, "Ends a key at a Unix time.").writes(First),
@@ -363,6 +364,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("dbsize", 1, scan::dbsize, "Counts all keys, one by one.").only(OutsideBlock),
             data("flushall", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
             data("flushdb", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
+            data("memory", -2, inspect::memory, "Estimates the bytes that a key takes.").reads(Second),
             local("info", -1, server::info, "Describes this node."),
             control("time", 1, Time, "Returns this node's wall clock."),
             local("config", -2, server::config, "Returns the settings that Redis's tools ask for."),

@@ -117,6 +117,7 @@ macro_rules! transcripts {
 
 transcripts!(
     hashes,
+    inspect,
     scores,
     expiry,
     time,

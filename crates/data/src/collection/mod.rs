@@ -7,6 +7,7 @@
 
 mod bulk;
 mod hash;
+mod inspect;
 mod list;
 mod open;
 mod sample;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bulk::Contents;
 pub use self::hash::HashOp;
+pub use self::inspect::Inspect;
 pub use self::list::{End, ListOp, Search};
 use self::open::{OpenCollection, Result};
 pub use self::sample::Sample;

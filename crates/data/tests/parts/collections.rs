@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use proptest::prelude::*;
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_KEY_BYTES, MAX_STEPS};
 use skein_data::{
-    AddIf, Answer, Blob, Boundary, Condition, Contents, End, HashOp, Key, ListOp, MapStore, Op, Output, Part,
-    RangeQuery, Rejection, Sample, Score, Search, SetOp, SortedSetOp, Space, Span, StepError, Value,
-    ValueType, apply_alone,
+    AddIf, Answer, Blob, Boundary, Condition, Contents, End, HashOp, Inspect, Key, ListOp, MapStore, Op,
+    Output, Part, RangeQuery, Rejection, Sample, Score, Search, SetOp, SortedSetOp, Space, Span, StepError,
+    Value, ValueType, apply_alone,
 };
 
 use crate::{Database, transaction};
@@ -255,6 +255,22 @@ fn one_element_is_cheap_in_a_large_collection() {
             assert!(cost_bytes <= 2 * CHEAP_COST_BYTES, "{name} costs {cost_bytes}");
         }
         assert_eq!(database.live_pages(), 0, "compaction can drop what is left");
+    }
+}
+
+#[test]
+fn the_size_of_a_collection_is_estimated_without_reading_it() {
+    for value_type in [ValueType::List, ValueType::Set, ValueType::SortedSet] {
+        for len in [10, 1_000, 50_000] {
+            let (size, cost_bytes) = filled(value_type, len).metered(Op::Inspect(Inspect::Size));
+            let least_bytes = i64::from(len) * small(0).len() as i64;
+            let is_likely =
+                matches!(size, Output::Integer(bytes) if (least_bytes..10 * least_bytes).contains(&bytes));
+            assert!(
+                is_likely && cost_bytes <= 2 * CHEAP_COST_BYTES,
+                "{value_type:?} of {len}: {size:?} for {cost_bytes}"
+            );
+        }
     }
 }
 

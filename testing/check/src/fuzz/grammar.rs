@@ -118,6 +118,8 @@ pub(super) const COMMANDS: &[&str] = &[
     "DUMP $zset",
     "RESTORE $copy $lifetime $payload REPLACE",
     "RESTORE $fresh 0 $value",
+    "MEMORY USAGE $list SAMPLES $count; OBJECT ENCODING $list",
+    "MEMORY USAGE $string; OBJECT ENCODING $string",
     "ECHO $value",
     "COMMAND",
     "COMMAND DOCS ... get",
