@@ -107,6 +107,7 @@ A few words come up everywhere:
 - [Ranges, bits and floats](strings-and-floats.md)
 - [Hashes](hashes.md)
 - [Lists, sets and sorted sets](collections.md)
+- [Streams](streams.md)
 - [Reading RDB, and `RESTORE`](rdb-reader.md)
 - [Expiry](expiry.md)
 - [A shard's time without the wall clock](shard-time.md)
