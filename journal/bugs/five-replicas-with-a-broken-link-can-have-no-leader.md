@@ -29,6 +29,7 @@ It forgets this after 10 s under a leader whose majority is timely. See `crates/
 ## Test
 
 In `testing/sim/tests/sim/slow_disks.rs`: `five_replicas_serve_with_a_hung_disk_a_slow_one_and_a_broken_link` and `five_replicas_take_turns_until_one_can_lead_across_broken_links`. Each of the three rules has a mutant.
+The fix hid the mutant `PrepareWaitsForProbe` from its test, so that has a new one, which counts campaigns.
 
 **A sweep in the simulator.** Each replica was sound, dead, hung or slow (1.1 to 3 s a save), with up to three links cut one way or both. In 1,257 of 1,500 draws, some replica that could save reached a majority of such.
 Each live replica had a client for 60 s.
@@ -39,8 +40,11 @@ Each live replica had a client for 60 s.
 | Turns, timed from the loss of the leader, and the last resort | 32 | |
 | Timed from the first granted pre-vote, and a transfer for a slow log counts as giving up | 10 | |
 | No pre-votes from hung disks | 2 | 38 |
+| That, without the last resort | 72 | |
+| That, without the head start | 2 | |
 
-The middle rows ran only the 142. No draw lost half its commits, or began 10 s later. For 301 draws of three replicas, the totals were the same before and after.
+The rows with one figure ran only the 142. The head start matters in the 25 of them where some leader needs no slow disk: 659 commits in 30 s with it, and 156 without. In the rest it delays the first commit by 2 s.
+No draw lost half its commits, or began 10 s later. For 301 draws of three replicas, the totals were the same before and after.
 
 ## Cost
 

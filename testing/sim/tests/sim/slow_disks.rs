@@ -82,6 +82,21 @@ fn a_shard_on_slow_disks_replaces_a_dead_leader() -> TestResult {
     [&ALL[1..2], &ALL[2..], &ALL].into_iter().try_for_each(|slow| ensure_serves(slow, Some("s0a")))
 }
 
+/// Both campaign at once. The winner probes its disk while it waits for the other's promise.
+#[test]
+fn two_slow_replicas_need_one_campaign_each_to_replace_a_dead_leader() -> TestResult {
+    for (b_ms, c_ms) in [(1_900, 1_900), (1_900, 1_930), (2_330, 2_300), (2_600, 2_650)] {
+        let mut cluster = TestCluster::new(settings(1))?;
+        cluster.world.slow_down(node("s0b")?, b_ms * 1_000);
+        cluster.world.slow_down(node("s0c")?, c_ms * 1_000);
+        cluster.world.crash(node("s0a")?, 0);
+        cluster.run(20 * SECOND_US)?;
+        let campaigns = cluster.lines.iter().filter(|line| line.text == "(Campaigned)").count();
+        ensure(elections(&cluster) == 1 && campaigns <= 2, (b_ms, c_ms, campaigns))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_shard_serves_with_one_slow_disk_and_a_dead_follower() -> TestResult {
     [&ALL[..1], &ALL[1..2]].into_iter().try_for_each(|slow| ensure_serves(slow, Some("s0c")))
@@ -301,6 +316,26 @@ fn five_replicas_serve_with_a_hung_disk_a_slow_one_and_a_broken_link() {
 }
 
 /// Each replica is sound (`.`), slow, hung or dead, and each pair of letters is a link that is cut one way.
+fn commits_across_broken_links(replicas: &str, cuts: &str, save_ms: u64) -> TestResult<u64> {
+    let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+    for (node, state) in cluster.world.nodes().zip(replicas.chars()) {
+        match state {
+            's' => cluster.world.slow_down(node, save_ms * 1_000),
+            'h' => cluster.world.stall(node, Device::Log, FOR_EVER_US),
+            'd' => cluster.world.crash(node, 0),
+            _ => {}
+        }
+    }
+    for (from, to) in cuts.split(' ').map(|link| link.split_at(1)) {
+        cluster.world.cut(node(&format!("s0{from}"))?, node(&format!("s0{to}"))?, FOR_EVER_US);
+    }
+    cluster.run(40 * SECOND_US)?;
+    let leader = cluster.world.leader(0).ok_or(format!("{replicas} has no leader"))?;
+    let commits = commits_in_a_minute(&mut cluster, &format!("{leader:?}"), "set x0 a")?;
+    cluster.world.check_history()?;
+    Ok(commits)
+}
+
 #[test]
 fn five_replicas_take_turns_until_one_can_lead_across_broken_links() -> TestResult {
     for (replicas, cuts, save_ms) in [
@@ -313,23 +348,19 @@ fn five_replicas_take_turns_until_one_can_lead_across_broken_links() -> TestResu
         ("..shh", "ab ba", 2_459),
         ("hs...", "de", 2_049),
     ] {
-        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
-        for (node, state) in cluster.world.nodes().zip(replicas.chars()) {
-            match state {
-                's' => cluster.world.slow_down(node, save_ms * 1_000),
-                'h' => cluster.world.stall(node, Device::Log, FOR_EVER_US),
-                'd' => cluster.world.crash(node, 0),
-                _ => {}
-            }
-        }
-        for (from, to) in cuts.split(' ').map(|link| link.split_at(1)) {
-            cluster.world.cut(node(&format!("s0{from}"))?, node(&format!("s0{to}"))?, FOR_EVER_US);
-        }
-        cluster.run(40 * SECOND_US)?;
-        let leader = cluster.world.leader(0).ok_or(format!("{replicas} has no leader"))?;
-        let commits = commits_in_a_minute(&mut cluster, &format!("{leader:?}"), "set x0 a")?;
+        let commits = commits_across_broken_links(replicas, cuts, save_ms)?;
         ensure(commits >= 7, (replicas, commits))?;
-        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn five_replicas_find_the_leader_that_needs_no_slow_disk() -> TestResult {
+    for (replicas, cuts, save_ms) in
+        [("h.s..", "de", 1_198), (".d..s", "ad da", 1_345), ("..h.s", "da", 2_582)]
+    {
+        let commits = commits_across_broken_links(replicas, cuts, save_ms)?;
+        ensure(commits >= 500, (replicas, commits))?;
     }
     Ok(())
 }
