@@ -35,7 +35,7 @@ So all locks are held then, and a verdict that is true from grant to check is tr
   The first try ran such a block as a script. The folders of disk format 10 showed that this garbled the saved answer, since scripts number their steps differently.
 - **A script's `TTL` is certified by its seconds,** but still waits for its expected time if it is the reference. Otherwise a slow script with 1,000 `TTL`s of one shard could never commit.
 - **A stale verdict is true only as long as its records,** since a script that only reads is answered from them.
-- **A pipeline ends its transaction before a second shard's `TTL` or `PTTL`,** and merged scripts are run again one by one.
+- **A pipeline ends its transaction before a second shard's `PTTL`,** or once it has so many `TTL`s of several shards that one attempt in five would fail. Merged scripts that read lifetimes of two shards are run again one by one.
 
 ## What it costs
 
@@ -63,7 +63,20 @@ Large blocks of `TTL`s pay for the cure. Of 20 blocks on two shards, none was re
 | 400 | 0 | 18 | 20 | 20 |
 | 1,000 | 1 | 20 | 20 | 20 |
 
-That is [a known issue](bugs/ttls-of-several-shards-can-be-refused.md).
+That is [a known issue](bugs/ttls-of-several-shards-can-be-refused.md). Real syncs make spans longer. Three shards of real processes, with links of 1 ms on an overloaded machine, refused
+none of 20 blocks of 100 `TTL`s, 14 of 20 with 1,000, and all with 5,000.
+
+Pipelines pay in rounds. These are single runs over 1,000 keys on the same cluster, in ms, and nothing was refused:
+
+| Pipeline | Before | Ending at each change of shard | With up to 50 `TTL`s together (chosen) |
+| --- | --- | --- | --- |
+| `PEXPIRETIME` | 42 | 46 | 56 |
+| `TTL` | 39 | 3,543 | 280 |
+| `INCR` and `TTL` | 52 | 10,744 | 292 |
+| `PTTL` | 38 | 3,501 | Not affected |
+| Scripts with `INCR` and `PTTL` | 458 | 6,859 | 6,931 |
+
+`PTTL`s have no such remedy. They must be in order to the millisecond, and only a message between two shards can show that one reading followed the other.
 
 ## A wrong guess
 

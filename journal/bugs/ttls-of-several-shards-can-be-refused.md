@@ -5,7 +5,7 @@ Status: open.
 ## How it showed
 
 It came with [the cure for answers that showed two times](../one-moment.md), which has the figures. In the simulator, 1 of 20 blocks of 1,000 `TTL`s was refused on
-links of 1 ms, and 8 of 20 blocks of 100 on links of 10 ms. With one shard 100 ms away, 22% of the blocks of three were.
+links of 1 ms, and 8 of 20 blocks of 100 on links of 10 ms. With one shard 100 ms away, 22% of the blocks of three were. Real processes on links of 1 ms refused 14 of 20 blocks of 1,000.
 
 ## Cause
 

@@ -111,7 +111,7 @@ marks! {
     AbandonedUnknown,
     /// A leader abandoned a transaction that had waited too long.
     AbandonedOverdue,
-    /// A leader abandoned a transaction because one of its keys ended, or a `TTL` changed, while it was being dated.
+    /// A leader abandoned a transaction because one of its keys ended, a `TTL` changed or its `TIME` grew too old before it was dated.
     AbandonedOutdated,
     /// A leader abandoned a stalled transaction because it blocked others.
     AbandonedInTheWay,

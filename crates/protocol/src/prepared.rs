@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use skein_data::script::ScriptRun;
+use skein_data::script::{ScriptRun, has_read_time};
 use skein_data::{Part, ShardId, SlotMap, Transaction};
 use smallvec::SmallVec;
 
@@ -67,8 +67,14 @@ impl Prepared {
     }
 
     /// Replaces the parts with those from a later run of the scripts, if these write and are for the same shards.
+    /// They may have read `TIME` only if the first run has, since the limit for that comes with the request.
     pub(crate) fn replace_parts(&mut self, new: SmallVec<[(ShardId, Part); 2]>) {
-        if new.iter().map(|(shard, _)| *shard).eq(self.shards()) && !new[0].1.is_cross_shard_read {
+        let lacks_limit = new.iter().any(|(_, part)| has_read_time(&part.steps))
+            && !self.parts.iter().any(|(_, part)| has_read_time(&part.steps));
+        if new.iter().map(|(shard, _)| *shard).eq(self.shards())
+            && !new[0].1.is_cross_shard_read
+            && !lacks_limit
+        {
             for ((_, share), (_, part)) in self.parts.iter_mut().zip(new) {
                 *share = Arc::new(share.with_steps_of(part));
             }
@@ -104,7 +110,7 @@ impl Prepared {
         self.taken_up_us
     }
 
-    /// Says from when its guards could miss a write, on the monotonic clock. It is refused unless it is proposed or read before.
+    /// Says from when its guards could miss a write, or its `TIME` is too old, on the monotonic clock. It is refused unless it is proposed or read before.
     pub fn set_guards_lapse(&mut self, monotonic_us: Option<u64>) {
         self.guards_lapse_us = monotonic_us;
     }

@@ -7,8 +7,6 @@ use skein_data::limits::MAX_VALUE_BYTES;
 use super::{Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
 use crate::plan::is;
-use crate::reply::Shape;
-use crate::resp::Writer;
 use crate::{Args, NodeInfo};
 
 const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|get", "<pattern> ...")] };
@@ -17,10 +15,6 @@ const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|g
 const MAX_PATTERNS: usize = 256;
 
 type Fields = Vec<(&'static str, String)>;
-
-pub fn write_time(unix_us: u64, out: &mut Writer) {
-    Shape::Time(unix_us).write(&[], out);
-}
 
 pub fn info(context: &mut Context, args: Args) -> Result<(), Error> {
     let asked = |name| args.iter().any(|arg| is(arg, name));

@@ -8,12 +8,12 @@ use super::position::call_position;
 use crate::Args;
 use crate::error::{Error, quote};
 use crate::family::connection::{self, Database};
-use crate::family::server;
 use crate::limits::is_too_long;
 use crate::login::Login;
 use crate::one_clock::OneClock;
 use crate::plan::{Plan, is};
 use crate::procedure::{Access, Procedure};
+use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
 use crate::table::{self, Action, Command, Planner, Scope};
 
@@ -31,6 +31,7 @@ pub(super) struct Calls<'r, 'a> {
     /// These two are scratch space for one call, reused to save allocations.
     plan: Plan,
     outputs: Vec<(u32, Output)>,
+    pub has_read_time: bool,
     /// The error that has stopped the script.
     pub fatal: Option<Error>,
 }
@@ -92,6 +93,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             database: Database::Zero,
             plan,
             outputs,
+            has_read_time: false,
             fatal: None,
         }
     }
@@ -105,7 +107,10 @@ impl<'r, 'a> Calls<'r, 'a> {
                     (parse(args)?, call_position(self.position, self.count));
                 shape.write(&[(position, body(&mut Access { recorder: self.recorder, position })?)], out);
             }
-            (_, _, "time") => server::write_time(self.unix_us, out),
+            (_, _, "time") => {
+                self.has_read_time = true;
+                Shape::Time(self.unix_us).write(&[], out);
+            }
             (_, _, "ping") => connection::write_pong(args, out)?,
             (_, _, "echo") => _ = out.bulk(args[0]),
             (_, _, "select") => connection::write_selected(args[0], out)?,

@@ -17,7 +17,7 @@ const FREE_MISSES: u32 = 6;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Forecast {
     /// When the last run ended, on the monotonic clock.
-    sent_us: u64,
+    pub sent_us: u64,
     /// How long it took.
     run_us: u64,
     /// The times in the last answer, each with the name of a key of its shard, until the next run takes them in.

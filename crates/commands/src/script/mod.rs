@@ -9,19 +9,21 @@ mod position;
 mod proven_times;
 mod read_cache;
 mod run;
+mod time_reading;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skein_data::script::{Cause, ScriptFailure, ScriptRun};
+use skein_data::script::{Cause, ScriptFailure, ScriptRun, has_read_time};
 use skein_data::{Answer, Key, Op, Rejection, SlotMap, Step, Transaction};
 
 use self::forecast::Forecast;
 use self::position::{PROCEDURE_CALL, split_position};
 use self::proven_times::ProvenTimes;
 use self::read_cache::ReadCache;
-use self::run::{Limits, Run};
+use self::run::{Limits, Run, is_ending};
 pub use self::run::{rerun, rerun_by, times_needed};
+use self::time_reading::TimeReading;
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_FETCH_BYTES, MAX_SCRIPT_RUNS, SCRIPT_RETRY_US};
 pub use crate::node::ScriptHost;
@@ -29,6 +31,9 @@ pub use crate::script_cache::ScriptCache;
 
 /// A request is starved once it has lost this many conflicts. It is not given up sooner, however long its runs take.
 const MIN_CONFLICTS: u32 = 3;
+
+/// A request runs again for a new `TIME` this often, and is then refused.
+const MAX_LAPSES: u32 = 2;
 
 /// A request with scripts, from its first run to its answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +77,15 @@ pub struct Execution {
     /// The same instant on the monotonic clock.
     began_monotonic_us: u64,
     /// What `TIME` says. It stands still while keys are fetched, because their names may depend on it.
-    time_us: u64,
+    time: TimeReading,
+    /// How often that has become too old, since a run last got further.
+    lapses: u32,
+    /// When the last stale attempt was made, on the monotonic clock.
+    fetch_sent_us: u64,
+    /// The size of the records that it brought.
+    answer_bytes: usize,
+    /// The coming refusal is for the age of its `TIME`.
+    has_lapsed: bool,
 }
 
 /// What is to be done after a run.
@@ -97,11 +110,13 @@ pub struct Attempt {
     pub program: Option<Arc<Transaction>>,
     /// `None` if the request has no scripts.
     pub script_run: Option<ScriptRun>,
+    /// If a script has read `TIME`, the monotonic time from which the transaction must not take effect.
+    pub lapse_us: Option<u64>,
 }
 
 impl From<Transaction> for Attempt {
     fn from(transaction: Transaction) -> Self {
-        Self { transaction, program: None, script_run: None }
+        Self { transaction, program: None, script_run: None, lapse_us: None }
     }
 }
 
@@ -115,7 +130,7 @@ impl Attempt {
 impl Execution {
     /// For a transaction that has [scripts](Transaction::scripts).
     pub fn new(program: Transaction, host: &dyn ScriptHost) -> Self {
-        let unix_us = host.reserve_unix_us(times_needed(&program));
+        let time = TimeReading::new(times_needed(&program), host);
         Self {
             program: Arc::new(program),
             read_cache: ReadCache::default(),
@@ -136,9 +151,13 @@ impl Execution {
             is_quick: true,
             is_slow: false,
             is_long: false,
-            began_us: unix_us,
-            began_monotonic_us: host.monotonic_us(),
-            time_us: unix_us,
+            began_us: time.unix_us,
+            began_monotonic_us: time.monotonic_us,
+            time,
+            lapses: 0,
+            fetch_sent_us: time.monotonic_us,
+            answer_bytes: 0,
+            has_lapsed: false,
         }
     }
 
@@ -192,10 +211,15 @@ impl Execution {
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
         let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
         self.forecast.on_stale(&snapshots);
+        self.fetch_sent_us = self.forecast.sent_us;
+        self.answer_bytes = snapshots.iter().map(|snapshot| snapshot.size_bytes()).sum();
         let progress = self.read_cache.insert(snapshots);
         // A key that keeps changing can lead each run to new records, without any run getting further.
         self.is_fetching = progress.has_new_records && (self.has_advanced || !progress.has_changed_records);
         self.stuck_at = progress.stuck_at;
+        if self.has_advanced {
+            self.lapses = 0;
+        }
         let is_excused = self.forecast.is_still_learning();
         self.conflicts += u32::from(!self.is_fetching && self.stuck_at.is_none() && !is_excused);
         self.unknown_script()
@@ -208,13 +232,19 @@ impl Execution {
         }
     }
 
+    /// Notes that the coming refusal is of an attempt which has [lapsed](Attempt::lapse_us).
+    pub fn on_lapsed(&mut self) {
+        self.lapses += 1;
+        (self.has_lapsed, self.is_fetching) = (self.lapses <= MAX_LAPSES, false);
+    }
+
     /// Takes the refusal of a [`Next::Commit`]. Returns whether it wants another run, because the request may not need what
     /// was refused. Otherwise the refusal is the request's own.
     pub fn retries_refusal(&mut self) -> bool {
         // The records are still those of an earlier attempt.
         self.proven_times = ProvenTimes::default();
         self.was_refused |= self.asks_too_much;
-        std::mem::take(&mut self.asks_too_much)
+        std::mem::take(&mut self.asks_too_much) | std::mem::take(&mut self.has_lapsed)
     }
 
     fn run_within(&mut self, limits: Limits, host: &dyn ScriptHost, work: &mut u64) -> Next {
@@ -226,7 +256,7 @@ impl Execution {
             return Next::Commit(self.transaction(run).into());
         }
         if self.runs > 0 && !self.is_fetching {
-            self.time_us = host.reserve_unix_us(times_needed(&self.program));
+            self.time = TimeReading::new(times_needed(&self.program), host);
         }
         let began_us = host.monotonic_us();
         self.forecast.update(&host.slot_map(), began_us);
@@ -234,7 +264,8 @@ impl Execution {
         if self.looks_ahead {
             source.expected_times_ms = self.forecast.times_ms(began_us);
         }
-        let Some(mut run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
+        let Some(mut run) =
+            run::run(&self.program, &source, (self.time.unix_us, &|| host.cpu_us()), limits, work)
         else {
             self.is_slow = true;
             return Next::RunSlow;
@@ -251,12 +282,18 @@ impl Execution {
         let is_fetchable = self.could_be_read && !self.read_cache.is_truncated && !run.is_too_expensive;
         if self.avoids_log && is_fetchable && run.expects_time() && !self.looks_ahead {
             // That takes the full limits if it takes more than these.
-            if !run.observe_commands(&source, self.time_us, limits, work) && limits != Limits::FULL {
+            if !run.observe_commands(&source, self.time.unix_us, limits, work) && limits != Limits::FULL {
                 self.is_slow = true;
                 return Next::RunSlow;
             }
         }
-        self.forecast.on_run(began_us, host.monotonic_us());
+        let ended_us = host.monotonic_us();
+        self.forecast.on_run(began_us, ended_us);
+        let fetch_us = (self.fetch_sent_us, began_us);
+        let is_timely = self.runs == 0
+            || !has_read_time(&run.steps)
+            || self.time.is_near(fetch_us, self.answer_bytes, host);
+        self.time.running_us += ended_us.saturating_sub(began_us);
         let only_reads = self.only_reads(&run);
         let is_timed = run.timed_steps().all(|step| self.proven_times.covers(step, &slots));
         let is_confirmed =
@@ -274,9 +311,9 @@ impl Execution {
         let is_over_limit =
             self.runs > MAX_SCRIPT_RUNS || self.read_cache.fetched_bytes > MAX_SCRIPT_FETCH_BYTES;
         let is_late =
-            self.conflicts >= MIN_CONFLICTS && self.time_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
+            self.conflicts >= MIN_CONFLICTS && self.time.unix_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
         let is_stuck = self.was_narrowed && self.stuck_at.is_some();
-        if only_reads && is_confirmed {
+        if only_reads && is_confirmed && is_timely {
             Next::Answer(in_programs_terms(run.into_answer()))
         } else if is_stuck || (is_over_limit && !self.read_cache.has_changed) {
             let run = Run::failed(&self.program, Error::ScriptReadsTooMuch);
@@ -285,10 +322,18 @@ impl Execution {
             Next::GiveUp
         } else {
             let attempt = self.attempt(run, &unknown_keys, &slots);
-            let is_read = attempt.program.is_none() && !attempt.transaction.writes();
-            self.proven_times = ProvenTimes::new(&attempt.transaction.steps, is_read, &slots);
-            Next::Commit(attempt)
+            self.commit(attempt, host)
         }
+    }
+
+    /// Notes what the attempt's answer will prove, and gives it the limit for its `TIME`.
+    fn commit(&mut self, attempt: Attempt, host: &dyn ScriptHost) -> Next {
+        let Attempt { transaction, program, .. } = &attempt;
+        let is_read = program.is_none() && !transaction.writes();
+        self.proven_times = ProvenTimes::new(&transaction.steps, is_read, &host.slot_map());
+        let lapse_us =
+            has_read_time(&transaction.steps).then(|| self.time.lapse_us(transaction.size_bytes(), host));
+        Next::Commit(Attempt { lapse_us, ..attempt })
     }
 
     /// Whether the run's answer follows from the results that the scripts saw, and changes nothing.
@@ -326,7 +371,7 @@ impl Execution {
             };
         // Rather than validate a read, which a hot key would fail every time, fetch all its keys at one instant.
         if only_reads && !leader_may_write && !self.read_cache.is_truncated {
-            run.steps.retain(|step| !matches!(step.op, Op::Return(_) | Op::Fail(_)));
+            run.steps.retain(|step| !is_ending(step));
             run.ask_for(|_| true);
         }
         let script_run = Some(match self.runs {
@@ -338,7 +383,7 @@ impl Execution {
         let leader_may_read = suits_leader && only_reads && self.conflicts > 0 && !self.was_refused;
         self.asks_too_much |= leader_may_read;
         let program = (leader_may_write || leader_may_read).then(|| self.program.clone());
-        Attempt { transaction: self.transaction(run), program, script_run }
+        Attempt { transaction: self.transaction(run), program, script_run, lapse_us: None }
     }
 
     /// Has a run that has guessed also fetch what the next runs are likely to need.

@@ -129,6 +129,7 @@ pub(super) fn run(
     let is_merged = program.scripts().any(|eval| eval.is_merged);
     let mut one_clock = if is_merged { OneClock::for_pipeline } else { OneClock::for_unit }(source.slots());
     let (mut failure, mut skipped) = (None, BTreeSet::new());
+    let mut has_read_time = false;
     for step in &program.steps {
         let position = step.position << CALL_BITS;
         let step = match &step.op {
@@ -142,7 +143,9 @@ pub(super) fn run(
             }
             Op::Eval(eval) if eval.is_procedure => run_procedure(eval, position, &mut recorder),
             Op::Eval(eval) => {
-                let reply = evaluate(eval, position, &mut recorder, &mut one_clock, unix_us, &mut budget);
+                let mut calls = Calls::new(eval, position, &mut recorder, &mut one_clock, unix_us);
+                let reply = evaluate(eval, position, &mut calls, &mut budget);
+                has_read_time |= calls.has_read_time;
                 unix_us += 1;
                 // Otherwise each script of a transaction would have all the time again.
                 timed_steps = clock().saturating_sub(began_us) * STEPS_PER_US;
@@ -178,28 +181,25 @@ pub(super) fn run(
         };
         run.steps.push(Step { position, key: Key::all(), op: Op::Fail(text) });
     }
+    if has_read_time && let Some(&Step { position, .. }) = run.steps.last() {
+        let at = run.steps.len() - usize::from(run.has_failed());
+        run.steps.insert(at, Step { position, key: Key::all(), op: Op::ReadTime });
+    }
     Some(run.with_reply_key(program.token.as_ref()))
 }
 
 /// Runs one script, and returns the step that outputs its reply.
-fn evaluate(
-    eval: &Eval,
-    position: u32,
-    recorder: &mut Recorder,
-    clock: &mut OneClock,
-    unix_us: u64,
-    budget: &mut Budget,
-) -> Result<Step, Stopped> {
+fn evaluate(eval: &Eval, position: u32, calls: &mut Calls, budget: &mut Budget) -> Result<Step, Stopped> {
     let (keys, args) = eval.words.split_at(eval.keys);
     let source = eval.source.as_ref().ok_or(Error::NoSuchScript)?;
     let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: eval.seed };
-    let (mut calls, mut reply) = (Calls::new(eval, position, recorder, clock, unix_us), Vec::new());
-    match skein_lua::run(&invocation, &mut calls, budget, &mut reply) {
+    let mut reply = Vec::new();
+    match skein_lua::run(&invocation, calls, budget, &mut reply) {
         Ok(()) => Ok(Step { position, key: Key::all(), op: Op::Return(Output::String(reply.into())) }),
         Err(Failure::Error(text)) => Err(Stopped::Raised(text.into())),
         Err(Failure::OutOfSteps) => Err(Error::ScriptTooLong.into()),
         Err(Failure::OutOfMemory) => Err(Error::ScriptTooLarge.into()),
-        Err(Failure::Stopped) => Err(calls.fatal.expect("a call says why it stops the script").into()),
+        Err(Failure::Stopped) => Err(calls.fatal.take().expect("a call says why it stops the script").into()),
     }
 }
 
@@ -224,6 +224,11 @@ fn limit_error(program: &Transaction, position: u32, error: Error) -> Blob {
     if is_procedure { Error::ProcedureTooLarge } else { error }.to_string().into()
 }
 
+/// Whether the step says how a script has ended, and so has no key of its own.
+pub(super) fn is_ending(step: &Step) -> bool {
+    matches!(step.op, Op::Return(_) | Op::ReadTime | Op::Fail(_))
+}
+
 fn are_on_one_shard<'a>(steps: impl Iterator<Item = &'a Step>, slots: &SlotMap) -> bool {
     let mut shards =
         steps.map(|Step { key, .. }| (key.space != Space::All).then(|| slots.shard_of(&key.name)));
@@ -244,7 +249,7 @@ impl Run {
         let used = self.steps.iter().rfind(|step| step.op.uses_key()).map(|step| &step.key);
         let name = used.or(token.map(|token| &token.key)).map(|key| key.name.clone());
         let key = Key::data(name.unwrap_or_default());
-        for step in self.steps.iter_mut().filter(|step| matches!(step.op, Op::Return(_) | Op::Fail(_))) {
+        for step in self.steps.iter_mut().filter(|step| is_ending(step)) {
             step.key = key.clone();
         }
         self
@@ -352,7 +357,7 @@ impl Run {
 
     /// Turns it into a run that only reads, and only `keys`. Of a step that writes, it reads the key and no page.
     pub fn reduce_to_reads(&mut self, keys: &BTreeSet<Key>) {
-        self.steps.retain(|step| keys.contains(&step.key) && !matches!(step.op, Op::Return(_) | Op::Fail(_)));
+        self.steps.retain(|step| keys.contains(&step.key) && !is_ending(step));
         for step in self.steps.iter_mut().filter(|step| step.op.writes() || matches!(step.op, Op::Msetnx(_)))
         {
             step.op = Op::Exists;

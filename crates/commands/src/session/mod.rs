@@ -341,6 +341,11 @@ impl Session {
         self.scripts.on_full_shard(id);
     }
 
+    /// Notes that a [`Request::Run`] is about to be refused, and has [lapsed](Attempt::lapse_us).
+    pub fn on_lapsed(&mut self, id: RequestId) {
+        self.scripts.on_lapsed(id);
+    }
+
     /// Takes the answer to a [`Request::Run`], or the reason why it was not and never will be applied.
     pub fn complete(&mut self, id: RequestId, answer: Result<Answer, impl Display>) {
         let answer = answer.map_err(|refusal| Error::Refused(refusal.to_string()));

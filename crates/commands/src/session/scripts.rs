@@ -187,6 +187,10 @@ impl Scripts {
         }
     }
 
+    pub fn on_lapsed(&mut self, id: RequestId) {
+        self.committing.get_mut(&id).into_iter().for_each(Execution::on_lapsed);
+    }
+
     pub fn on_late(&mut self, id: RequestId) {
         self.paces.get_mut(&id).into_iter().for_each(Pace::on_late);
     }

@@ -17,6 +17,15 @@ pub use crate::eval::Eval;
 pub use crate::expected::Expected;
 pub use crate::failure::{Cause, ScriptFailure};
 pub use crate::record::Snapshot;
+use crate::{Op, Step};
+
+/// A transaction takes effect within this long of the `TIME` that its scripts have read. Slow links and long runs get more.
+pub const MAX_TIME_AGE_US: u64 = 1_000_000;
+
+/// Whether these steps, of a transaction or of a part, have an [`Op::ReadTime`].
+pub fn has_read_time(steps: &[Step]) -> bool {
+    steps.iter().rev().take(2).any(|step| matches!(step.op, Op::ReadTime))
+}
 
 /// Which run of a request's scripts a transaction comes from. A delegate uses it to limit conflicts between scripts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -39,12 +39,15 @@ impl<H: Host> Clients<H> {
         if matches!(completion, Completion::Reply(Err(Refusal::Overloaded))) {
             self.on_overloaded(&pending, now_us);
         }
-        let Pending { client, request_id, arrived_us, is_tokenless_write, walk, .. } = pending;
+        let Pending { client, request_id, arrived_us, is_tokenless_write, walk, time_lapse_us, .. } = pending;
         let wait_us = now_us.saturating_sub(arrived_us);
         if let Completion::Reply(reply) = &completion {
             self.count(reply, client, wait_us, now_us);
             if let Some(client) = self.find(client).filter(|_| is_tokenless_write) {
                 client.tokenless.on_ended(reply.is_err(), now_us);
+            }
+            if reply.is_err() && time_lapse_us.is_some_and(|at_us| now_us >= at_us) {
+                self.find(client).into_iter().for_each(|client| client.session.on_lapsed(request_id));
             }
         }
         if let Some(mut walk) = walk {

@@ -117,6 +117,8 @@ struct Pending {
     /// The [stamp](crate::stamps) of its oldest command, unless it is bound to fail.
     stamp_us: Option<u64>,
     guards_lapse_us: Option<u64>,
+    /// When the `TIME` that its scripts have read is too old.
+    time_lapse_us: Option<u64>,
     is_tokenless_write: bool,
     /// Only a new connection's request holds one.
     permit: Option<Permit>,
@@ -359,6 +361,7 @@ impl<H: Host> Clients<H> {
                     arrived_us: now_us,
                     stamp_us,
                     guards_lapse_us,
+                    time_lapse_us: None,
                     is_tokenless_write: false,
                     permit: None,
                     walk,

@@ -15,7 +15,8 @@ impl<H: Host> Clients<H> {
     /// Makes a session's transaction ready for the replica, or refuses it.
     pub(super) fn prepare(&mut self, ticket: Ticket, attempt: Attempt, now_us: u64) -> Option<Prepared> {
         self.host.observe(ticket, &attempt, now_us);
-        let Attempt { transaction, program, script_run } = attempt;
+        let Attempt { transaction, program, script_run, lapse_us } = attempt;
+        self.tickets[ticket as usize].time_lapse_us = lapse_us;
         let mut request = Prepared::new(transaction, &self.host.node().slot_map());
         program.into_iter().for_each(|program| request.attach_program(program));
         request.set_script_run(script_run);
@@ -64,7 +65,7 @@ impl<H: Host> Clients<H> {
             pending.permit = Some(self.host.permit());
         }
         request.set_taken_up(taken_up_us);
-        request.set_guards_lapse(pending.guards_lapse_us);
+        request.set_guards_lapse(pending.guards_lapse_us.into_iter().chain(pending.time_lapse_us).min());
         pending.transaction = Some(request.clone());
         Some(())
     }

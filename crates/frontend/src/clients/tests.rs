@@ -370,6 +370,21 @@ fn every_request_of_a_block_tells_the_replica_when_its_watch_on_a_missing_key_la
     }
 }
 
+#[test]
+fn a_script_tells_the_replica_when_its_time_lapses_and_runs_again_only_if_refused_after_that() {
+    for (refused_us, expected_attempts) in [(SECOND_US / 2, 1), (3 * SECOND_US / 2, 3)] {
+        let (mut frontend, mut attempts, mut now_us) = (clients(), 0, 1);
+        connect(&mut frontend, "EVAL \"redis.call('SET', 'key', redis.call('TIME')[1])\" 0\r\n");
+        while let Some((ticket, attempt)) = (0..100).find_map(|_| receive(&mut frontend, now_us).pop()) {
+            let lapse_us = frontend.prepare(ticket, attempt, now_us).unwrap().guards_lapse_us().unwrap();
+            assert!(lapse_us.abs_diff(SECOND_US) < 10_000, "{lapse_us}");
+            (attempts, now_us) = (attempts + 1, refused_us);
+            frontend.reply(ticket, Err(Refusal::Blocked), now_us);
+        }
+        assert_eq!(attempts, expected_attempts);
+    }
+}
+
 /// How many of its requests start, if the node gets to `input` an hour late.
 fn started_late(input: &str) -> usize {
     let mut frontend = clients();

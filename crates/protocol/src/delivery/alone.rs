@@ -96,10 +96,13 @@ impl Scheduler {
 
     /// Runs and delivers a transaction whose turn has come.
     pub(super) fn run_without_vote(&mut self, id: TxnId, needs_date: bool, store: &impl View, env: &mut Env) {
-        let Open { proposed, part, progress, .. } = &self.open[&id];
+        let open @ Open { proposed, part, progress, .. } = &self.open[&id];
         // The script is not in the log, so only its delegate can have it run at a later time. It has had no vote.
         if needs_date && progress.is_inherited() && part.has_seen_lifetime() {
             return self.abandon(id, Mark::AbandonedOverdue, env);
+        }
+        if needs_date && open.has_lapsed(env.cx) {
+            return self.abandon(id, Mark::AbandonedOutdated, env);
         }
         let (part, timestamp) = (part.clone(), proposed.timestamp);
         let mut window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };

@@ -49,13 +49,14 @@ impl Open {
     pub(super) fn needs_date(&self, run: &Applied) -> bool {
         !self.proposed.is_dated
             && (run.depends_on_time()
+                || self.has_read_time()
                 || (self.part.takes_snapshot().is_some() && !self.progress.is_inherited()))
     }
 
     /// Whether a decided transaction may have a date that only a successor knows. A batch's `replay` skips its rejected
     /// members, and so does not show whether it needs one.
     pub(super) fn may_lack_date(&self, timestamp: Timestamp, replay: &Applied) -> bool {
-        (replay.depends_on_time() || self.part.is_batch())
+        (replay.depends_on_time() || self.part.is_batch() || self.has_read_time())
             && !self.proposed.is_dated
             && self.dating().index == 0
             && !self.progress.has_voted_for(timestamp)
@@ -97,6 +98,9 @@ impl Scheduler {
             && let Some(others) = open.dating().others
         {
             let Some(date_ms) = self.choose_date(id, timestamp, others, store, env) else { return };
+            if self.open[&id].has_lapsed(env.cx) {
+                return self.abandon(id, Mark::AbandonedOutdated, env);
+            }
             let index = self.date(id, date_ms, env);
             self.dated.push_back((index, id));
             env.group.hurry();

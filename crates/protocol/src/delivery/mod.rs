@@ -43,6 +43,7 @@ mod overlay;
 mod proposing;
 mod publishing;
 mod reads;
+mod script_time;
 mod scripts;
 mod status;
 mod timekeeping;

@@ -10,6 +10,7 @@ use skein_data::{Claim, Timestamp, TokenWindow, View};
 
 use super::flow::{Admission, Objection, PartCosts};
 use super::overlay::RowId;
+use super::script_time::limit_after_run;
 use super::scripts::Refreshed;
 use super::{Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
 use crate::context::Context;
@@ -58,12 +59,14 @@ impl Scheduler {
         let is_alone = arrival.destinations.len() == 1;
         let (mut program, mut ran) = (arrival.part.program().filter(|_| is_alone).cloned(), None);
         if let Some(script) = &program {
-            match self.refresh_arrival(&arrival.part, script, (window, timestamp), store, env) {
+            let arrived = arrival.part.clone();
+            match self.refresh_arrival(&arrived, script, (window, timestamp), store, env) {
                 Refreshed::Fresh(fresh, applied) => (arrival.part, ran) = (fresh, Some(applied)),
                 Refreshed::Predicted(predicted) => arrival.part = predicted,
                 Refreshed::Stale(applied) => (program, ran) = (None, Some(applied)),
                 Refreshed::Throttled => return self.defer(arrival, env),
             }
+            arrival.limit = limit_after_run(arrival.limit, &arrived, &arrival.part, env.cx);
         }
         let Arrival { id, destinations, part, limit } = arrival;
         let (packed, origin) = (part.packed().clone(), env.cx.origin());

@@ -237,7 +237,8 @@ impl Scheduler {
         let TokenWindow { now_ms, token_clock_ms, .. } = self.timekeeper.window(env.cx);
         let (window, timestamp) =
             (TokenWindow { now_ms, token_clock_ms, ..proposed.window }, proposed.timestamp);
-        let is_outdated = now_ms != proposed.window.now_ms && part.has_seen_lifetime();
+        let is_outdated =
+            now_ms != proposed.window.now_ms && (part.has_seen_lifetime() || self.open[&id].has_read_time());
         let refreshed = self.refresh(&part, &program, (window, timestamp), is_outdated, store, env);
         if let Refreshed::Fresh(fresh, applied) = &refreshed
             && let Some(objection) = self.open[&id].lacks_room(id, fresh.disk_bytes(applied), env)
@@ -256,7 +257,7 @@ impl Scheduler {
             Refreshed::Fresh(fresh, applied) if self.has_claimed(id, &fresh) => {
                 env.cx.mark(Mark::ScriptAmended);
                 env.log(Entry::Amend(id, fresh.packed().clone()));
-                Some(applied)
+                return self.deliver_in_turn(id, window, applied, env);
             }
             Refreshed::Fresh(..) | Refreshed::Predicted(_) => {
                 self.run_alone(&part, window, timestamp, self.allowance(env), store, env)
@@ -265,6 +266,9 @@ impl Scheduler {
             Refreshed::Throttled => None,
         };
         let Some(applied) = ran else { return self.throttle.defer(id, None, false, env.cx) };
+        if self.open[&id].has_lapsed(env.cx) {
+            return self.abandon(id, Mark::AbandonedOutdated, env);
+        }
         self.deliver_in_turn(id, window, applied, env);
     }
 

@@ -58,7 +58,7 @@ pub(crate) enum CallRole {
     Script,
     /// The transaction that one run of such a request produced. It may carry the request, so that the leader can run it
     /// again.
-    Attempt { request: Ticket, has_program: bool, script_run: Option<ScriptRun> },
+    Attempt { request: Ticket, has_program: bool, script_run: Option<ScriptRun>, lapse_us: Option<u64> },
 }
 
 /// What the replicas know of a request, and no client sees.

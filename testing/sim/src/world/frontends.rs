@@ -27,7 +27,7 @@ impl World {
         attempt: &Attempt,
         request: Prepared,
     ) -> Option<Ticket> {
-        let Attempt { transaction, program, script_run, .. } = attempt;
+        let Attempt { transaction, program, script_run, lapse_us } = attempt;
         let mut role = CallRole::Plain;
         if script_run.is_some() {
             let script =
@@ -37,6 +37,7 @@ impl World {
                 request: script,
                 has_program: program.is_some(),
                 script_run: *script_run,
+                lapse_us: *lapse_us,
             };
         }
         let ticket = self.record_request(node, transaction, role);

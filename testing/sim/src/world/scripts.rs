@@ -14,7 +14,7 @@ use crate::coverage::Observation;
 
 /// What one run knows of its node.
 struct Host<'a> {
-    slots: SlotMap,
+    world: &'a World,
     node: NodeId,
     now: Now,
     /// The node's own store, which may lag. `None` stands for a cold cache.
@@ -23,7 +23,7 @@ struct Host<'a> {
 
 impl ScriptHost for Host<'_> {
     fn slot_map(&self) -> SlotMap {
-        self.slots
+        self.world.settings.slots
     }
 
     fn monotonic_us(&self) -> u64 {
@@ -34,8 +34,12 @@ impl ScriptHost for Host<'_> {
         self.now.wall_us
     }
 
+    fn round_trip_us(&self) -> u64 {
+        self.world.status(self.node).map_or(0, |status| status.round_trip_us)
+    }
+
     fn stored(&self, key: &Key) -> Option<Option<Record>> {
-        let store = self.store.filter(|_| self.slots.shard_of(&key.name) == self.node.shard)?;
+        let store = self.store.filter(|_| self.slot_map().shard_of(&key.name) == self.node.shard)?;
         Some(store.get(key).cloned())
     }
 }
@@ -47,7 +51,7 @@ impl World {
         let execution = self.executions.remove(&request);
         let is_cached = !self.rng.percent(self.conditions.cold_cache_percent);
         let store = self.machine(node).process.as_ref().map(|process| &process.store.data);
-        let host = Host { slots: self.settings.slots, node, now, store: store.filter(|_| is_cached) };
+        let host = Host { world: self, node, now, store: store.filter(|_| is_cached) };
         let program = &self.checkers.history.calls[request as usize].transaction;
         let mut execution = execution.unwrap_or_else(|| Execution::new(program.clone(), &host));
         let next = match execution.run(&host, &mut 0) {
@@ -70,8 +74,8 @@ impl World {
     }
 
     fn submit_attempt(&mut self, node: NodeId, request: Ticket, attempt: Attempt) {
-        let Attempt { transaction, program, script_run } = attempt;
-        let role = CallRole::Attempt { request, has_program: program.is_some(), script_run };
+        let Attempt { transaction, program, script_run, lapse_us } = attempt;
+        let role = CallRole::Attempt { request, has_program: program.is_some(), script_run, lapse_us };
         let ticket = self.record_request(node, &transaction, role);
         self.trace(node, Topic::Transaction, || trace::attempt(request, ticket, &transaction));
         self.input(0, node, Input::Request(ticket, transaction));
@@ -97,7 +101,7 @@ impl World {
         let topic = if matches!(role, CallRole::Attempt { .. }) { Topic::Transaction } else { Topic::Client };
         self.trace(node, topic, || trace::reply(ticket, &reply));
         self.coverage.observe(Observation::of(&reply));
-        let CallRole::Attempt { request, .. } = role else {
+        let CallRole::Attempt { request, lapse_us, .. } = role else {
             self.answered.push(ticket);
             return self.checkers.on_reply(ticket, reply, self.true_wall_us());
         };
@@ -106,6 +110,9 @@ impl World {
         let Some(mut execution) = self.executions.remove(&request) else { return Ok(()) };
         if matches!(reply, Err(Refusal::DiskFull(_))) {
             execution.on_full_shard();
+        }
+        if reply.is_err() && lapse_us.is_some_and(|at_us| self.clocks(node).monotonic_us >= at_us) {
+            execution.on_lapsed();
         }
         let reply = match reply {
             Ok(answer) => execution.on_answer(answer).map(Ok),

@@ -85,8 +85,11 @@ impl World {
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
         let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
         self.program_of(ticket).into_iter().for_each(|program| request.attach_program(program.into()));
-        if let CallRole::Attempt { script_run, .. } = self.checkers.history.calls[ticket as usize].role {
+        if let CallRole::Attempt { script_run, lapse_us, .. } =
+            self.checkers.history.calls[ticket as usize].role
+        {
             request.set_script_run(script_run);
+            request.set_guards_lapse(lapse_us);
         }
         request.set_taken_up(now_us);
         if self.rng.percent(self.conditions.sparse_percent) {

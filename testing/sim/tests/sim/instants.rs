@@ -84,7 +84,7 @@ impl TestCluster {
         Ok(zero_us)
     }
 
-    fn separate_shards(&mut self, extra_ms: impl Fn(usize, usize) -> u64) {
+    pub fn separate_shards(&mut self, extra_ms: impl Fn(usize, usize) -> u64) {
         let nodes: Vec<_> = self.world.nodes().collect();
         for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
             if from.shard != to.shard {

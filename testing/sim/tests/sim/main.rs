@@ -36,6 +36,7 @@ mod readiness;
 mod refusing;
 mod rolling;
 mod script;
+mod script_time;
 mod seeds;
 mod shard;
 mod slow_disks;
