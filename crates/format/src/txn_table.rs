@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{ShardId, TokenWindow, deletion_floor};
+use skein_data::{TokenWindow, deletion_floor};
 
 use crate::{
     Ballot, Checkpoint, Decision, Delivery, Destinations, Ended, EndedTxns, Entry, History, Horizon, Issuer,
@@ -75,7 +75,6 @@ impl TxnTable {
         &mut self,
         position: Position,
         entries: impl Iterator<Item = Entry>,
-        shard: ShardId,
         deliveries: &mut Vec<Delivery>,
         skipped: &mut Vec<(TxnId, Destinations)>,
     ) {
@@ -101,7 +100,7 @@ impl TxnTable {
                     proposed.window.token_clock_ms += token_delay_ms;
                     self.window.token_clock_ms =
                         self.window.token_clock_ms.max(proposed.window.token_clock_ms);
-                    self.end_decided(id, &proposed, decision.clone(), shard);
+                    self.end_decided(id, &proposed, decision.clone());
                     deliveries.push(Delivery { id, proposed, decision, cost_bytes });
                 }
                 Entry::Amend(id, part) => {
@@ -115,7 +114,7 @@ impl TxnTable {
                 }
                 Entry::Skip(id, decision) => {
                     let proposed = self.open.remove(&id).expect("only what was proposed is skipped");
-                    self.end_decided(id, &proposed, decision, shard);
+                    self.end_decided(id, &proposed, decision);
                     skipped.push((id, proposed.destinations));
                 }
                 Entry::Abandon(id) => {
@@ -131,8 +130,9 @@ impl TxnTable {
         self.open.extend(latest);
     }
 
-    fn end_decided(&mut self, id: TxnId, proposed: &Proposed, decision: Arc<Decision>, shard: ShardId) {
+    fn end_decided(&mut self, id: TxnId, proposed: &Proposed, decision: Arc<Decision>) {
         self.highest = self.highest.max(decision.timestamp.counter);
+        let shard = proposed.timestamp.shard;
         let others = proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
         self.end(id, &Outcome::Decided(decision), others);
     }

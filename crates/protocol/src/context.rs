@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use skein_data::{Map, ShardId};
 
-use crate::clock_skew::PeerClocks;
-use crate::measurements::Measurements;
 use crate::outbox::Outbox;
-use crate::shard_clock::ShardClock;
 use crate::time::ProcessStalls;
+use crate::time::clock_skew::PeerClocks;
+use crate::time::measurements::Measurements;
+use crate::time::shard_clock::ShardClock;
 use crate::{
     Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Routing, Settings, TimeReading,
     Timing, TxnId,

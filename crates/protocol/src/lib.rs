@@ -12,8 +12,7 @@
 //! - `learner` has the multicast draw final timestamps and outcomes from the messages that arrive.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
 //! - `delegate` sends out the parts that `prepared` has split a client's transaction into, and waits for its outcome.
-//! - `measurements` derives the timers from round trips and sync times.
-//! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
+//! - `time` has the timers, and the clock by which keys expire.
 //! - `active_expiry` has the delegate expire keys that nobody touches.
 //! - `routing` finds each shard's leader.
 //! - `replica` wires them together.
@@ -22,7 +21,6 @@
 mod active_expiry;
 mod admission;
 mod arrivals;
-mod clock_skew;
 mod context;
 mod delegate;
 mod delivery;
@@ -32,19 +30,16 @@ mod inspection;
 mod lanes;
 mod learner;
 mod mark;
-mod measurements;
 mod outbox;
 mod prepared;
 mod replica;
 mod routing;
 mod settings;
-mod shard_clock;
 mod status;
 mod time;
 mod transfer_reason;
 
 pub use admission::{Admission, TURN_REQUESTS};
-pub use clock_skew::MAX_CLOCK_SKEW_US;
 pub use effect::{Effect, Event, Refusal, ScanChunk, Ticket};
 use inspection::Pending;
 pub use inspection::{Inspection, Lag, Stuck, WaitReason};
@@ -55,4 +50,5 @@ pub use settings::{Limits, Order, Settings, Timing};
 pub use skein_format::*;
 pub use status::{DiskLoss, LearnerState, LogRegression, Role, Shortfall, Stall, Status, Waiting};
 pub use time::Now;
+pub use time::clock_skew::MAX_CLOCK_SKEW_US;
 pub use transfer_reason::TransferReason;

@@ -111,21 +111,11 @@ impl ApplyQueue {
             let position = log.position(self.txn_table.position.index + 1);
             if logged.0.front().is_some_and(|(first, _)| *first == position) {
                 let entries = std::iter::from_fn(|| logged.0.pop_front_if(|(at, _)| *at == position));
-                self.txn_table.absorb(
-                    position,
-                    entries.map(|(_, entry)| entry),
-                    cx.me.shard,
-                    &mut deliveries,
-                    &mut skipped,
-                );
+                let entries = entries.map(|(_, entry)| entry);
+                self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped);
             } else {
-                self.txn_table.absorb(
-                    position,
-                    Entry::all_in(log.block(position.index)),
-                    cx.me.shard,
-                    &mut deliveries,
-                    &mut skipped,
-                );
+                let entries = Entry::all_in(log.block(position.index));
+                self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped);
             }
             cost_bytes += deliveries[first..].iter().map(|delivery| delivery.cost_bytes).sum::<u64>();
         }

@@ -17,8 +17,7 @@ use skein_data::{Map, ShardId};
 use super::timekeeping::Timekeeper;
 use super::{Entry, Env, TxnTable};
 use crate::context::Context;
-use crate::{Destinations, Horizon, NodeId, Notice, Request, TxnId};
-use skein_format::Issuer;
+use crate::{Destinations, Horizon, Issuer, NodeId, Notice, Request, TxnId};
 
 /// How far the logged time may lag on an idle shard whose keys have no expiry times. With any, every sweep logs the
 /// time, because the shard's clock resumes from there if all replicas restart together.

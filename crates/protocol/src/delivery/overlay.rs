@@ -8,7 +8,7 @@
 //! them. The overlay also lets the store apply entries on another thread, because it shadows every key that the store
 //! is about to change.
 //!
-//! For the same reason, [prefetched](crate::prefetched) records are as good as the store, unless a write that they may
+//! For the same reason, [prefetched](crate::Prefetched) records are as good as the store, unless a write that they may
 //! have missed has since left the overlay. To make that rare, writes are kept while requests that were prefetched
 //! before them still arrive. Otherwise a leader with a backlog would lose the benefit of prefetching when it needs it
 //! most.
@@ -23,8 +23,7 @@ use hashbrown::hash_table::Entry;
 use skein_data::{Key, Record, Space, View, Write};
 
 use super::dense_slab::DenseSlab;
-use crate::{Index, PreparedPart};
-use skein_format::PrefetchedView;
+use crate::{Index, PrefetchedView, PreparedPart};
 
 /// Identifies a row. It is reused after the row is removed.
 pub(super) type RowId = usize;

@@ -1,4 +1,4 @@
-//! The times that a leader fixes for each transaction: the [shard's time](crate::shard_clock), and which tokens are
+//! The times that a leader fixes for each transaction: the [shard's time](crate::time::shard_clock), and which tokens are
 //! kept.
 //!
 //! Two guarantees about tokens must hold whatever the clocks say. A token is kept for `keep_tokens_ms` of elapsed time

@@ -12,26 +12,23 @@ use crate::{
     Request, Routing,
 };
 
+/// Borrows the scheduler's environment from a replica. A method would borrow the scheduler too.
+macro_rules! env_of {
+    ($replica:ident) => {{
+        let Replica { cx, group, logged, learner, directory, .. } = $replica;
+        Env { group, logged, txn_table: $replica.apply_queue.txn_table(), learner, directory, cx }
+    }};
+}
+
 impl Replica {
     pub(super) fn take_in(&mut self, input: Input, store: &impl View) {
         let cx = &mut self.cx;
         match input {
             Input::Submit(ticket, mut transaction) => {
-                if let Self {
-                    scheduler: Some(scheduler),
-                    group,
-                    logged,
-                    apply_queue,
-                    learner,
-                    directory,
-                    ..
-                } = self
-                {
-                    let mut env =
-                        Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
-                    scheduler.refresh_request(&mut transaction, store, &mut env);
+                if let Some(scheduler) = &mut self.scheduler {
+                    scheduler.refresh_request(&mut transaction, store, &mut env_of!(self));
                 }
-                self.delegate.submit(ticket, transaction, &mut self.directory, cx)
+                self.delegate.submit(ticket, transaction, &mut self.directory, &mut self.cx)
             }
             Input::Message(from, message) => self.receive(from, message),
             Input::Arriving(from, read) => {
@@ -252,26 +249,15 @@ impl Replica {
             self.follow_group();
             self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
-            let Self {
-                cx,
-                group,
-                logged,
-                apply_queue,
-                learner,
-                directory,
-                delegate,
-                scheduler,
-                leader_queue,
-                ..
-            } = self;
-            let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
+            let mut env = env_of!(self);
+            let Self { delegate, scheduler, leader_queue, .. } = self;
             while let Some(shard) = env.directory.poll_found() {
                 // Parts first: a status query that overtook its part would get the transaction refused.
                 delegate.on_leader_found(shard, env.directory, env.cx);
                 scheduler.iter_mut().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
             }
             if let Some(scheduler) = scheduler {
-                scheduler.catch_up(apply_queue.applied(), &mut env);
+                scheduler.catch_up(self.apply_queue.applied(), &mut env);
                 while scheduler.takes_requests(env.cx)
                     && let Some((from, request)) = leader_queue.pop()
                 {
@@ -289,8 +275,8 @@ impl Replica {
                     break;
                 }
             }
-            self.active_expiry.advance(scheduler.as_mut(), delegate, cx);
-            delegate.advance(directory, cx);
+            self.active_expiry.advance(scheduler.as_mut(), delegate, env.cx);
+            delegate.advance(env.directory, env.cx);
             if self.cx.loopback.is_empty() {
                 return;
             }
@@ -348,7 +334,7 @@ impl Replica {
     }
 
     pub(super) fn sweep(&mut self, store: &impl View) {
-        let Self { cx, group, logged, apply_queue, learner, directory, .. } = self;
+        let Self { cx, learner, directory, .. } = self;
         self.sweep_us = cx.now_us + cx.timing.sweep_us;
         cx.send_overdue();
         directory.sweep(cx);
@@ -359,10 +345,7 @@ impl Replica {
             learner.logs.repeat(cx);
         }
         if let Some(scheduler) = &mut self.scheduler {
-            scheduler.sweep(
-                store,
-                &mut Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx },
-            );
+            scheduler.sweep(store, &mut env_of!(self));
         }
     }
 }

@@ -12,7 +12,7 @@ use skein_data::ShardId;
 
 use super::missing::MissingLeaders;
 use crate::context::Context;
-use crate::shard_clock::ShardClock;
+use crate::time::shard_clock::ShardClock;
 use crate::{Ballot, Mark, Message, NodeId, OriginTag, Routing, TimeReading};
 
 /// How many shards a node probes at the full rate. If it suspects more, they share that rate.

@@ -25,7 +25,7 @@ pub(in crate::delivery) trait PartCosts: Deref<Target = PreparedPart> {
         LOGGING_FACTOR * logged_bytes + self.memory_bytes() + flush_bytes
     }
 
-    /// The cost of a finished run. Its [`Cost`] counts a record only once, however many steps use or output it.
+    /// The cost of a finished run. Its [cost](skein_data::Cost) counts a record only once, however many steps use or output it.
     #[inline]
     fn run_bytes(&self, run: &Applied) -> u64 {
         run.cost.total_bytes().max(run.output_bytes).max(self.steps.len() as u64 * RECORD_COST_BYTES)

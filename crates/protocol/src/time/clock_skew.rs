@@ -3,7 +3,7 @@
 //! No rule's safety depends on a wall clock, but the leader's judges the Unix times that clients send, as in `EXPIREAT` and
 //! `ONCE … SENT`. So a replica whose clock disagrees with its peers' should not lead, and the operator should hear of it.
 //!
-//! The answer to every [ping](crate::measurements) carries its sender's wall time. As in NTP, that is taken to belong to the
+//! The answer to every [ping](crate::time::measurements) carries its sender's wall time. As in NTP, that is taken to belong to the
 //! middle of the round trip. A leader pings all its followers, so it can tell who is the odd one out. A follower pings only
 //! its leader. That is enough, because a leader that is the odd one out does not stay.
 

@@ -18,7 +18,7 @@ use crate::{GroupMessage, MAX_REPLICAS, Message, NodeId, Request, Timing};
 
 const HEARTBEATS_PER_PING: u64 = 4;
 
-/// A leader needs every follower's [wall time](crate::clock_skew), but under periodic load the same few nodes can get all its
+/// A leader needs every follower's [wall time](crate::time::clock_skew), but under periodic load the same few nodes can get all its
 /// pings. So a follower that has had none for this many `quorum_us` gets one out of turn.
 const QUORUMS_WITHOUT_PING: u64 = 2;
 

@@ -13,9 +13,7 @@
 //! So the time never runs ahead of real time, and falls behind only by a message delay at each failover, and by the time
 //! for which no replica was running, unless a host can [tell how long](crate::Replica::resume_time) that was.
 
-pub(crate) use skein_format::DRIFT;
-
-use crate::{Ballot, TimeReading};
+use crate::{Ballot, DRIFT, TimeReading};
 
 /// A new leader whose count is further behind than this has started from more than a delayed message.
 const FAILOVER_LAG_US: u64 = 100_000;
