@@ -9,7 +9,7 @@ throttle ran the certification. The learner carried a flag about small disks. `O
 
 | Option | Why, or why not |
 | --- | --- |
-| Move the learner as it was | About 130 lines shorter, but it would know of dates, origins and disks through the messages' types. |
+| Move the learner as it was | An estimated 130 lines shorter, but it would know of dates, origins and disks through the messages' types. |
 | Move the lock table too | Rule 2 would be in the crate. But the table knows escrow, scripts, reads and congestion, in 1,000 lines. |
 | **Rules only, generic over what a vote says** | Chosen. 658 lines, of which 86 are the introduction. The caller brings log and locks, and gets duties and steps back. |
 
@@ -27,6 +27,7 @@ Debug builds recount the lock table at every sweep. That found no error.
 | --- | --- | --- | --- |
 | `skein-format`, grouped messages, `routing/` | 2,000 each | 100 | 1, [which did not replay at all](bugs/storage-seed-does-not-replay.md) |
 | `skein-multicast`, and the new `delivery/` | 2,000 each | 10 | 4, all with small disks |
+| `time/`, and shorter wiring | 2,000 each | 10 | None |
 
 Those four show the one intended change, which that step's commit message wrongly says left all traces alone. That another shard has a small disk is now remembered for the shard,
 for 4 s after its last such proposal, and not for each transaction. So a leader asks for an announced reply slightly more often. With only that change made to the parent,
@@ -62,6 +63,9 @@ The aim was that `protocol` and the crates taken from it be shorter than it had 
 | 4ed77cb2 | 18,567 | 12,665 |
 | Taking out `skein-format` | +163 | +64 |
 | Taking out `skein-multicast` | +562 | +327 |
+| Shorter wiring | −27 | −32 |
+| Other work meanwhile | +177 | +88 |
+| 9c5e6155 | 19,442 | 13,112 |
 
 A boundary costs lines: accessors in place of fields, types for advice, the translation, and a comment on every public item. The lock table's recount adds 60. I looked for duplicated logic in `delivery/` and
 most of `delegate/`, and found little. To be much shorter the protocol must lose a mechanism, such as the announced replies for small disks.
