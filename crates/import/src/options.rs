@@ -34,11 +34,11 @@ pub enum Existing {
     Replace,
 }
 
-/// A kind of data that Skein cannot hold. A key that has any is left out whole.
+/// A kind of data that Skein cannot hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Skip {
-    /// Streams
-    Streams,
+    /// The consumer groups of streams, but not their entries
+    ConsumerGroups,
     /// Keys of modules' types, and what else modules have saved
     Modules,
     /// Keys of other types that Skein lacks
@@ -54,7 +54,7 @@ pub enum Skip {
 impl Skip {
     pub(crate) fn of(what: &Unsupported) -> Self {
         match what {
-            Unsupported::Stream => Self::Streams,
+            Unsupported::ConsumerGroups => Self::ConsumerGroups,
             Unsupported::Module(_) => Self::Modules,
             Unsupported::OtherType(_) => Self::OtherTypes,
             Unsupported::FieldLifetimes => Self::FieldLifetimes,

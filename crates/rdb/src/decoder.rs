@@ -71,8 +71,7 @@ impl<'s, R: Read, S: ValueSink> Decoder<'s, R, S> {
 
     /// Gives the sink an element. `None` stands for one that was too long to read.
     pub fn emit(&mut self, element: Option<Element>) -> Result<()> {
-        match element.filter(|element| element.strings().iter().all(|string| string.len() <= MAX_VALUE_BYTES))
-        {
+        match element.filter(Element::fits) {
             Some(element) => Ok(self.sink.element(element)?),
             None => self.unsupported(Unsupported::ValueTooLarge),
         }

@@ -3,11 +3,14 @@
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use skein_data::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use skein_data::{Blob, Score, ValueType};
+use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_STREAM_ENTRY_BYTES, MAX_VALUE_BYTES};
+use skein_data::{Blob, Score, StreamCounters, StreamId, StreamOp, ValueType};
 
-/// A string, or one element of a collection. All elements of a value are of one variant.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The most fields of a stream's entry: as many as fit in the words of one request.
+pub(crate) const MAX_ENTRY_FIELDS: usize = (3 * MAX_STEPS - 2) / 2;
+
+/// A string, or one element of a collection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Element {
     /// A whole string.
     String(Blob),
@@ -19,6 +22,10 @@ pub enum Element {
     Scored(Blob, Score),
     /// The name and the value of a hash's field.
     Field(Blob, Blob),
+    /// The next entry of a stream, with its names and values, alternating.
+    Entry(StreamId, Vec<Blob>),
+    /// The last element of every stream, and the only one of an empty stream.
+    Counters(StreamCounters),
 }
 
 impl Element {
@@ -30,22 +37,68 @@ impl Element {
             Self::Member(_) => ValueType::Set,
             Self::Scored(..) => ValueType::SortedSet,
             Self::Field(..) => ValueType::Hash,
+            Self::Entry(..) | Self::Counters(_) => ValueType::Stream,
         }
     }
 
-    /// Its strings. Only a field has a second one.
-    pub fn strings(&self) -> [&[u8]; 2] {
-        match self {
-            Self::String(only) | Self::Item(only) | Self::Member(only) | Self::Scored(only, _) => [only, &[]],
-            Self::Field(name, value) => [name, value],
-        }
+    /// Its strings.
+    pub fn strings(&self) -> impl Iterator<Item = &Blob> {
+        let (first, others) = match self {
+            Self::String(only) | Self::Item(only) | Self::Member(only) | Self::Scored(only, _) => {
+                (Some(only), &[][..])
+            }
+            Self::Field(name, value) => (Some(name), std::slice::from_ref(value)),
+            Self::Entry(_, words) => (None, &words[..]),
+            Self::Counters(_) => (None, &[][..]),
+        };
+        first.into_iter().chain(others)
+    }
+
+    /// The size of its strings.
+    pub fn size_bytes(&self) -> usize {
+        self.strings().map(|string| string.len()).sum()
+    }
+
+    /// Whether it is within Skein's limits.
+    pub fn fits(&self) -> bool {
+        let is_huge = |words: &[Blob]| {
+            words.len() > 2 * MAX_ENTRY_FIELDS || StreamOp::entry_bytes(words) > MAX_STREAM_ENTRY_BYTES
+        };
+        self.strings().all(|string| string.len() <= MAX_VALUE_BYTES)
+            && !matches!(self, Self::Entry(_, words) if is_huge(words))
     }
 
     /// The name that no other element of its value may have, if its type has that rule. Readers do not check it.
     pub fn unique_name(&self) -> Option<&Blob> {
         match self {
-            Self::String(_) | Self::Item(_) => None,
+            Self::String(_) | Self::Item(_) | Self::Entry(..) | Self::Counters(_) => None,
             Self::Member(name) | Self::Scored(name, _) | Self::Field(name, _) => Some(name),
+        }
+    }
+}
+
+/// Checks that the elements of a stream fit together. Readers do not.
+#[derive(Default)]
+pub struct StreamCheck {
+    last_id: StreamId,
+    entries: u64,
+}
+
+impl StreamCheck {
+    /// Whether this may be the next element. Those of other types always may.
+    pub fn admits(&mut self, element: &Element) -> bool {
+        match element {
+            Element::Entry(id, words) => {
+                self.entries += 1;
+                *id > std::mem::replace(&mut self.last_id, *id)
+                    && !words.is_empty()
+                    && words.len().is_multiple_of(2)
+            }
+            Element::Counters(counters) => {
+                counters.last_id >= self.last_id.max(counters.max_deleted_id)
+                    && (self.entries..=i64::MAX as u64).contains(&counters.entries_added)
+            }
+            _ => true,
         }
     }
 }
@@ -53,8 +106,8 @@ impl Element {
 /// Something that Redis or Valkey can hold, and Skein cannot.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Unsupported {
-    /// A stream.
-    Stream,
+    /// The consumer groups of a stream. Skein can hold the rest of it.
+    ConsumerGroups,
     /// A value of a module's type, or other data of a module. It has the type's name.
     Module(String),
     /// A value of another built-in type, with that type's name.
@@ -72,7 +125,7 @@ pub enum Unsupported {
 impl fmt::Display for Unsupported {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Stream => write!(f, "a stream"),
+            Self::ConsumerGroups => write!(f, "consumer groups"),
             Self::Module(name) => write!(f, "data of a module ({})", name.escape_debug()),
             Self::OtherType(name) => write!(f, "a value of the type {}", name.escape_debug()),
             Self::FieldLifetimes => write!(f, "hash fields or set members with lifetimes of their own"),
@@ -90,7 +143,7 @@ pub trait ValueSink {
     /// Takes the next element.
     fn element(&mut self, element: Element) -> io::Result<()>;
 
-    /// Skein cannot hold the value. Some of its elements may come before this, and after it.
+    /// Skein cannot hold the value, or a part of it. Some of its elements may come before this, and after it.
     fn unsupported(&mut self, what: Unsupported) -> io::Result<()>;
 
     /// The reader is about to copy or decompress this many bytes.

@@ -1,4 +1,4 @@
-//! Passes over the values that Skein has no type for. RDB does not say how long a value is, so each must be walked.
+//! Passes over what Skein cannot hold. RDB does not say how long a value is, so each must be walked.
 
 use std::io::Read;
 
@@ -10,35 +10,31 @@ use crate::input::Input;
 const ID_BYTES: u64 = 16;
 const TIME_BYTES: u64 = 8;
 
-/// Each later type code of a stream adds to the one before it.
-pub(crate) fn skip_stream(input: &mut Input<impl Read>, code: u8) -> Result<()> {
-    let (has_counters, has_active_times, has_producers, has_nacks) =
-        (code >= 19, code >= 21, code >= 26, code >= 27);
-    // Each node's first id and its entries. Then the length and the last id.
-    input.skip_each(skip_pair)?;
-    input.skip_numbers(if has_counters { 8 } else { 3 })?;
-    input.skip_each(|group| {
-        group.skip_string()?;
-        group.skip_numbers(if has_counters { 3 } else { 2 })?;
-        group.skip_each(|pending| {
-            pending.skip(ID_BYTES + TIME_BYTES).and_then(|()| pending.skip_numbers(1))
-        })?;
-        group.skip_each(|consumer| {
-            consumer.skip_string()?;
-            consumer.skip(if has_active_times { 2 * TIME_BYTES } else { TIME_BYTES })?;
-            consumer.skip_each(|pending| pending.skip(ID_BYTES))
-        })?;
-        if has_nacks { group.skip_each(|nack| nack.skip(ID_BYTES)) } else { Ok(()) }
+/// `code` is its stream's type code.
+pub(crate) fn skip_consumer_group(group: &mut Input<impl Read>, code: u8) -> Result<()> {
+    let (has_counter, has_active_times, has_nacks) = (code >= 19, code >= 21, code >= 27);
+    group.skip_string()?;
+    group.skip_numbers(if has_counter { 3 } else { 2 })?;
+    group.skip_each(|pending| pending.skip(ID_BYTES + TIME_BYTES).and_then(|()| pending.skip_numbers(1)))?;
+    group.skip_each(|consumer| {
+        consumer.skip_string()?;
+        consumer.skip(if has_active_times { 2 * TIME_BYTES } else { TIME_BYTES })?;
+        consumer.skip_each(|pending| pending.skip(ID_BYTES))
     })?;
-    if has_producers {
-        input.skip_numbers(2)?;
-        input.skip_each(|producer| {
-            producer.skip_string()?;
-            producer.skip_each(|sent| sent.skip_string().and_then(|()| sent.skip_numbers(2)))
-        })?;
-        input.skip_numbers(2)?;
+    if has_nacks { group.skip_each(|nack| nack.skip(ID_BYTES)) } else { Ok(()) }
+}
+
+/// What a stream with this type code remembers, for a short time, to tell resends of `XADD … IDMP`. Skein lacks that option.
+pub(crate) fn skip_producers(input: &mut Input<impl Read>, code: u8) -> Result<()> {
+    if code < 26 {
+        return Ok(());
     }
-    Ok(())
+    input.skip_numbers(2)?;
+    input.skip_each(|producer| {
+        producer.skip_string()?;
+        producer.skip_each(|sent| sent.skip_string().and_then(|()| sent.skip_numbers(2)))
+    })?;
+    input.skip_numbers(2)
 }
 
 /// The id of a module's type is nine letters of six bits each, and ten bits of version.

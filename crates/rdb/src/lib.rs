@@ -10,10 +10,12 @@ mod error;
 mod file;
 mod foreign;
 mod input;
+mod output;
 mod packed;
 pub mod payload;
+mod stream;
 mod value;
 
-pub use element::{Element, Unsupported, ValueSink};
+pub use element::{Element, StreamCheck, Unsupported, ValueSink};
 pub use error::Error;
 pub use file::{FileError, KeySink, MAGIC_BYTES, has_magic, read_file};

@@ -4,6 +4,8 @@ use skein_data::Blob;
 
 use crate::error::{Error, Result, ensure};
 
+/// A packed collection is held in memory whole. With Redis's usual settings it has a few KiB.
+pub(crate) const MAX_PACKED_BYTES: usize = 256 << 20;
 const END: u8 = 0xff;
 const DAMAGED: &str = "a packed collection is damaged";
 

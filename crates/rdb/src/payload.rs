@@ -6,12 +6,16 @@ use skein_data::limits::{ELEMENT_OVERHEAD_BYTES, MAX_TRANSACTION_BYTES};
 use skein_data::{Blob, Contents};
 
 use crate::decoder::{Decoder, Version};
-use crate::element::{Element, Unsupported, ValueSink};
+use crate::element::{Element, StreamCheck, Unsupported, ValueSink};
 use crate::input::{CRC, Input};
+use crate::output::{put_number, put_string};
+use crate::stream::put_stream;
 use crate::value::{HASH, LIST, SET, SORTED_SET, STRING};
 
 /// That of Redis 5. A server takes payloads of its own version and of older ones, so every later Redis and Valkey takes these.
 const WRITTEN_VERSION: u16 = 9;
+/// That of Redis 7, the first that has all of a stream's counters.
+const STREAM_VERSION: u16 = 10;
 
 /// A whole value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +50,10 @@ pub fn encode(value: &Value) -> Vec<u8> {
             put_string(&mut out, string);
         }
         Value::Collection(Contents::List(items)) => put_all(&mut out, LIST, items, put_string),
-        Value::Collection(Contents::Stream(_)) => unreachable!("no reader gives a stream"),
+        Value::Collection(Contents::Stream(stream)) => {
+            put_stream(&mut out, stream);
+            return seal(out, STREAM_VERSION);
+        }
         Value::Collection(Contents::Set(members)) => put_all(&mut out, SET, members, put_string),
         Value::Collection(Contents::Hash(fields)) => put_all(&mut out, HASH, fields, |out, (name, value)| {
             put_string(out, name);
@@ -71,24 +78,11 @@ pub fn seal(mut body: Vec<u8>, version: u16) -> Vec<u8> {
 
 fn put_all<T>(out: &mut Vec<u8>, code: u8, elements: &[T], put: impl Fn(&mut Vec<u8>, &T)) {
     out.push(code);
-    put_length(out, elements.len());
+    put_number(out, elements.len() as u64);
     elements.iter().for_each(|element| put(out, element));
 }
 
-fn put_string(out: &mut Vec<u8>, string: &Blob) {
-    put_length(out, string.len());
-    out.extend_from_slice(string);
-}
-
-fn put_length(out: &mut Vec<u8>, length: usize) {
-    match length {
-        ..0x40 => out.push(length as u8),
-        0x40..0x4000 => out.extend((0x4000 | length as u16).to_be_bytes()),
-        _ => out.extend([0x80].into_iter().chain((length as u32).to_be_bytes())),
-    }
-}
-
-/// The value in a payload. It is within Skein's limits, a collection is not empty, and its names or members are distinct.
+/// The value in a payload. It is within Skein's limits, and keeps the rules of [`Contents`]. Only a stream may be empty.
 ///
 /// A short payload can stand for a large value. So before each piece of work, `pay` is told how many bytes that handles, and
 /// may stop it by returning false.
@@ -114,11 +108,14 @@ fn open(payload: &[u8]) -> Option<(&[u8], Version)> {
     (CRC.checksum(summed) == u64::from_le_bytes(*checksum)).then_some((body, version))
 }
 
-/// `None` if there are no elements, or two with the same name.
+/// `None` if there are no elements, two with the same name, or a stream's that do not fit together.
 fn assemble(elements: Vec<Element>) -> Option<Value> {
     let mut names: Vec<_> = elements.iter().filter_map(Element::unique_name).collect();
     names.sort_unstable();
-    if names.windows(2).any(|pair| pair[0] == pair[1]) {
+    let mut stream = StreamCheck::default();
+    if names.windows(2).any(|pair| pair[0] == pair[1])
+        || !elements.iter().all(|element| stream.admits(element))
+    {
         return None;
     }
     let mut contents = match elements.first()? {
@@ -127,6 +124,7 @@ fn assemble(elements: Vec<Element>) -> Option<Value> {
         Element::Member(_) => Contents::Set(Vec::new()),
         Element::Scored(..) => Contents::SortedSet(Vec::new()),
         Element::Field(..) => Contents::Hash(Vec::new()),
+        Element::Entry(..) | Element::Counters(_) => Contents::Stream(Box::default()),
     };
     for element in elements {
         match (&mut contents, element) {
@@ -135,6 +133,8 @@ fn assemble(elements: Vec<Element>) -> Option<Value> {
             }
             (Contents::SortedSet(all), Element::Scored(member, score)) => all.push((score, member)),
             (Contents::Hash(all), Element::Field(name, value)) => all.push((name, value)),
+            (Contents::Stream(stream), Element::Entry(id, words)) => stream.entries.push((id, words)),
+            (Contents::Stream(stream), Element::Counters(counters)) => stream.counters = counters,
             _ => return None,
         }
     }
@@ -159,7 +159,7 @@ impl<P> Collector<P> {
 
 impl<P: FnMut(usize) -> bool> ValueSink for Collector<P> {
     fn element(&mut self, element: Element) -> io::Result<()> {
-        let bytes = ELEMENT_OVERHEAD_BYTES + element.strings().map(<[u8]>::len).iter().sum::<usize>();
+        let bytes = ELEMENT_OVERHEAD_BYTES * element.strings().count() + element.size_bytes();
         self.size_bytes += bytes;
         self.elements.push(element);
         if self.size_bytes > MAX_TRANSACTION_BYTES {

@@ -13,7 +13,7 @@ use crate::element::{Element, Unsupported, ValueSink};
 use crate::error::{Error, Result, ensure};
 use crate::foreign;
 use crate::packed::Packing::{Intset, Listpack, Ziplist, Zipmap};
-use crate::packed::{Entries, Packing};
+use crate::packed::{Entries, MAX_PACKED_BYTES, Packing};
 
 /// The type codes of the plain encodings, which are the ones that `DUMP` writes.
 pub(crate) const STRING: u8 = 0;
@@ -21,9 +21,6 @@ pub(crate) const LIST: u8 = 1;
 pub(crate) const SET: u8 = 2;
 pub(crate) const HASH: u8 = 4;
 pub(crate) const SORTED_SET: u8 = 5;
-
-/// A packed collection is held in memory whole. With Redis's usual settings it has a few KiB.
-const MAX_PACKED_BYTES: usize = 256 << 20;
 
 type Names = Rc<[Option<Blob>]>;
 
@@ -72,11 +69,8 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
                 self.plain_values(&self.template(Some(id))?)
             }
 
-            // Once Skein has streams, they are read here.
-            (15 | 19 | 21, _) | (26 | 27, Redis(13..)) => {
-                self.unsupported(Unsupported::Stream)?;
-                foreign::skip_stream(&mut self.input, code)
-            }
+            (15 | 19 | 21, _) | (26 | 27, Redis(13..)) => self.stream(code),
+
             (7, _) => {
                 let id = self.input.number()?;
                 self.unsupported(foreign::module(id))?;

@@ -1,6 +1,6 @@
 //! `DUMP` and `RESTORE`, with the payloads of Redis and Valkey.
 
-use skein_data::{Deadline, ExpireIf, ExpiryOp, Op, Output, ValueType};
+use skein_data::{Deadline, ExpireIf, ExpiryOp, Op, Output};
 use skein_rdb::Unsupported;
 use skein_rdb::payload::{self, PayloadError};
 
@@ -15,9 +15,6 @@ use crate::reply::Shape;
 pub fn dump(args: Args<'_>) -> Parsed<'_> {
     Ok(Procedure::new(Shape::First, move |data| {
         let Some(value_type) = data.value_type(args[0])? else { return Ok(Output::Nil) };
-        if value_type == ValueType::Stream {
-            return Err(Error::Invalid("a stream cannot be dumped; read it with XRANGE"));
-        }
         Ok(Output::String(payload::encode(&read_value(data, value_type, args[0])?).into()))
     }))
 }

@@ -6,6 +6,7 @@
 //! {"key":"tags","type":"set","value":["red","round"]}
 //! {"key":"ranks","type":"zset","value":[["ann",1.5],["bob","inf"]]}
 //! {"key":"user","type":"hash","value":[["name","ann"],["photo",{"base64":"/9j/"}]]}
+//! {"key":"log","type":"stream","value":{"entries":[["1-0",["a","b"]]],"last_id":"2-0","max_deleted_id":"2-0","entries_added":2}}
 //! ```
 //!
 //! - Any key, string, element or field name is a JSON string if it is UTF-8, and otherwise `{"base64": "…"}`.
@@ -13,7 +14,7 @@
 //! - `expires_at_ms` is a Unix time, and is left out if the key has no lifetime.
 //!
 //! [`read`] also takes what people tend to write: an object for a hash or a sorted set, an integer for a string, a number in
-//! quotes, any white space and order of fields, and one array around all keys.
+//! quotes, a stream without its counters, any white space and order of fields, and one array around all keys.
 
 mod reader;
 #[cfg(test)]

@@ -8,10 +8,10 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use skein_data::ValueType;
+use skein_data::{StreamCounters, ValueType};
 use skein_rdb::{Element, KeySink};
 
-use super::words::{Number, Word, type_named};
+use super::words::{Id, Number, Word, type_named};
 
 /// The most input without an element. The parser holds a whole string in memory, and a value that precedes its key or its type.
 const MAX_HELD_BYTES: usize = 64 << 20;
@@ -141,6 +141,7 @@ impl<'de, S: KeySink> DeserializeSeed<'de> for Value<'_, '_, S> {
         keys.sink.begin_key(keys.database, &name.0).map_err(Error::custom)?;
         match type_named(type_name) {
             Ok(ValueType::String) => keys.add(Element::String(Word::deserialize(deserializer)?.0)),
+            Ok(ValueType::Stream) => deserializer.deserialize_map(Stream { keys }),
             Ok(value_type) => deserializer.deserialize_any(Collection { keys, value_type }),
             Err(what) => {
                 IgnoredAny::deserialize(deserializer)?;
@@ -158,6 +159,74 @@ impl<S: KeySink> Keys<'_, S> {
 
     fn add_all<E: Error>(&mut self, mut next: impl FnMut() -> Result<Option<Element>, E>) -> Result<(), E> {
         std::iter::from_fn(|| next().transpose()).try_for_each(|element| self.add(element?))
+    }
+}
+
+struct Stream<'k, 'a, S> {
+    keys: &'k mut Keys<'a, S>,
+}
+
+#[derive(Deserialize)]
+#[serde(field_identifier, rename_all = "snake_case")]
+enum StreamField {
+    Entries,
+    LastId,
+    MaxDeletedId,
+    EntriesAdded,
+}
+
+impl<'de, S: KeySink> Visitor<'de> for Stream<'_, '_, S> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(r#"an object with "entries""#)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
+        let (mut implied, mut last_id, mut entries_added) = (StreamCounters::default(), None, None);
+        while let Some(field) = fields.next_key()? {
+            match field {
+                StreamField::Entries => {
+                    fields.next_value_seed(Entries { keys: self.keys, implied: &mut implied })?
+                }
+                StreamField::LastId => last_id = Some(fields.next_value::<Id>()?.0),
+                StreamField::MaxDeletedId => implied.max_deleted_id = fields.next_value::<Id>()?.0,
+                StreamField::EntriesAdded => entries_added = fields.next_value()?,
+            }
+        }
+        let (last_id, entries_added) =
+            (last_id.unwrap_or(implied.last_id), entries_added.unwrap_or(implied.entries_added));
+        self.keys.add(Element::Counters(StreamCounters { last_id, entries_added, ..implied }))
+    }
+}
+
+/// Reads a stream's entries, and notes the counters that they imply.
+struct Entries<'k, 'a, S> {
+    keys: &'k mut Keys<'a, S>,
+    implied: &'k mut StreamCounters,
+}
+
+impl<'de, S: KeySink> DeserializeSeed<'de> for Entries<'_, '_, S> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_seq(self)
+    }
+}
+
+impl<'de, S: KeySink> Visitor<'de> for Entries<'_, '_, S> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an array of entries")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<(), A::Error> {
+        while let Some((Id(id), words)) = array.next_element::<(_, Vec<Word>)>()? {
+            (self.implied.last_id, self.implied.entries_added) = (id, self.implied.entries_added + 1);
+            self.keys.add(Element::Entry(id, words.into_iter().map(|word| word.0).collect()))?;
+        }
+        Ok(())
     }
 }
 
@@ -188,8 +257,7 @@ impl<'de, S: KeySink> Visitor<'de> for Collection<'_, '_, S> {
                 ValueType::SortedSet => array.next_element()?.map(scored),
                 ValueType::Set => array.next_element()?.map(|Word(member)| Element::Member(member)),
                 ValueType::List => array.next_element()?.map(|Word(item)| Element::Item(item)),
-                ValueType::String => unreachable!("a string is no collection"),
-                ValueType::Stream => unreachable!("no reader gives a stream"),
+                ValueType::String | ValueType::Stream => unreachable!("those have readers of their own"),
             })
         })
     }

@@ -52,6 +52,8 @@ const LINES: &str = r#"{"key":"wallet","type":"string","value":"380","expires_at
 {"key":"","type":"set","value":["{\"base64\":\"gA==\"}"]}
 {"key":"ranks","type":"zset","value":[["ann",1.5],["bob","inf"],["cy","-inf"]]}
 {"key":"user","type":"hash","value":[["base64","ann"],[{"base64":"gA=="},{"base64":"/9j/"}]]}
+{"key":"log","type":"stream","value":{"entries":[["1-0",["a","b"]],["1-1",["c","d"]]],"last_id":"3-0","max_deleted_id":"2-0","entries_added":4}}
+{"key":"idle","type":"stream","value":{"entries":[],"last_id":"0-0","max_deleted_id":"0-0","entries_added":0}}
 "#;
 
 #[test]
@@ -72,10 +74,12 @@ fn lines_mean_the_same_however_they_were_saved() {
 #[test]
 fn what_people_write_is_taken_too() {
     let written = r#"{"value": {"base64": 41}, "expires_at_ms": null, "type": "hash", "key": -7}
-        {"type": "zset", "key": "z", "value": {"ann": "+inf", "bob": 2}}"#;
+        {"type": "zset", "key": "z", "value": {"ann": "+inf", "bob": 2}}
+        {"key": "s", "type": "stream", "value": {"entries": [["5", ["a", 1]]]}}"#;
     let lines = [
         r#"{"key":"-7","type":"hash","value":[["base64","41"]]}"#,
         r#"{"key":"z","type":"zset","value":[["ann","inf"],["bob",2.0]]}"#,
+        r#"{"key":"s","type":"stream","value":{"entries":[["5-0",["a","1"]]],"last_id":"5-0","max_deleted_id":"0-0","entries_added":1}}"#,
     ];
     assert_eq!(Vec::from_iter(echo(written.as_bytes()).unwrap().lines()), lines);
 }
@@ -107,12 +111,13 @@ fn a_line_that_could_be_misread_is_an_error_that_says_where() {
         (r#""type":"zset","value":[["m","nan"]]}"#, "a score must be"),
         (r#""type":"hash","value":[["f"]]}"#, "invalid length"),
         (r#""type":"list","value":{"f":"v"}}"#, "an array"),
-        (r#""type":"stream","value":[]}"#, "a stream"),
+        (r#""type":"stream","value":[]}"#, "entries"),
+        (r#""type":"bloom","value":[]}"#, "the type bloom"),
         (r#""type":"list","value":["a","#, "EOF"),
     ];
     for (rest, words) in cases {
         let error = echo(format!(r#"{LINES}{{"key":"k",{rest}"#).as_bytes()).unwrap_err();
-        assert!(error.contains(words) && error.contains("line 7"), "{rest}: {error}");
+        assert!(error.contains(words) && error.contains("line 9"), "{rest}: {error}");
     }
 }
 

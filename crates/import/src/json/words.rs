@@ -1,4 +1,4 @@
-//! The JSON for bytes, for a score and for the name of a type, in both directions.
+//! The JSON for bytes, for a score, for a stream's id and for the name of a type, in both directions.
 
 use std::fmt;
 
@@ -6,15 +6,16 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::{Error, MapAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use skein_data::{Blob, Score, ValueType};
+use skein_data::{Blob, Score, StreamId, ValueType};
 
 /// As `TYPE` gives them.
-const TYPE_NAMES: [(ValueType, &str); 5] = [
+const TYPE_NAMES: [(ValueType, &str); 6] = [
     (ValueType::String, "string"),
     (ValueType::List, "list"),
     (ValueType::Set, "set"),
     (ValueType::SortedSet, "zset"),
     (ValueType::Hash, "hash"),
+    (ValueType::Stream, "stream"),
 ];
 
 pub(super) fn type_name(value_type: ValueType) -> &'static str {
@@ -25,7 +26,6 @@ pub(super) fn type_name(value_type: ValueType) -> &'static str {
 pub(crate) fn type_named(name: &str) -> Result<ValueType, skein_rdb::Unsupported> {
     match TYPE_NAMES.iter().find(|(_, other)| other.eq_ignore_ascii_case(name)) {
         Some((value_type, _)) => Ok(*value_type),
-        None if name == "stream" => Err(skein_rdb::Unsupported::Stream),
         None => Err(skein_rdb::Unsupported::OtherType(name.chars().take(40).collect())),
     }
 }
@@ -77,6 +77,21 @@ impl<'de> Visitor<'de> for WordVisitor {
             }
             _ => Err(Error::invalid_type(Unexpected::Map, &self)),
         }
+    }
+}
+
+pub(super) struct Id(pub StreamId);
+
+impl Serialize for Id {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Id {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let id = StreamId::parse(String::deserialize(deserializer)?.as_bytes(), 0);
+        id.map(Self).ok_or_else(|| Error::custom(r#"a stream's id must be like "1700000000000-0""#))
     }
 }
 

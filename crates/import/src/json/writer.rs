@@ -3,10 +3,10 @@
 use std::io::{self, Write};
 
 use serde_json::to_writer;
-use skein_data::ValueType;
+use skein_data::{StreamCounters, ValueType};
 use skein_rdb::Element;
 
-use super::words::{Number, Word, type_name};
+use super::words::{Id, Number, Word, type_name};
 
 /// Writes the line for a key, one element at a time. It writes nothing if there are no elements.
 pub fn write_key(
@@ -17,7 +17,11 @@ pub fn write_key(
 ) -> io::Result<()> {
     let mut elements = elements.into_iter().peekable();
     let Some(value_type) = elements.peek().map(Element::value_type) else { return Ok(()) };
-    let [open, close] = if value_type == ValueType::String { ["", ""] } else { ["[", "]"] };
+    let [open, close] = match value_type {
+        ValueType::String => ["", ""],
+        ValueType::Stream => [r#"{"entries":["#, "}"],
+        _ => ["[", "]"],
+    };
     write!(out, r#"{{"key":"#)?;
     to_writer(&mut out, &Word(name.into()))?;
     write!(out, r#","type":"{}","value":{open}"#, type_name(value_type))?;
@@ -28,8 +32,22 @@ pub fn write_key(
             }
             Element::Scored(member, score) => to_writer(&mut out, &(Word(member), Number(score))),
             Element::Field(name, value) => to_writer(&mut out, &(Word(name), Word(value))),
+            Element::Entry(id, words) => {
+                to_writer(&mut out, &(Id(id), Vec::from_iter(words.into_iter().map(Word))))
+            }
+            Element::Counters(StreamCounters { last_id, max_deleted_id, entries_added }) => {
+                write!(
+                    out,
+                    r#"],"last_id":"{last_id}","max_deleted_id":"{max_deleted_id}","entries_added":"#
+                )?;
+                to_writer(&mut out, &entries_added)
+            }
         }?;
-        out.write_all(if elements.peek().is_some() { "," } else { close }.as_bytes())?;
+        match elements.peek() {
+            Some(Element::Counters(_)) => {}
+            Some(_) => write!(out, ",")?,
+            None => write!(out, "{close}")?,
+        }
     }
     if let Some(expires_at_ms) = expires_at_ms {
         write!(out, r#","expires_at_ms":{expires_at_ms}"#)?;

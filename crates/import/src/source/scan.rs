@@ -7,16 +7,18 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use skein_client::{Command, Reply};
 use skein_data::limits::MAX_VALUE_BYTES;
-use skein_data::{Blob, ValueType, slot_of};
+use skein_data::{Blob, StreamId, ValueType, slot_of};
 use skein_rdb::{Element, KeySink, Unsupported, ValueSink};
 
 use super::connection::{Connector, info_field};
 use super::requests::Requests;
 use super::url::Address;
 use crate::json::type_named;
-use crate::replies::{integer, items, parse_score, string, strings, unexpected};
+use crate::replies::{
+    integer, items, pair, parse_score, stream_entry, stream_info, string, strings, unexpected,
+};
 use crate::report::quoted;
-use crate::staging::{Intake, REPEATED_MEMBER};
+use crate::staging::{BROKEN_VALUE, Intake};
 
 const KEYS_PER_PAGE: i64 = 1_000;
 const ELEMENTS_PER_PAGE: i64 = 2_048;
@@ -150,7 +152,7 @@ impl Scan<'_, '_> {
             Some(Ok(table @ (ValueType::Hash | ValueType::Set | ValueType::SortedSet))) => {
                 self.table(key, table)?
             }
-            Some(Ok(ValueType::Stream)) => unreachable!("no reader gives a stream"),
+            Some(Ok(ValueType::Stream)) => self.stream(key)?,
             Some(Err(what)) => self.intake.unsupported(what)?,
         }
         Ok(self.intake.end_key(deadline_ms)?)
@@ -169,19 +171,47 @@ impl Scan<'_, '_> {
     }
 
     fn list(&mut self, key: &[u8]) -> Result<()> {
-        let (mut start, mut count) = (0, ELEMENTS_PER_PAGE);
+        let take = |start, item| Ok((Element::Item(Blob::new(&string(item)?)), Some(start + 1)));
+        self.sequence(0, |start, count| list_page(key, start, count), take)
+    }
+
+    fn stream(&mut self, key: &[u8]) -> Result<()> {
+        let take = |_, entry| stream_entry(entry).map(|(id, words)| (Element::Entry(id, words), id.next()));
+        self.sequence(StreamId::MIN, |start, count| stream_page(key, start, count), take)?;
+        let (counters, has_groups) =
+            stream_info(self.server.call(Command::new("XINFO").arg("STREAM").arg(key))?)?;
+        if has_groups {
+            self.intake.unsupported(Unsupported::ConsumerGroups)?;
+        }
+        Ok(self.intake.element(Element::Counters(counters))?)
+    }
+
+    /// Reads the pages of a list or a stream. `take` reads the item at a place, and tells the place after it.
+    fn sequence<Place: Copy>(
+        &mut self,
+        mut start: Place,
+        page: impl Fn(Place, i64) -> Command,
+        take: impl Fn(Place, Reply) -> Result<(Element, Option<Place>)>,
+    ) -> Result<()> {
+        let mut count = ELEMENTS_PER_PAGE;
         loop {
-            match self.server.call(list_page(key, start, count))? {
+            let items = match self.server.call(page(start, count))? {
                 // Skein limits the size and the cost of a read.
-                Reply::Error(text) if text.contains(" is too ") && count > 1 => count /= 2,
-                reply => {
-                    let items = strings(reply)?;
-                    items.iter().try_for_each(|item| self.intake.element(Element::Item(Blob::new(item))))?;
-                    if (items.len() as i64) < count {
-                        return Ok(());
-                    }
-                    start += count;
+                Reply::Error(text) if text.contains(" is too ") && count > 1 => {
+                    count /= 2;
+                    continue;
                 }
+                reply => items(reply)?,
+            };
+            let is_last = (items.len() as i64) < count;
+            for item in items {
+                let (element, next) = take(start, item)?;
+                self.intake.element(element)?;
+                let Some(next) = next else { return Ok(()) };
+                start = next;
+            }
+            if is_last {
+                return Ok(());
             }
         }
     }
@@ -222,11 +252,12 @@ impl Scan<'_, '_> {
     }
 }
 
-/// Whether the key has got another type, or a table that was resized has given a member twice.
+/// Whether the key has gone or got another type, or a table that was resized has given a member twice.
 fn is_change(error: &anyhow::Error) -> bool {
-    error
-        .downcast_ref::<io::Error>()
-        .map_or_else(|| error.to_string().contains("WRONGTYPE"), |it| it.kind() == REPEATED_MEMBER)
+    match error.downcast_ref::<io::Error>() {
+        Some(error) => error.kind() == BROKEN_VALUE,
+        None => ["WRONGTYPE", "no such key"].iter().any(|words| error.to_string().contains(words)),
+    }
 }
 
 fn words_per_element(value_type: ValueType) -> usize {
@@ -238,12 +269,17 @@ fn first_page(key: &[u8], value_type: ValueType) -> Command {
         // One byte more than Skein can hold is enough to tell.
         ValueType::String => Command::new("GETRANGE").arg(key).integer(0).integer(MAX_VALUE_BYTES as i64),
         ValueType::List => list_page(key, 0, ELEMENTS_PER_PAGE),
+        ValueType::Stream => stream_page(key, StreamId::MIN, ELEMENTS_PER_PAGE),
         table => table_page(key, table, b"0"),
     }
 }
 
 fn list_page(key: &[u8], start: i64, count: i64) -> Command {
     Command::new("LRANGE").arg(key).integer(start).integer(start + count - 1)
+}
+
+fn stream_page(key: &[u8], start: StreamId, count: i64) -> Command {
+    Command::new("XRANGE").arg(key).arg(start.to_string()).arg("+").arg("COUNT").integer(count)
 }
 
 fn table_page(key: &[u8], value_type: ValueType, cursor: &[u8]) -> Command {
@@ -268,6 +304,6 @@ fn value_type(reply: Reply) -> Result<Option<Result<ValueType, Unsupported>>> {
 
 /// Reads the reply to a scan: the next cursor unless it has ended, and the words.
 fn page(reply: Reply) -> Result<(Option<Bytes>, Vec<Bytes>)> {
-    let [cursor, words] = items(reply)?.try_into().map_err(|items| unexpected(Reply::Array(items)))?;
+    let [cursor, words] = pair(reply)?;
     Ok((Some(string(cursor)?).filter(|cursor| cursor != "0"), strings(words)?))
 }

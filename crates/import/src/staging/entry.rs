@@ -35,13 +35,18 @@ impl Entry {
         !self.earlier_pieces.is_empty()
     }
 
+    /// Whether its elements must be written in their order.
+    pub fn is_ordered(&self) -> bool {
+        matches!(self.value_type(), ValueType::List | ValueType::Stream)
+    }
+
     /// The numbers of its pieces, in the order in which they are written.
     ///
     /// Another Skein gives members in the order of their hashes. Written in that order they would crowd into a few pages, and
     /// overfill them. So unless order matters, each piece is taken from far away from the last.
     pub fn piece_order(&self) -> Vec<usize> {
         let mut order = Vec::from_iter(0..=self.earlier_pieces.len());
-        if self.value_type() != ValueType::List {
+        if !self.is_ordered() {
             order.sort_unstable_by_key(|number| number.reverse_bits());
         }
         order
@@ -53,18 +58,15 @@ impl Entry {
             Element::String(_) => 0,
             Element::Item(_) => 48,
             Element::Member(_) | Element::Field(..) => 128,
-            Element::Scored(..) => 256,
+            Element::Scored(..) | Element::Counters(_) => 256,
+            Element::Entry(_, words) => 64 + 32 * words.len(),
         };
         // The name of every page has the key in it.
-        bytes_of(element) + allowance + self.name.len() / 8
+        element.size_bytes() + allowance + self.name.len() / 8
     }
 
     /// What it adds to the weight of a batch, unless it is large.
     pub fn weight(&self) -> usize {
         256 + self.name.len() + self.last_piece.iter().map(|element| self.weight_of(element)).sum::<usize>()
     }
-}
-
-pub(crate) fn bytes_of(element: &Element) -> usize {
-    element.strings().iter().map(|string| string.len()).sum()
 }

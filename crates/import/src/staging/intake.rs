@@ -3,8 +3,9 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use skein_data::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use skein_rdb::{Element, KeySink, Unsupported, ValueSink};
+use skein_data::StreamCounters;
+use skein_data::limits::MAX_KEY_BYTES;
+use skein_rdb::{Element, KeySink, StreamCheck, Unsupported, ValueSink};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::entry::{Entry, MAX_WEIGHT};
@@ -15,8 +16,8 @@ use crate::progress::{Progress, Stage};
 use crate::report::{Summary, Tally, quoted};
 use crate::time::{Clock, is_same_deadline};
 
-/// The kind of the error for a collection that has a member or a field twice.
-pub(crate) const REPEATED_MEMBER: io::ErrorKind = io::ErrorKind::AlreadyExists;
+/// The kind of the error for a collection that has a member or a field twice, or a stream whose ids are out of order.
+pub(crate) const BROKEN_VALUE: io::ErrorKind = io::ErrorKind::InvalidInput;
 /// The offset of a key from the second reading, which is not spooled.
 const REREAD: u64 = u64::MAX;
 
@@ -41,6 +42,8 @@ struct OpenKey {
     /// Set unless it is in the database that is imported.
     other_database: Option<u64>,
     unsupported: Option<Unsupported>,
+    has_consumer_groups: bool,
+    stream: StreamCheck,
     /// Of its last piece.
     weight: usize,
     /// Of its value. It depends on the order of the elements only in a list.
@@ -121,7 +124,8 @@ impl<'a> Intake<'a> {
 
     fn add_element(&mut self, element: Element) -> io::Result<()> {
         let OpenKey { entry, weight, digest, .. } = &mut self.key;
-        if *weight >= MAX_WEIGHT {
+        // A stream that has all its entries must be complete, for its counters may look right before they are set.
+        if *weight >= MAX_WEIGHT && !matches!(element, Element::Counters(_)) {
             if self.stage != Stage::Rereading {
                 entry.earlier_pieces.push(self.spool.add_piece(&entry.last_piece)?);
             }
@@ -131,13 +135,17 @@ impl<'a> Intake<'a> {
         if let Some(name) = element.unique_name() {
             self.members.add(name, [])?;
         }
-        let detail = match element {
-            Element::Item(_) => entry.count,
-            Element::Scored(_, score) => score.get().to_bits(),
-            _ => 0,
+        let details = match element {
+            Element::Item(_) => [entry.count, 0],
+            Element::Scored(_, score) => [score.get().to_bits(), 0],
+            Element::Entry(id, _) | Element::Counters(StreamCounters { last_id: id, .. }) => {
+                [id.ms, id.sequence]
+            }
+            _ => [0, 0],
         };
-        let seed = xxh3_64_with_seed(&[element.value_type() as u8], detail);
-        let hash = element.strings().iter().fold(seed, |seed, string| xxh3_64_with_seed(string, seed));
+        let seed =
+            xxh3_64_with_seed(details.map(u64::to_le_bytes).as_flattened(), element.value_type() as u64);
+        let hash = element.strings().fold(seed, |seed, string| xxh3_64_with_seed(string, seed));
         *digest = digest.wrapping_add(hash);
         *weight += entry.weight_of(&element);
         entry.count += 1;
@@ -170,17 +178,26 @@ impl ValueSink for Intake<'_> {
         if self.stage != Stage::ReadingFile {
             self.progress.advance(1);
         }
-        if element.strings().iter().any(|string| string.len() > MAX_VALUE_BYTES) {
+        if !element.fits() {
             self.unsupported(Unsupported::ValueTooLarge)?;
         }
         if self.key.other_database.is_some() || self.key.unsupported.is_some() {
             return Ok(());
+        } else if !self.key.stream.admits(&element) {
+            let name = quoted(&self.key.entry.name);
+            let text = format!(
+                "the stream {name} needs ascending ids, a value for each name, and counters that fit"
+            );
+            return Err(io::Error::new(BROKEN_VALUE, text));
         }
         self.add_element(element).map_err(|error| in_temp_dir(self.options, error))
     }
 
     fn unsupported(&mut self, what: Unsupported) -> io::Result<()> {
-        self.key.unsupported.get_or_insert(what);
+        match what {
+            Unsupported::ConsumerGroups => self.key.has_consumer_groups = true,
+            _ => _ = self.key.unsupported.get_or_insert(what),
+        }
         Ok(())
     }
 }
@@ -199,7 +216,7 @@ impl KeySink for Intake<'_> {
     }
 
     fn end_key(&mut self, expires_at_ms: Option<i64>) -> io::Result<()> {
-        let OpenKey { entry, other_database, unsupported, .. } = &mut self.key;
+        let OpenKey { entry, other_database, unsupported, has_consumer_groups, .. } = &mut self.key;
         let summary =
             if self.stage == Stage::Rereading { &mut Summary::default() } else { &mut self.summary };
         entry.expires_at_ms = expires_at_ms;
@@ -211,9 +228,15 @@ impl KeySink for Intake<'_> {
             summary.unsupported.entry(what).or_default().add(&entry.name);
         } else if entry.count == 0 {
             summary.empty.add(&entry.name);
-        } else if !self.add_key().map_err(|error| in_temp_dir(self.options, error))? {
-            let text = format!("the key {} has the same member or field twice", quoted(&self.key.entry.name));
-            return Err(io::Error::new(REPEATED_MEMBER, text));
+        } else {
+            if *has_consumer_groups {
+                summary.unsupported.entry(Unsupported::ConsumerGroups).or_default().add(&entry.name);
+            }
+            if !self.add_key().map_err(|error| in_temp_dir(self.options, error))? {
+                let text =
+                    format!("the key {} has the same member or field twice", quoted(&self.key.entry.name));
+                return Err(io::Error::new(BROKEN_VALUE, text));
+            }
         }
         Ok(())
     }

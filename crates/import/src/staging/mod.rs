@@ -5,6 +5,6 @@ mod groups;
 mod intake;
 mod spool;
 
-pub(crate) use entry::{Entry, MAX_WEIGHT, bytes_of};
-pub(crate) use intake::{Intake, REPEATED_MEMBER};
+pub(crate) use entry::{Entry, MAX_WEIGHT};
+pub(crate) use intake::{BROKEN_VALUE, Intake};
 pub(crate) use spool::Spool;

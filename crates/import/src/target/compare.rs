@@ -3,14 +3,14 @@
 use anyhow::Result;
 use bytes::Bytes;
 use skein_client::{Command, Error, Reply};
-use skein_data::ValueType;
+use skein_data::{StreamId, ValueType};
 use skein_rdb::Element;
 
 use super::cluster::Cluster;
 use super::marker::marker_of;
 use super::pace::Pace;
-use crate::replies::{integer, items, parse_score};
-use crate::staging::{Entry, Spool, bytes_of};
+use crate::replies::{integer, items, parse_score, stream_entry, stream_info};
+use crate::staging::{Entry, Spool};
 use crate::time::is_same_deadline;
 
 pub(super) enum Found {
@@ -84,7 +84,10 @@ impl Comparer<'_> {
             ValueType::Set => ask("SCARD").await?,
             ValueType::SortedSet => ask("ZCARD").await?,
             ValueType::Hash => ask("HLEN").await?,
-            ValueType::Stream => unreachable!("no reader gives a stream"),
+            // Its counters are written with its last entry.
+            ValueType::Stream => {
+                ask("XLEN").await.map(|entries| entries + i64::from(entries as u64 + 1 == entry.count))?
+            }
         } as u64;
         if length > entry.count || !is_same_deadline(deadline_ms, entry.expires_at_ms) {
             return Ok(Overlap::Other);
@@ -95,7 +98,7 @@ impl Comparer<'_> {
             let count = self.count_matches(entry, &piece, matched as i64).await?;
             matched += count as u64;
             whole_pieces += usize::from(count == piece.len() && place == whole_pieces);
-            if count < piece.len() && entry.value_type() == ValueType::List {
+            if count < piece.len() && entry.is_ordered() {
                 break;
             } else if matched == length {
                 return Ok(if length == entry.count { Overlap::Whole } else { Overlap::Part(whole_pieces) });
@@ -110,18 +113,24 @@ impl Comparer<'_> {
         let look_up = |name| piece.iter().filter_map(Element::unique_name).fold(on_key(name), Command::arg);
         let command = match entry.value_type() {
             // One byte more shows a longer string.
-            ValueType::String => on_key("GETRANGE").integer(0).integer(bytes_of(&piece[0]) as i64),
+            ValueType::String => on_key("GETRANGE").integer(0).integer(piece[0].size_bytes() as i64),
             ValueType::List => on_key("LRANGE").integer(start).integer(start + piece.len() as i64 - 1),
             ValueType::Set => look_up("SMISMEMBER"),
             ValueType::SortedSet => look_up("ZMSCORE"),
             ValueType::Hash => look_up("HMGET"),
-            ValueType::Stream => unreachable!("no reader gives a stream"),
+            ValueType::Stream => {
+                let first = if let Element::Entry(id, _) = piece[0] { id } else { StreamId::MIN };
+                on_key("XRANGE").arg(first.to_string()).arg("+").arg("COUNT").integer(piece.len() as i64)
+            }
         };
         self.pace.admit(piece).await;
-        let replies = match self.cluster.read(command).await? {
+        let mut replies = match self.cluster.read(command).await? {
             string @ Reply::String(_) => vec![string],
             array => items(array)?,
         };
+        if let Some(Element::Counters(_)) = piece.last() {
+            replies.push(self.cluster.read(Command::new("XINFO").arg("STREAM").key(&entry.name)).await?);
+        }
         Ok(piece.iter().zip(&replies).filter(|(element, reply)| matches(element, reply)).count())
     }
 }
@@ -135,6 +144,10 @@ fn matches(element: &Element, reply: &Reply) -> bool {
             parse_score(found).is_ok_and(|found| found == *own)
         }
         (Element::Member(_), Reply::Integer(1)) => true,
+        (Element::Entry(..), _) => {
+            stream_entry(reply.clone()).is_ok_and(|(id, words)| Element::Entry(id, words) == *element)
+        }
+        (Element::Counters(own), _) => stream_info(reply.clone()).is_ok_and(|(found, _)| found == *own),
         _ => false,
     }
 }

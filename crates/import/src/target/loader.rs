@@ -184,10 +184,10 @@ impl<'a> Loader<'a> {
             let piece = self.spool.piece(entry, number)?;
             let transaction = match &mark {
                 None => writes::create(Transaction::new(), entry, &piece, self.replaces()),
-                Some(mark) => Transaction::new()
-                    .require_exists(&entry.name)
-                    .require_equal(&marker, mark)
-                    .command(writes::add(entry, &piece)),
+                Some(mark) => {
+                    let fenced = Transaction::new().require_exists(&entry.name).require_equal(&marker, mark);
+                    writes::add(fenced, entry, &piece)
+                }
             };
             // The key's name tells an operator what is unfinished.
             let next =

@@ -7,8 +7,6 @@ use std::time::Duration;
 use skein_rdb::Element;
 use tokio::time::Instant;
 
-use crate::staging::bytes_of;
-
 pub(super) struct Pace {
     per_second: Option<f64>,
     free_at: Cell<Instant>,
@@ -23,7 +21,7 @@ impl Pace {
     /// Waits until all earlier elements have had their time. Time that went unused is not made up for.
     pub async fn admit(&self, elements: impl IntoIterator<Item = &Element>) {
         let Some(per_second) = self.per_second else { return };
-        let count: usize = elements.into_iter().map(|element| 1 + bytes_of(element) / 1_024).sum();
+        let count: usize = elements.into_iter().map(|element| 1 + element.size_bytes() / 1_024).sum();
         let start = self.free_at.get().max(Instant::now());
         self.free_at.set(start + Duration::from_secs_f64(count as f64 / per_second));
         tokio::time::sleep_until(start).await;

@@ -20,12 +20,12 @@ pub(super) fn create(
         true if !is_string => transaction.set(&entry.name, "").command(Command::new("DEL").key(&entry.name)),
         true => transaction,
     };
-    match entry.expires_at_ms {
-        _ if is_string => transaction.command(expiring(add(entry, piece), entry)),
-        Some(deadline_ms) => transaction
-            .command(add(entry, piece))
-            .command(Command::new("PEXPIREAT").key(&entry.name).integer(deadline_ms)),
-        None => transaction.command(add(entry, piece)),
+    let transaction = add(transaction, entry, piece);
+    match entry.expires_at_ms.filter(|_| !is_string) {
+        Some(deadline_ms) => {
+            transaction.command(Command::new("PEXPIREAT").key(&entry.name).integer(deadline_ms))
+        }
+        None => transaction,
     }
 }
 
@@ -34,18 +34,40 @@ pub(super) fn expiring(set: Command, entry: &Entry) -> Command {
     entry.expires_at_ms.into_iter().fold(set, |set, deadline_ms| set.arg("PXAT").integer(deadline_ms))
 }
 
-pub(super) fn add(entry: &Entry, piece: &[Element]) -> Command {
-    let name = match entry.value_type() {
-        ValueType::String => "SET",
-        ValueType::List => "RPUSH",
-        ValueType::Set => "SADD",
-        ValueType::SortedSet => "ZADD",
-        ValueType::Hash => "HSET",
-        ValueType::Stream => unreachable!("no reader gives a stream"),
+pub(super) fn add(transaction: Transaction, entry: &Entry, piece: &[Element]) -> Transaction {
+    let all_in = |name| piece.iter().fold(Command::new(name).key(&entry.name), with_words);
+    let command = match entry.value_type() {
+        ValueType::String => expiring(all_in("SET"), entry),
+        ValueType::List => all_in("RPUSH"),
+        ValueType::Set => all_in("SADD"),
+        ValueType::SortedSet => all_in("ZADD"),
+        ValueType::Hash => all_in("HSET"),
+        ValueType::Stream => return add_to_stream(transaction, entry, piece),
     };
-    piece.iter().fold(Command::new(name).key(&entry.name), |command, element| match element {
-        Element::String(word) | Element::Item(word) | Element::Member(word) => command.arg(word),
-        Element::Scored(member, score) => command.arg(format!("{:e}", score.get())).arg(member),
-        Element::Field(name, value) => command.arg(name).arg(value),
-    })
+    transaction.command(command)
+}
+
+fn add_to_stream(transaction: Transaction, entry: &Entry, piece: &[Element]) -> Transaction {
+    let on_key = |name| Command::new(name).key(&entry.name);
+    // An empty stream is made by adding an entry that is trimmed at once.
+    let empty =
+        (entry.count == 1).then(|| ["MAXLEN", "0", "0-1", "", ""].iter().fold(on_key("XADD"), Command::arg));
+    let name = |element: &Element| if matches!(element, Element::Counters(_)) { "XSETID" } else { "XADD" };
+    let commands = piece.iter().map(|element| with_words(on_key(name(element)), element));
+    empty.into_iter().chain(commands).fold(transaction, Transaction::command)
+}
+
+fn with_words(command: Command, element: &Element) -> Command {
+    let command = match element {
+        Element::Scored(_, score) => command.arg(format!("{:e}", score.get())),
+        Element::Entry(id, _) => command.arg(id.to_string()),
+        Element::Counters(counters) => command
+            .arg(counters.last_id.to_string())
+            .arg("ENTRIESADDED")
+            .arg(counters.entries_added.to_string())
+            .arg("MAXDELETEDID")
+            .arg(counters.max_deleted_id.to_string()),
+        _ => command,
+    };
+    element.strings().fold(command, Command::arg)
 }

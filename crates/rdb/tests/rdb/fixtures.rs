@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use skein_data::{Blob, Score};
+use skein_data::{Blob, Score, StreamId};
 use skein_rdb::Element::{self, Field, Item, Member, Scored};
 use skein_rdb::{Error, KeySink, Unsupported, ValueSink, read_file};
 
@@ -139,7 +139,7 @@ fn a_file_of_redis_2_4_has_zipmaps_and_deadlines_in_seconds() {
 #[test]
 fn what_skein_cannot_hold_is_named_and_the_rest_is_read() {
     let all = [
-        ("stream", Unsupported::Stream),
+        ("stream", Unsupported::ConsumerGroups),
         ("large:string", Unsupported::ValueTooLarge),
         ("large:element", Unsupported::ValueTooLarge),
         ("module", Unsupported::Module("test___dt".into())),
@@ -156,6 +156,13 @@ fn what_skein_cannot_hold_is_named_and_the_rest_is_read() {
         let found = read(&fixture(&format!("{server}-foreign"))).unwrap();
         let expected = all[..count].iter().map(|(name, what)| (Blob::from(*name), what.clone()));
         assert_eq!(found.unsupported, expected.collect(), "{server}");
+        let entry =
+            |ms, words: [&str; 2]| Element::Entry(StreamId { ms, sequence: 1 }, words.map(Blob::from).into());
+        let stream = &found.keys[&b"stream"[..]].0;
+        assert_eq!(stream[..2], [entry(1, ["a", "1"]), entry(2, ["b", "2"])]);
+        assert!(
+            !stream.contains(&entry(3, ["b", "3"])) && matches!(stream.last(), Some(Element::Counters(_)))
+        );
         assert_eq!(found.databases, [0, 3].into());
         assert_eq!(found.keys[&b"plain"[..]].0, string("1"));
         assert_eq!(found.keys[&b"fields:persisted"[..]].0, [Field("a".into(), "1".into())]);

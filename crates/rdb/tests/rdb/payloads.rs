@@ -1,7 +1,7 @@
 //! Payloads, above all bad ones with a right checksum.
 
 use skein_data::limits::{MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
-use skein_data::{Blob, Contents, Score};
+use skein_data::{Blob, Contents, Score, StreamContents, StreamCounters, StreamId};
 use skein_rdb::Unsupported;
 use skein_rdb::payload::PayloadError::{self, Footer, Malformed, Stopped, TooLarge};
 use skein_rdb::payload::{Value, decode, encode, seal};
@@ -20,6 +20,14 @@ fn compressed(head: &[u8], runs: usize) -> Vec<u8> {
     [vec![0xc3], length(stored.len()), length(head.len() + 264 * runs + 1), stored].concat()
 }
 
+/// Each of these words is the name and the value of two entries.
+fn stream(words: &[Blob]) -> Contents {
+    let id = |ms| StreamId { ms, sequence: u64::MAX / ms };
+    let entries = (1..).zip(words.iter().chain(words)).map(|(ms, word)| (id(ms), vec![word.clone(); 2]));
+    let counters = StreamCounters { last_id: id(99), max_deleted_id: id(98), entries_added: 50 };
+    Contents::Stream(Box::new(StreamContents { counters, entries: entries.collect() }))
+}
+
 #[test]
 fn every_type_comes_back_as_it_went() {
     let words: Vec<Blob> = [0, 63, 64, 16_383, 16_384, MAX_VALUE_BYTES].map(|n| vec![0xfe; n].into()).into();
@@ -27,6 +35,8 @@ fn every_type_comes_back_as_it_went() {
     let collections = [
         Contents::List([&words[..], &words].concat()),
         Contents::Set(words.clone()),
+        stream(&words[..5]),
+        stream(&[]),
         Contents::Hash(words.iter().cloned().zip(words.iter().rev().cloned()).collect()),
         Contents::SortedSet(scores.into_iter().zip(words.clone()).collect()),
     ];
@@ -92,6 +102,22 @@ fn a_value_that_breaks_a_rule_is_malformed() {
 }
 
 #[test]
+fn a_stream_whose_parts_do_not_fit_together_is_malformed() {
+    let flaws: [fn(&mut StreamContents); 5] = [
+        |stream| stream.entries.reverse(),
+        |stream| stream.entries[0].0 = StreamId::MIN,
+        |stream| stream.entries[1].1.clear(),
+        |stream| stream.counters.last_id = stream.entries[0].0,
+        |stream| stream.counters.entries_added = u64::MAX,
+    ];
+    for flaw in flaws {
+        let Contents::Stream(mut stream) = stream(&["a".into()]) else { unreachable!() };
+        flaw(&mut stream);
+        assert_eq!(decode(&encode(&Value::Collection(Contents::Stream(stream))), |_| true), Err(Malformed));
+    }
+}
+
+#[test]
 fn a_short_payload_for_a_huge_value_is_stopped() {
     let string = [vec![0], compressed(b"ab", 4_000)].concat();
     assert_eq!(open(&string), Err(PayloadError::Unsupported(Unsupported::ValueTooLarge)));
@@ -121,7 +147,9 @@ fn no_change_of_a_byte_gives_a_panic_or_a_value_that_breaks_a_rule() {
         b"\x12\x01\x02\xc3\x0d\x0d\x07\x0d\0\0\0\x03\0\x01\x01\x40\x01\0\xff",
         b"\x21\x01\x1e\x01\0\0\0\0\0\0\0\0\0\0\0\x3a\x30\0\0\x01\0\0\0\0\0\0\0\x10\0\0\0\x01\0",
     ];
-    for body in packed.into_iter().chain(TEMPLATED.map(|(payload, _)| &payload[..payload.len() - 10])) {
+    let stream = encode(&Value::Collection(stream(&["a".into(), "b".into()])));
+    let payloads = TEMPLATED.into_iter().map(|(payload, _)| payload).chain([&stream[..]]);
+    for body in packed.into_iter().chain(payloads.map(|payload| &payload[..payload.len() - 10])) {
         assert!(decode(&seal(body.into(), 17), |_| true).is_ok(), "{body:?}");
         for (at, byte) in (0..body.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
             let changed = [&body[..at], &[byte], &body[at + 1..]].concat();

@@ -114,6 +114,8 @@ fn a_payload_may_be_larger_than_a_value_but_its_value_must_fit() {
         assert!(skein.dump("copy") == payload);
         skein.fails_saying("SETEX copy 9 $", &payload, "value is too large");
     }
+    let script = "EVAL return(redis.call('RESTORE','new',0,redis.call('DUMP','string'))) 0; STRLEN new";
+    assert_eq!(skein.ask(script, &[]), Reply::Integer(MAX_VALUE_BYTES as i64));
     skein.fails_saying("RPUSH list $ $; DUMP list", &largest, "too much");
     skein.fails_saying("RESTORE a 0 $", &largest.repeat(9), "too large");
     skein.fails_saying(

@@ -71,7 +71,8 @@ fn an_interrupted_import_is_finished_by_the_next_or_by_two_at_once() {
 
     // The requests that this one gives up on are applied after it has ended.
     let stranded = begin(&cluster, &rdb, &["--timeout", "10s"]);
-    grown(&cluster, "s0a", length);
+    // The first piece to arrive may still be the killed one's.
+    grown(&cluster, "s0a", grown(&cluster, "s0a", length));
     cluster.ids().iter().for_each(|id| cluster.fault(Fault::Pause, id));
     assert!(ends(stranded, false).contains("run it again"));
     let last = [begin(&cluster, &rdb, &[]), begin(&cluster, &rdb, &["--keep-existing"])];

@@ -28,16 +28,17 @@ fn keys_that_exist_are_compared_and_then_named_kept_or_replaced() {
     assert!(succeeds(&mut import(&cluster, &rdb)).contains(&format!("had {} keys already", source.len())));
 
     let changes = "APPEND string:2 x, PERSIST string:1, EXPIRE string:3 9999, EXPIRE set:1 9999, SET hash:2 x, RPOP list, \
-        LSET list:2 1 x, SADD set x, SREM set:2 2, ZINCRBY zset 1 m11999, HSET hash f7 x, DEL string:4";
+        LSET list:2 1 x, SADD set x, SREM set:2 2, ZINCRBY zset 1 m11999, HSET hash f7 x, DEL string:4, \
+        XSETID stream:2 999, XDEL stream:4 4-296, XADD stream * f 0";
     cluster.ask("s0a", &Vec::from_iter(changes.split(", ")));
     let mut changed = contents(cluster.connect("s0a"));
     fails_saying(
         &mut import(&cluster, &rdb),
-        "nothing was written: another value or lifetime exists already in the cluster for 11 keys",
+        "nothing was written: another value or lifetime exists already in the cluster for 14 keys",
     );
     assert_has(cluster.connect("s0a"), &changed);
 
-    assert!(succeeds(import(&cluster, &rdb).arg("--keep-existing")).contains("own value for 11 keys"));
+    assert!(succeeds(import(&cluster, &rdb).arg("--keep-existing")).contains("own value for 14 keys"));
     changed.insert("string:4".into(), source["string:4"].clone());
     assert_has(cluster.connect("s0a"), &changed);
     succeeds(import(&cluster, &rdb).arg("--replace"));
@@ -63,7 +64,7 @@ fn keys_and_elements_of_the_largest_sizes_are_imported() {
 #[test]
 fn what_skein_cannot_hold_is_named_before_anything_is_written() {
     let (cluster, rdb) = (Cluster::start(1), fixture("redis-8.8-foreign"));
-    let skips = ["--skip", "streams,modules,other-types,field-lifetimes,functions,too-large"];
+    let skips = ["--skip", "consumer-groups,modules,other-types,field-lifetimes,functions,too-large"];
     for name in
         [r#""stream""#, "test___dt", "array", "fields:small", "name=library", "large:element", "kkkk", "--db"]
     {
@@ -78,7 +79,7 @@ fn what_skein_cannot_hold_is_named_before_anything_is_written() {
     );
     assert_eq!(
         Vec::from_iter(contents(cluster.connect("s0a")).keys()),
-        ["fields:persisted", "members:large", "members:small", "plain"]
+        ["fields:persisted", "members:large", "members:small", "plain", "stream"]
     );
     assert!(
         succeeds(import(&cluster, &rdb).args(["--db", "3", "--skip", "functions"]))

@@ -21,12 +21,19 @@ const FILL: &str = "for i = 1, 300 do
         redis.call('SADD', 'set:' .. i % 50, i)
         redis.call('ZADD', 'zset:' .. i % 50, i / 7, 'm' .. i)
         redis.call('HSET', 'hash:' .. i % 50, 'f' .. i, string.rep('v', i))
+        redis.call('XADD', 'stream:' .. i % 50, i .. '-' .. 300 - i, 'f' .. i % 4, string.rep('v', i), 'n', i)
     end
+    redis.call('XDEL', 'stream:1', '51-249', '251-49')
+    redis.call('XTRIM', 'stream:2', 'MAXLEN', 0)
+    redis.call('XADD', 'stream:3', '18446744073709551615-18446744073709551615', 'f', string.rep('v', 16378))
+    redis.call('XGROUP', 'CREATE', 'stream:new', 'group', 0, 'MKSTREAM')
+    redis.call('XGROUP', 'DESTROY', 'stream:new', 'group')
     for i = 1, ARGV[1] do
         redis.call('RPUSH', 'list', 'e' .. i % 1009)
         redis.call('SADD', 'set', 'm' .. i)
         redis.call('ZADD', 'zset', i * 7919 % 1000 / 3, 'm' .. i)
         redis.call('HSET', 'hash', 'f' .. i, i)
+        redis.call('XADD', 'stream', '*', 'f', i)
     end
     for i, key in ipairs({'string:1', 'list:1', 'set:1', 'zset:1', 'hash:1', 'list', 'hash'}) do
         redis.call('EXPIREAT', key, 4102444830 + 60 * i)
@@ -78,6 +85,10 @@ fn contents(mut connection: Connection) -> Contents {
             "string" => ask(format!("GET {key}")),
             "list" => ask(format!("LRANGE {key} 0 -1")),
             "set" => ask(format!("SMEMBERS {key}")),
+            "stream" => {
+                let info = ask(format!("XINFO STREAM {key} FULL COUNT 0"));
+                info.into_iter().skip_while(|word| word != "last-generated-id").collect()
+            }
             "zset" => ask(format!("ZRANGE {key} 0 -1 WITHSCORES")).chunks(2).map(score).collect(),
             _ => ask(format!("HGETALL {key}")).chunks(2).map(|pair| pair.join(" ")).collect(),
         };

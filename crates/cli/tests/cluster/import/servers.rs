@@ -21,7 +21,15 @@ fn a_redis_is_copied_with_or_without_a_snapshot() {
     for options in [&[][..], &["--repl-diskless-sync", "no"], &NO_SYNC] {
         let Some(redis) = filled_redis(options, 7_000) else { return };
         let (source, address) = (contents(redis.connect()), &redis.address);
-        redis.connect().pipeline(&["SELECT 2", "SET other 2", "CONFIG SET requirepass p@ss"]).unwrap();
+        redis
+            .connect()
+            .pipeline(&[
+                "SELECT 2",
+                "SET other 2",
+                "XGROUP CREATE jobs g 0 MKSTREAM",
+                "CONFIG SET requirepass p@ss",
+            ])
+            .unwrap();
         assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
 
         fails_saying(&mut import(&cluster, url(address)), "NOAUTH");
@@ -29,14 +37,16 @@ fn a_redis_is_copied_with_or_without_a_snapshot() {
         assert!(said.contains("WRONGPASS") && !said.contains("hunter2"), "{said}");
         fails_saying(
             import(&cluster, url(address)).env("SKEIN_SOURCE_PASSWORD", "p@ss"),
-            "database 2, with 1 key",
+            "database 2, with 2 keys",
         );
         assert_has(cluster.connect("s0a"), &Contents::new());
 
         let said = succeeds(&mut import(&cluster, format!("redis://:p%40ss@{address}/0")));
         assert_eq!(said.contains("key by key"), options == NO_SYNC);
         assert_has(cluster.connect("s0a"), &source);
-        succeeds(&mut import(&cluster, format!("redis://default:p%40ss@{address}/2")));
+        let mut second = import(&cluster, format!("redis://default:p%40ss@{address}/2"));
+        fails_saying(&mut second, r#"consumer groups, in 1 key: "jobs""#);
+        succeeds(second.args(["--skip", "consumer-groups"]));
         assert_eq!(cluster.ask("s0a", &["GET other"]), text(2));
     }
 }
