@@ -109,12 +109,14 @@ fn a_script_on_a_node_with_a_wrong_clock_commits_with_the_shards_time() -> TestR
     let mut cluster = TestCluster::new(settings(2))?;
     cluster.set_clocks("s0a s0b s0c s1a", HOUR_MS)?;
     cluster.set_clocks("s1b", 2 * HOUR_MS)?;
-    for source in [IGNORES_ID, USES_ID] {
+    // The first commits its first run, which has guessed right that its counter is new. The others fetch the shard's time.
+    for (source, counters_shard) in [(IGNORES_ID, 0), (IGNORES_ID, 1), (USES_ID, 1)] {
         for delegate in ["s1c", "s1b"] {
-            let ticket = cluster.eval(delegate, source, &["e0", "n1"].map(String::from))?;
+            let ticket =
+                cluster.eval(delegate, source, &["e0".into(), format!("n{delegate}{counters_shard}")])?;
             cluster.wait_for(ticket)?;
         }
     }
     let ids = cluster.stream_ids()?;
-    ensure(ids.iter().map(|id| id.ms / HOUR_MS).eq([1; 4]), ids)
+    ensure(ids.iter().map(|id| id.ms / HOUR_MS).eq([1; 6]), ids)
 }
