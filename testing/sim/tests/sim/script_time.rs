@@ -105,12 +105,23 @@ fn a_script_of_one_shard_does_not_commit_with_an_old_time() -> TestResult {
 #[test]
 fn a_script_that_reads_the_time_only_when_a_leader_runs_it_does_not_either() -> TestResult {
     let source = format!("if redis.call('GET', KEYS[1]) then {NOW} {ORDER} end");
-    stall_at_each_step("pttl seat0", &source, "open0", true)
+    stall_at_each_step("pttl seat0", &source, "open0", true)?;
+    // A later run would need a key that the script has not locked, so the earlier one stands.
+    stall_at_each_step(
+        "pttl seat0",
+        &source.replace("KEYS[1], ", "KEYS[1], 1) redis.call('SET', KEYS[1] .. now, "),
+        "open0",
+        true,
+    )
 }
 
 #[test]
 fn a_script_that_only_reads_is_not_answered_with_a_time_far_from_its_data() -> TestResult {
-    stall_at_each_step("", &format!("{NOW} return now + redis.call('PTTL', KEYS[1])"), "seat0", false)
+    stall_at_each_step("", &format!("{NOW} return now + redis.call('PTTL', KEYS[1])"), "seat0", false)?;
+    // It needs a second fetch, and keeps its time for that.
+    let seat = "(KEYS[1]:gsub('open', 'seat'))";
+    let source = format!("{NOW} return redis.call('GET', KEYS[1]) and now + redis.call('PTTL', {seat})");
+    stall_at_each_step("", &source, "open0", false)
 }
 
 #[test]
