@@ -15,6 +15,9 @@ const TTL_BUDGET_US: u64 = 200_000;
 /// Each must stay the same for about a round trip, and this long for a sync.
 const SYNC_US: u64 = 2_000;
 
+/// A span can be several times as long as usual, beside a `PTTL` or on a busy shard.
+const LONG_SPAN_FACTOR: u64 = 10;
+
 /// Admits steps as long as those that show the time closely are all on one shard.
 pub(crate) struct OneClock {
     slots: SlotMap,
@@ -48,19 +51,28 @@ pub(crate) struct FewClocks {
     lifetimes: OneClock,
     has_several: bool,
     ttls: u64,
+    /// The soonest that the `TTL` of a lifetime which the units give will change. Each attempt gives it anew, and would fail alike.
+    steady_ms: u64,
 }
 
 impl FewClocks {
     pub fn new(slots: SlotMap) -> Self {
         let (pttls, lifetimes) = (OneClock::for_unit(slots), OneClock::for_pipeline(slots));
-        Self { pttls, lifetimes, has_several: false, ttls: 0 }
+        Self { pttls, lifetimes, has_several: false, ttls: 0, steady_ms: u64::MAX }
     }
 
     pub fn admits(&mut self, steps: &[Step], host: &dyn ScriptHost) -> bool {
         self.has_several |= !self.lifetimes.admits(steps);
         self.ttls += steps.iter().filter(|step| step.shows_time() == Some(Precision::Seconds)).count() as u64;
+        let lasts_ms = |step: &Step| step.expiry_op()?.first_ttl_lasts_ms();
+        self.steady_ms = steps.iter().filter_map(lasts_ms).fold(self.steady_ms, u64::min);
         self.pttls.admits(steps)
-            && (!self.has_several || self.ttls * (host.round_trip_us() + SYNC_US) <= TTL_BUDGET_US)
+            && (!self.has_several || self.is_likely_to_last(host.round_trip_us() + SYNC_US))
+    }
+
+    fn is_likely_to_last(&self, span_us: u64) -> bool {
+        let long_span_us = (LONG_SPAN_FACTOR * span_us).min(2 * TTL_BUDGET_US);
+        self.ttls * span_us <= TTL_BUDGET_US && long_span_us / 1_000 < self.steady_ms
     }
 }
 

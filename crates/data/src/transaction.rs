@@ -117,8 +117,9 @@ impl Step {
         }
     }
 
+    /// Its operation, if that has to do with a deadline.
     #[inline]
-    pub(crate) fn expiry_op(&self) -> Option<&ExpiryOp> {
+    pub fn expiry_op(&self) -> Option<&ExpiryOp> {
         if let Op::Expiry(op) = &self.op { Some(op) } else { None }
     }
 

@@ -107,19 +107,34 @@ fn a_pipeline_that_keeps_ending_early_sends_each_step_only_a_few_times() {
     assert!(transactions == 1_000 && steps < 5 * 2_000, "{transactions} transactions had {steps} steps");
 }
 
+/// The most steps in a transaction for 100 copies of `input`, which must each get the `replies`.
+fn longest_transaction(input: &str, replies: &str) -> usize {
+    let (mut memory, mut session, mut longest) = (Memory::default(), Session::new(1), 0);
+    session.receive(input.repeat(100).as_bytes());
+    while let Some((id, request)) = session.poll_request(&memory) {
+        if let skein_commands::Request::Run(attempt) = &request {
+            longest = longest.max(attempt.transaction.steps.len());
+        }
+        memory.answer(&mut session, id, request);
+    }
+    assert_eq!(session.output(), replies.repeat(100).as_bytes());
+    longest
+}
+
 #[test]
 fn few_ttls_of_several_shards_share_a_transaction_and_any_number_of_one() {
-    let longest_transaction = |keys: [&str; 2]| {
-        let (mut memory, mut session, mut longest) = (Memory::default(), Session::new(1), 0);
-        keys.repeat(100).into_iter().for_each(|key| session.receive(&encode(&["TTL", key])));
-        while let Some((id, request)) = session.poll_request(&memory) {
-            if let skein_commands::Request::Run(attempt) = &request {
-                longest = longest.max(attempt.transaction.steps.len());
-            }
-            memory.answer(&mut session, id, request);
-        }
-        assert_eq!(session.output(), b":-2\r\n".repeat(200));
-        longest
+    let longest = |other| longest_transaction(&format!("TTL a\nTTL {other}\n"), ":-2\r\n:-2\r\n");
+    assert_eq!(["b", "{a}2"].map(longest), [100, 200]);
+}
+
+#[test]
+fn a_given_ttl_that_changes_at_once_shares_no_transaction_with_that_of_another_shard() {
+    let longest = |ms| {
+        let by_set = format!("SET a 1 PX {ms}\nTTL a\nSET b 1 PX {ms}\nTTL b\n");
+        let by_expire = format!("SET a 1\nPEXPIRE a {ms}\nTTL a\nTTL b\n");
+        longest_transaction(&by_set, &"+OK\r\n:2\r\n".repeat(2))
+            .max(longest_transaction(&by_expire, "+OK\r\n:1\r\n:2\r\n:-2\r\n"))
     };
-    assert_eq!([["a", "b"], ["a", "{a}2"]].map(longest_transaction), [100, 200]);
+    let [at_once, soon, later] = [1_500, 1_505, 2_000].map(longest);
+    assert!(at_once <= 3 && soon <= 3 && later >= 200, "{at_once}, {soon}, {later}");
 }
