@@ -5,6 +5,7 @@
 //!
 //! To the protocol a batch is a list of steps. Each step's position names its member, and a member's token is a step too.
 
+use crate::expected::Expected;
 use crate::limits::MAX_STEPS;
 use crate::{Op, Part, Step, Token, Transaction};
 
@@ -39,11 +40,14 @@ impl Transaction {
     }
 
     /// Whether it, or one of its members, writes and has no token. A second copy of it would be applied too.
+    ///
+    /// A script's fetch does not count. It has no token and may have steps that write, but is certain to be stale.
     pub fn writes_without_token(&self) -> bool {
         let is_token = |step: &Step| matches!(step.op, Op::Token(_));
         let mut members = self.steps.chunk_by(|one, next| one.member() == next.member());
         self.token.is_none()
             && members.any(|steps| steps.iter().any(|step| step.op.writes()) && !steps.iter().any(is_token))
+            && !self.steps.iter().any(|step| matches!(step.op, Op::Expect(Expected::Unknown)))
     }
 }
 

@@ -103,6 +103,19 @@ fn a_script_is_refused_only_for_a_shard_that_it_needs() {
     }
 }
 
+/// Such a write is refused once its command is two seconds old.
+#[test]
+fn a_fetch_of_the_pages_for_a_write_is_no_write_without_a_token() {
+    let mut memory = Memory::default();
+    fill_set(&mut memory, "{a}", 1);
+    let script = "redis.call('SET', '{c}', 1) return redis.call('SADD', '{a}', 'new')";
+    let (reply, attempts) = attempts(&mut memory, &["EVAL", script, "0"], |_| {});
+    let (last, fetches) = attempts.split_last().unwrap();
+    assert!(reply == ":1" && last.transaction.writes_without_token());
+    assert!(fetches.iter().any(|fetch| fetch.transaction.writes()), "no fetch has kept its writes");
+    assert!(!fetches.iter().any(|fetch| fetch.transaction.writes_without_token()));
+}
+
 #[test]
 fn guesses_on_all_shards_are_checked_in_one_round() {
     let script = "for i = 1, 100 do redis.call('INCR', i) end";
