@@ -102,3 +102,25 @@ The `TTL`'s shard was seldom stale, so its delay was never learned, and its gues
 | Other tests with two `PTTL`s, in `walks`, `full_disks`, the races and the exhaustive search | The second is a `TTL`. The races for one order also have keys whose `TTL`s change while they run. |
 
 Two earlier bugs partly return. [Scripts with `PTTL`s of two shards](bugs/scripts-with-ttls-of-two-shards-are-refused.md) get an error, and [`TTL`s on very slow links](bugs/dated-read-is-given-up-when-decided.md) can be refused.
+
+## A model review
+
+It found no wrong answer, and no way to give one transaction two outcomes. On real processes, random blocks and scripts gave and read lifetimes in every way, with and without tokens, while leaders were paused, killed and cut off.
+Each of 7,180 requests, beside 90 faults, either failed without effect or fitted one real instant that followed the order. The same check found 2 wrong answers in 1,444 before the cure, without any fault.
+Every deleted test has a replacement in the table above or a new name. Those for slow links are less strict, as the table says.
+
+It found these needless refusals:
+
+- **A given `TTL` can change at once.** That of `PX 1500` is 2 for one millisecond, in every attempt. A pipeline of 300 such `SET`s and `TTL`s took 9.5 s, against 0.16 s with whole seconds, because each shared transaction waited for its refusal.
+  They are now kept apart. A block of them [is always refused](bugs/ttls-of-several-shards-can-be-refused.md).
+- **A changed `TTL` was taken for overload.** The delegate backed off, and blamed overload in the end. Now the leader says why it abandons, the delegate tries again at once, and the refusal names the remedies.
+  Of 20 simulated blocks, the refused ones fell from 5 to 0 with 100 `TTL`s on 10 ms links, from 20 to 17 with 400, and from 1 to 0 with 1,000 on 1 ms links. A hopeless block makes more attempts, though only one at a time.
+- [A reading block with `TIME`](bugs/reading-block-with-time-is-always-refused.md), and [a slow script with a token](bugs/slow-script-with-a-token-is-told-to-get-one.md).
+
+Pipelines pay for the cure. These are single runs on a busy machine, with three shards on 1 ms links, and a release build only before:
+
+| Pipeline | Before | After |
+| --- | --- | --- |
+| 10,000 `TTL`s | 0.6 s | 8 s |
+| 2,000 `PTTL`s | 0.2 s | 9 s |
+| 2,000 pairs of `SET` and `TIME` | 0.3 s | 16 s |

@@ -114,6 +114,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [One answer can show two shards at different times](one-answer-shows-two-times.md)
 - [A transaction showed all of a lifetime that it had given, after part of it had passed](given-lifetime-is-shown-whole.md)
 - [A script could commit seconds after the `TIME` that it had read](script-commits-with-an-old-time.md)
+- [A block that only read several shards was always refused if its script read `TIME`](reading-block-with-time-is-always-refused.md)
+- [A slow script with a token was told to get one](slow-script-with-a-token-is-told-to-get-one.md)
 - [A lifetime could begin after the time that a later transaction showed](lifetime-begins-after-a-later-time.md)
 - [`KEYS` and `DBSIZE` could show two shards at different times](keys-shows-two-times.md)
 - [A script over two shards reads an earlier deadline than the one that it sets](script-reads-too-early-a-deadline.md)

@@ -11,15 +11,18 @@ links of 1 ms, and 8 of 20 blocks of 100 on links of 10 ms. With one shard 100 m
 
 A shard must prove that none of its `TTL`s changed during one to five message delays. Each changes once a second. If one has, the transaction is tried again until its deadline.
 
+A lifetime that the transaction gives begins anew in each attempt. The `TTL` of `PX 1500` falls from 2 to 1 after a millisecond, so every attempt fails. So does one that reads back a lifetime shorter than those delays.
+
 ## Fix
 
-None. `PEXPIRETIME` does not change with time, and a pipeline keeps the `TTL`s of two shards apart, so neither is affected.
+None. `PEXPIRETIME` does not change with time, and a pipeline lets only a few `TTL`s of several shards share a transaction, so neither is affected. The refusal names both.
 With many keys the refusal cannot be avoided: the block would tell both clocks to the millisecond, which [no protocol can](one-answer-shows-two-times.md).
+Nor can it for `PX 1500` on two shards: both `TTL`s are 2 only if both lifetimes begin in the same millisecond. To answer 1, a part would need two logged times.
 Beside a distant shard, a deadline that followed that shard's distance would leave room for more attempts.
 
 ## Test
 
-`ttls_are_not_refused_beside_a_distant_shard` in `testing/sim/tests/sim/dating_costs.rs` is expected to fail.
+`ttls_are_not_refused_beside_a_distant_shard` and `a_block_may_give_two_shards_a_second_and_a_half_and_read_both_ttls` in `testing/sim/tests/sim/dating_costs.rs` are expected to fail.
 
 ## Cost
 

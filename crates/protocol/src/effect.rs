@@ -100,6 +100,8 @@ pub enum Refusal {
     Blocked,
     /// A walk's snapshot was lost, or had a key that may or may not have ended, and it is too late to start again.
     NoSnapshot,
+    /// In its last attempt, a key ended or a `TTL` changed while the shards were dating it.
+    Outdated,
     /// It writes without a token, and has waited for so long that its client may have gone on to later writes.
     Late,
     /// It would take space on this shard, whose disks are full.
@@ -131,6 +133,9 @@ impl fmt::Display for Refusal {
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
             Self::NoSnapshot => f.write_str(
                 "keys expired just as their snapshot was taken, or a shard has lost it; SCAN needs no snapshot",
+            ),
+            Self::Outdated => f.write_str(
+                "a TTL changed or a key expired while several shards were being read; use PEXPIRETIME, hash tags or a plain pipeline",
             ),
             Self::Late => f.write_str(
                 "a write without a token could not be started in time; send it again",

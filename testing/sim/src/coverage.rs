@@ -139,9 +139,13 @@ impl Observation {
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,
             Err(Refusal::DiskFull(_) | Refusal::DiskTooSmall(_)) => Self::RefusedDiskFull,
-            Err(Refusal::Blocked | Refusal::NoSnapshot | Refusal::Late | Refusal::Damaged(_)) => {
-                Self::RefusedBlocked
-            }
+            Err(
+                Refusal::Blocked
+                | Refusal::NoSnapshot
+                | Refusal::Outdated
+                | Refusal::Late
+                | Refusal::Damaged(_),
+            ) => Self::RefusedBlocked,
         }
     }
 }

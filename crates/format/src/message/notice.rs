@@ -17,6 +17,8 @@ pub enum Notice {
     ExceedsMargin(TxnId),
     /// The leader abandons this transaction, whose next attempt must announce a verdict of this size.
     LargeReply(TxnId, u32),
+    /// The leader abandons this transaction, because one of its keys ended or a `TTL` changed while it was being dated.
+    Outdated(TxnId),
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

@@ -20,7 +20,7 @@ mod walking;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::script::ScriptRun;
+use skein_data::script::{ScriptRun, has_read_time};
 use skein_data::{Answer, Map, Part, ShardId, Verdict, Walk};
 use smallvec::{SmallVec, smallvec};
 
@@ -104,6 +104,8 @@ struct Job {
     refusals: u32,
     /// It has waited for a failover.
     was_held: bool,
+    /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
+    is_outdated: bool,
     /// Only set for a script of several shards.
     script_run: Option<ScriptRun>,
     /// This shard's disks are too small for it, so it has become a read of its token.
@@ -160,6 +162,7 @@ impl Job {
             not_before_us: 0,
             refusals: 0,
             was_held: false,
+            is_outdated: false,
             script_run,
             too_large_for: None,
         }
@@ -189,9 +192,10 @@ impl Job {
         Some(self.guards_lapse_us.map_or(limit, |at_us| limit.at_most(at_us.saturating_sub(cx.monotonic_us))))
     }
 
-    /// A read needs none for its guards, since its reply can still be dropped.
+    /// A read needs none for its guards, since its reply can still be dropped. But a leader dates no `TIME` without one.
     fn has_time_limit(&self) -> bool {
-        self.taken_up_us.is_some() || (self.writes && self.guards_lapse_us.is_some())
+        let has_time = || self.parts.iter().any(|(_, part)| has_read_time(&part.steps));
+        self.taken_up_us.is_some() || (self.guards_lapse_us.is_some() && (self.writes || has_time()))
     }
 
     fn have_guards_lapsed(&self, cx: &Context) -> bool {
@@ -350,7 +354,7 @@ impl Delegate {
         let mut attempt = Attempt {
             copies,
             origins: job.shards().map(|shard| directory.origin(shard, cx)).collect(),
-            job,
+            job: Job { is_outdated: false, ..job },
             sent_us: cx.now_us,
             resend,
             stranded: false,

@@ -113,6 +113,11 @@ impl Delegate {
                     // No pause, for the cause is gone, and each of its shards may need an attempt of its own.
                     return self.resume(job);
                 }
+                if job.is_outdated {
+                    // A pause would not help, and each attempt is another chance.
+                    job.refusals = 1;
+                    return self.resume(job);
+                }
                 if !is_paced_by_key {
                     // The cause is likely to persist, so retries back off exponentially.
                     let pause_us = cx.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
@@ -153,6 +158,12 @@ impl Delegate {
     pub fn on_margin_exceeded(&mut self, id: TxnId, shard: ShardId, cx: &Context) {
         if let Some(attempt) = self.attempt_mut(id, cx) {
             attempt.too_large_for = Some(shard);
+        }
+    }
+
+    pub fn on_outdated(&mut self, id: TxnId, cx: &Context) {
+        if let Some(attempt) = self.attempt_mut(id, cx) {
+            attempt.job.is_outdated = true;
         }
     }
 

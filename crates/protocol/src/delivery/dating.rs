@@ -39,7 +39,7 @@ use skein_data::{Applied, Precision, ShardTime, Timestamp, View};
 
 use super::certify::Run;
 use super::{Entry, Env, Open, Scheduler};
-use crate::{Dating, Evidence, Index, Mark, TxnId};
+use crate::{Dating, Evidence, Index, Mark, Notice, TxnId};
 
 /// The longest that a script keeps its locks to wait for its time.
 const MAX_WAIT_MS: u64 = 50;
@@ -159,6 +159,7 @@ impl Scheduler {
         self.throttle.charge(run.cost.total_bytes(), env.cx);
         env.cx.mark(Mark::SpanChecked);
         if run.true_until_ms <= latest_ms || precision == Precision::Millis {
+            env.cx.send(id.delegate, Notice::Outdated(id));
             // It needs a date and has none, so it has had no vote that counts.
             self.abandon(id, Mark::AbandonedOutdated, env);
             return None;

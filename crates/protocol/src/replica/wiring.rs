@@ -125,6 +125,7 @@ impl Replica {
             Notice::ShardFull => self.directory.hear_full(from.shard, cx),
             Notice::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
             Notice::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
+            Notice::Outdated(id) => self.delegate.on_outdated(id, cx),
             Notice::Contended(id, contention) => {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);

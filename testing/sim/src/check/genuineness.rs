@@ -107,7 +107,7 @@ fn named_in(message: &Message) -> &[TxnId] {
         Message::Evidence(Evidence::Vote(vote)) => &vote.id,
         Message::Evidence(Evidence::Outcome(id, _) | Evidence::Locked(id, ..))
         | Message::ReadReply(id, _)
-        | Message::Notice(Notice::AskRelease(id) | Notice::ExceedsMargin(id))
+        | Message::Notice(Notice::AskRelease(id) | Notice::ExceedsMargin(id) | Notice::Outdated(id))
         | Message::Notice(Notice::LargeReply(id, _) | Notice::Contended(id, _)) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::QueryStatus(id) | Request::TooOld(id) | Request::Arriving(id)) => id,

@@ -1,6 +1,6 @@
 //! What dates cost in message delays and refusals, for their own transactions and for others.
 
-use skein_protocol::{NodeId, Ticket};
+use skein_protocol::{NodeId, Refusal, Ticket};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::time_races::TWO_LIFETIMES;
@@ -228,4 +228,50 @@ fn reads_of_lifetimes_do_not_get_each_other_refused_beside_a_distant_shard() -> 
 fn ttls_are_not_refused_beside_a_distant_shard() {
     let refused = refusals_beside_a_distant_shard(100, LIFETIMES[2]).unwrap();
     assert!(refused == 0, "{refused} reads of lifetimes are refused");
+}
+
+/// The refusals among 20 blocks with this many `TTL`s of two shards, which change at random times.
+fn refusals_of_many_ttls(count: usize, link_ms: u64) -> TestResult<Vec<Refusal>> {
+    let mut cluster = TestCluster::with_delay(settings(2), link_ms * DELAY_US)?;
+    let mut rng = fastrand::Rng::with_seed(0);
+    let keys = || (0..count).map(|at| format!("seat{at}-{}", at % 2));
+    let sets = Vec::from_iter(keys().map(|key| format!("set {key} a for {}", rng.u64(90_000..91_000))));
+    let (ttls, mut refusals) = (Vec::from_iter(keys().map(|key| format!("ttl {key}"))), Vec::new());
+    cluster.run(SECOND_US)?;
+    cluster.call("s0a", &sets.join(", "))?;
+    for _ in 0..20 {
+        let block = cluster.ask("s0b", &ttls.join(", "))?;
+        cluster.run(SECOND_US + 350 * DELAY_US)?;
+        refusals.extend(cluster.world.reply(block).ok_or("no answer")?.clone().err());
+    }
+    Ok(refusals)
+}
+
+#[test]
+fn a_block_whose_ttls_change_is_tried_again_at_once_and_told_why_it_is_refused() -> TestResult {
+    let (of_some, of_many) = (refusals_of_many_ttls(100, 10)?, refusals_of_many_ttls(1_000, 10)?);
+    ensure(of_some.is_empty() && of_many == [Refusal::Outdated; 20], (of_some, of_many))
+}
+
+/// The same open bug.
+#[test]
+#[should_panic(expected = "Outdated")]
+fn a_block_may_give_two_shards_a_second_and_a_half_and_read_both_ttls() {
+    let mut cluster = TestCluster::new(settings(2)).unwrap();
+    let block = cluster.ask("s0b", "set new0 a for 1500, set new1 a for 1500, ttl new0, ttl new1").unwrap();
+    cluster.run(2 * SECOND_US).unwrap();
+    assert!(cluster.outputs(block).is_some(), "{:?}", cluster.world.reply(block));
+}
+
+/// The first request finds its node without any reading of the shards' times.
+#[test]
+fn a_block_that_only_reads_two_shards_may_have_a_script_that_reads_the_time() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let source = "return {redis.call('TIME'), redis.call('GET', KEYS[1])}";
+    for steps in ["get x1", "get x0, ttl x1", "require x1 >= 0"] {
+        let block = cluster.eval_before("s2b", source, &["seat0".into()], steps)?;
+        cluster.run(30 * DELAY_US)?;
+        cluster.committed_after_us(block)?;
+    }
+    Ok(())
 }
