@@ -33,3 +33,11 @@ So this change does **not** lower the rate of transfers in a noisy fleet. Each o
 
 A leader gives way before its average over 64 saves has caught up, so its surcharge was too small, and the leadership went round twice: 11 transfers in 160 s. The surcharge of the first 128 saves now averages over eight,
 which gives 8 or fewer. The plain mean of the term failed, because it counts the quick saves before the trouble began. The table above was measured before this change.
+With it, the first three seeds gave 103 elections and 12.1%, and the other case 29 elections.
+
+## Size, and the load seeds
+
+`Group` went from 176 methods and 28 fields to 135 and 19, and `Context` lost five flags. But `protocol` **grew** by 246 lines, where a model review had expected 300 fewer. Unit tests take 81 of them, the named timers 64, and the reasons about 50.
+The four backoffs had been small, and no rule could go. The search for silent replicas might, now that [replicas take turns](bugs/five-replicas-with-a-broken-link-can-have-no-leader.md), but a directed test requires its promptness.
+
+The parent commit misses a bound in 23 of 600 load seeds. With this policy and the turns, the sweep was stopped after 431 seeds. Each of those had reported the same figures as before.

@@ -255,3 +255,9 @@ the tests in `full_disks.rs`, on real file systems, and in `stalls.rs`; and the 
 
 **No client takes a shard down.** *Checked by* `skein fuzz`; the cluster tests in `limits.rs` and `replies.rs`; the data crate's tests of costs; and the simulator, in half of whose seeds
 ordinary transactions count as expensive.
+
+## A second binary
+
+`sim`, `fuzz` and `check` moved to `skein-lab`, so that operators do not install them. Stripped, `skein` took 24.3 MB at 4ed77cb2. At 550187f0, which also adds streams and `import`, it takes 21.1 MB and `skein-lab` 19.6 MB.
+
+The simulated disks and threads of `skein-env` are not behind a feature. `cargo build --release` builds both programs with the same features, so one would remove nothing. That code takes 29 kB of `skein`.
