@@ -86,6 +86,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Unused founders replaced a shard that an operator had forced to start](unused-founders-replace-a-forced-shard.md)
 - [Two bookings in one block overdrew a wallet](basket-overdraws-a-wallet.md)
 - [Commands after a failed `SELECT` changed database 0](failed-select-overwrites-database-0.md)
+- [Two imports at once mixed their values of a key](two-imports-mix-a-key.md)
 - [A copy of `cjson` shared its settings, and other differences from Redis](lua-libraries-differ-from-redis.md)
 - [A replaced leader answered a stale read with the help of an excluded replica](replaced-leader-gives-stale-read.md)
 - [OUTCOME said ABORTED of a commit whose token had been forgotten](outcome-says-aborted-for-a-commit.md)

@@ -31,3 +31,8 @@ It now also runs their steps one at a time. Seeds 10, 479 and 479 caught the mut
 
 The first version missed that `MSETNX` made one shard's writes depend on a guess which another checked. That one stopped at a failure, so a requirement could be judged on a wrong guess, and the block got `DECLINED` for `EXECABORT` or the reverse.
 Nothing was applied either way. A property test found it, in its 3,741st case.
+
+## A model review
+
+It sent 19,831 baskets between three wallets on three shards, which kept reaching both bounds, through six kills and two pauses of leaders. No read saw a bound broken, and the final balances matched the replies.
+Of 1,152 random blocks with no requirement after a write to its key, two got another reply than from version 0.1.0. Each had a script that failed, a second script, and then a false requirement. They now get the script's error for `DECLINED`.

@@ -3,6 +3,8 @@
 //! The transaction of each piece requires the value that the last one gave the marker, and gives it a new one. The last piece
 //! deletes it. So a later import knows that the part is not an application's data. And of two that run at once, or one and the
 //! late request of another that was killed, only one adds each piece.
+//!
+//! A collection that replaces the key deletes the marker too, or another import would add its remaining pieces to it.
 
 use std::sync::LazyLock;
 

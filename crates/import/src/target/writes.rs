@@ -4,6 +4,7 @@ use skein_client::{Command, Transaction};
 use skein_data::ValueType;
 use skein_rdb::Element;
 
+use super::marker::marker_of;
 use crate::staging::Entry;
 
 /// Makes the key from its first piece. Unless it `replaces`, the transaction is declined if the key exists.
@@ -17,7 +18,9 @@ pub(super) fn create(
     let transaction = match replaces {
         false => transaction.require_absent(&entry.name),
         // `DEL` would read the old value, and a batch of large ones would cost too much. `SET` reads nothing.
-        true if !is_string => transaction.set(&entry.name, "").command(Command::new("DEL").key(&entry.name)),
+        true if !is_string => transaction
+            .set(&entry.name, "")
+            .command(Command::new("DEL").key(&entry.name).key(marker_of(&entry.name))),
         true => transaction,
     };
     let transaction = add(transaction, entry, piece);

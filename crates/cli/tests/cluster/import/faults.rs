@@ -111,3 +111,19 @@ fn a_key_that_appears_during_the_import_is_not_overwritten() {
     assert!(ends(child, false).contains(r#"for 1 key: "159999""#));
     assert_eq!(words(cluster.ask("s0a", &["MGET 159998 159999"])), ["1", "mine"]);
 }
+
+#[test]
+fn a_small_value_that_replaces_a_part_of_a_large_one_is_not_added_to() {
+    let cluster = Cluster::start(1);
+    let file = |length| {
+        let (path, items) = (cluster.scratch.path().join(format!("{length}.json")), vec!["e"; length]);
+        std::fs::write(&path, format!(r#"{{"key":"list","type":"list","value":{items:?}}}"#)).unwrap();
+        path
+    };
+    let large = begin(&cluster, &file(10 * ELEMENTS), &[]);
+    grown(&cluster, "s0a", 0);
+    succeeds(import(&cluster, file(2)).arg("--replace"));
+    assert!(ends(large, false).contains(r#"for 1 key: "list""#));
+    assert_eq!(words(cluster.ask("s0a", &["LLEN list"])), ["2"]);
+    assert_eq!(words(cluster.ask("s0a", &["KEYS *"])), ["list"]);
+}
