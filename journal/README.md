@@ -44,7 +44,7 @@ A few words come up everywhere:
 - [Serving with a majority](rollback-tolerance.md)
 - [Counting every replica](counting-every-replica.md)
 - [A machine that is reverted with its memory](reverted-machines.md)
-- [Starting a shard once](origins.md)
+- [Starting a shard once](origins.md), whose first bootstrap was removed
 - [The config names each shard's founders](founders.md)
 - [Zones in the config](zones.md)
 - [Two histories of one shard](two-histories.md)
@@ -168,6 +168,9 @@ Older entries use words that the code and the documents [no longer do](plain-nam
 | `skein sim`, `fuzz` and `check` | `skein-lab sim`, `fuzz` and `check` |
 | exclusion, electorate, answers from memory | [removed](counting-every-replica.md) |
 | passive leader | [removed](bugs/acknowledged-write-stays-locked-on-a-healthy-shard.md) |
+| hold (of a clock), common time | [removed](one-moment.md) |
+| probe (of a client) | [stamp](stamps.md) |
+| first bootstrap, enrollment | [founders](founders.md) |
 | door | frontend |
 | lobby | pre-auth queue; in a replica, the leader queue |
 | parcel | frame |
@@ -180,7 +183,7 @@ Older entries use words that the code and the documents [no longer do](plain-nam
 | crowding, swamped | compaction backlog, write stall or full log |
 | sound, stray (file) | intact, orphan |
 | timetable, reaper | expiry index, active expiry |
-| stamp | timestamp |
+| stamp (of a transaction) | timestamp |
 | canvass | pre-vote |
 | poll | read index |
 | loyal (follower) | sticky |
