@@ -117,10 +117,11 @@ fn scripts_that_expect_the_times_of_two_shards_do_not_wait_for_each_other() -> T
 ///
 /// A `TTL` that changes meanwhile costs another attempt. So this takes the quicker of two runs, whose `TTL`s change half a second apart.
 fn read_over_long_links(extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<u64> {
-    Ok(read_ttls(90_000, &extra_us)?.min(read_ttls(90_500, &extra_us)?))
+    let read_ttls = |lifetime_ms| time_read("ttl seat0, ttl seat1", lifetime_ms, &extra_us);
+    Ok(read_ttls(90_000)?.min(read_ttls(90_500)?))
 }
 
-fn read_ttls(lifetime_ms: u64, extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<u64> {
+fn time_read(steps: &str, lifetime_ms: u64, extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<u64> {
     let mut cluster = TestCluster::new(settings(2))?;
     cluster.call("s0a", &format!("set seat0 ann for {lifetime_ms}, set seat1 ann for {lifetime_ms}"))?;
     let nodes: Vec<_> = cluster.world.nodes().collect();
@@ -130,7 +131,7 @@ fn read_ttls(lifetime_ms: u64, extra_us: impl Fn(NodeId, NodeId) -> u64) -> Test
     cluster.run(10 * SECOND_US)?;
     cluster.call("s0b", "set x0 a, set x1 a")?;
     cluster.run(SECOND_US)?;
-    let block = cluster.ask("s0b", "ttl seat0, ttl seat1")?;
+    let block = cluster.ask("s0b", steps)?;
     cluster.run(4 * SECOND_US)?;
     cluster.committed_after_us(block)
 }
@@ -140,6 +141,17 @@ fn read_ttls(lifetime_ms: u64, extra_us: impl Fn(NodeId, NodeId) -> u64) -> Test
 fn ttls_of_distant_shards_are_answered() -> TestResult {
     for far_us in [20, 30, 45, 60, 80].map(|delays| delays * DELAY_US) {
         let took_us = read_over_long_links(|from, to| if from.shard == to.shard { 0 } else { far_us })?;
+        ensure(took_us < 7 * far_us, (far_us, took_us))?;
+    }
+    Ok(())
+}
+
+/// A `PTTL` needs no second attempt, so every run has the limit. From 60 ms on, the distant reply comes over a retry interval after the decision.
+#[test]
+fn a_pttl_of_a_distant_shard_is_answered_at_the_first_attempt() -> TestResult {
+    for far_us in [20, 30, 45, 60, 80].map(|delays| delays * DELAY_US) {
+        let extra_us = |from: NodeId, to: NodeId| if from.shard == to.shard { 0 } else { far_us };
+        let took_us = time_read("get seat0, pttl seat1", 90_000, extra_us)?;
         ensure(took_us < 7 * far_us, (far_us, took_us))?;
     }
     Ok(())
