@@ -69,3 +69,15 @@ The aim was that `protocol` and the crates taken from it be shorter than it had 
 
 A boundary costs lines: accessors in place of fields, types for advice, the translation, and a comment on every public item. The lock table's recount adds 60. I looked for duplicated logic in `delivery/` and
 most of `delegate/`, and found little. To be much shorter the protocol must lose a mechanism, such as the announced replies for small disks.
+
+## A model review
+
+By reading, it found no fault in the move:
+
+- `AbandonInherited`, `AbandonAfterVote`, `VotedReadsStayInDoubt`, `TentativeTimestampIsKnown`, `NoRevote` and `SnapshotOmitsKeysThatOthersFindAlive` plant the same bugs as at 4ed77cb2.
+- It found no message, input or inherited transaction that reaches the new assertions. Callers check the phase first, and a new leader's clock covers every logged proposal.
+- `may_be_abandoned` means what it did, because a part that takes a snapshot is always marked as a read of several shards.
+
+The [two tests that take the quicker of two runs](one-moment.md#the-tests-of-the-holds) came from a review of [the holds](bugs/ttls-of-two-shards-count-from-two-instants.md#review).
+That of distant shards belongs to neither bug that partly returned. Its first run alone would now fail: at 80 ms it takes 8.2 times the distance, and the limit is 7.
+`a_read_is_not_given_up_just_after_its_decision` passed with its fix taken out. The new `a_pttl_of_a_distant_shard_is_answered_at_the_first_attempt` fails without that fix, and has the old distances and limit in every run.
