@@ -81,7 +81,7 @@ impl Block {
             Err(Error::TransactionTooLarge)
         };
         match planned {
-            Ok(shape) => self.queued.push(Queued { shape, end: self.plan.steps().len() as u32 }),
+            Ok(shape) => self.queued.push(Queued { shape, end: self.plan.next_position() }),
             Err(error) => self.abort(error.in_command(self.queued.len()).aborts()),
         }
     }

@@ -8,7 +8,7 @@ use skein_data::{Blob, Key, Op, Step, Token, TokenUse, Transaction, parse_intege
 use crate::Args;
 use crate::error::Error;
 
-/// Each step's position is its index, so the steps of one command are a range, and so are its outputs.
+/// Positions rise from step to step, so the steps of one command are a range, and so are its outputs.
 #[derive(Default)]
 pub(crate) struct Plan {
     pub transaction: Transaction,
@@ -20,8 +20,7 @@ pub(crate) struct Plan {
     /// The first and the last slot that `SCAN` and the like cover, unless they cover all.
     pub visible_slots: Option<(u16, u16)>,
     payload_bytes: usize,
-    /// The offset of [`Plan::command_number`].
-    first_number: u32,
+    skipped_positions: usize,
     /// Set for a script's calls, which must draw the same elements when the script is run again.
     pub seed: Option<u64>,
 }
@@ -32,15 +31,19 @@ impl Plan {
         Self { transaction, is_block: true, ..Self::default() }
     }
 
-    /// Clears the plan for a script's next call, which follows `earlier_steps` steps of the same transaction.
-    pub fn start_call(&mut self, earlier_steps: usize) {
+    /// Clears the plan for a script's next call.
+    pub fn start_call(&mut self) {
         self.transaction.steps.clear();
-        (self.payload_bytes, self.first_number) = (0, (MAX_STEPS + earlier_steps) as u32);
+        self.payload_bytes = 0;
     }
 
-    /// A number for the next command, that no other in its transaction has.
-    pub fn command_number(&self) -> u32 {
-        self.first_number + self.steps().len() as u32
+    pub fn next_position(&self) -> u32 {
+        (self.steps().len() + self.skipped_positions) as u32
+    }
+
+    /// Leaves a gap before the next step. It is only for a block with a procedure, which is never merged with others.
+    pub fn skip_positions(&mut self, count: usize) -> Result<(), Error> {
+        self.reserve(count, 0).map(|()| self.skipped_positions += count)
     }
 
     /// The seed for a command that picks elements at random. It travels in the step, so all replicas pick the same.
@@ -81,13 +84,15 @@ impl Plan {
 
     pub fn push_key(&mut self, key: Key, op: Op) -> Result<(), Error> {
         self.reserve(1, key.name.len() + op.payload_bytes())?;
-        self.transaction.steps.push(Step { position: self.steps().len() as u32, key, op });
+        self.transaction.steps.push(Step { position: self.next_position(), key, op });
         Ok(())
     }
 
     /// Counts steps and bytes against the transaction's limits, or fails if they do not fit.
     pub fn reserve(&mut self, steps: usize, bytes: usize) -> Result<(), Error> {
-        if self.steps().len() + steps > MAX_STEPS || self.payload_bytes + bytes > MAX_TRANSACTION_BYTES {
+        if self.next_position() as usize + steps > MAX_STEPS
+            || self.payload_bytes + bytes > MAX_TRANSACTION_BYTES
+        {
             return Err(Error::TransactionTooLarge);
         }
         self.payload_bytes += bytes;

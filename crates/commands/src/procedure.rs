@@ -26,11 +26,13 @@ pub(crate) struct Procedure<'a> {
     /// Turns the body's output into the reply.
     pub shape: Shape,
     pub body: Body<'a>,
+    /// Plans a client's call as plain steps instead, if it can.
+    pub shortcut: fn(&mut Plan, Args) -> Result<Option<Shape>, Error>,
 }
 
 impl<'a> Procedure<'a> {
     pub fn new(shape: Shape, body: impl FnOnce(&mut Access) -> Result<Output, Error> + 'a) -> Self {
-        Self { shape, body: Box::new(body) }
+        Self { shape, body: Box::new(body), shortcut: |_, _| Ok(None) }
     }
 }
 
@@ -41,7 +43,10 @@ pub(crate) fn plan(
     parse: ProcedureParser,
     args: Args,
 ) -> Result<Shape, Error> {
-    let shape = parse(args)?.shape;
+    let Procedure { shape, shortcut, .. } = parse(args)?;
+    if let Some(shape) = shortcut(plan, args)? {
+        return Ok(shape);
+    }
     let eval = Eval::procedure(command, args.iter().map(|word| Blob::new(word)).collect(), writes);
     plan.push_key(Key::data(Blob::default()), Op::Eval(Box::new(eval))).map(|()| shape)
 }

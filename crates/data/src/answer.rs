@@ -169,8 +169,6 @@ impl Answer {
             return Self::Batch(Verdict::by_member(verdicts).iter().map(|shards| Self::of(shards)).collect());
         }
         if !guesses.is_empty() {
-            guesses.sort_unstable();
-            guesses.dedup_by_key(|guess| guess.command);
             return Self::Postponed(Box::new(RetryReason::Guesses(guesses)));
         }
         // Staleness outranks any failure, because the script might not have failed on fresh data.

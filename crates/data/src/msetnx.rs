@@ -1,9 +1,7 @@
-//! Setting several keys if none of them exists, in a transaction that commits either way: `MSETNX` inside `MULTI`.
+//! `MSETNX` as the logs of version 0.1.0 have it. It is now a procedure, and these steps are only replayed.
 //!
-//! That makes one shard's writes depend on another's keys, and shards exchange only verdicts. So the steps carry a
-//! **guess**, of a kind that each shard can check alone: either that no key exists, or that one particular key does.
-//! A shard that finds the guess wrong says what it found instead. The attempt then changes nothing, and the delegate
-//! makes the next with the better guess. A part that is the whole transaction needs none.
+//! They carry a **guess** that each shard can check alone: either that no key exists, or that one particular key does.
+//! If a shard finds the guess wrong, the transaction changes nothing. A part that is the whole transaction needs none.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,19 +25,12 @@ enum Action {
 }
 
 impl MsetnxOp {
-    /// The steps that set all of `pairs` or none. No other command of the transaction may have the same number.
+    /// The steps of a first attempt to set all of `pairs` or none, for tests. No other command of the transaction may have the same number.
     pub fn steps<K: Clone>(command: u32, pairs: &[(K, Blob)]) -> impl Iterator<Item = (K, Self)> {
         let op = move |action| Self { guess: Guess { command, taken: None }, action };
         let looks =
             pairs.iter().zip(0..).map(move |((key, _), number)| (key.clone(), op(Action::Look(number))));
         looks.chain(pairs.iter().map(move |(key, value)| (key.clone(), op(Action::Set(value.clone())))))
-    }
-
-    /// Adopts the corrected guess for its command, if `guesses` has one. They must be sorted.
-    pub(crate) fn correct(&mut self, guesses: &[Guess]) {
-        if let Ok(at) = guesses.binary_search_by_key(&self.guess.command, |guess| guess.command) {
-            self.guess = guesses[at];
-        }
     }
 
     /// The value that it may write.

@@ -11,6 +11,6 @@ pub enum RetryReason {
     Due(Vec<Due>),
     /// The outputs fit the limit, but not the parts' quotas. These, one for each part, would do.
     OutputQuotas(Vec<u32>),
-    /// Some guesses were wrong, and these are better. They are sorted, and no two are for one command.
+    /// Some guesses were wrong, in a transaction of version 0.1.0 whose delegate is gone.
     Guesses(Vec<Guess>),
 }

@@ -9,7 +9,7 @@ use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
 use crate::step::LONG_KEY_BYTES;
-use crate::{ExpiryOp, Guess, Key, KeySource, Op, Precision, ShardId, SlotMap, Space, Step, Token};
+use crate::{ExpiryOp, Key, KeySource, Op, Precision, ShardId, SlotMap, Space, Step, Token};
 
 /// What a client asks for, to be done atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,15 +86,6 @@ impl Part {
             _ => step.shows_time(),
         };
         self.steps.iter().enumerate().filter_map(shows).max()
-    }
-
-    /// Adopts corrected guesses for its `MSETNX` commands. They must be sorted.
-    pub fn correct(&mut self, guesses: &[Guess]) {
-        for step in &mut self.steps {
-            if let Op::Msetnx(op) = &mut step.op {
-                op.correct(guesses);
-            }
-        }
     }
 
     /// Whether it removes all of its shard's keys, and so conflicts with everything there.

@@ -147,8 +147,6 @@ marks! {
     RefusalDelayed,
     /// A request met a key past its deadline, and waited for that to be expired.
     PostponedForExpiry,
-    /// A delegate had guessed wrong whether keys exist, and tried again.
-    GuessedAgain,
     /// A leader expired keys that it found in its expiry index.
     ActivelyExpired,
     /// A delegate narrowed its window at a slow shard.

@@ -1,12 +1,13 @@
 //! Strings and counters.
 
-use skein_data::{Condition, ExpiryOp, MsetnxOp, Op, StringOp};
+use skein_data::{Condition, ExpiryOp, Op, Output, StringOp};
 
 use super::expiry::ExpiryFormat;
 use super::keys::each;
 use crate::Args;
 use crate::error::Error;
-use crate::plan::{Plan, integer, is, value};
+use crate::plan::{Plan, integer, is, name, value};
+use crate::procedure::{Access, Procedure};
 use crate::reply::Shape;
 
 type Planned = Result<Shape, Error>;
@@ -133,22 +134,34 @@ pub fn mset(plan: &mut Plan, args: Args) -> Planned {
     Ok(Shape::Ok)
 }
 
-pub fn msetnx(plan: &mut Plan, args: Args) -> Planned {
-    if args.len() == 2 {
-        return setnx(plan, args);
-    }
+pub fn msetnx(args: Args) -> Result<Procedure, Error> {
     let pairs = pairs("msetnx", args)?;
-    if plan.is_block {
-        let pairs: Vec<_> = pairs.iter().map(|&[key, new]| (key, value(new))).collect();
-        MsetnxOp::steps(plan.command_number(), &pairs).try_for_each(|(key, op)| plan.push(key, op.into()))?;
-        return Ok(Shape::First);
+    pairs.iter().try_for_each(|[key, _]| name(key).map(drop))?;
+    let body = move |data: &mut Access| {
+        for [key, _] in pairs {
+            if data.read(key, Op::Exists)? == Output::flag(true) {
+                return Ok(Output::flag(false));
+            }
+        }
+        pairs.iter().try_for_each(|[key, new]| data.write(key, Op::Set(value(new))))?;
+        Ok(Output::flag(true))
+    };
+    Ok(Procedure { shortcut: msetnx_as_steps, ..Procedure::new(Shape::First, body) })
+}
+
+/// Outside a block, guards can reject the whole transaction, so it never needs a second attempt.
+fn msetnx_as_steps(plan: &mut Plan, args: Args) -> Result<Option<Shape>, Error> {
+    if args.len() == 2 {
+        return setnx(plan, args).map(Some);
+    } else if plan.is_block {
+        // In the answers that version 0.1.0 has saved under tokens, it has a position for each argument.
+        return plan.skip_positions(args.len() - 1).map(|()| None);
     }
-    // Outside a block, guards can reject the whole transaction, so it never needs a second attempt.
-    for [key, new] in pairs {
+    for [key, new] in pairs("msetnx", args)? {
         plan.push(key, Op::Guard(Condition::Absent))?;
         plan.push(key, Op::Set(value(new)))?;
     }
-    Ok(Shape::AllOrNone)
+    Ok(Some(Shape::AllOrNone))
 }
 
 pub(super) fn pairs<'a>(name: &'static str, args: Args<'a>) -> Result<&'a [[&'a [u8]; 2]], Error> {

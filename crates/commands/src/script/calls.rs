@@ -103,7 +103,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         match (command.action, command.scope, command.name) {
             (Action::Data(planner), Scope::Anywhere | Scope::InBlock, _) => self.run(planner, args, out)?,
             (Action::Procedure(parse), ..) => {
-                let (Procedure { shape, body }, position) =
+                let (Procedure { shape, body, .. }, position) =
                     (parse(args)?, call_position(self.position, self.count));
                 shape.write(&[(position, body(&mut Access { recorder: self.recorder, position })?)], out);
             }
@@ -141,7 +141,7 @@ impl<'r, 'a> Calls<'r, 'a> {
 
     fn run(&mut self, planner: Planner, args: Args, out: &mut Writer) -> Result<(), Error> {
         let Self { plan, recorder, outputs, .. } = self;
-        plan.start_call(recorder.steps());
+        plan.start_call();
         // Steps of the golden ratio keep the seeds of a script's calls far apart.
         plan.seed =
             Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));

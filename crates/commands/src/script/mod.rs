@@ -14,6 +14,7 @@ mod time_reading;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use skein_data::limits::MAX_STEPS;
 use skein_data::script::{Cause, ScriptFailure, ScriptRun, has_read_time};
 use skein_data::{Answer, Key, Op, Rejection, SlotMap, Step, Transaction};
 
@@ -209,7 +210,13 @@ impl Execution {
 
     /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
-        let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
+        let Answer::Stale(snapshots) = answer else {
+            return Some(if is_of_plain_steps(&answer, &self.program) {
+                answer
+            } else {
+                in_programs_terms(answer)
+            });
+        };
         self.forecast.on_stale(&snapshots);
         self.fetch_sent_us = self.forecast.sent_us;
         self.answer_bytes = snapshots.iter().map(|snapshot| snapshot.size_bytes()).sum();
@@ -444,6 +451,21 @@ impl Execution {
 
 fn failure(position: u32, cause: Cause) -> Answer {
     Answer::ScriptFailed(Box::new(ScriptFailure { position, cause }))
+}
+
+/// Whether a token has saved `answer` while `MSETNX` was no procedure, as in version 0.1.0. Its positions are then the request's own.
+/// In a run, only the calls of a Lua script have positions like those.
+fn is_of_plain_steps(answer: &Answer, program: &Transaction) -> bool {
+    let is_plain = |position: u32| (1..MAX_STEPS as u32).contains(&position);
+    program.scripts().all(|eval| eval.is_procedure)
+        && program.scripts().any(|eval| eval.source.as_deref() == Some(b"msetnx"))
+        && match *answer {
+            Answer::Committed(ref outputs) => outputs.iter().any(|&(position, _)| is_plain(position)),
+            Answer::Rejected(Rejection::Declined { position } | Rejection::Failed { position, .. }) => {
+                is_plain(position)
+            }
+            _ => false,
+        }
 }
 
 /// Turns the positions of a run's steps into those of the request's own.

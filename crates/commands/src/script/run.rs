@@ -358,8 +358,7 @@ impl Run {
     /// Turns it into a run that only reads, and only `keys`. Of a step that writes, it reads the key and no page.
     pub fn reduce_to_reads(&mut self, keys: &BTreeSet<Key>) {
         self.steps.retain(|step| keys.contains(&step.key) && !is_ending(step));
-        for step in self.steps.iter_mut().filter(|step| step.op.writes() || matches!(step.op, Op::Msetnx(_)))
-        {
+        for step in self.steps.iter_mut().filter(|step| step.op.writes()) {
             step.op = Op::Exists;
         }
     }

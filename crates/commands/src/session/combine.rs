@@ -26,7 +26,7 @@ pub(super) struct Combined {
 #[derive(Clone, Copy, Default)]
 struct Traits {
     is_block: bool,
-    /// It has a token or a condition, or is an `MSETNX`.
+    /// It has a token or a condition.
     needs_batch: bool,
     /// It flushes, or is a `WATCH`.
     needs_merge: bool,
@@ -47,7 +47,7 @@ impl Traits {
             ..Self::default()
         };
         for Step { op, .. } in plan.steps() {
-            traits.needs_batch |= matches!(op, Op::Guard(_) | Op::Require(_) | Op::Msetnx(_));
+            traits.needs_batch |= matches!(op, Op::Guard(_) | Op::Require(_));
             traits.needs_merge |= matches!(op, Op::Flush);
             traits.is_script |= matches!(op, Op::Eval(_));
             traits.writes |= op.writes();

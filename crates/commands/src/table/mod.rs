@@ -182,7 +182,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("substr", 4, strings::getrange, "Returns a part of a key's value.").reads(First),
             data("setrange", 4, strings::setrange, "Overwrites a part of a key's value.").writes(First),
             data("mset", -3, strings::mset, "Sets several keys at one instant.").writes(Pairs),
-            data("msetnx", -3, strings::msetnx, "Sets several keys if none of them exists.").writes(Pairs),
+            procedure("msetnx", -3, strings::msetnx, "Sets several keys if none of them exists.").writes(Pairs),
             data("append", 3, strings::append, "Appends to a key's value.").writes(First),
             data("incr", 2, strings::incr, "Adds one and returns the sum.").writes(First),
             data("decr", 2, strings::decr, "Subtracts one and returns the rest.").writes(First),

@@ -10,7 +10,7 @@ use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Due, Key, MapStore, Output, Part, Record, Records, RetryReason, Rights, ShardId, SlotMap, Space,
+    Answer, Due, Key, MapStore, Output, Record, Records, RetryReason, Rights, ShardId, SlotMap, Space,
     Timestamp, TokenWindow, Transaction, Value, apply, certify,
 };
 
@@ -64,11 +64,7 @@ impl Memory {
         match Answer::of(&verdicts) {
             Answer::Postponed(retry_reason) => match *retry_reason {
                 RetryReason::Due(due) => self.run(Due::expire(due)).and_then(|_| self.run(transaction)),
-                RetryReason::Guesses(guesses) => {
-                    let mut whole = Part::from(transaction);
-                    whole.correct(&guesses);
-                    self.run(Transaction { steps: whole.steps, token: whole.token })
-                }
+                RetryReason::Guesses(_) => panic!("no request has steps that guess"),
                 RetryReason::OutputQuotas(quotas) => self.run_with(transaction, &quotas),
             },
             answer => Ok(answer),

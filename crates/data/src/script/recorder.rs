@@ -104,8 +104,7 @@ impl<'a> Recorder<'a> {
     pub fn new(source: &'a &'a dyn Source, unix_ms: u64, limit_bytes: u64) -> Self {
         const USUAL_STEPS: usize = 12;
         let budget = Budget { limit_bytes, allowance_bytes: u64::MAX };
-        let mut executor = Executor::new(source, Timestamp::default(), ShardTime::default(), budget);
-        executor.guess_check.is_whole = true;
+        let executor = Executor::new(source, Timestamp::default(), ShardTime::default(), budget);
         Self {
             source: *source,
             executor,
@@ -134,12 +133,6 @@ impl<'a> Recorder<'a> {
 
     /// Keeps a step whose result no script sees.
     pub fn keep(&mut self, step: Step) -> Result<(), StepError> {
-        // What it does to its own key depends on the other keys of its command, so those must be known.
-        if matches!(step.op, Op::Msetnx(_)) {
-            self.observe(Step { op: Op::Exists, ..step.clone() })?;
-            self.executor.step(&step.key, &step.op)?;
-            self.indexed += 1;
-        }
         self.push(step);
         Ok(())
     }

@@ -1,8 +1,8 @@
-//! Commands that set all of their keys or none, among other steps.
+//! Commands that set all of their keys or none, among other steps, as the logs of version 0.1.0 have them.
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use skein_data::{Answer, MsetnxOp, Op, RetryReason, SlotMap, Transaction};
+use skein_data::{Answer, MsetnxOp, Op, SlotMap, Transaction};
 
 use crate::{Database, any_database, any_op, transaction};
 
@@ -17,6 +17,7 @@ pub fn any_block() -> impl Strategy<Value = Transaction> {
     prop::collection::vec(command, 1..=MAX_COMMANDS).prop_map(|commands| {
         transaction(commands.into_iter().zip(0..).flat_map(|(command, number)| match command {
             Ok(pairs) => MsetnxOp::steps(number, &pairs).map(|(key, op)| (key, op.into())).collect(),
+            Err((key, Op::Require(condition))) => vec![(key, Op::RequireBefore(condition))],
             Err(step) => vec![step],
         }))
     })
@@ -28,20 +29,11 @@ proptest! {
     #[test]
     fn guessing_on_three_shards_ends_as_knowing_on_one(mut cut in any_database(), block in any_block()) {
         let mut whole: Database = cut.clone();
-        let mut parts = block.clone().split(&SlotMap::even(3));
-        let mut attempts = 1;
-        let answer = loop {
-            cut.clock = whole.clock;
-            let answer = cut.run_parts(&parts);
-            let Answer::Postponed(retry_reason) = &answer else { break answer };
-            let RetryReason::Guesses(guesses) = &**retry_reason else { break answer };
-            parts.iter_mut().for_each(|(_, part)| part.correct(guesses));
-            attempts += 1;
-            prop_assert!(attempts <= 2 * MAX_COMMANDS);
-        };
+        let (before, answer) = (cut.records.clone(), cut.run_parts(&block.clone().split(&SlotMap::even(3))));
         match (answer, whole.run_on(1, block)) {
+            (Answer::Postponed(_), _) => prop_assert_eq!(cut.records, before),
             // Which keys are found due first depends on the guesses.
-            (Answer::Postponed(_), _) | (_, Answer::Postponed(_)) => {}
+            (_, Answer::Postponed(_)) => {}
             (answer, expected) => prop_assert_eq!((answer, cut.records), (expected, whole.records)),
         }
     }

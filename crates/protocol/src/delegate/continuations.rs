@@ -153,15 +153,7 @@ impl Delegate {
                 cx.mark(Mark::PostponedForExpiry);
                 self.postpone(job, due, cx);
             }
-            RetryReason::Guesses(guesses) => {
-                cx.mark(Mark::GuessedAgain);
-                for (_, share) in &mut job.parts {
-                    let mut part = Part::clone(share);
-                    part.correct(&guesses);
-                    *share = Arc::new(part.into());
-                }
-                self.resume(job);
-            }
+            RetryReason::Guesses(_) => unreachable!("no request has steps that guess"),
             RetryReason::OutputQuotas(quotas) => {
                 for ((_, part), output_quota_bytes) in job.parts.iter_mut().zip(quotas) {
                     *part = Arc::new(

@@ -1,8 +1,8 @@
 //! The history of requests and replies. It checks that a request is answered once, takes effect at most once, and has no
 //! effect if it was refused. For a request with scripts, that holds of each attempt and of all attempts together.
 
-use skein_data::script::{Expected, ScriptRun};
-use skein_data::{Answer, Map, Op, Output, Part, Step, Timestamp, Transaction};
+use skein_data::script::ScriptRun;
+use skein_data::{Answer, Map, Op, Part, Step, Timestamp, Transaction};
 use skein_protocol::{Decision, Delivery, NodeId, Refusal, Ticket, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
@@ -250,15 +250,8 @@ impl History {
             let (missing, steps) =
                 self.applied.entry(request).or_insert((decision.verdicts.len(), Vec::new()));
             *missing -= 1;
-            let (mut logged, mut own) = (proposed.part.unpack().steps.into_iter().peekable(), Vec::new());
-            while let Some(step) = logged.next() {
-                // Run alone, a step of `MSETNX` would not know that another has found its key taken.
-                let is_idle = matches!(step.op, Op::Msetnx(_))
-                    && logged
-                        .peek()
-                        .is_some_and(|next| next.op == Op::Expect(Expected::Output(Output::Integer(0))));
-                own.extend((step.op.writes() && !is_idle).then_some(step));
-            }
+            let mut own = proposed.part.unpack().steps;
+            own.retain(|step| step.op.writes());
             // Every shard logs each flush. A single flush before all other steps has the same effect.
             if let Some(last) = own.iter().rposition(|step| step.op == Op::Flush) {
                 steps.insert(0, own.drain(..=last).next_back().expect("the flush was just found"));

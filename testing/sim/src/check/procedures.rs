@@ -33,6 +33,13 @@ pub(super) fn evaluate(
             run(destination, Contents::Set(common.clone()).into());
             Output::count(common.len() as u64)
         }
+        (b"msetnx", _) => {
+            let is_free = words.iter().step_by(2).all(|key| run(key, Op::Type) == Output::Nil);
+            for [key, value] in words.as_chunks().0.iter().filter(|_| is_free) {
+                run(key, Op::Set(value.clone()));
+            }
+            Output::flag(is_free)
+        }
         (b"rename", [source, destination]) => {
             let all = run(source, SortedSetOp::Range(RangeQuery::ALL).into());
             if all.items().is_empty() {

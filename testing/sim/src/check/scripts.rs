@@ -71,10 +71,8 @@ pub(super) fn writes(
 
 /// Whether `answer` names the first requirement that is false if the steps run one at a time, or rightly names none.
 pub(super) fn declines_alike(steps: &[Step], answer: &Answer, state: &Records) -> bool {
-    let has = |is_it: fn(&Op) -> bool| steps.iter().any(|step| is_it(&step.op));
     let is_decline = |answer: &Answer| matches!(answer, Answer::Rejected(Rejection::Declined { .. }));
-    // A step of `MSETNX` cannot run alone.
-    if !has(|op| matches!(op, Op::Require(_))) || has(|op| matches!(op, Op::Msetnx(_))) {
+    if !steps.iter().any(|step| matches!(step.op, Op::Require(_))) {
         return true;
     }
     let modelled = Model::new(state, Timestamp::default()).run(steps).0;

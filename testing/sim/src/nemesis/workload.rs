@@ -1,9 +1,10 @@
 //! What the clients ask for. The keys are few, so that nearly everything conflicts.
 
+use skein_data::script::Eval;
 use skein_data::{
     Answer, Blob, Condition, Key, Op, Output, Precision, ShardId, Step, Token, TokenUse, Transaction, Watched,
 };
-use skein_data::{Cost, Deadline, ExpireIf, ExpiryOp, HashOp, MsetnxOp, Walk};
+use skein_data::{Cost, Deadline, ExpireIf, ExpiryOp, HashOp, Walk};
 use skein_protocol::{NodeId, Settings};
 
 use super::Theme;
@@ -263,9 +264,8 @@ impl Workload {
         // Any other use of a counter would hide what goes wrong among adds and tests.
         let only_counts = rng.percent(40);
         while members.len() < length {
-            let kind = rng.pick(&[
-                Count, Count, Count, Guarded, Append, Write, Read, Mixed, Fields, Joint, Resend, Outcome,
-            ]);
+            let kind = rng
+                .pick(&[Count, Count, Count, Guarded, Append, Write, Read, Mixed, Fields, Resend, Outcome]);
             let kind = if only_counts { Count } else { kind };
             let has_lifetimes = self.theme == Theme::Lifetimes;
             let kind = if has_lifetimes && rng.percent(40) {
@@ -529,10 +529,12 @@ fn field_ops(number: usize, rng: &mut Rng) -> Vec<Op> {
 
 /// Puts a command that sets all the keys of `steps`, or none, before a few of those.
 fn jointly(mut steps: Vec<(Key, Op)>, number: usize, rng: &mut Rng) -> Vec<(Key, Op)> {
-    let pairs: Vec<_> = steps.iter().map(|(key, _)| (key.clone(), number.to_string().into())).collect();
+    let keys = Vec::from_iter(steps.iter().map(|(key, _)| key.clone()));
+    let words = keys.iter().flat_map(|key| [key.name.clone(), number.to_string().into()]).collect();
     steps.truncate(rng.pick(&[0, 1]));
-    steps.extend(pairs.iter().filter(|_| rng.percent(50)).map(|(key, _)| (key.clone(), Op::Delete)));
-    MsetnxOp::steps(0, &pairs).map(|(key, op)| (key, op.into())).chain(steps).collect()
+    steps.insert(0, (Key::data(""), Op::Eval(Box::new(Eval::procedure("msetnx", words, true)))));
+    steps.extend(keys.into_iter().filter(|_| rng.percent(50)).map(|key| (key, Op::Delete)));
+    steps
 }
 
 pub(crate) fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transaction {
