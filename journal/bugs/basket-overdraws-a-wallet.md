@@ -32,6 +32,12 @@ It now also runs their steps one at a time. Seeds 10, 479 and 479 caught the mut
 The first version missed that `MSETNX` made one shard's writes depend on a guess which another checked. That one stopped at a failure, so a requirement could be judged on a wrong guess, and the block got `DECLINED` for `EXECABORT` or the reverse.
 Nothing was applied either way. A property test found it, in its 3,741st case.
 
+Checking guesses after a failure would have changed the verdicts of steps in old logs. So `MSETNX` in a block or a script became a procedure, whose expectations are always checked, and the guessing steps are now only replayed.
+That costs three steps for each key where it took two, and its block cannot join a batch. We did not measure the speed. Outside a block it is unchanged.
+
+It saved few lines, because replaying needs most of the old code. Saved answers also needed care. They hold outputs by position, so the procedure keeps a position for each argument, and an answer that no run produced is recognised by its positions.
+The simulator caught a first version of that test which also matched requests without any `MSETNX`.
+
 ## A model review
 
 It sent 19,831 baskets between three wallets on three shards, which kept reaching both bounds, through six kills and two pauses of leaders. No read saw a bound broken, and the final balances matched the replies.
