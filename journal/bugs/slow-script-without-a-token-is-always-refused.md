@@ -18,14 +18,14 @@ It is well within [the limits](../../docs/scripts.md#limits) of 1,024 rounds and
 ## Fix
 
 The limit stays, because without it such a script overwrites later writes. But the script now gets an `ERR` that names `ONCE`, so no client sends it for ever.
-It still gets `REFUSED` if one stall explains the delay: if its other steps took under a second together. Scripts in a pipeline or in `ASYNC` units are [renewed](../stamps.md) by the replies of those before them.
+It still gets `REFUSED` [unless its own fetches and CPU time need the 2 s](faults-give-a-script-a-permanent-error.md). Scripts in a pipeline or in `ASYNC` units are [renewed](../stamps.md) by the replies of those before them.
 
 One case was fixed earlier. A script that wrote and then ran away got `REFUSED` instead of its error if it took two seconds, as on a node that is short of CPU. So a client would have sent it for ever.
 A run that ends in an error writes nothing, and is now exempt, unless a leader may run it again or it has [held up](lost-close-lets-a-write-land-late.md#fix) a pipeline.
 
 ## Test
 
-- `a_slow_script_gets_an_error_without_a_token_and_commits_with_one` in `crates/cli/tests/cluster/late_writes.rs`, and `a_late_script_is_told_to_come_again_only_if_a_stall_has_made_it_late` in `crates/commands/tests/session/stamps.rs`.
+- `a_slow_script_gets_an_error_without_a_token_and_commits_with_one` in `crates/cli/tests/cluster/late_writes.rs`, and `a_script_that_is_late_by_its_own_rounds_or_work_is_not_told_to_come_again` in `crates/commands/tests/session/stamps.rs`.
 - `a_late_script_gets_its_error_unless_a_leader_could_still_make_it_write` in `crates/frontend/src/clients/tests.rs` fails without the exemption.
 
 ## Cost

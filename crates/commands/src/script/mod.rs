@@ -166,6 +166,11 @@ impl Execution {
         self.began_monotonic_us
     }
 
+    /// Whether the last answer brought records that it needs, and it has lost no conflict so far.
+    pub(crate) fn has_only_fetched(&self) -> bool {
+        self.is_fetching && self.conflicts == 0
+    }
+
     /// The request as it came.
     pub fn program(&self) -> &Transaction {
         &self.program

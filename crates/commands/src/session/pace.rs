@@ -1,38 +1,47 @@
-//! How a script has spent its time. That tells one which is slow by nature from one which has met a stall.
+//! How a script has spent its time. That tells one which is slow by nature from one which has met faults or contention.
 
-use crate::limits::MERGED_SCRIPTS_US;
+use crate::limits::{MAX_AGE_US, MERGED_SCRIPTS_US};
 
-/// A script that needs this long without any stall is unlikely to reach its write in time if it is sent again.
-const SLOW_US: u64 = 1_000_000;
-
-/// A **step** lasts from the start, or from one attempt, to the next attempt.
+#[derive(Default)]
 pub(super) struct Pace {
     began_us: u64,
     attempted_us: u64,
-    longest_step_us: u64,
     attempts: u32,
     /// How many of the last attempts in a row have written.
     writing_attempts: u32,
+    /// The attempts that only fetched records, before any conflict. A resend would need them again.
+    fetches: u64,
+    /// The CPU time of the long runs that led to those.
+    fetches_cpu_us: u64,
+    /// The same for its last run.
+    last_cpu_us: u64,
     /// Its last attempt was refused for its age.
     is_late: bool,
+    /// The least time that it needs to get this far.
+    least_us: u64,
 }
 
 impl Pace {
     pub fn new(now_us: u64) -> Self {
-        Self {
-            began_us: now_us,
-            attempted_us: now_us,
-            longest_step_us: 0,
-            attempts: 0,
-            writing_attempts: 0,
-            is_late: false,
+        Self { began_us: now_us, attempted_us: now_us, ..Self::default() }
+    }
+
+    pub fn on_slow_run(&mut self, cpu_us: u64) {
+        self.last_cpu_us = cpu_us;
+    }
+
+    /// `round_trip_us` is the least that the node has measured to any peer.
+    pub fn on_attempt(&mut self, writes: bool, round_trip_us: impl FnOnce() -> u64, now_us: u64) {
+        self.writing_attempts = if writes { self.writing_attempts + 1 } else { 0 };
+        (self.attempted_us, self.attempts, self.is_late) = (now_us, self.attempts + 1, false);
+        if now_us >= self.began_us + MAX_AGE_US {
+            self.least_us = self.fetches * round_trip_us() + self.fetches_cpu_us + self.last_cpu_us;
         }
     }
 
-    pub fn on_attempt(&mut self, writes: bool, now_us: u64) {
-        self.writing_attempts = if writes { self.writing_attempts + 1 } else { 0 };
-        self.longest_step_us = self.longest_step_us.max(now_us - self.attempted_us);
-        (self.attempted_us, self.attempts, self.is_late) = (now_us, self.attempts + 1, false);
+    pub fn on_fetched(&mut self) {
+        self.fetches += 1;
+        self.fetches_cpu_us += std::mem::take(&mut self.last_cpu_us);
     }
 
     pub fn on_late(&mut self) {
@@ -47,8 +56,8 @@ impl Pace {
             && self.attempted_us >= self.began_us + MERGED_SCRIPTS_US
     }
 
-    /// Whether it is late, and no single stall explains that.
+    /// Whether it is late, and would be so on an idle and healthy cluster too. No wait that it has met counts.
     pub fn needs_token(&self) -> bool {
-        self.is_late && self.attempted_us >= self.began_us + self.longest_step_us + SLOW_US
+        self.is_late && self.least_us >= MAX_AGE_US
     }
 }

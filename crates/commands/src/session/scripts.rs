@@ -32,6 +32,8 @@ pub struct SlowScript {
     follows_long_run: bool,
     /// [`SlowScript::run_briefly`] was enough.
     was_brief: bool,
+    /// What [`SlowScript::run`] took.
+    cpu_us: u64,
 }
 
 /// The result of a run, and a permit that is released once the session has consumed it.
@@ -57,7 +59,9 @@ impl SlowScript {
 
     /// Runs it, for up to about a second.
     pub fn run(&mut self, host: &dyn ScriptHost) {
+        let began_us = host.cpu_us();
         self.result.next = self.execution.run_slow(host);
+        self.cpu_us = host.cpu_us().saturating_sub(began_us);
     }
 
     /// If the result is large, holds a clone of `permits` until the session has consumed it. This bounds memory: a
@@ -126,6 +130,7 @@ impl Scripts {
                     result: RunResult { next: Next::RunSlow, permit: None },
                     follows_long_run: std::mem::replace(&mut self.has_run_long, true),
                     was_brief: false,
+                    cpu_us: 0,
                 });
                 return Some((id, Need::Request(Request::RunSlow(slow))));
             }
@@ -142,7 +147,8 @@ impl Scripts {
                 return None;
             };
             if let Next::Commit(attempt) = &next {
-                self.pace(id).on_attempt(attempt.transaction.writes(), node.monotonic_us());
+                let writes = attempt.transaction.writes();
+                self.pace(id).on_attempt(writes, || node.round_trip_us(), node.monotonic_us());
             }
             let need = match next {
                 Next::RunSlow if has_run_slowly => Need::Split,
@@ -174,7 +180,8 @@ impl Scripts {
     }
 
     pub fn on_slow_run(&mut self, id: RequestId, script: SlowScript) {
-        let SlowScript { execution, result, was_brief, .. } = script;
+        let SlowScript { execution, result, was_brief, cpu_us, .. } = script;
+        self.pace(id).on_slow_run(cpu_us);
         self.has_run_long = !was_brief;
         assert_eq!(self.slow.take(), Some(id), "each slow run comes back once");
         self.fetched_bytes += execution.fetched_bytes();
@@ -215,7 +222,13 @@ impl Scripts {
         super::shrink_if_sparse(&mut self.committing);
         self.fetched_bytes -= execution.fetched_bytes();
         let answer = match answer {
-            Ok(answer) => execution.on_answer(answer).map(Ok),
+            Ok(answer) => {
+                let answer = execution.on_answer(answer);
+                if answer.is_none() && execution.has_only_fetched() {
+                    self.pace(id).on_fetched();
+                }
+                answer.map(Ok)
+            }
             Err(Error::Refused(_)) if execution.retries_refusal() => None,
             Err(error) => Some(Err(error)),
         };

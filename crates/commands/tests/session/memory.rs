@@ -29,6 +29,7 @@ pub struct Memory {
     pub guesses: Option<Records>,
     /// Its CPU clock goes on by this much whenever it is read.
     pub cpu_tick_us: u64,
+    pub round_trip_us: u64,
     pub cpu_us: Cell<u64>,
     pub wide_pipelines: Arc<()>,
 }
@@ -112,6 +113,10 @@ impl ScriptHost for Memory {
 
     fn unix_us(&self) -> u64 {
         (self.window.now_ms - self.wall_lag_ms) * 1_000
+    }
+
+    fn round_trip_us(&self) -> u64 {
+        self.round_trip_us
     }
 
     fn cpu_us(&self) -> u64 {

@@ -52,28 +52,45 @@ fn linked() -> Memory {
     memory
 }
 
-#[test]
-fn a_late_script_is_told_to_come_again_only_if_a_stall_has_made_it_late() {
-    let script =
-        "local key = 0 for _ = 1, 10 do key = redis.call('GET', key) end redis.call('SET', 'end', key)";
-    for (first_round_ms, other_rounds_ms, expected) in
-        [(3_000, 1, "-REFUSED"), (300, 300, "-ERR script took")]
-    {
-        let (mut memory, mut session) = (linked(), Session::new(1));
-        session.receive(&[encode(&["EVAL", script, "0"]), encode(&["GET", "end"])].concat());
-        while let Some((id, request)) = session.poll_request(&memory) {
-            let writes = matches!(&request, Request::Run(attempt) if attempt.transaction.writes());
-            if writes && memory.window.now_ms >= 2_000 {
-                session.on_late(id);
-                session.complete(id, Err("late"));
-            } else {
-                memory.window.now_ms +=
-                    if memory.window.now_ms == 0 { first_round_ms } else { other_rounds_ms };
-                memory.answer(&mut session, id, request);
-            }
+/// The replies to a script that follows `links` and then writes too late, and to a read behind it.
+fn late_replies(mut memory: Memory, links: u32, work: &str, round_ms: impl Fn(u32) -> u64) -> String {
+    let script = format!(
+        "{work} local key = 0 for _ = 1, {links} do key = redis.call('GET', key) end redis.call('SET', 'end', key)"
+    );
+    let (mut session, mut rounds) = (Session::new(1), 0);
+    session.receive(&[encode(&["EVAL", &script, "0"]), encode(&["GET", "end"])].concat());
+    while let Some((id, request)) = session.poll_request(&memory) {
+        let writes = matches!(&request, Request::Run(attempt) if attempt.transaction.writes());
+        if writes && memory.window.now_ms >= 2_000 {
+            session.on_late(id);
+            session.complete(id, Err("late"));
+        } else {
+            memory.window.now_ms += round_ms(rounds);
+            rounds += 1;
+            memory.answer(&mut session, id, request);
         }
-        let replies = String::from_utf8_lossy(session.output());
-        assert!(replies.starts_with(expected) && replies.matches("-ERR").count() <= 1, "{replies}");
+    }
+    String::from_utf8_lossy(session.output()).into()
+}
+
+#[test]
+fn a_script_that_stalls_have_made_late_is_told_to_come_again() {
+    let stalls: [fn(u32) -> u64; 3] =
+        [|round| if round == 0 { 3_000 } else { 1 }, |round| if round < 2 { 1_500 } else { 1 }, |_| 1_500];
+    for round_ms in stalls {
+        let replies = late_replies(Memory { round_trip_us: 30_000, ..linked() }, 10, "", round_ms);
+        assert!(replies.starts_with("-REFUSED") && !replies.contains("-ERR"), "{replies}");
+    }
+}
+
+#[test]
+fn a_script_that_is_late_by_its_own_rounds_or_work_is_not_told_to_come_again() {
+    let far = Memory { round_trip_us: 100_000, ..linked() };
+    let slow = Memory { cpu_tick_us: 400_000, ..linked() };
+    for replies in
+        [late_replies(far, 30, "", |_| 100), late_replies(slow, 3, "for _ = 1, 1e7 do end", |_| 800)]
+    {
+        assert!(replies.starts_with("-ERR script took") && replies.matches("-ERR").count() == 1, "{replies}");
     }
 }
 

@@ -22,10 +22,9 @@ mod tests;
 
 use std::collections::VecDeque;
 
-use crate::socket::Progress;
+pub use skein_commands::limits::MAX_AGE_US;
 
-/// A write without a token is not proposed later than this after its stamp.
-pub const MAX_AGE_US: u64 = 2_000_000;
+use crate::socket::Progress;
 
 /// The part of that which the replica allows from when a write is [taken up](skein_protocol::Prepared::set_taken_up).
 const PROPOSAL_US: u64 = 1_000_000;

@@ -116,7 +116,7 @@ impl Request {
     fn outcome(&self, text: &str, at_us: u64) -> Option<Outcome> {
         let has_failed = match self.kind {
             Kind::Padding => text.starts_with("$30000 "),
-            _ if text.starts_with("-REFUSED") || text.starts_with("-ERR script took too long") => true,
+            _ if text.starts_with("-REFUSED") => true,
             Kind::DeclinedBlock => text.starts_with("-DECLINED") || is_watch_failure(text),
             Kind::FailingScript => text.contains("on purpose"),
             // A block that is refused leaves its watches to the next.
