@@ -139,6 +139,18 @@ fn change_sorted_set(
     (op, Output::count(model.len().abs_diff(before) as u64))
 }
 
+#[test]
+fn a_sorted_set_that_keeps_shrinking_to_one_large_member_leaks_nothing() {
+    let (mut database, mut model) = (Database::default(), BTreeMap::new());
+    for _ in 0..10 {
+        for change in [(0, 2682, 357, 15), (85, 456, 1444, 1)] {
+            database.output(change_sorted_set(&mut model, change).0);
+        }
+        assert_eq!(Vec::from_iter(model.keys()), [&element(2696)]);
+        assert_eq!(database.live_pages(), 4);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
@@ -162,7 +174,9 @@ proptest! {
             let (op, expected) = change_sorted_set(&mut model, change);
             prop_assert_eq!(database.output(op), expected);
             if change.0 % 4 == 0 {
-                prop_assert!(database.live_pages() <= 3 * model.len(), "slots have leaked");
+                // A lone large member has two overflow records, and a table that shrinks keeps its last two pages.
+                let most = if model.len() == 1 { 4 } else { 3 * model.len() };
+                prop_assert!(database.live_pages() <= most, "slots have leaked");
             }
             let ordered: BTreeSet<_> = model.iter().map(|(member, score)| (*score, member.clone())).collect();
             let all = ordered.iter().flat_map(|(score, member)| [Output::String(member.clone()), Output::Score(*score)]);
