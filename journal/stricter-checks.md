@@ -283,3 +283,39 @@ A model review checked it. Leaving out the close had dropped a case, so it now r
 
 Since a leader takes over a count of the common time in its last second, `no_request_waits_when_the_common_time_falls_back` no longer catches `HoldMovesFarAhead`. The test and the mutant are unchanged. A new test, which reads at each millisecond around the fall, catches it.
 A model review checked this. The old test keeps its limit of 30 ms, and the new one allows 15 ms and checks the answer too. With the mutant, a read takes 74 ms in it.
+
+## Changed tests, 8 January 2027
+
+A model review compared these changes with what they replaced. It only read them, and ran nothing.
+
+### Looser
+
+- **"Slots have leaked" (c77670f5).** The old bound was wrong. A member of 700 bytes has an overflow record in the table and one in the tree, and a table that has members never joins its last two pages. That makes four records, where three were allowed.
+  The new bound also allows four to a lone small member, which needs two. Other sizes keep their bound. The directed test demands exactly four, and frees a large member in each of ten rounds, so a leak would show.
+- **`MSETNX` (c8bff516).** Old logs can hold a second guess, and the code that replays it stays. No generated test reaches it now: `SecondGuessUnchecked` was deleted although its line, `taken == number`, remains.
+  `guessing_on_three_shards_ends_as_knowing_on_one` makes only first attempts. After a wrong guess it checks only that nothing changed, and it would accept a needless postponement. A directed test of second guesses should bring the mutant back.
+  The simulator no longer sends the old steps, and its batches have no `Joint` requests. `GuessedAgain` rightly went with its code. Two checkers lost an exemption, and are stricter.
+- **Late scripts (70117475).** Ten rounds of 300 ms had to give the error. The new cases give it only where the least round trip or long runs explain the time. The test of stalls and the simulator's sessions are stricter.
+- **`ttls_of_distant_shards_are_answered`** is looser than its predecessor at 4ed77cb2: only the quicker of two runs has the limit. The first [takes 8.2 times the distance](multicast-crate.md#a-model-review), against 7.
+
+### As strict
+
+- **247cbc49** only adds a test and a mutant. It holds a `PTTL` to the limit in every run, but not two `TTL`s.
+- **a3a06376** follows the new meaning of `REQUIRE`, and adds checks. It has two exceptions. The comparison with Redis drops the name `'NONSENSE'` from one error, whose form a transcript pins. The old meaning, which logs still need, has left the simulator, and keeps only tests of the data crate.
+- **d92608b6** swaps two `SELECT`s and expects the same replies.
+- **c1e08421** keeps the old seeds and comparisons. Its wild calls follow the limit from 7,985 to 7,997 values.
+- **142d930c** adds `HangMostLogs`, requests and three mutants, and changes no checker. The time of faults is extended to the end of the hang. Seeds now draw other faults than before.
+
+### Two doubts about the fix for late scripts
+
+- Runs of up to about 20 ms count as no CPU time. With near peers, a script with 200 fetches and 15 ms a run needs 3 s on an idle cluster, but gets `REFUSED` each time. It got the error before. [The stated cost](bugs/faults-give-a-script-a-permanent-error.md#cost) leaves this out.
+- A fault can still count, through the measured round trip. If a node's only sample met a stall, or its links are slow for two periods, a script with several fetches gets the permanent error.
+
+Neither applies a write.
+
+### Results that moved with the seeds
+
+These were reported to the review, which did not repeat them.
+
+- `no_seed_with_many_lifetimes_fails_and_spans_are_often_checked` once missed its coverage floor, with 480 spans against 500. It passed with 526 after a rebase, with no fix aimed at it. So it may fail again.
+- The list of failing load seeds was refreshed after a reshuffle. It has 11 of 200, before and after: 17, 90 and 196 came, and 32, 85 and 198 went. That shows no cure of those three.
