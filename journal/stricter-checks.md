@@ -292,7 +292,7 @@ A model review compared these changes with what they replaced. It only read them
 
 - **"Slots have leaked" (c77670f5).** The old bound was wrong. A member of 700 bytes has an overflow record in the table and one in the tree, and a table that has members never joins its last two pages. That makes four records, where three were allowed.
   The new bound also allows four to a lone small member, which needs two. Other sizes keep their bound. The directed test demands exactly four, and frees a large member in each of ten rounds, so a leak would show.
-- **`MSETNX` (c8bff516).** Old logs can hold a second guess, and the code that replays it stays. No generated test reaches it now: `SecondGuessUnchecked` was deleted although its line, `taken == number`, remains.
+- **`MSETNX` (c8bff516).** Old logs can hold a second guess, and the code that replays it stays. No generated test reaches it now, though the upgrade fixtures may: `SecondGuessUnchecked` was deleted although its line, `taken == number`, remains.
   `guessing_on_three_shards_ends_as_knowing_on_one` makes only first attempts. After a wrong guess it checks only that nothing changed, and it would accept a needless postponement. A directed test of second guesses should bring the mutant back.
   The simulator no longer sends the old steps, and its batches have no `Joint` requests. `GuessedAgain` rightly went with its code. Two checkers lost an exemption, and are stricter.
 - **Late scripts (70117475).** Ten rounds of 300 ms had to give the error. The new cases give it only where the least round trip or long runs explain the time. The test of stalls and the simulator's sessions are stricter.
@@ -301,7 +301,7 @@ A model review compared these changes with what they replaced. It only read them
 ### As strict
 
 - **247cbc49** only adds a test and a mutant. It holds a `PTTL` to the limit in every run, but not two `TTL`s.
-- **a3a06376** follows the new meaning of `REQUIRE`, and adds checks. It has two exceptions. The comparison with Redis drops the name `'NONSENSE'` from one error, whose form a transcript pins. The old meaning, which logs still need, has left the simulator, and keeps only tests of the data crate.
+- **a3a06376** follows the new meaning of `REQUIRE`, and adds checks. It has two exceptions. The comparison with Redis drops the name `'NONSENSE'` from one error, whose form a transcript pins. The old meaning, which logs still need, has left the simulator, and keeps only tests of the data crate and the upgrade fixtures.
 - **d92608b6** swaps two `SELECT`s and expects the same replies.
 - **c1e08421** keeps the old seeds and comparisons. Its wild calls follow the limit from 7,985 to 7,997 values.
 - **142d930c** adds `HangMostLogs`, requests and three mutants, and changes no checker. The time of faults is extended to the end of the hang. Seeds now draw other faults than before.
@@ -309,7 +309,7 @@ A model review compared these changes with what they replaced. It only read them
 ### Two doubts about the fix for late scripts
 
 - Runs of up to about 20 ms count as no CPU time. With near peers, a script with 200 fetches and 15 ms a run needs 3 s on an idle cluster, but gets `REFUSED` each time. It got the error before. [The stated cost](bugs/faults-give-a-script-a-permanent-error.md#cost) leaves this out.
-- A fault can still count, through the measured round trip. If a node's only sample met a stall, or its links are slow for two periods, a script with several fetches gets the permanent error.
+- A fault can still count, through the measured round trip. If a node's only sample met a stall, or its links are slow for two periods, a script with 12 or more fetches can get the permanent error.
 
 Neither applies a write.
 
