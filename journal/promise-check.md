@@ -1,14 +1,86 @@
-# The check of the promises, at 7f165a15
+# The check of the promises, at 70117475
 
-A model that wrote none of the code checked [the 73 promises](promise-list.md) on release builds, with each node a process on one machine. The short run on this build saw no wrong result and no new bug.
-The longer run on a2659099, three small changes earlier, saw [an abandoned write without a token overwrite an acknowledged one](#the-late-write). That way to it is closed, but [the bug](bugs/lost-close-lets-a-write-land-late.md#what-stays) is open.
+This is a model's check of [the 87 promises](promise-list.md). The model wrote none of the code. **It saw no lost write, split commit or wrong data.**
+On 88737416 it saw one wrong reply, [a permanent error for a script that had only met faults](bugs/faults-give-a-script-a-permanent-error.md). That is fixed in 70117475, and did not recur there.
 
-A promise counts as broken if any of the 25 open bugs breaks it, whether or not the check met that bug. So **21 are broken**: ten by the three wrong answers (P1, P5, P9, P10, P11, P19, P20, P21, P23 and P35), and eleven by delays, refusals or exits.
-**52 held:** 47 on a2659099, of which the run on this build repeated a part, and five that are carried over from ec523ab5 (P14, P32, P55, P57 and P73). [The table](#each-promise) has each.
-The count was 13 at ec523ab5 and 17 at a2659099. P5, P9, P11 and P21 are new in it, all because of [the bootstrap that can start a live shard again](bugs/two-bootstraps-that-have-both-begun.md), which a review found.
+A promise counts as broken if any of the 19 open bugs breaks it, whether or not the check met that bug. So **10 are broken**, by stops, refusals, delays or an exit.
+**49 held,** some only in part, and **28 were not checked.** [The table](#each-promise) has each.
 
 A clean record does not show that there is no bug: reviews found lost writes and wrong answers by schedules that the check did not meet.
-[The earlier checks](promise-check-earlier.md) have their own page. The runs on a2659099, ec523ab5, c888f7ba, 3b40752 and 5d8bf20 are below. The wrong answers that they describe are fixed, except for what is left of [one answer at two times](bugs/one-answer-shows-two-times.md#what-is-left) and of the late write.
+Older runs are below, from [the one on 7f165a15](#the-run-on-7f165a15) on, and [the earliest](promise-check-earlier.md) have their own page. The wrong answers that they describe are fixed.
+
+## The runs up to 70117475
+
+They took 35 minutes on 8 January 2027, at a load average of 30 to 120 on 32 cores. Each node was a process on one machine, built with the optimised dev profile.
+**The record** holds what clients sent and got while nodes, links, disks and clocks failed. A checker that shares no code with Skein seeks one order that keeps real time and explains every reply.
+
+| Build | Check | Size | Result |
+| --- | --- | --- | --- |
+| 70117475 | The extended record | 15 rounds, seven with five replicas. 663,013 requests, 2,377 faults | Held |
+| 70117475 | The former record, on the seed that first found the permanent error | 1 round, 44,744 requests, 85 faults | Held |
+| 70117475 | Six scripts, for P74 to P78 and Lua's libraries | Once each | Held |
+| 70117475 | An upgrade from 4ed77cb2, whose nodes were all killed under load | 5,477 transfers with tokens. 24 lost their reply, and 6 of those had committed. 200 resends | Balances, ledgers and saved answers were right |
+| 70117475 | An import from Redis 7.0 during 10 kills | 3,000 keys of six types. 600 then went both ways by `DUMP` and `RESTORE` | Values were equal, and deadlines within 2 s |
+| 67de7a43, f7de1260 | The extended record | 8 rounds, 340,610 requests, 1,104 faults | Held |
+| 88737416 | The extended record | 22 rounds, 658,394 requests, 2,417 faults | **Four rounds failed** |
+| 88737416 | The former record | 13 rounds, 228,583 requests, 1,424 faults | Held |
+| 88737416 | `skein-lab check`, with three and five replicas | 38,009 commits, 498 faults | Clean |
+| 88737416 | The six scripts, the upgrade and the import | Once each | Held |
+
+Three of the four rounds failed by the permanent error. Their records hold if that reply is read as a refusal, so it hid nothing else. Their seeds ran again on 70117475, with the checker unchanged.
+A seed repeats the choices but not the timing, and those seeds also passed on 67de7a43, before the fix. So the fix rests mainly on its own tests.
+
+In the fourth, a shard with two paused replicas was not refused. Those two were running: both logged a SIGHUP, and served from then on. The kernel sends that, and SIGCONT, to stopped
+processes whose shell ends. The round's history held, and the runs on later builds were detached from the shell.
+
+### What the record gained
+
+| Addition | What is required | Requests on 70117475 |
+| --- | --- | --- |
+| Streams | The model's replies. Ids from the clock rise, and each entry has one id in all replies | 105,936 |
+| `DUMP` and `RESTORE` | Payloads, which the checker itself reads and writes, agree with the model. Streams are only copied within a script | 31,042 and 21,357 |
+| `REQUIRE` after `ADD` | It is judged where it stands | 33,713 |
+| More `MSETNX` | All keys or none | 2,719 |
+| `TIME` in scripts | A commit has a place in the order within 2 s of it, unless a clock was wrong or a link slow | 17,428 |
+| Abandoned writes without a token | A place within 2.5 s of the connection's end, or none | 5,596 |
+
+To show that the checker can fail, a liar between clients and cluster told 22 kinds of lie, eight of them new. Each kind was caught at least once, in 104 of 177 groups of clients.
+The others were not examined. A lie may leave no trace, as when a `WATCH` is dropped and nobody writes its key.
+
+### A model review of changed tests
+
+This was by reading, and no mutant was run.
+
+- **The simulator masks stream ids that come from the clock (9942c06b).** It hides only strings shaped like such an id, so older checks are as strict. A second stream, with ids far in the future, is compared exactly.
+  In random runs the serializability check would miss a wrong id from the clock. Directed tests and the record above cover that.
+- **The leadership commits (fef2e62f, 7d53b1de, 550187f0)** delete no test or mutant, and lower no bound. Each moved mutant still removes its rule. One expected failure became a test, and two mutants got tighter tests.
+- **Turns at elections (7d53b1de)** only delay a campaign, withhold a pre-vote, or keep a leader or candidate waiting. No quorum changes, and reads use no lease, so they can cost only time.
+- **Retiring founders (cb11192a)** comes before the forced start, so an interruption leaves the shard waiting. It checks only the configs of the nodes that take part. If a majority later get both their old config and their unused folders back, they could still found the shard again. That was not staged.
+
+## Each promise
+
+| Result at 70117475 | Promises | By |
+| --- | --- | --- |
+| Held | P1, P3 to P9, P19 to P29, P31 to P33, P35 to P41, P47, P79, P81, P83 | The record. Old disks stay within the tolerance, and of P31 it has only `SCAN` and `KEYS` |
+| Held | P74, P77, P78 | The record, with the bounds above, and a script each |
+| Held | P75, P84, P86 | A script, the import and the upgrade |
+| Held in part | P2 | No acknowledgment while most disks hang. No power was cut |
+| Held in part | P34 | Lateness is judged only between faults |
+| Held in part | P50 to P52 | Writes commit within 15 s beside failed shards, or a failed minority. Handovers were not timed |
+| Held in part | P42, P43 | The record has half closes and stops, but allows lost replies |
+| Held in part | P30, P76, P82 | The record's model and Lua's libraries; a given lifetime's `PTTL`; Redis 7.0, but no Valkey |
+| **Broken** | P12, P53 | [last-live-copy-damaged](bugs/last-live-copy-damaged.md), and for P12 [overlapping-holes-after-crash](bugs/overlapping-holes-after-crash.md). No damage was served |
+| **Broken** | P44, P46 | Those two, and [abandoned-folder-spreads-its-replacements](bugs/abandoned-folder-spreads-its-replacements.md), [abandoned-folder-outdates-a-lagging-disk](bugs/abandoned-folder-outdates-a-lagging-disk.md), [unfinished-fill-outdates-a-sound-disk](bugs/unfinished-fill-outdates-a-sound-disk.md) |
+| **Broken** | P44 | [five-replicas-cannot-elect-the-one-that-lags](bugs/five-replicas-cannot-elect-the-one-that-lags.md), [cross-shard-writers-starve-on-slow-disks](bugs/cross-shard-writers-starve-on-slow-disks.md), [script-misses-its-time](bugs/script-misses-its-time.md), [keys-is-refused-while-many-keys-expire](bugs/keys-is-refused-while-many-keys-expire.md), [ttls-of-several-shards-can-be-refused](bugs/ttls-of-several-shards-can-be-refused.md) |
+| **Broken** | P46, P54 | [inherited-replies-use-up-the-reserve](bugs/inherited-replies-use-up-the-reserve.md), and for P54 [full-shard-refuses-a-reading-script](bugs/full-shard-refuses-a-reading-script.md) |
+| **Broken** | P48 | [read-is-refused-late-by-a-leader-without-followers](bugs/read-is-refused-late-by-a-leader-without-followers.md) |
+| **Broken** | P49 | [pipelined-neighbour-locks-a-healthy-key](bugs/pipelined-neighbour-locks-a-healthy-key.md) |
+| **Broken** | P58 | [total-order-goodput-falls-with-many-nodes](bugs/total-order-goodput-falls-with-many-nodes.md), [load-seeds-miss-their-bounds](bugs/load-seeds-miss-their-bounds.md), [floods-delay-other-clients](bugs/floods-delay-other-clients.md) |
+| **Broken** | P59 | [abandoned-folder-stops-a-lagging-node](bugs/abandoned-folder-stops-a-lagging-node.md). No node exited without cause in these runs |
+| **Broken** | P61 | [large-write-on-slow-link-delays-others](bugs/large-write-on-slow-link-delays-others.md) |
+| Not checked | P10, P11, P13 to P18, P45, P55 to P57, P60, P62 to P73, P80, P85, P87 | Those up to P73 have [older results](#each-promise-at-7f165a15). The bugs that broke P10 and P11 then are fixed |
+
+Four [known issues](../docs/known-issues.md) have no bug file and are not counted: refused scripts on hot keys, expiry that falls behind, a slow `SCAN` after deletions, and scripts with many similar strings.
 
 ## The run on 7f165a15
 
@@ -223,7 +295,7 @@ With old disks at a tolerance of 0, which really loses commits, the comparison w
 - `skein check`, the simulator, and damage on several replicas at once.
 - Several machines, real power cuts, and file systems other than ext4 and tmpfs.
 
-## Each promise
+## Each promise at 7f165a15
 
 The results count the bugs that are open at 7f165a15. The second column is what ran on a2659099. Of that, the scripts, the record, the paused nodes and the bootstraps ran again on 7f165a15. The third is carried over from the build that it names.
 

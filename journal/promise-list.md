@@ -6,6 +6,7 @@ and the last column has the exception that the documents made then. An exception
 
 The refusal was called `TRYAGAIN` then, and is `REFUSED` now. For P44 to P46, P51 and P53, a shard now [waits in more cases](counting-every-replica.md), so as not to lose a commit.
 For P56, a node now answers a write without a token before it hangs up.
+For P10 and P11, [founders](founders.md) have replaced the plain `bootstrap`. For P25, `REQUIRE` is now tested where it stands. [P74 to P87](#added-at-70117475) came later.
 
 ## Saved data
 
@@ -109,3 +110,22 @@ For P56, a node now answers a write without a token before it hangs up.
 | P71 | Connections that have not logged in are limited in time, number and memory, and cannot keep users out. | Not in CPU. |
 | P72 | A script cannot leave its sandbox, or leave anything behind. | |
 | P73 | A RESP port closes on an HTTP request, and runs nothing of it. | |
+
+## Added at 70117475
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P74 | `REQUIRE` sees the earlier writes of its own transaction, `ADD`s included. | |
+| P75 | After a failed `SELECT`, no command runs until `SELECT 0` or `RESET`. | |
+| P76 | All lifetimes in one answer, those that it gave included, are true at the instant when it takes effect. | `PTTL` of two shards is an error. Many `TTL`s may be refused. |
+| P77 | A script takes effect within a second of its `TIME`. | Plus 12 round trips, its running time up to 2 s, and 4 s for each MB. |
+| P78 | A write without a token lands within about 2 s of its connection's close, or never. | 4 s for each MB; a network that holds back both write and close; an unknown proxy. |
+| P79 | Only a script that itself needs over 2 s is told to get a token. One that meets a fault gets `REFUSED`. | |
+| P80 | A shard starts empty only once, on the formatted folders that its config names. Unused ones cannot replace a shard that was forced to start. | A copy of a formatted folder is an old disk. |
+| P81 | Stream commands are transactions like any other. An id from `XADD *` exceeds the last one and never changes, whatever fails over. | No consumer groups, and no waiting. |
+| P82 | `DUMP` and `RESTORE` are atomic, and their payloads pass to and from Redis and Valkey. | 8 MiB; streams with consumer groups. |
+| P83 | `MSETNX` sets all its keys or none, across shards, also in a block or script. | 3,300 keys in a block; refusals on busy keys. |
+| P84 | `skein import` copies every key with its deadline, and goes on through failovers. | Not one transaction. No tokens, and no later writes. |
+| P85 | An import writes nothing if its source is damaged, unsupported or at odds with existing keys. An interrupted one can be repeated. | The options that skip or replace; JSON that is cut between lines. |
+| P86 | Data folders of 4ed77cb2 open whole, with their tokens and open transactions. | Every node is stopped first. |
+| P87 | A program that follows the manual of 4ed77cb2 keeps working. | The changelog's steps. |
