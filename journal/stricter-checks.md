@@ -319,3 +319,6 @@ These were reported to the review, which did not repeat them.
 
 - `no_seed_with_many_lifetimes_fails_and_spans_are_often_checked` once missed its coverage floor, with 480 spans against 500. It passed with 526 after a rebase, with no fix aimed at it. So it may fail again.
 - The list of failing load seeds was refreshed after a reshuffle. It has 11 of 200, before and after: 17, 90 and 196 came, and 32, 85 and 198 went. That shows no cure of those three.
+
+Two of those gaps were then closed. The sorted set's bound allows a fourth record only to a lone member that is large. And `a_logged_second_attempt_checks_that_its_key_still_exists` replays an old second
+guess, and fails with the edit that `SecondGuessUnchecked` made.

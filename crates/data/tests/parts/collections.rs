@@ -175,7 +175,8 @@ proptest! {
             prop_assert_eq!(database.output(op), expected);
             if change.0 % 4 == 0 {
                 // A lone large member has two overflow records, and a table that shrinks keeps its last two pages.
-                let most = if model.len() == 1 { 4 } else { 3 * model.len() };
+                let is_lone_and_large = model.len() == 1 && model.keys().all(|member| member.len() + size_of::<f64>() > 512);
+                let most = 3 * model.len() + usize::from(is_lone_and_large);
                 prop_assert!(database.live_pages() <= most, "slots have leaked");
             }
             let ordered: BTreeSet<_> = model.iter().map(|(member, score)| (*score, member.clone())).collect();

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use skein_data::{Answer, MsetnxOp, Op, SlotMap, Transaction};
+use skein_data::{Answer, MsetnxOp, Op, Output, SlotMap, Transaction};
 
 use crate::{Database, any_database, any_op, transaction};
 
@@ -21,6 +21,28 @@ pub fn any_block() -> impl Strategy<Value = Transaction> {
             Err(step) => vec![step],
         }))
     })
+}
+
+/// `MSETNX a x b x` as a second attempt logged it, after the first had found `b`.
+fn second_attempt() -> Transaction {
+    transaction(MsetnxOp::steps(0, &[("a", "x".into()), ("b", "x".into())]).map(|(key, op)| {
+        let mut bytes = postcard::to_stdvec(&op).expect("a step can be encoded");
+        // The guess follows the command's number, and changes from `None` to `Some(1)`.
+        bytes.splice(1..2, [1, 1]);
+        (key, postcard::from_bytes::<MsetnxOp>(&bytes).expect("its format is pinned").into())
+    }))
+}
+
+#[test]
+fn a_logged_second_attempt_checks_that_its_key_still_exists() {
+    let (mut database, parts) = (Database::default(), second_attempt().split(&SlotMap::even(3)));
+    assert_eq!(parts.len(), 2);
+    assert!(matches!(database.run_parts(&parts), Answer::Postponed(_)));
+
+    database.run(transaction([("b", Op::Set("1".into()))]));
+    let Answer::Committed(outputs) = database.run_parts(&parts) else { panic!("the guess is right") };
+    assert_eq!(Vec::from_iter(outputs.iter().map(|(_, output)| output)), [&Output::Integer(0); 2]);
+    assert!(database.record("a").is_none());
 }
 
 proptest! {
