@@ -139,6 +139,7 @@ A few words come up everywhere:
 - [The list of promises](promise-list.md)
 - [The check of the promises](promise-check.md), and [the earlier ones](promise-check-earlier.md)
 - [What the fixes cost the main job](cost-of-the-fixes.md)
+- [What the root cures and the new crates cost the main job](cost-of-the-cures.md)
 - [Checks that had been loosened](stricter-checks.md)
 - [A hostile client](client-check.md)
 - [A review from the operator's chair](operator-check.md)
