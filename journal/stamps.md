@@ -86,3 +86,18 @@ Release builds, on 3 × 3 nodes. The machine had twice as many runnable threads 
 | CPU of an idle node, whose client ports now look at their queues four times a second | 1.9 ms/s | 2.7 ms/s |
 
 `redis-cli --pipe` loaded `SET`s, large values, `HSET`s, `RENAME`s, and scripts of many rounds or much CPU, on links of 1, 50 and 100 ms. Nothing was refused. With probes, 3 of the 14 loads on the first two had a refusal.
+
+## Review
+
+A model review staged these on real processes, on a busy machine. It fixed [one bug](bugs/faults-give-a-script-a-permanent-error.md).
+
+| Case | Result |
+| --- | --- |
+| 48 loads by `redis-cli --pipe` and redis-py, on links of 0, 15 (with TLS) and 100 ms | 47 had no error. One that alternated `SET` and `DBSIZE` had 4,999 of 5,000 writes refused. A first `DBSIZE` of 2 s would explain that, but it was not timed. |
+| 200,000 and 800,000 `SET`s and then a half close, on 15 ms links | 85% and 59% were refused. With probes none was. The break stays: a client that gives up by a half close sends the same packets. |
+| redis-py on asyncio and uvloop gives up on a TLS pipeline of up to 70 MB; a plain socket half closes behind up to 64 MiB | No late write. The machine took all 64 MiB at once, so a close that is hidden behind more input was not staged, and has no test. |
+| A TLS handshake that begins after 2.3 s | One of three had the write behind its `AUTH` refused. The first input can be as old as its connection. |
+| A PROXY header in two pieces, before TLS | The handshake fails. |
+| 30 pipelines of 40 MiB at once | All ended well, and a bystander had no error. |
+
+By reading, a stall of under a second adds to the bound, so the manual now gives three seconds for that.

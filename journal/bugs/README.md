@@ -236,6 +236,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A script that moves a batch of jobs to keys on many shards never commits](batch-script-never-commits-on-many-shards.md)
 - [A script that reads a key picked at random is always refused by the nodes of that key's shard](script-with-a-random-pick-is-always-refused.md)
 - [A slow script without a token is always refused](slow-script-without-a-token-is-always-refused.md)
+- [Faults give a script a permanent error](faults-give-a-script-a-permanent-error.md)
 - [On a slow link, a large request of two shards was refused however often it was sent](large-cross-shard-request-refused-for-ever.md)
 - [A request whose transfer took longer than its deadline was always refused](long-transfer-is-always-refused.md)
 - [One request stopped all others of the Rust client for ever](client-resends-one-request-for-ever.md)
