@@ -31,7 +31,7 @@ mod worker;
 mod workload;
 
 pub use format::count;
-pub use peer::{Key, Observation, Order, Peer, PeerError, Table, Verdict};
+pub use peer::{Buyer, Key, Order, Peer, PeerError, Table, Verdict};
 pub use progress::{Progress, ProgressSink};
 pub use record::{Cases, Findings, Violation};
 pub use results::{Bucket, EventReport, Report, Setup, Waits, wait};

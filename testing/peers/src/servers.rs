@@ -52,7 +52,7 @@ impl Servers {
         Ok(())
     }
 
-    /// The kernel sends it SIGQUIT should we be killed. Both peers take that as "stop at once".
+    /// The kernel sends it SIGQUIT should we be killed. All peers take that as "stop at once".
     fn command(&self, program: impl AsRef<OsStr>) -> anyhow::Result<Command> {
         let mut command = Command::new("setpriv");
         if let Some(user) = self.user {

@@ -77,6 +77,13 @@ impl<'a, C: Database> Rider<'a, C> {
         (self.attempt.fare, self.attempt.read_us) = (fare, self.driver.clock.now());
         self.save();
     }
+
+    /// For a booking whose fare the server reads.
+    pub fn note_sending(&mut self) {
+        self.attempt.began_us = self.driver.clock.now();
+        self.attempt.read_us = self.attempt.began_us;
+        self.save();
+    }
 }
 
 impl Rider<'_> {

@@ -11,7 +11,7 @@ use crate::progress::ProgressSink;
 use crate::record::{End, Record};
 use crate::threads::cores;
 use crate::workload::{Railway, SEATS_PER_DEPARTURE};
-use crate::{Error, Order, Peer, PeerError, Verdict};
+use crate::{Buyer, Error, Order, Peer, PeerError, Verdict};
 
 /// Enough that no peer's client comes near to filling a core.
 const DRIVERS: usize = 8;
@@ -51,14 +51,15 @@ impl<P: Peer> Database for PeerDatabase<P> {
             wallet: booking.wallet,
             points: booking.points,
         };
-        let observation = driver.client.peer.look(&order).await.map_err(wrong_reply)?;
-        rider.note_fare(observation.fare);
-        if let Some(holder) = observation.holder {
-            return Ok(End::SeatHeldBy(holder));
+        if P::STYLE.is_script() {
+            rider.note_sending();
         }
-        let receipt = driver.railway.receipt(rider.train, &booking, observation.fare);
-        Ok(match driver.client.peer.book(&order, observation, &receipt).await.map_err(wrong_reply)? {
-            Verdict::Booked => End::Booked,
+        Ok(match driver.client.peer.book(&order, rider).await.map_err(wrong_reply)? {
+            Verdict::Booked(fare) => {
+                rider.attempt.fare = fare;
+                End::Booked
+            }
+            Verdict::SeatHeldBy(holder) => End::SeatHeldBy(holder),
             Verdict::FareChanged => End::FareChanged,
             Verdict::SeatTaken => End::SeatTaken,
             Verdict::WalletShort => End::WalletShort,
@@ -67,6 +68,20 @@ impl<P: Peer> Database for PeerDatabase<P> {
 
     async fn set_fare(&self, railway: &Railway, train: usize, fare: u8) -> Result<(), ClientError> {
         self.peer.set_fare(railway.trains[train].tag, fare).await.map_err(wrong_reply)
+    }
+}
+
+impl<P: Peer> Buyer for Rider<'_, PeerDatabase<P>> {
+    fn has_seen(&mut self, fare: u8) {
+        self.note_fare(fare);
+    }
+
+    fn receipt(&self, fare: u8) -> impl AsRef<[u8]> + 'static {
+        self.driver.railway.receipt(self.train, &self.attempt.booking, fare)
+    }
+
+    fn particulars(&self) -> impl AsRef<[u8]> + 'static {
+        self.driver.railway.particulars(self.train, &self.attempt.booking)
     }
 }
 

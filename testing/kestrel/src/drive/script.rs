@@ -60,12 +60,6 @@ impl Rider<'_> {
         }
     }
 
-    fn note_sending(&mut self) {
-        self.attempt.began_us = self.driver.clock.now();
-        self.attempt.read_us = self.attempt.began_us;
-        self.save();
-    }
-
     /// It declares only the train's keys, as a client in cluster mode would have to.
     fn script_call(&self) -> Transaction {
         let (railway, booking) = (&self.driver.railway, &self.attempt.booking);

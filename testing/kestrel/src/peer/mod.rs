@@ -1,6 +1,6 @@
 //! The same run against another database, for comparison.
 //!
-//! A [`Peer`] only says how to read and how to book. The arrivals, the record, the audit and the verdict are
+//! A [`Peer`] only says how to book. The arrivals, the record, the audit and the verdict are
 //! those of a run against Skein.
 
 #[cfg(test)]
@@ -8,6 +8,7 @@ mod tests;
 
 use bytes::Bytes;
 
+use crate::Style;
 use crate::workload::{Keys, Name};
 
 /// Whatever a peer's client fails with.
@@ -18,8 +19,8 @@ pub type PeerError = Box<dyn std::error::Error + Send + Sync>;
 pub trait Peer: Sized + 'static {
     /// The most bookings that are under way at once. Further riders queue, and their wait runs.
     const BOOKINGS_AT_ONCE: usize;
-    /// Whatever else [`look`](Self::look) fetches for [`book`](Self::book).
-    type Notes;
+    /// [`Style::Script`] if the server finds the fare, with no read before the booking.
+    const STYLE: Style;
 
     /// Connects to the server that leads, on this machine.
     async fn connect(port: u16) -> Result<Self, PeerError>;
@@ -30,16 +31,8 @@ pub trait Peer: Sized + 'static {
     /// All that the database holds, with numbers in decimal.
     async fn dump(port: u16) -> Result<Vec<(Key, Bytes)>, PeerError>;
 
-    /// A fresh read of the fare and the seat.
-    async fn look(&self, order: &Order) -> Result<Observation<Self::Notes>, PeerError>;
-
     /// The booking, whole or not at all. The points that it earns are a tenth of the fare.
-    async fn book(
-        &self,
-        order: &Order,
-        observation: Observation<Self::Notes>,
-        receipt: &[u8],
-    ) -> Result<Verdict, PeerError>;
+    async fn book(&self, order: &Order, buyer: &mut impl Buyer) -> Result<Verdict, PeerError>;
 
     /// Gives a train a new fare.
     async fn set_fare(&self, train: u32, fare: u8) -> Result<(), PeerError>;
@@ -62,22 +55,25 @@ pub struct Order {
     pub points: u32,
 }
 
-/// What a rider saw before booking.
-#[derive(Clone, Debug)]
-pub struct Observation<Notes> {
-    /// The train's fare.
-    pub fare: u8,
-    /// The booking that has the seat.
-    pub holder: Option<u32>,
-    /// See [`Peer::Notes`].
-    pub notes: Notes,
+/// The rider behind an [`Order`].
+pub trait Buyer {
+    /// Records that a fresh read has just shown this fare.
+    fn has_seen(&mut self, fare: u8);
+
+    /// The booking's record, at this fare.
+    fn receipt(&self, fare: u8) -> impl AsRef<[u8]> + 'static;
+
+    /// The record without its fare. Put the fare before it in decimal, and cut the whole to the former length.
+    fn particulars(&self) -> impl AsRef<[u8]> + 'static;
 }
 
 /// How a booking ended.
 #[derive(Clone, Copy, Debug)]
 pub enum Verdict {
-    /// It is saved.
-    Booked,
+    /// It is saved, at this fare.
+    Booked(u8),
+    /// The first read showed that this booking has the seat.
+    SeatHeldBy(u32),
     /// The fare is no longer the one that was seen.
     FareChanged,
     /// The seat is no longer free.

@@ -33,7 +33,7 @@ fn add(values: &mut Values, key: Key, amount: i64) {
 
 impl Peer for InMemory {
     const BOOKINGS_AT_ONCE: usize = 1;
-    type Notes = ();
+    const STYLE: Style = Style::Skein;
 
     async fn connect(port: u16) -> Result<Self, PeerError> {
         Ok(Self(port))
@@ -47,22 +47,16 @@ impl Peer for InMemory {
         Self(port).with(|values| values.drain().collect())
     }
 
-    async fn look(&self, order: &Order) -> Result<Observation<()>, PeerError> {
-        self.with(|values| Observation {
-            fare: number(values, Table::Fares.key(order.train, 0)) as u8,
-            holder: parse(values.get(&Table::Seats.key(order.train, order.seat))),
-            notes: (),
-        })
-    }
-
-    /// Nothing here waits and a train has one thread, so the fare and the seat are still as they were seen.
-    async fn book(
-        &self,
-        order: &Order,
-        observation: Observation<()>,
-        receipt: &[u8],
-    ) -> Result<Verdict, PeerError> {
-        let (fare, wallet) = (i64::from(observation.fare), Table::Wallets.key(order.wallet, 0));
+    /// Nothing here waits and a train has one thread, so the fare and the seat stay as they were seen.
+    async fn book(&self, order: &Order, buyer: &mut impl Buyer) -> Result<Verdict, PeerError> {
+        let seen = self.with(|values| number(values, Table::Fares.key(order.train, 0)) as u8)?;
+        buyer.has_seen(seen);
+        if let Some(holder) =
+            self.with(|values| parse(values.get(&Table::Seats.key(order.train, order.seat))))?
+        {
+            return Ok(Verdict::SeatHeldBy(holder));
+        }
+        let (fare, wallet) = (i64::from(seen), Table::Wallets.key(order.wallet, 0));
         self.with(|values| {
             if number(values, wallet) < fare {
                 return Verdict::WalletShort;
@@ -71,8 +65,11 @@ impl Peer for InMemory {
             add(values, Table::Sold.key(order.train, order.departure), 1);
             add(values, wallet, if self.0 == FREE_OF_CHARGE { 0 } else { -fare });
             add(values, Table::Points.key(order.points, 0), fare / 10);
-            values.insert(Table::Bookings.key(order.train, order.id), Bytes::copy_from_slice(receipt));
-            Verdict::Booked
+            values.insert(
+                Table::Bookings.key(order.train, order.id),
+                Bytes::from(buyer.receipt(seen).as_ref().to_vec()),
+            );
+            Verdict::Booked(seen)
         })
     }
 

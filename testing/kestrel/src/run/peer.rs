@@ -23,7 +23,7 @@ pub fn bench_peer<P: Peer>(
     cpu_so_far: impl Fn() -> Duration + Sync,
     tell: ProgressSink,
 ) -> Result<Report, Error> {
-    let plan = Plan::new(rate, duration);
+    let plan = Plan { style: P::STYLE, ..Plan::new(rate, duration) };
     plan.validate()?;
     let railway = Arc::new(Railway::new(plan, shards, 0)?);
     block_on(async { Ok(P::load(port, &opening_rows(&railway)).await?) })?;

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use anyhow::{Context, anyhow};
 use bytes::{Buf, Bytes};
 use futures_util::future::try_join_all;
-use skein_kestrel::{Key, Observation, Order, Peer, PeerError, Table, Verdict};
+use skein_kestrel::{Buyer, Key, Order, Peer, PeerError, Style, Table, Verdict};
 
 use crate::COUNT_PARTS;
 use crate::servers::Servers;
@@ -52,7 +52,7 @@ pub struct Etcd(Channel);
 
 /// A number, and the revision that last changed it. Both are 0 if the key is absent.
 #[derive(Clone, Copy, Default)]
-pub struct Seen {
+struct Seen {
     value: i64,
     revision: i64,
 }
@@ -95,7 +95,7 @@ fn seen(ranges: Vec<Vec<KeyValue>>) -> Result<[Seen; 5], PeerError> {
 
 impl Peer for Etcd {
     const BOOKINGS_AT_ONCE: usize = 64;
-    type Notes = [Seen; 5];
+    const STYLE: Style = Style::Skein;
 
     async fn connect(port: u16) -> Result<Self, PeerError> {
         Ok(Self(Channel::open(port).await?))
@@ -126,23 +126,19 @@ impl Peer for Etcd {
         Ok(rows)
     }
 
-    async fn look(&self, order: &Order) -> Result<Observation<Self::Notes>, PeerError> {
-        let notes = seen(self.0.txn(Txn::of(keys_of(order).map(Op::get))).await?.into_ranges())?;
-        let [fare, seat, ..] = notes;
-        let holder = (seat.revision > 0).then_some(seat.value.try_into()?);
-        Ok(Observation { fare: fare.value.try_into()?, holder, notes })
-    }
-
-    async fn book(
-        &self,
-        order: &Order,
-        observation: Observation<Self::Notes>,
-        receipt: &[u8],
-    ) -> Result<Verdict, PeerError> {
-        let (keys, mut latest) = (keys_of(order), observation.notes);
+    async fn book(&self, order: &Order, buyer: &mut impl Buyer) -> Result<Verdict, PeerError> {
+        let keys = keys_of(order);
+        let mut latest = seen(self.0.txn(Txn::of(keys.clone().map(Op::get))).await?.into_ranges())?;
+        let [fare, seat, ..] = latest;
+        let first_fare = fare.value.try_into()?;
+        buyer.has_seen(first_fare);
+        if seat.revision > 0 {
+            return Ok(Verdict::SeatHeldBy(seat.value.try_into()?));
+        }
+        let receipt = buyer.receipt(first_fare);
         loop {
             let [fare, seat, wallet, points, sold] = latest;
-            if fare.value != i64::from(observation.fare) {
+            if fare.value != i64::from(first_fare) {
                 return Ok(Verdict::FareChanged);
             } else if seat.revision > 0 {
                 return Ok(Verdict::SeatTaken);
@@ -153,7 +149,7 @@ impl Peer for Etcd {
                 [order.id.into(), wallet.value - fare.value, points.value + fare.value / 10, sold.value + 1];
             let puts =
                 keys[1..].iter().zip(values).map(|(key, value)| Op::put(key.clone(), value.to_string()));
-            let record = Op::put(encode(Table::Bookings.key(order.train, order.id)), receipt);
+            let record = Op::put(encode(Table::Bookings.key(order.train, order.id)), receipt.as_ref());
             let txn = Txn {
                 compare: keys
                     .iter()
@@ -164,7 +160,7 @@ impl Peer for Etcd {
                 failure: keys.clone().map(Op::get).into(),
             };
             match self.0.txn(txn).await? {
-                outcome if outcome.succeeded => return Ok(Verdict::Booked),
+                outcome if outcome.succeeded => return Ok(Verdict::Booked(first_fare)),
                 outcome => latest = seen(outcome.into_ranges())?,
             }
         }

@@ -1,16 +1,14 @@
 //! Starting a primary and two standbys.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 
 use super::open;
 use crate::servers::Servers;
 
-/// Where Debian keeps each major version.
-const VERSIONS: &str = "/usr/lib/postgresql";
 /// A booking logs about a kilobyte, and a log file holds 16 MiB.
 const BOOKINGS_PER_LOG_FILE: u64 = 16_000;
 
@@ -31,8 +29,18 @@ impl Isolation {
 }
 
 /// Starts the primary on `port` and the standbys on the next two, with log files ready for `bookings`.
-pub fn start(servers: &mut Servers, port: u16, isolation: Isolation, bookings: u64) -> anyhow::Result<()> {
-    let programs = programs().context("PostgreSQL is missing; install Debian's package postgresql")?;
+pub fn start(
+    servers: &mut Servers,
+    programs: &Path,
+    port: u16,
+    isolation: Isolation,
+    bookings: u64,
+) -> anyhow::Result<()> {
+    ensure!(
+        programs.join("initdb").exists(),
+        "{} has no initdb; give --postgres-programs",
+        programs.display()
+    );
     servers.leave_root_for("postgres")?;
     let init = ["--pgdata=primary", "--username=postgres", "--auth=trust", "--no-locale", "--no-sync"];
     servers.run(programs.join("initdb"), &init)?;
@@ -59,10 +67,4 @@ pub fn start(servers: &mut Servers, port: u16, isolation: Isolation, bookings: u
         servers.wait_for(async || Ok(open(port).await?.batch_execute(next_file).await?))?;
     }
     Ok(())
-}
-
-/// The folder of the newest version's programs.
-fn programs() -> Option<PathBuf> {
-    let folders = fs::read_dir(VERSIONS).ok()?.flatten().map(|version| version.path().join("bin"));
-    folders.filter(|folder| folder.join("postgres").exists()).max()
 }

@@ -2,6 +2,7 @@
 //!
 //! `postgres/schema.sql` has the tables and the function, and `postgres/settings.conf` the tuning.
 
+mod batched;
 mod cluster;
 
 use std::cell::RefCell;
@@ -9,12 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use skein_kestrel::{Key, Observation, Order, Peer, PeerError, Table, Verdict};
+use skein_kestrel::{Buyer, Key, Order, Peer, PeerError, Style, Table, Verdict};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Config, Error, NoTls, Row, Statement};
 
 use crate::COUNT_PARTS;
+pub use batched::BatchedPostgres;
 pub use cluster::{Isolation, start};
 
 const LOOK: &str =
@@ -67,7 +69,7 @@ pub struct Postgres {
 
 impl Peer for Postgres {
     const BOOKINGS_AT_ONCE: usize = 24;
-    type Notes = ();
+    const STYLE: Style = Style::Skein;
 
     async fn connect(port: u16) -> Result<Self, PeerError> {
         let writers = try_join_all((0..Self::BOOKINGS_AT_ONCE).map(|_| Prepared::open(port, BOOK))).await?;
@@ -111,26 +113,22 @@ impl Peer for Postgres {
         Ok(try_join_all(tables).await?.concat())
     }
 
-    async fn look(&self, order: &Order) -> Result<Observation<()>, PeerError> {
+    async fn book(&self, order: &Order, buyer: &mut impl Buyer) -> Result<Verdict, PeerError> {
         let rows = self.readers[order.id as usize % READERS].run(&[order.train, order.seat], None).await?;
         let row = rows.first().ok_or("the train has no fare")?;
-        let holder = row.get::<_, Option<i32>>(1).map(i32::cast_unsigned);
-        Ok(Observation { fare: number(row, 0).try_into()?, holder, notes: () })
-    }
-
-    async fn book(
-        &self,
-        order: &Order,
-        observation: Observation<()>,
-        receipt: &[u8],
-    ) -> Result<Verdict, PeerError> {
+        let fare: u8 = number(row, 0).try_into()?;
+        buyer.has_seen(fare);
+        if let Some(holder) = row.get::<_, Option<i32>>(1) {
+            return Ok(Verdict::SeatHeldBy(holder.cast_unsigned()));
+        }
+        let receipt = buyer.receipt(fare);
         let Order { train, id, seat, departure, wallet, points } = *order;
-        let numbers = [train, id, seat, departure, id % COUNT_PARTS, wallet, points, observation.fare.into()];
+        let numbers = [train, id, seat, departure, id % COUNT_PARTS, wallet, points, fare.into()];
         let writer = self.idle_writers.borrow_mut().pop().expect("there is one for each booking under way");
-        let result = serialized(async || writer.run(&numbers, Some(receipt)).await).await;
+        let result = serialized(async || writer.run(&numbers, Some(receipt.as_ref())).await).await;
         self.idle_writers.borrow_mut().push(writer);
         match result {
-            Ok(rows) if rows.first().is_some_and(|row| row.get(0)) => Ok(Verdict::Booked),
+            Ok(rows) if rows.first().is_some_and(|row| row.get(0)) => Ok(Verdict::Booked(fare)),
             Ok(_) => Ok(Verdict::FareChanged),
             Err(error) if error.code() == Some(&SqlState::UNIQUE_VIOLATION) => Ok(Verdict::SeatTaken),
             Err(error) if error.code() == Some(&SqlState::CHECK_VIOLATION) => Ok(Verdict::WalletShort),
