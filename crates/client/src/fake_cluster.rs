@@ -79,6 +79,7 @@ pub struct FakeCluster {
 struct Shared {
     ports: Vec<u16>,
     accepted: Vec<AtomicUsize>,
+    slots: SlotMap,
     state: Mutex<(Store, Hook)>,
 }
 
@@ -97,6 +98,7 @@ impl FakeCluster {
                 .map(|listener| Ok(listener.local_addr()?.port()))
                 .collect::<io::Result<_>>()?,
             accepted: nodes.clone().map(|_| AtomicUsize::new(0)).collect(),
+            slots: SlotMap::even((listeners.len() / REPLICAS) as u16),
             state: Mutex::new((Store::default(), Box::new(hook))),
         });
         let at_first = |node| if node % REPLICAS == 0 { Health::Leading(1) } else { Health::Following };
@@ -205,8 +207,8 @@ impl Node {
 }
 
 impl ScriptHost for Node {
-    fn slot_map(&self) -> SlotMap {
-        SlotMap::even((self.shared.ports.len() / REPLICAS) as u16)
+    fn slot_map(&self) -> &SlotMap {
+        &self.shared.slots
     }
 
     fn monotonic_us(&self) -> u64 {

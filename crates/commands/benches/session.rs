@@ -21,8 +21,9 @@ struct Nobody;
 static SCRIPTS: LazyLock<ScriptCache> = LazyLock::new(ScriptCache::default);
 
 impl ScriptHost for Nobody {
-    fn slot_map(&self) -> SlotMap {
-        SlotMap::even(1)
+    fn slot_map(&self) -> &SlotMap {
+        static SLOTS: std::sync::LazyLock<SlotMap> = std::sync::LazyLock::new(|| SlotMap::even(1));
+        &SLOTS
     }
 
     fn monotonic_us(&self) -> u64 {

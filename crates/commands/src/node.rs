@@ -22,7 +22,7 @@ pub struct Member {
 /// What a script needs of the node that runs it.
 pub trait ScriptHost {
     /// Which shard owns which slots.
-    fn slot_map(&self) -> SlotMap;
+    fn slot_map(&self) -> &SlotMap;
     /// The wall clock.
     fn unix_us(&self) -> u64;
     /// The wall clock, as the first of `count` microseconds that no other script of this node gets.

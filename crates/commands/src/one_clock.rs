@@ -19,21 +19,21 @@ const SYNC_US: u64 = 2_000;
 const LONG_SPAN_FACTOR: u64 = 10;
 
 /// Admits steps as long as those that show the time closely are all on one shard.
-pub(crate) struct OneClock {
-    slots: SlotMap,
+pub(crate) struct OneClock<'a> {
+    slots: &'a SlotMap,
     /// The least precision that counts.
     precision: Precision,
     shard: Option<ShardId>,
 }
 
-impl OneClock {
+impl<'a> OneClock<'a> {
     /// For a block or a script, which cannot be split.
-    pub fn for_unit(slots: SlotMap) -> Self {
+    pub fn for_unit(slots: &'a SlotMap) -> Self {
         Self { slots, precision: Precision::Millis, shard: None }
     }
 
     /// For merged units, which need not share a transaction.
-    pub fn for_pipeline(slots: SlotMap) -> Self {
+    pub fn for_pipeline(slots: &'a SlotMap) -> Self {
         Self { slots, precision: Precision::Seconds, shard: None }
     }
 
@@ -46,17 +46,17 @@ impl OneClock {
 }
 
 /// Admits the units of a pipeline to one transaction, as long as its shards are likely to prove their answers.
-pub(crate) struct FewClocks {
-    pttls: OneClock,
-    lifetimes: OneClock,
+pub(crate) struct FewClocks<'a> {
+    pttls: OneClock<'a>,
+    lifetimes: OneClock<'a>,
     has_several: bool,
     ttls: u64,
     /// The soonest that the `TTL` of a lifetime which the units give will change. Each attempt gives it anew, and would fail alike.
     steady_ms: u64,
 }
 
-impl FewClocks {
-    pub fn new(slots: SlotMap) -> Self {
+impl<'a> FewClocks<'a> {
+    pub fn new(slots: &'a SlotMap) -> Self {
         let (pttls, lifetimes) = (OneClock::for_unit(slots), OneClock::for_pipeline(slots));
         Self { pttls, lifetimes, has_several: false, ttls: 0, steady_ms: u64::MAX }
     }
@@ -78,7 +78,7 @@ impl FewClocks {
 
 /// Turns a block without scripts that has `PTTL`s of two shards into one that only fails. It is still sent, because its token
 /// may have saved another answer.
-pub(crate) fn fail_if_two_clocks(block: &mut Transaction, slots: SlotMap) {
+pub(crate) fn fail_if_two_clocks(block: &mut Transaction, slots: &SlotMap) {
     let mut clock = OneClock::for_unit(slots);
     if let Some(step) = block.steps.iter().find(|&step| !clock.admits(std::slice::from_ref(step))) {
         let key = Key::data(block.token.as_ref().map_or(&step.key, |token| &token.key).name.clone());

@@ -348,7 +348,7 @@ impl Config {
         self.rollback_tolerance.unwrap_or((self.replicas() / 2) as u8)
     }
 
-    /// Which shard owns which slots.
+    /// Which shard owned which slots when the cluster was founded.
     pub fn slot_map(&self) -> SlotMap {
         SlotMap::even(self.shards.len() as u16)
     }

@@ -1,7 +1,6 @@
-//! Keys, and which shard each one lives on.
+//! Keys, and which slot each one is in.
 
 use std::fmt;
-use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -135,41 +134,6 @@ pub fn slot_of(name: &[u8]) -> u16 {
     crc16::State::<crc16::XMODEM>::calculate(tag.unwrap_or(name)) % SLOTS
 }
 
-/// Which shard owns which slots: equal, contiguous ranges in shard order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SlotMap {
-    shards: u16,
-}
-
-impl SlotMap {
-    /// Divides the slots among `shards` shards.
-    pub fn even(shards: u16) -> Self {
-        assert!((1..=SLOTS).contains(&shards), "a cluster has between 1 and {SLOTS} shards");
-        Self { shards }
-    }
-
-    /// How many shards there are.
-    pub fn shards(&self) -> u16 {
-        self.shards
-    }
-
-    /// The shard that owns `slot`.
-    pub fn owner(&self, slot: u16) -> ShardId {
-        (u32::from(slot) * u32::from(self.shards) / u32::from(SLOTS)) as ShardId
-    }
-
-    /// The shard on which the key or token `name` lives.
-    pub fn shard_of(&self, name: &[u8]) -> ShardId {
-        self.owner(slot_of(name))
-    }
-
-    /// The slots that `shard` owns.
-    pub fn slots(&self, shard: ShardId) -> RangeInclusive<u16> {
-        let first = |shard: u32| (shard * u32::from(SLOTS)).div_ceil(u32::from(self.shards)) as u16;
-        first(shard.into())..=first(u32::from(shard) + 1) - 1
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -180,13 +144,5 @@ mod tests {
         assert_eq!(slot_of(b"a{foo}b{bar}"), 12_182);
         assert_ne!(slot_of(b"{}{foo}"), 12_182);
         assert_eq!(slot_of(b"x{{bar}}"), slot_of(b"{bar"));
-    }
-
-    #[test]
-    fn every_slot_lies_in_its_owners_range_alone() {
-        for map in [1, 3, 8, 60, 333, SLOTS].map(SlotMap::even) {
-            assert!((0..SLOTS).all(|slot| map.slots(map.owner(slot)).contains(&slot)));
-            assert_eq!((0..map.shards()).map(|shard| map.slots(shard).len()).sum::<usize>(), SLOTS.into());
-        }
     }
 }

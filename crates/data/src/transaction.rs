@@ -1,7 +1,5 @@
 //! A whole transaction, and the part of it that one shard sees.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -118,15 +116,12 @@ impl Step {
         self.key.name.len() + self.op.payload_bytes()
     }
 
-    fn shards(&self, slots: &SlotMap) -> RangeInclusive<ShardId> {
-        let only = |shard| shard..=shard;
+    fn shards(&self, slots: &SlotMap) -> Vec<ShardId> {
         match &self.op {
-            Op::Flush => 0..=slots.shards() - 1,
-            Op::Walk(walk) if walk.source == KeySource::NewSnapshot => {
-                slots.owner(walk.slot())..=slots.owner(*walk.slots().end())
-            }
-            Op::Walk(walk) => only(slots.owner(walk.slot())),
-            _ => only(slots.shard_of(&self.key.name)),
+            Op::Flush => (0..slots.shards()).collect(),
+            Op::Walk(walk) if walk.source == KeySource::NewSnapshot => slots.owners_in(walk.slots()),
+            Op::Walk(walk) => vec![slots.owner(walk.slot())],
+            _ => vec![slots.shard_of(&self.key.name)],
         }
     }
 }
@@ -154,7 +149,9 @@ impl Transaction {
         let mut steps = self.steps;
         if steps.iter().any(|step| step.key.space == Space::All) {
             for step in steps {
-                step.shards(slots).for_each(|shard| part_for(&mut parts, shard).steps.push(step.clone()));
+                for shard in step.shards(slots) {
+                    part_for(&mut parts, shard).steps.push(step.clone());
+                }
             }
         } else if let Some(first) = steps.first().map(|step| slots.shard_of(&step.key.name)) {
             // Most steps, and often all, go where the first one does. Those stay where they are.

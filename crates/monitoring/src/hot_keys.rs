@@ -74,7 +74,7 @@ pub fn show(key: &Key) -> String {
 
 impl Samples {
     /// Records the keys of a sampled request.
-    pub fn note(&self, transaction: &Transaction, slots: SlotMap, at_us: u64) {
+    pub fn note(&self, transaction: &Transaction, slots: &SlotMap, at_us: u64) {
         let steps = &transaction.steps[..transaction.steps.len().min(MAX_STEPS)];
         let mut samples = self.0.lock();
         for (at, step) in steps.iter().enumerate() {
@@ -126,7 +126,7 @@ mod tests {
             let step = Step { position: 0, key: Key::data(name.as_bytes()), op: Op::Get };
             samples.note(
                 &Transaction { steps: vec![step.clone(), step], token: None },
-                SlotMap::even(1),
+                &SlotMap::even(1),
                 at_us,
             );
         }

@@ -61,8 +61,10 @@ mod tests {
             None
         }
 
-        fn slots(&self) -> skein_data::SlotMap {
-            skein_data::SlotMap::even(1)
+        fn slots(&self) -> &skein_data::SlotMap {
+            static SLOTS: std::sync::LazyLock<skein_data::SlotMap> =
+                std::sync::LazyLock::new(|| skein_data::SlotMap::even(1));
+            &SLOTS
         }
 
         fn time(&self, _: &Key) -> Option<ShardTime> {

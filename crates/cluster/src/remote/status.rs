@@ -131,12 +131,12 @@ impl ClusterStatus {
         config: &Config,
         mut answers: impl Iterator<Item = Result<NodeStatus, NoStatus>>,
     ) -> Self {
+        let map = config.slot_map();
         let shards = (0..).zip(&config.shards).map(|(id, shard)| {
-            let slots = config.slot_map().slots(id);
+            let slots = map.slots(id).map(|slots| [*slots.start(), *slots.end()]).collect();
             let nodes = shard.nodes.iter().zip(&mut answers);
             let nodes = nodes.map(|(node, answer)| NodeReport::new(config.cluster, node, answer)).collect();
-            let mut shard =
-                ShardStatus { id, slots: vec![[*slots.start(), *slots.end()]], nodes, learners: Vec::new() };
+            let mut shard = ShardStatus { id, slots, nodes, learners: Vec::new() };
             shard.demote_deposed_leaders();
             shard.demote_foreign_followers();
             shard

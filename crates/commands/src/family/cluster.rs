@@ -3,6 +3,7 @@
 //! A client that follows the map saves a hop. One that ignores it, or has an old one, is served all the same.
 
 use std::fmt::Write;
+use std::ops::RangeInclusive;
 
 use skein_data::{SLOTS, ShardId, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -63,22 +64,23 @@ impl Topology {
     }
 
     pub fn write(self, node: &dyn NodeInfo, out: &mut Writer) {
-        let shards = 0..node.slot_map().shards();
-        let write_shard = match self {
+        let map = node.slot_map();
+        let members: Vec<_> = (0..map.shards()).map(|shard| self.members(node, shard)).collect();
+        let shards = (0..).zip(&members);
+        match self {
             Self::Nodes => {
                 out.verbatim(
-                    &shards
-                        .map(|shard| node_lines(node, shard, &self.members(node, shard)))
-                        .collect::<String>(),
+                    &shards.map(|(shard, members)| node_lines(node, shard, members)).collect::<String>(),
                 );
-                return;
             }
-            Self::Slots | Self::StandaloneSlots => write_slots,
-            Self::Shards => write_shard,
-        };
-        out.array(shards.len());
-        for shard in shards {
-            write_shard(node.slot_map().slots(shard).into_inner(), &self.members(node, shard), out);
+            Self::Slots | Self::StandaloneSlots => {
+                out.array(map.runs().count());
+                map.runs().for_each(|(slots, shard)| write_slots(slots, &members[usize::from(shard)], out));
+            }
+            Self::Shards => {
+                out.array(members.len());
+                shards.for_each(|(shard, members)| write_shard(map.slots(shard).collect(), members, out));
+            }
         }
     }
 
@@ -92,15 +94,19 @@ impl Topology {
     }
 }
 
-fn write_slots((first, last): (u16, u16), members: &[Member], out: &mut Writer) {
-    out.array(2 + members.len()).integer(first).integer(last);
+fn write_slots(slots: RangeInclusive<u16>, members: &[Member], out: &mut Writer) {
+    out.array(2 + members.len()).integer(*slots.start()).integer(*slots.end());
     for member in members {
         out.array(4).bulk(&member.host).integer(member.port).bulk(hex_id(&member.id)).map(0);
     }
 }
 
-fn write_shard((first, last): (u16, u16), members: &[Member], out: &mut Writer) {
-    out.map(2).bulk("slots").array(2).integer(first).integer(last).bulk("nodes").array(members.len());
+fn write_shard(slots: Vec<RangeInclusive<u16>>, members: &[Member], out: &mut Writer) {
+    out.map(2).bulk("slots").array(2 * slots.len());
+    for slots in slots {
+        out.integer(*slots.start()).integer(*slots.end());
+    }
+    out.bulk("nodes").array(members.len());
     for (rank, member) in members.iter().enumerate() {
         out.map(7).bulk("id").bulk(hex_id(&member.id)).bulk("port").integer(member.port);
         out.bulk("ip").bulk(&member.host).bulk("endpoint").bulk(&member.host);
@@ -110,12 +116,15 @@ fn write_shard((first, last): (u16, u16), members: &[Member], out: &mut Writer) 
 }
 
 fn node_lines(node: &dyn NodeInfo, shard: ShardId, members: &[Member]) -> String {
-    let (first, last) = node.slot_map().slots(shard).into_inner();
+    let spell = |slots: RangeInclusive<u16>| match slots.into_inner() {
+        (first, last) if first == last => format!(" {first}"),
+        (first, last) => format!(" {first}-{last}"),
+    };
     let mut lines = String::new();
     for (rank, Member { id, host, port, .. }) in members.iter().enumerate() {
         let myself = if id == node.id() { "myself," } else { "" };
         let (role, slots) = match rank {
-            0 => ("master -".into(), format!(" {first}-{last}")),
+            0 => ("master -".into(), node.slot_map().slots(shard).map(spell).collect()),
             _ => (format!("slave {}", hex_id(&members[0].id)), String::new()),
         };
         let epoch = u32::from(shard) + 1;

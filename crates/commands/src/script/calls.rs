@@ -22,7 +22,7 @@ pub(super) struct Calls<'r, 'a> {
     eval: &'r Eval,
     position: u32,
     recorder: &'r mut Recorder<'a>,
-    clock: &'r mut OneClock,
+    clock: &'r mut OneClock<'a>,
     unix_us: u64,
     count: u32,
     /// The script drops the reply to the current call.
@@ -78,7 +78,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         eval: &'r Eval,
         position: u32,
         recorder: &'r mut Recorder<'a>,
-        clock: &'r mut OneClock,
+        clock: &'r mut OneClock<'a>,
         unix_us: u64,
     ) -> Self {
         let (plan, outputs) = (Plan::for_block(0), Vec::new());

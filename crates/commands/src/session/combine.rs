@@ -78,7 +78,7 @@ pub(super) struct Combination<'a> {
     offered: usize,
     entries: usize,
     has_watches: bool,
-    clocks: FewClocks,
+    clocks: FewClocks<'a>,
     host: &'a dyn ScriptHost,
 }
 

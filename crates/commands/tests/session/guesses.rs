@@ -85,7 +85,7 @@ fn no_write_goes_to_a_shard_that_only_a_guess_has_led_to() {
             format!("if redis.call('EXISTS', '{{c}}') == 0 then {otherwise} end redis.call('INCR', '{{c}}')");
         let (reply, attempts) = attempts(&mut memory, &["EVAL", &script, "0"], |_| {});
         let writes = attempts.into_iter().map(|attempt| attempt.transaction).filter(|sent| sent.writes());
-        let shards = writes.flat_map(|write| write.split(&memory.slot_map())).map(|(shard, _)| shard);
+        let shards = writes.flat_map(|write| write.split(memory.slot_map())).map(|(shard, _)| shard);
         assert_eq!((&reply[..], shards.collect()), ("$-1", BTreeSet::from([1])));
     }
 }

@@ -43,7 +43,7 @@ impl Memory {
         assert_within_limits(&transaction);
         self.transactions += 1;
         self.steps += transaction.steps.len();
-        let mut parts = transaction.clone().split(&self.slot_map());
+        let mut parts = transaction.clone().split(self.slot_map());
         if parts.iter().any(|(shard, _)| self.down.contains(shard)) {
             return Err("a shard is unreachable");
         }
@@ -99,8 +99,9 @@ fn assert_within_limits(Transaction { steps, token }: &Transaction) {
 }
 
 impl ScriptHost for Memory {
-    fn slot_map(&self) -> SlotMap {
-        SlotMap::even(3)
+    fn slot_map(&self) -> &SlotMap {
+        static SLOTS: std::sync::LazyLock<SlotMap> = std::sync::LazyLock::new(|| SlotMap::even(3));
+        &SLOTS
     }
 
     fn stored(&self, key: &Key) -> Option<Option<Record>> {

@@ -16,8 +16,10 @@ impl Source for Database {
         Some(self.records.get(key).cloned())
     }
 
-    fn slots(&self) -> skein_data::SlotMap {
-        skein_data::SlotMap::even(1)
+    fn slots(&self) -> &skein_data::SlotMap {
+        static SLOTS: std::sync::LazyLock<skein_data::SlotMap> =
+            std::sync::LazyLock::new(|| skein_data::SlotMap::even(1));
+        &SLOTS
     }
 
     fn time(&self, _: &Key) -> Option<ShardTime> {

@@ -17,7 +17,7 @@ impl<H: Host> Clients<H> {
         self.host.observe(ticket, &attempt, now_us);
         let Attempt { transaction, program, script_run, lapse_us } = attempt;
         self.tickets[ticket as usize].time_lapse_us = lapse_us;
-        let mut request = Prepared::new(transaction, &self.host.node().slot_map());
+        let mut request = Prepared::new(transaction, self.host.node().slot_map());
         program.into_iter().for_each(|program| request.attach_program(program));
         request.set_script_run(script_run);
         self.classify(ticket, &mut request, now_us);

@@ -57,8 +57,9 @@ struct Node {
 }
 
 impl ScriptHost for Node {
-    fn slot_map(&self) -> SlotMap {
-        SlotMap::even(1)
+    fn slot_map(&self) -> &SlotMap {
+        static SLOTS: std::sync::LazyLock<SlotMap> = std::sync::LazyLock::new(|| SlotMap::even(1));
+        &SLOTS
     }
 
     fn unix_us(&self) -> u64 {

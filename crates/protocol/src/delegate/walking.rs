@@ -2,7 +2,7 @@
 //! [snapshots](crate::delivery), it first has those taken, renews them while it lasts, and drops each as it leaves its shard.
 //! If one of them fails before the first page is complete, it starts again with new ones.
 
-use skein_data::{Answer, KeySource, Output, ShardId, Walk, cursor_at};
+use skein_data::{Answer, KeySource, Output, ShardId, Walk};
 
 use super::continuations::{Requester, Restart, Walker};
 use super::{Delegate, Job};
@@ -31,8 +31,7 @@ fn snapshots(walk: &Walk, cx: &Context) -> Vec<(ShardId, u64)> {
     let (KeySource::Snapshot(sequence), true) = (walk.source, walk.cursor < walk.end) else {
         return Vec::new();
     };
-    let [first, last] = [walk.slot(), *walk.slots().end()].map(|slot| cx.settings.slots.owner(slot));
-    (first..=last).map(|shard| (shard, sequence)).collect()
+    cx.settings.slots.owners_in(walk.slots()).into_iter().map(|shard| (shard, sequence)).collect()
 }
 
 impl Delegate {
@@ -96,9 +95,8 @@ impl Delegate {
 
     /// Gives up the snapshots that a walk no longer needs once it has come to the cursor `next`.
     pub fn leave_snapshots(&mut self, walk: &Walk, next: u64, cx: &Context) {
-        let end = |shard| cursor_at(cx.settings.slots.slots(shard).end() + 1).min(walk.end);
-        self.snapshots_to_drop
-            .extend(snapshots(walk, cx).into_iter().filter(|(shard, _)| end(*shard) <= next));
+        let needed = snapshots(&Walk { cursor: next, ..walk.clone() }, cx);
+        self.snapshots_to_drop.extend(snapshots(walk, cx).into_iter().filter(|kept| !needed.contains(kept)));
     }
 
     pub(super) fn drop_snapshots(&mut self, directory: &Directory, cx: &mut Context) {

@@ -59,7 +59,6 @@ impl Scheduler {
             return;
         }
         let (confirmed, cx) = (env.group.leader().read_index.confirmed, &mut *env.cx);
-        let end = cursor_at(cx.settings.slots.slots(cx.me.shard).end() + 1);
         self.chunks.retain_mut(|WaitingChunk { id, walk, arrived_us, awaits }| {
             let ready = match awaits {
                 Awaited::Store { read_round, undelivered, index } => {
@@ -83,6 +82,7 @@ impl Scheduler {
                 }
             };
             if let Some((now_ms, snapshot)) = ready {
+                let end = cursor_at(cx.settings.slots.range_of(walk.slot()).last + 1);
                 let (id, walk, end) = (*id, walk.clone(), end.min(walk.end));
                 cx.emit(Effect::Walk(ScanChunk { id, walk, end, now_ms, snapshot }));
             }

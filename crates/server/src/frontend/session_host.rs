@@ -17,6 +17,7 @@ use crate::stats::Stats;
 
 pub(crate) struct SessionHost {
     pub membership: Arc<Membership>,
+    pub slots: SlotMap,
     /// `None` if clients need not log in.
     pub keys: Option<Arc<Keys>>,
     pub stats: Arc<Stats>,
@@ -33,15 +34,15 @@ impl SessionHost {
         let mut session =
             if self.keys.is_some() { Session::locked(client_id) } else { Session::new(client_id) };
         if local.is_some_and(|local| Some(local.port()) == self.membership.own().cluster_port) {
-            session.show_only_slots(self.slot_map().slots(self.membership.me.shard));
+            session.show_only_slots(self.slots.ranges()[usize::from(self.membership.me.shard)].slots());
         }
         session
     }
 }
 
 impl ScriptHost for SessionHost {
-    fn slot_map(&self) -> SlotMap {
-        self.membership.config.slot_map()
+    fn slot_map(&self) -> &SlotMap {
+        &self.slots
     }
 
     fn monotonic_us(&self) -> u64 {

@@ -50,6 +50,7 @@ fn node(folder: &std::path::Path) -> Node {
     let (me, own) = config.find("a").unwrap();
     let membership = Arc::new(Membership::load(me, own.clone(), config.clone(), dir));
     let host = SessionHost {
+        slots: config.slot_map(),
         membership,
         keys: None,
         stats: Arc::default(),

@@ -213,6 +213,7 @@ fn start_threads(
     let (membership, scripts) = (connector.membership.clone(), Default::default());
     let handles = frontend::Handles {
         host: Arc::new(SessionHost {
+            slots: membership.config.slot_map(),
             membership,
             keys,
             stats: stats.clone(),

@@ -24,7 +24,7 @@ pub(crate) struct Lifetimes {
 impl Lifetimes {
     pub fn new(slots: SlotMap) -> Self {
         let (asked, earliest_end_us, deadlines_ms) = Default::default();
-        Self { slots, logged_ms: vec![0; slots.shards().into()], asked, earliest_end_us, deadlines_ms }
+        Self { logged_ms: vec![0; slots.shards().into()], slots, asked, earliest_end_us, deadlines_ms }
     }
 
     pub fn on_request(&mut self, true_us: u64) {

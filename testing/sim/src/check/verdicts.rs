@@ -18,7 +18,7 @@ pub(crate) struct Verdicts {
 
 impl Verdicts {
     pub fn new(settings: &Settings) -> Self {
-        Self { slots: settings.slots, budget: settings.limits.budget(u64::MAX) }
+        Self { slots: settings.slots.clone(), budget: settings.limits.budget(u64::MAX) }
     }
 
     /// `timestamp` goes into the versions that a batch's members write, which its later members may compare.

@@ -110,7 +110,7 @@ impl Request {
 
 impl Clients {
     pub fn new(scenario: &Scenario, rate: u64, world: &World, seed: u64) -> Self {
-        let (workload, slots) = (scenario.workload.clone(), world.settings.slots);
+        let (workload, slots) = (scenario.workload.clone(), world.settings.slots.clone());
         let account = |number: usize| key_on(scenario.shard_of(number), &number.to_string(), &slots);
         let weight = |rank: u64| match workload.skew {
             Skew::Even => 1,

@@ -51,7 +51,7 @@ impl Frontend {
     pub fn new(world: &World, node: NodeId) -> Option<Self> {
         let host = Node {
             id: format!("{node:?}"),
-            slots: world.settings.slots,
+            slots: world.settings.slots.clone(),
             now: Now::default(),
             status: world.status(node)?,
             scripts: ScriptCache::default(),
@@ -158,8 +158,8 @@ fn members(world: &World, shard: ShardId) -> Vec<Member> {
 }
 
 impl ScriptHost for Node {
-    fn slot_map(&self) -> SlotMap {
-        self.slots
+    fn slot_map(&self) -> &SlotMap {
+        &self.slots
     }
 
     fn unix_us(&self) -> u64 {

@@ -22,8 +22,8 @@ struct Host<'a> {
 }
 
 impl ScriptHost for Host<'_> {
-    fn slot_map(&self) -> SlotMap {
-        self.world.settings.slots
+    fn slot_map(&self) -> &SlotMap {
+        &self.world.settings.slots
     }
 
     fn monotonic_us(&self) -> u64 {

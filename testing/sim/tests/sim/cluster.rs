@@ -50,12 +50,15 @@ impl TestCluster {
     }
 
     pub fn with_delay(settings: Settings, delay_us: u64) -> TestResult<Self> {
-        Self::start(settings.slots, World::new(settings, Conditions::exact(delay_us), 0, 0))
+        Self::start(settings.slots.clone(), World::new(settings, Conditions::exact(delay_us), 0, 0))
     }
 
     /// A cluster whose nodes have the real log and store. `seed` decides the order in which their threads run.
     pub fn with_storage(settings: Settings, seed: u64) -> TestResult<Self> {
-        Self::start(settings.slots, World::with_storage(settings, Conditions::exact(DELAY_US), 0, seed))
+        Self::start(
+            settings.slots.clone(),
+            World::with_storage(settings, Conditions::exact(DELAY_US), 0, seed),
+        )
     }
 
     fn start(slots: SlotMap, mut world: World) -> TestResult<Self> {

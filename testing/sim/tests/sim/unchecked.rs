@@ -142,8 +142,8 @@ impl UncheckedCluster {
     }
 
     pub fn ask(&mut self, delegate: NodeId, shards: &[u16], op: Op, milliseconds: u64) -> Option<Answer> {
-        let slots = self.settings.slots;
-        let step = |(&shard, position)| Step { position, key: key(slots, shard), op: op.clone() };
+        let slots = self.settings.slots.clone();
+        let step = |(&shard, position)| Step { position, key: key(&slots, shard), op: op.clone() };
         let transaction = Transaction { steps: shards.iter().zip(0..).map(step).collect(), token: None };
         let ticket = self.submit(delegate, Prepared::new(transaction, &slots));
         self.answer(ticket, milliseconds)
@@ -239,7 +239,7 @@ impl UncheckedCluster {
     }
 }
 
-pub fn key(slots: SlotMap, shard: u16) -> Key {
+pub fn key(slots: &SlotMap, shard: u16) -> Key {
     let mut names = ('a'..='z').map(String::from);
     Key::data(names.find(|name| slots.shard_of(name.as_bytes()) == shard).expect("some key is there"))
 }

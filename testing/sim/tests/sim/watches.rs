@@ -177,7 +177,7 @@ fn watch_missing(cluster: &mut UncheckedCluster) -> TestResult<(Step, u64)> {
         Err("no answer")?
     };
     let [(_, Output::Version(watched))] = outputs[..] else { Err("no version")? };
-    let key = key(settings(2).slots, 0);
+    let key = key(&settings(2).slots, 0);
     Ok((Step { position: 0, key, op: Op::Guard(Condition::Unchanged(watched)) }, lapse_us))
 }
 
@@ -225,7 +225,7 @@ fn a_guarded_request_is_refused_only_if_its_watch_lapses_on_the_way() -> TestRes
     let (guard, _) = watch_missing(&mut cluster)?;
     for (shard, op) in [(0, Op::Get), (1, Op::Get), (1, Op::Delete)] {
         for (left_us, is_refused) in [(0, true), (1_500, true), (3 * SECOND_US, false)] {
-            let steps = vec![guard.clone(), Step { position: 1, key: key(slots, shard), op: op.clone() }];
+            let steps = vec![guard.clone(), Step { position: 1, key: key(&slots, shard), op: op.clone() }];
             let mut request = Prepared::new(Transaction { steps, token: None }, &slots);
             // It is sent in the next millisecond.
             request.set_guards_lapse(Some(cluster.now().monotonic_us + left_us));

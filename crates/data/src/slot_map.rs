@@ -1,0 +1,194 @@
+//! Which shard owns which slots.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{SLOTS, ShardId, Timestamp, slot_of};
+
+/// A lookup starts from the range in which its group of this many slots begins.
+const GROUP_SLOTS: u16 = 16;
+
+/// Neighbouring slots that have had the same owner since the same moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SlotRange {
+    /// Its first slot.
+    pub first: u16,
+    /// Its last slot.
+    pub last: u16,
+    /// The shard that has its keys.
+    pub owner: ShardId,
+    /// The timestamp of the transaction that handed it to its owner, or zero if it has never moved.
+    pub epoch: Timestamp,
+}
+
+impl SlotRange {
+    /// Its slots.
+    pub fn slots(&self) -> RangeInclusive<u16> {
+        self.first..=self.last
+    }
+}
+
+/// The owner of every slot. A shard may have any number of ranges, or none. Clones share one table.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SlotMap(Arc<Table>);
+
+#[derive(PartialEq, Eq)]
+struct Table {
+    shards: u16,
+    /// In order, and without gaps. Neighbours differ in their owner or their epoch.
+    ranges: Vec<SlotRange>,
+    /// For each group of slots, the index of the range in which it begins.
+    groups: [u16; (SLOTS / GROUP_SLOTS) as usize],
+}
+
+impl SlotMap {
+    /// The map with which a cluster of `shards` shards is founded: equal ranges in shard order.
+    pub fn even(shards: u16) -> Self {
+        assert!((1..=SLOTS).contains(&shards), "a cluster has between 1 and {SLOTS} shards");
+        let first = |shard: u16| (u32::from(shard) * u32::from(SLOTS)).div_ceil(u32::from(shards)) as u16;
+        let range = |owner| SlotRange {
+            first: first(owner),
+            last: first(owner + 1) - 1,
+            owner,
+            epoch: Timestamp::default(),
+        };
+        Self::new(shards, (0..shards).map(range).collect())
+    }
+
+    fn new(shards: u16, mut ranges: Vec<SlotRange>) -> Self {
+        ranges.dedup_by(|next, kept| {
+            let is_alike = (next.owner, next.epoch) == (kept.owner, kept.epoch);
+            kept.last = if is_alike { next.last } else { kept.last };
+            is_alike
+        });
+        let groups = std::array::from_fn(|group| {
+            ranges.partition_point(|range| range.last < group as u16 * GROUP_SLOTS) as u16
+        });
+        Self(Arc::new(Table { shards, ranges, groups }))
+    }
+
+    /// How many shard numbers there are. Every owner's is below this.
+    pub fn shards(&self) -> u16 {
+        self.0.shards
+    }
+
+    #[inline]
+    fn index_of(&self, slot: u16) -> usize {
+        let mut at = usize::from(self.0.groups[usize::from(slot / GROUP_SLOTS)]);
+        while self.0.ranges[at].last < slot {
+            at += 1;
+        }
+        at
+    }
+
+    /// The range in which `slot` lies.
+    #[inline]
+    pub fn range_of(&self, slot: u16) -> &SlotRange {
+        &self.0.ranges[self.index_of(slot)]
+    }
+
+    /// The shard that owns `slot`.
+    #[inline]
+    pub fn owner(&self, slot: u16) -> ShardId {
+        self.range_of(slot).owner
+    }
+
+    /// The shard on which the key or token `name` lives.
+    #[inline]
+    pub fn shard_of(&self, name: &[u8]) -> ShardId {
+        self.owner(slot_of(name))
+    }
+
+    /// All ranges, in order.
+    pub fn ranges(&self) -> &[SlotRange] {
+        &self.0.ranges
+    }
+
+    /// The ranges that have any of `slots`, in order.
+    pub fn ranges_in(&self, slots: RangeInclusive<u16>) -> &[SlotRange] {
+        let (first, last) = (self.index_of(*slots.start()), self.index_of(*slots.end()));
+        self.0.ranges.get(first..=last).unwrap_or_default()
+    }
+
+    /// The shards that own any of `slots`, in order.
+    pub fn owners_in(&self, slots: RangeInclusive<u16>) -> Vec<ShardId> {
+        let mut owners: Vec<_> = self.ranges_in(slots).iter().map(|range| range.owner).collect();
+        owners.sort_unstable();
+        owners.dedup();
+        owners
+    }
+
+    /// The longest runs of slots that have one owner each, in order.
+    pub fn runs(&self) -> impl Iterator<Item = (RangeInclusive<u16>, ShardId)> {
+        let runs = self.0.ranges.chunk_by(|one, next| one.owner == next.owner);
+        runs.map(|run| (run[0].first..=run[run.len() - 1].last, run[0].owner))
+    }
+
+    /// The runs of slots that `shard` owns, in order.
+    pub fn slots(&self, shard: ShardId) -> impl Iterator<Item = RangeInclusive<u16>> {
+        self.runs().filter(move |(_, owner)| *owner == shard).map(|(slots, _)| slots)
+    }
+
+    /// The map in which the slots of `news` are as it says, except for those that have a later epoch here.
+    #[must_use]
+    pub fn with(&self, news: SlotRange) -> Self {
+        let mut ranges = Vec::with_capacity(self.0.ranges.len() + 2);
+        for &old in &self.0.ranges {
+            let (first, last) = (old.first.max(news.first), old.last.min(news.last));
+            if first > last || old.epoch >= news.epoch {
+                ranges.push(old);
+                continue;
+            }
+            ranges.extend((old.first < first).then(|| SlotRange { last: first - 1, ..old }));
+            ranges.push(SlotRange { first, last, ..news });
+            ranges.extend((last < old.last).then(|| SlotRange { first: last + 1, ..old }));
+        }
+        Self::new(self.0.shards, ranges)
+    }
+}
+
+impl fmt::Debug for SlotMap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_map().entries(self.runs()).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_founding_map_is_that_of_every_earlier_release() {
+        for shards in [1, 3, 8, 60, 333, SLOTS] {
+            let map = SlotMap::even(shards);
+            let owner = |slot| (u32::from(slot) * u32::from(shards) / u32::from(SLOTS)) as ShardId;
+            assert!((0..SLOTS).all(|slot| map.owner(slot) == owner(slot)));
+            assert!((0..SLOTS).all(|slot| map.range_of(slot).slots().contains(&slot)));
+            assert_eq!(map.runs().map(|(slots, _)| slots.len()).sum::<usize>(), SLOTS.into());
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn each_slot_goes_to_its_latest_owner_in_whatever_order_the_news_come(
+            moves in prop::collection::vec((0..SLOTS, 0..SLOTS, 0..4_u16), 0..12)
+                .prop_map(|moves| (1..).zip(moves).collect::<Vec<_>>()).prop_shuffle()
+        ) {
+            let news = moves.iter().map(|&(counter, (a, b, owner))| {
+                SlotRange { first: a.min(b), last: a.max(b), owner, epoch: Timestamp { counter, shard: 0 } }
+            });
+            let (news, founding) = (news.collect::<Vec<_>>(), SlotMap::even(4));
+            let map = news.iter().fold(founding.clone(), |map, &range| map.with(range));
+            for slot in 0..SLOTS {
+                let said = founding.ranges().iter().chain(&news).filter(|range| range.slots().contains(&slot));
+                prop_assert_eq!(Some(map.owner(slot)), said.max_by_key(|range| range.epoch).map(|range| range.owner));
+            }
+            prop_assert_eq!((0..4).flat_map(|shard| map.slots(shard)).flatten().count(), usize::from(SLOTS));
+        }
+    }
+}
