@@ -59,6 +59,7 @@ A few words come up everywhere:
 - [Several doors, and clients with many connections](doors.md)
 - [Bursts on the busiest shard, and the core that takes the interrupts](interrupts.md)
 - [Packets, wake-ups and syncs](packets.md)
+- [Pacing](pacing.md)
 - [The frozen job on 180 machines: passive leaders, and fewer restarts](passive-leaders.md)
 - [On separate machines](separate-machines.md)
 - [Leaders on starved machines](starved-leaders.md)

@@ -40,7 +40,7 @@ pub(super) fn run(
         node.state().save_us.store((15 * node.state().save_us.load(Relaxed) + took_us) / 16, Relaxed);
 
         let trimmed = std::mem::replace(&mut base, save.base.index) != base;
-        node.post(Event::Saved(save.done()));
+        node.post(Event::Saved(save.done().written_in(took_us)));
         let allowance_bytes = match node.state().space.log_allowance_bytes.load(Relaxed) {
             0 => WRITTEN_BETWEEN_CHECKPOINTS_BYTES,
             bytes => bytes.min(WRITTEN_BETWEEN_CHECKPOINTS_BYTES),

@@ -25,12 +25,12 @@ pub struct Save {
 impl Save {
     /// A save on which no message depends.
     pub fn new(hard: HardState, base: Position, after: Position, blocks: Vec<Block>, reset: bool) -> Self {
-        Self { hard, base, after, blocks, reset, receipt: Receipt(Vec::new()) }
+        Self { hard, base, after, blocks, reset, receipt: Receipt { messages: Vec::new(), write_us: None } }
     }
 
     /// The same, with messages that must wait until it is durable.
     pub fn holding_back(self, messages: Vec<(NodeId, Message)>) -> Self {
-        Self { receipt: Receipt(messages), ..self }
+        Self { receipt: Receipt { messages, write_us: None }, ..self }
     }
 
     /// Declares that the change is durable.
@@ -42,11 +42,20 @@ impl Save {
 /// Proof that a [`Save`] is durable.
 #[derive(Clone, Debug)]
 #[must_use = "the replica stands still until it is handed its receipt"]
-pub struct Receipt(Vec<(NodeId, Message)>);
+pub struct Receipt {
+    messages: Vec<(NodeId, Message)>,
+    /// How long the writing itself took, without the waits of the threads that asked for it, if the host knows.
+    pub write_us: Option<u64>,
+}
 
 impl Receipt {
+    /// Adds [`Receipt::write_us`].
+    pub fn written_in(self, write_us: u64) -> Self {
+        Self { write_us: Some(write_us), ..self }
+    }
+
     /// The messages that may now be sent.
     pub fn into_messages(self) -> impl Iterator<Item = (NodeId, Message)> {
-        self.0.into_iter()
+        self.messages.into_iter()
     }
 }

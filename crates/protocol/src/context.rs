@@ -8,6 +8,7 @@ use crate::outbox::Outbox;
 use crate::time::ProcessStalls;
 use crate::time::clock_skew::PeerClocks;
 use crate::time::measurements::Measurements;
+use crate::time::pacing::Pacing;
 use crate::time::shard_clock::ShardClock;
 use crate::{
     Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Routing, Settings, TimeReading,
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     /// The timers in force, which follow the measurements. Every rule reads them here, and not from the settings.
     pub timing: Timing,
     pub measurements: Measurements,
+    pub pacing: Pacing,
     /// The time for timers, which leaves out pauses of the process; see [`Stopwatch`](crate::time::Stopwatch).
     pub now_us: u64,
     /// The host's monotonic clock, which also counts the time that the process was paused.
@@ -64,6 +66,7 @@ impl Context {
             me,
             timing: measurements.timing(&settings.timing),
             measurements,
+            pacing: Pacing::default(),
             is_learner: settings.starts_as_learner,
             peers_keep_tokens_ms: std::array::from_fn(|replica| {
                 if replica < settings.replicas.into() { settings.keep_tokens_ms } else { 0 }

@@ -83,8 +83,8 @@ impl Settings {
 /// The timers. Wrong values cost time, never a right answer. `group/lead/rounds.rs` shows how the first three work together.
 #[derive(Clone, Debug)]
 pub struct Timing {
-    /// While one block is still unacknowledged, a leader collects entries this long before it sends the next. Slow
-    /// saves make it up to four times as long.
+    /// While one block is still unacknowledged, a leader collects entries this long before it sends the next, or for
+    /// longer if its disk or its machine is crowded.
     pub pace_us: u64,
     /// The longest that a busy leader keeps a message back, to send it with another. It must be well below `retry_us`.
     pub linger_us: u64,

@@ -84,6 +84,10 @@ impl Worker for EventLoop {
         frontend_us.min(replica_us)
     }
 
+    fn on_woken(&mut self, late_us: u64) {
+        self.replica.handle_woken(late_us);
+    }
+
     fn has_mail(&self) -> bool {
         let Inboxes { replica, links } = &self.inboxes;
         replica.has_mail() || links.has_mail() || self.frontend.as_ref().is_some_and(Frontend::has_mail)
@@ -140,7 +144,7 @@ impl EventLoop {
         let now_us = clock::monotonic_us();
         let peers_us = self.peers.flush(now_us);
         self.publish(now_us);
-        self.handles.batching_delay.update(self.replica.requests(), self.replica.sync_us());
+        self.handles.batching_delay.set(self.replica.batching_delay_us());
         let mut store_us = u64::MAX;
         if self.replica.awaits_store() {
             self.disk.wake_applier();

@@ -148,6 +148,7 @@ impl Group {
     pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
         let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
         cx.measure_sync(took_us);
+        cx.pacing.on_written(receipt.write_us.unwrap_or(took_us));
         self.saving.slow_save_us = Some(took_us).filter(|&took_us| took_us > UNFIT.us(cx));
         self.leadership.on_saved(took_us, self.start().is_some(), cx);
         (self.saving.saved, self.saving.idle_since_us) = (self.saving.hard, cx.now_us);

@@ -171,6 +171,11 @@ impl Replica {
         }
     }
 
+    /// Reports that a timer has woken the host's thread, and how late. Without these calls there is no batching delay.
+    pub fn handle_woken(&mut self, late_us: u64) {
+        self.cx.pacing.on_woken(late_us, self.cx.round_trip_us());
+    }
+
     /// An [`Effect::Save`] is durable.
     pub fn handle_saved(&mut self, receipt: Receipt) {
         self.inbox.push_back(Input::Saved(receipt));
@@ -355,9 +360,9 @@ impl Replica {
         self.delegate.requests()
     }
 
-    /// How long a save has taken recently, from the effect to the receipt.
-    pub fn sync_us(&self) -> u64 {
-        self.cx.measurements.sync_us()
+    /// How long the host's threads should let pass between the starts of two turns, so that their input gathers.
+    pub fn batching_delay_us(&self) -> u64 {
+        self.cx.pacing.batching_delay_us(self.requests())
     }
 
     /// Whether it leads, and serves.

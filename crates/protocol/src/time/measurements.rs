@@ -160,7 +160,6 @@ impl Measurements {
         // An answer may take two round trips and two syncs. The base is a floor, like TCP's least timeout.
         let lateness_us = 2 * (self.queueing.high_us() + self.sync.high_us());
         Timing {
-            pace_us: (2 * sync_us).clamp(base.pace_us, 4 * base.pace_us),
             linger_us: base.linger_us + round_trip_us + sync_us,
             election_us: base.election_us + 2 * round_trip_us + 2 * sync_us,
             quorum_us: base.quorum_us + 4 * round_trip_us,

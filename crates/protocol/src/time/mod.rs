@@ -1,11 +1,13 @@
 //! Time as the host reports it, and as the timers see it.
 //!
 //! - [`measurements`] derives the timers from round trips and sync times.
+//! - [`pacing`] decides how long work waits for a batch.
 //! - [`shard_clock`] keeps the time by which keys expire, through failovers and restarts.
 //! - [`clock_skew`] notices a wall clock that disagrees with its peers'.
 
 pub(crate) mod clock_skew;
 pub(crate) mod measurements;
+pub(crate) mod pacing;
 pub(crate) mod shard_clock;
 
 /// The host's clocks.

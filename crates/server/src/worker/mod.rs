@@ -19,12 +19,21 @@ use crate::shutdown::Shutdown;
 /// A turn that takes longer shows in clients' latency, and is logged.
 const SLOW_TURN_US: u64 = 15_000;
 
+/// A shorter sleep costs more than it saves.
+const MIN_NAP_US: u64 = 30;
+
+/// The kernel may end a poll late by a thousandth of its timeout, so a longer one says nothing about the cores.
+const PRECISE_WAIT: Duration = Duration::from_millis(30);
+
 /// The work of one thread.
 pub(crate) trait Worker {
     /// Handles all available input and writes all output. Returns the latest time for its next turn.
     ///
     /// With these `events` it has had all those from before `polled_us`.
     fn turn(&mut self, events: &mio::Events, polled_us: u64) -> u64;
+
+    /// The thread has slept until a timer, and got a core this long after that.
+    fn on_woken(&mut self, _late_us: u64) {}
 
     /// Whether any of its mailboxes has mail.
     fn has_mail(&self) -> bool;
@@ -73,23 +82,29 @@ impl Spawner {
     fn run(&self, name: &str, Poller { mut poll, parker }: Poller, mut worker: impl Worker) {
         sharpen_timers();
         let (mut events, mut polled_us) = (mio::Events::with_capacity(1024), 0);
+        let mut began_us = clock::monotonic_us();
         loop {
-            let began_us = clock::monotonic_us();
             let wake_us = worker.turn(&events, polled_us);
-            let took_us = clock::monotonic_us() - began_us;
+            let mut now_us = clock::monotonic_us();
+            let took_us = now_us - began_us;
             if took_us > SLOW_TURN_US {
                 tracing::debug!(target: "skein::stalls", "a turn of the {name} took {} ms", took_us / 1_000);
             }
-            if let Some(left_us) = self.batching_delay.length_us().checked_sub(took_us + 1)
-                && wake_us > began_us + took_us
-            {
-                thread::sleep(Duration::from_micros(left_us));
+            let rested_us = began_us + self.batching_delay.length_us();
+            if now_us + MIN_NAP_US <= rested_us && now_us < wake_us {
+                thread::sleep(Duration::from_micros(rested_us - now_us));
+                now_us = clock::monotonic_us();
+                worker.on_woken(now_us.saturating_sub(rested_us));
             }
-            let timeout = Duration::from_micros(wake_us.saturating_sub(clock::monotonic_us()));
+            let timeout = Duration::from_micros(wake_us.saturating_sub(now_us));
             let sleep =
                 |has_mail| wait(&mut poll, &mut events, if has_mail { Duration::ZERO } else { timeout });
             let polled = parker.sleep(|| worker.has_mail(), sleep);
             polled_us = polled.unwrap_or_else(|error| self.shutdown.halt(error)).unwrap_or(polled_us);
+            began_us = clock::monotonic_us();
+            if now_us < wake_us && wake_us <= began_us && timeout < PRECISE_WAIT {
+                worker.on_woken(began_us - wake_us);
+            }
         }
     }
 }

@@ -40,7 +40,7 @@ impl ReadIndex {
             0 if self.is_settled() => u64::MAX,
             0 => self.sent_us + timing.probe_us,
             waiting if waiting >= FULL_READ_ROUND || self.is_settled() => 0,
-            _ => self.sent_us + timing.pace_us,
+            _ => self.sent_us + timing.pace_us.max(cx.pacing.read_rest_us()),
         }
     }
 

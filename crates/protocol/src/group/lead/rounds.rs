@@ -18,9 +18,8 @@
 //! | Some, and a majority has acked all that was waited for | When the rest is over |
 //! | Some, and it has not | When the rest is over, and `pace_us` after the last |
 //!
-//! The **rest** spares the disk, and lasts [`SAVES_IN_A_REST`] saves. A single client gets none, because waiting would add
-//! nothing to its batch. `pace_us` follows the time of a save too, and so does the host's batching delay. So all batching
-//! is self-clocking: a congested disk or machine makes saves slower, which makes batches larger and lowers the load.
+//! The **rest** spares the disk and the cores, and is as long as the [pacing](crate::time::pacing) says. A single client gets
+//! none, because waiting would add nothing to its batch.
 //!
 //! Every round goes to every follower, so the fastest ones of the moment form the majority.
 //!
@@ -51,10 +50,6 @@ const BUSY_ROUND: u32 = 3;
 
 /// From this round trip on, a message delay is worth more than the packets, however many wait.
 const SLOW_ROUND_TRIP_US: u64 = 5_000;
-
-/// Rounds that follow each other as fast as they can keep a shared disk saturated, however light the load, and then
-/// every save queues. So the time between rounds is at least this many saves.
-const SAVES_IN_A_REST: u64 = 3;
 
 impl Leader {
     pub fn wake_us(&self, cx: &Context) -> u64 {
@@ -89,7 +84,7 @@ impl Group {
     /// Returns the listeners to which the followers should send their acks.
     pub(super) fn begin_round(&mut self, cx: &mut Context) -> Vec<NodeId> {
         self.seal();
-        let rest_us = SAVES_IN_A_REST * cx.measurements.sync_us().min(cx.timing.pace_us);
+        let rest_us = cx.pacing.rest_us();
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let is_committed = self.commit == tail;
         let leader = self.leader();

@@ -1,0 +1,124 @@
+//! How long work waits so as to be done in batches.
+//!
+//! A wake-up, a packet or a sync costs as much as several transactions. Waiting for more of them saves CPU and disk, and
+//! lengthens every request. So a node waits next to nothing while it has room, and more as it runs out. It goes by two
+//! things that its own waiting cannot inflate:
+//!
+//! - The **write time** is how long the log writer itself takes for a save. It grows when the disk is congested.
+//! - The **lateness** is how long after its timers the host's thread gets a core. It grows when the machine is crowded.
+//!
+//! Longer waits lower both, so the batches settle at the size that the machine can bear. `journal/pacing.md` has the
+//! measurements behind the constants.
+
+/// On a machine that has room, the batching delay is this fraction of the least time that a commit takes.
+const DELAYS_PER_COMMIT: u64 = 10;
+const MAX_ROOMY_DELAY_US: u64 = 400;
+
+/// An idle core is about this late.
+const USUAL_LATENESS_US: u64 = 100;
+
+/// Further lateness adds this many times itself to the batching delay.
+const LATENESS_FACTOR: u64 = 4;
+
+/// A shorter sleep costs more than it saves.
+const MIN_DELAY_US: u64 = 100;
+const MAX_DELAY_US: u64 = 2_000;
+
+/// With fewer requests in flight, there is nothing to batch.
+const MIN_REQUESTS: usize = 4;
+
+/// A round wakes every replica several times, so it is worth the wait of several turns.
+const DELAYS_PER_ROUND: u64 = 4;
+
+/// Rounds that follow each other as fast as they can keep a shared disk saturated, however light the load.
+const WRITES_PER_ROUND: u64 = 3;
+
+/// A slower disk makes its own batches, since one save is in progress at a time.
+const MAX_WRITE_US: u64 = 4_000;
+
+/// A thread that is later than this has been stalled, which larger batches would not have prevented.
+const MAX_LATENESS_US: u64 = 4_000;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Pacing {
+    write: Average<8>,
+    lateness: Average<64>,
+    delay_us: u64,
+}
+
+/// A moving average over about this many samples.
+#[derive(Clone, Copy, Debug, Default)]
+struct Average<const SAMPLES: u64> {
+    sum_us: u64,
+}
+
+impl<const SAMPLES: u64> Average<SAMPLES> {
+    fn us(self) -> u64 {
+        self.sum_us / SAMPLES
+    }
+
+    fn add(&mut self, sample_us: u64) {
+        self.sum_us = self.sum_us - self.us() + sample_us;
+    }
+}
+
+impl Pacing {
+    pub fn on_written(&mut self, took_us: u64) {
+        self.write.add(took_us.min(MAX_WRITE_US));
+    }
+
+    pub fn on_woken(&mut self, late_us: u64, round_trip_us: u64) {
+        self.lateness.add(late_us.min(MAX_LATENESS_US));
+        let roomy_us = ((round_trip_us + self.write.us()) / DELAYS_PER_COMMIT).min(MAX_ROOMY_DELAY_US);
+        let crowded_us = LATENESS_FACTOR * self.lateness.us().saturating_sub(USUAL_LATENESS_US);
+        self.delay_us = (roomy_us + crowded_us).min(MAX_DELAY_US);
+    }
+
+    /// The least time between the starts of two turns of a host's thread.
+    pub fn batching_delay_us(&self, requests: usize) -> u64 {
+        if requests >= MIN_REQUESTS && self.delay_us >= MIN_DELAY_US { self.delay_us } else { 0 }
+    }
+
+    /// The least time between two rounds of the read index that overlap.
+    pub fn read_rest_us(&self) -> u64 {
+        DELAYS_PER_ROUND * self.delay_us
+    }
+
+    /// The least time between two rounds of replication that several requests share.
+    pub fn rest_us(&self) -> u64 {
+        self.read_rest_us().max(WRITES_PER_ROUND * self.write.us())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn settle(pacing: &mut Pacing, round_trip_us: u64, write_us: u64, late_us: u64) -> (u64, u64) {
+        for _ in 0..1_000 {
+            pacing.on_written(write_us);
+            pacing.on_woken(late_us, round_trip_us);
+        }
+        (pacing.batching_delay_us(50), pacing.rest_us())
+    }
+
+    #[test]
+    fn waits_are_short_with_room_and_follow_crowded_cores_and_disks_both_ways() {
+        let pacing = &mut Pacing::default();
+        assert_eq!(settle(pacing, 50, 200, 20), (0, 600));
+        assert_eq!(settle(pacing, 2_000, 500, 20), (250, 1_500));
+        assert_eq!(settle(pacing, 2_000, 500, 350), (1_250, 5_000));
+        assert_eq!(settle(pacing, 2_000, 900_000, 900_000), (2_000, 12_000));
+        assert_eq!(pacing.batching_delay_us(1), 0);
+        assert_eq!(settle(pacing, 2_000, 3_000, 20), (400, 9_000));
+    }
+
+    #[test]
+    fn one_stall_changes_little() {
+        let pacing = &mut Pacing::default();
+        settle(pacing, 2_000, 500, 20);
+        pacing.on_written(80_000);
+        pacing.on_woken(80_000, 2_000);
+        assert!(pacing.batching_delay_us(50) < 500 && pacing.rest_us() < 3_000);
+    }
+}
