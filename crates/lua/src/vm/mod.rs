@@ -15,7 +15,9 @@ mod call_info;
 mod context;
 mod function;
 mod heap;
+mod layout;
 mod stack;
+mod strings;
 mod table;
 
 use std::cell::{Cell, RefCell, UnsafeCell};

@@ -247,3 +247,23 @@ fn a_script_is_not_taken_for_another_with_the_same_sha1() {
         assert_eq!(reply, expected.as_bytes());
     }
 }
+
+/// Stock Lua would compare each of these with all the others, for minutes.
+#[test]
+fn strings_that_differ_in_any_few_bytes_fit_the_budget() {
+    for (length, at) in [(70, 1), (120, 0), (129, 1), (200, 50), (400, 0)] {
+        // The stock hash takes one byte in every few, from the end.
+        let step = length / 32 + 1;
+        let source = format!(
+            "local rows, skipped = {{}}, {{}}
+             for i = {at} + 1, {length} do if ({length} - i) % {step} > 0 then skipped[#skipped + 1] = i end end
+             local a, b = skipped[1], skipped[2]
+             local head, middle, tail = ('x'):rep(a - 1), ('x'):rep(b - a - 1), ('x'):rep({length} - b)
+             for i = 0, 49999 do rows[head .. string.char(i % 256) .. middle .. string.char(i / 256) .. tail] = i end
+             collectgarbage()
+             local count = 0 for row, i in pairs(rows) do assert(rows[row:sub(1, 1) .. row:sub(2)] == i) count = count + 1 end
+             return count"
+        );
+        assert_eq!(outcome(&source, Budget { memory_bytes: 64 << 20, ..LARGE }), ":50000", "{length}");
+    }
+}
