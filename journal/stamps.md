@@ -33,6 +33,30 @@ Three more clients show the node the packets of a live one, and each acts as its
 And one half closes behind more input than the node has room for: 32 MiB, or 1 MiB if clients hold half of their memory budget. A node with bounded memory cannot see the end of every stream.
 `behind_proxy` covers all three. So does any wait of 2 s without a reply, which is when real clients give up.
 
+## A close behind much input
+
+**No rule can stop that write and let every bulk load through.** Let the node be able to store *M* bytes of a connection, in memory or on disk, and let its kernel and the client's hold *K* more.
+
+1. The input is some commands that are answered steadily for ten seconds, then a write, then filler.
+2. Client A is `redis-cli --pipe` with endless filler. Nothing stalls, so its write must be applied, after ten seconds.
+3. Client B sends the same, and half closes as soon as its kernel takes no more. It goes on reading replies. Its write must not be applied.
+4. Until the write has had its turn, the node can discard none of the filler, since A needs it run. So it takes at most *M* + *K* bytes, and both clients' last bytes wait behind a closed window.
+5. A FIN has a sequence number after all data, and `close_notify` is data. So neither leaves B. Its acknowledgments and window probes are those of A, and so is its answer to anything that the node can send:
+   a TLS key update is answered in the stream too, behind the filler. Only a reset passes data, and only a full close sends one.
+
+The node sees the same packets, so it treats both alike. A spool on disk would raise *M*, and let one client fill the disk. Asking for input to keep arriving at some rate refuses A.
+
+The write is late only if all of these hold: the socket stays open, no pause in the replies reaches 2 s, and more follows the write than the node reads ahead. These were staged on real processes, with and without TLS, in `late_writes.rs`:
+
+| The client leaves a write behind, and… | It lands late |
+| --- | --- |
+| half closes or sends `close_notify` behind 31 MiB, while replies keep coming | No |
+| fills all buffers and closes its socket | No |
+| fills all buffers and half closes or sends `close_notify`, while a shard without a majority holds up the replies | No |
+| does the same while replies keep coming | **Yes** |
+
+The first staging of the last row was wrong: the write was refused. Its filler was large commands, of which the session took another 32 MiB, and the client stopped at a short pause of its window. So the close got through.
+
 ## Options
 
 | Option | Result |
@@ -95,7 +119,7 @@ A model review staged these on real processes, on a busy machine. It fixed [one 
 | --- | --- |
 | 48 loads by `redis-cli --pipe` and redis-py, on links of 0, 15 (with TLS) and 100 ms | 47 had no error. One that alternated `SET` and `DBSIZE` had 4,999 of 5,000 writes refused. A first `DBSIZE` of 2 s would explain that, but it was not timed. |
 | 200,000 and 800,000 `SET`s and then a half close, on 15 ms links | 85% and 59% were refused. With probes none was. The break stays: a client that gives up by a half close sends the same packets. |
-| redis-py on asyncio and uvloop gives up on a TLS pipeline of up to 70 MB; a plain socket half closes behind up to 64 MiB | No late write. The machine took all 64 MiB at once, so a close that is hidden behind more input was not staged, and has no test. |
+| redis-py on asyncio and uvloop gives up on a TLS pipeline of up to 70 MB; a plain socket half closes behind up to 64 MiB | No late write. The machine took all 64 MiB at once, so a close that is hidden behind more input was [staged only later](#a-close-behind-much-input). |
 | A TLS handshake that begins after 2.3 s | One of three had the write behind its `AUTH` refused. The first input can be as old as its connection. |
 | A PROXY header in two pieces, before TLS | The handshake fails. |
 | 30 pipelines of 40 MiB at once | All ended well, and a bystander had no error. |

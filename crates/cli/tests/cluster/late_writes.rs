@@ -5,12 +5,13 @@
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::process::Command;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use nix::libc;
+use nix::poll::{PollFd, PollFlags, poll};
 use skein_cluster::resp::Reply;
 use skein_cluster::{Fault, LocalCluster, Spec};
 use skein_trust::Channel;
@@ -80,8 +81,20 @@ impl<'a> Abandoned<'a> {
         Self { cluster, keys: Vec::new(), clients: Vec::new() }
     }
 
-    /// Sends `input`, with a key of its-own in place of `KEY`, and leaves as soon as the kernel has taken it all.
-    fn add(&mut self, name: &str, mut channel: Channel, input: &str, leaving: Leaving) {
+    /// Sends `input`, with a key of its own in place of `KEY`, and leaves as soon as the kernel has taken it all.
+    fn add(&mut self, name: &str, channel: Channel, input: &str, leaving: Leaving) {
+        self.add_then(name, channel, input, |_| {}, leaving);
+    }
+
+    /// The same, with `more` sent behind the input.
+    fn add_then(
+        &mut self,
+        name: &str,
+        mut channel: Channel,
+        input: &str,
+        more: fn(&mut Channel),
+        leaving: Leaving,
+    ) {
         let key = self.cluster.key(0, &format!("{name}/{leaving:?}"));
         let input = input.replace("KEY", &key);
         self.keys.push(key);
@@ -91,6 +104,7 @@ impl<'a> Abandoned<'a> {
         }
         self.clients.push(thread::spawn(move || {
             channel.write_all(input.as_bytes()).unwrap();
+            more(&mut channel);
             match leaving {
                 Leaving::Closes => return None,
                 Leaving::HalfCloses => channel.tcp.shutdown(Shutdown::Write).unwrap(),
@@ -102,6 +116,12 @@ impl<'a> Abandoned<'a> {
         }));
     }
 
+    fn await_closes(&self) {
+        while !self.clients.iter().all(thread::JoinHandle::is_finished) {
+            sleep(Duration::from_millis(10));
+        }
+    }
+
     fn overwrite(&self) {
         sleep(GONE_FOR);
         for key in &self.keys {
@@ -110,12 +130,16 @@ impl<'a> Abandoned<'a> {
         }
     }
 
-    /// The node gets at least as long as it needs for another such pipeline.
     fn assert_none_lands(self) {
+        assert_eq!(self.landed(), [""; 0], "these have landed late");
+    }
+
+    /// The node gets at least as long as it needs for another such pipeline.
+    fn landed(self) -> Vec<String> {
         pipeline(connect(self.cluster), &slow_reads());
         let _open: Vec<_> = self.clients.into_iter().map(|client| client.join().unwrap()).collect();
         let has_landed = |key: &&String| self.cluster.ask("s0a", &[format!("GET {key}")]) != text("new");
-        assert_eq!(Vec::from_iter(self.keys.iter().filter(has_landed)), [""; 0], "these have landed late");
+        self.keys.iter().filter(has_landed).cloned().collect()
     }
 }
 
@@ -227,6 +251,78 @@ fn no_write_lands_behind_a_long_pipeline_that_never_stalls() {
 #[test]
 fn no_write_lands_behind_a_long_pipeline_that_never_stalls_with_tls() {
     no_write_lands_behind_a_long_pipeline(true);
+}
+
+/// More commands than a session takes. What follows them is only read ahead.
+fn filling_a_session() -> String {
+    "GET other\r\n".repeat(20_000)
+}
+
+/// A command of 32 KiB that costs next to nothing.
+fn padding() -> String {
+    format!("SCRIPT EXISTS {:a<32752}\r\n", "")
+}
+
+/// Sends until the node and both kernels take no more. That still leaves room for a close.
+fn fill(channel: &mut Channel) {
+    channel.write_all(padding().repeat(32 * 32).as_bytes()).unwrap();
+    while poll(&mut [PollFd::new(channel.tcp.as_fd(), PollFlags::POLLOUT)], 1_500u16).unwrap() > 0 {
+        channel.write_all(padding().as_bytes()).unwrap();
+    }
+}
+
+/// A close that keeps the socket open.
+fn quiet_close(locked: bool) -> Leaving {
+    if locked { Leaving::ClosesTls } else { Leaving::HalfCloses }
+}
+
+/// Both sides of a limit in `docs/promises.md`. Up to its write, the last client sends what a bulk load does.
+fn only_a_close_behind_32_mib_is_missed(locked: bool) {
+    let (cluster, leaving) = (start(5, locked), quiet_close(locked));
+    let (mut abandoned, input) =
+        (Abandoned::new(&cluster), slow_reads() + "SET KEY old\r\n" + &filling_a_session());
+    abandoned.add("seen", connect(&cluster), &(input.clone() + &padding().repeat(31 * 32)), leaving);
+    abandoned.add_then("reset", connect(&cluster), &input, fill, Leaving::Closes);
+    abandoned.add_then("hidden", connect(&cluster), &input, fill, leaving);
+    abandoned.await_closes();
+    abandoned.overwrite();
+    let hidden = abandoned.keys[2].clone();
+    assert_eq!(abandoned.landed(), [hidden]);
+}
+
+#[test]
+fn only_a_half_close_behind_32_mib_is_missed() {
+    only_a_close_behind_32_mib_is_missed(false);
+}
+
+#[test]
+fn only_a_tls_close_behind_32_mib_is_missed() {
+    only_a_close_behind_32_mib_is_missed(true);
+}
+
+/// Here the client has a reason to give up: no reply comes, since a shard has lost its majority.
+fn no_write_lands_after_a_stall_however_far_the_close_is(locked: bool) {
+    let (cluster, leaving) = (start(5, locked), quiet_close(locked));
+    let (stuck, channel) = (cluster.key(1, "stuck"), connect(&cluster));
+    let ([_, followers @ ..], mut abandoned) = (cluster.replicas(1), Abandoned::new(&cluster));
+    assert_eq!(cluster.ask("s0b", &[format!("SET {stuck} 1")]), ok());
+    followers.iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    let input = format!("SET {stuck} 2\r\nUNWATCH\r\nGET KEY\r\nUNWATCH\r\nSET KEY old\r\n");
+    abandoned.add_then("hidden", channel, &(input + &filling_a_session()), fill, leaving);
+    abandoned.await_closes();
+    abandoned.overwrite();
+    followers.iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    abandoned.assert_none_lands();
+}
+
+#[test]
+fn no_write_lands_after_a_stall_however_far_the_half_close_is() {
+    no_write_lands_after_a_stall_however_far_the_close_is(false);
+}
+
+#[test]
+fn no_write_lands_after_a_stall_however_far_the_tls_close_is() {
+    no_write_lands_after_a_stall_however_far_the_close_is(true);
 }
 
 #[test]
