@@ -13,6 +13,9 @@ use crate::resp::Writer;
 /// What each key counts for in the reply to `KEYS`, besides its name.
 const KEY_OVERHEAD_BYTES: usize = 8;
 
+/// `KEYS` looks at this many keys in each request.
+pub(crate) const KEYS_PER_PAGE: u32 = 16 << 10;
+
 pub(crate) struct KeyScan {
     goal: Goal,
     /// The request for the current page.
@@ -71,6 +74,11 @@ impl KeyScan {
         match &mut self.goal {
             Goal::Page => false,
             Goal::All => self.walk.cursor < self.walk.end && self.found_bytes <= MAX_OUTPUT_BYTES,
+            Goal::Random { .. } if self.found.is_empty() && self.walk.cursor < self.walk.end => {
+                // It has passed only deleted keys, and there may be many more.
+                self.walk.names_wanted = Some(KEYS_PER_PAGE);
+                true
+            }
             Goal::Random { fallbacks } => {
                 fallbacks.pop_if(|_| self.found.is_empty()).map(|walk| self.walk = walk).is_some()
             }

@@ -31,7 +31,7 @@ pub struct Walk {
     pub cursor: u64,
     /// The first cursor that the walk does not cover.
     pub end: u64,
-    /// The walk ends once it has found this many names. With `None` it only counts keys, all the way to its `end`.
+    /// The walk ends once it has found this many names, or has passed as many rows of a store. With `None` it only counts keys, all the way to its `end`.
     pub names_wanted: Option<u32>,
     /// What it reads.
     pub source: KeySource,
@@ -70,7 +70,9 @@ impl Walk {
     /// The rest of the walk after this result, or `None` if it is complete.
     pub fn after(&self, walked: &WalkResult) -> Option<Self> {
         let has_enough = self.names_wanted.is_some_and(|wanted| walked.count >= wanted.into())
-            || walked.keys.iter().map(|(name, _)| name.len()).sum::<usize>() >= ENOUGH_NAME_BYTES;
+            || walked.keys.iter().map(|(name, _)| name.len()).sum::<usize>() >= ENOUGH_NAME_BYTES
+            // A leg stops inside a slot once it has read its fill, which may all have been deleted keys.
+            || (self.names_wanted.is_some() && self.source == KeySource::Store && !walked.next.is_multiple_of(cursor_at(1)));
         (walked.next < self.end && !has_enough).then_some(Self { cursor: walked.next, ..self.clone() })
     }
 }

@@ -5,7 +5,7 @@ use skein_data::{Blob, Key, KeySource, MAX_PATTERN_BYTES, Op, SLOTS, ValueType, 
 use crate::Args;
 use crate::error::Error;
 use crate::filter::Filter;
-use crate::key_scan::KeyScan;
+use crate::key_scan::{KEYS_PER_PAGE, KeyScan};
 use crate::plan::{Plan, integer, is, value};
 use crate::reply::Shape;
 
@@ -14,8 +14,6 @@ const MAX_COUNT: i64 = 2_000;
 
 /// `SCAN` looks at this many keys for each that `COUNT` asks for. A call takes three round trips, where Redis takes one.
 const KEYS_PER_COUNT: u32 = 4;
-/// `KEYS` looks at this many keys in each request.
-const KEYS_PER_PAGE: u32 = 16 << 10;
 
 pub(super) struct ScanOptions {
     pub cursor: u64,

@@ -17,8 +17,9 @@ use foldhash::quality::SeedableRandomState;
 use skein_data::{Blob, Key, Record, Space};
 use skein_env::sync::Mutex;
 
-use super::encoding::{self, TOMBSTONE};
+use super::encoding::{self, SPACES, TOMBSTONE};
 use super::rows::{Hashed, Row, Rows};
+use super::sorted_rows::SortedRows;
 use super::table::Direction;
 
 const STRIPES: usize = 32;
@@ -36,6 +37,8 @@ pub(super) struct Memtable {
     emptied_at: AtomicU64,
     /// The names of the written elements, each with its last sequence number. Only that space pays for an order.
     elements: Mutex<BTreeMap<Blob, u64>>,
+    /// What the last scan of each space has left for the next.
+    pub sorted: Mutex<[SortedRows; SPACES.len()]>,
 }
 
 /// A counter on a cache line of its own, because it changes with every write and would otherwise slow readers.
@@ -60,7 +63,7 @@ struct Layers {
     /// that is found in `old` is copied to `young`. Neither holds a key that `active` or `frozen` holds.
     young: Rows,
     old: Rows,
-    /// Counts the flushes, so that a cache fill can tell whether one has happened since its miss.
+    /// Counts the times that written rows have gone, so that a cache fill or a copy can tell whether it is out of date.
     departures: u64,
 }
 
@@ -85,26 +88,23 @@ impl<'a> PrefetchHint<'a> {
     }
 }
 
-/// The written rows of one space, as each stripe had them at some moment.
-pub(super) struct WrittenRows {
+/// How far each stripe has been copied: its departures then, and the size of its written rows.
+#[derive(Clone, Default)]
+pub(super) struct Copied([(u64, usize); STRIPES]);
+
+/// The stripes in which a `FLUSHALL` hides all that the disk has of a space.
+pub(super) struct Hiding {
     hasher: SeedableRandomState,
     space: Space,
-    buffer: Vec<u8>,
-    /// The stripes in which a `FLUSHALL` hides everything on disk.
-    hiding: Vec<usize>,
+    stripes: Vec<usize>,
 }
 
-impl WrittenRows {
-    /// Of one key's rows, the newest comes last.
-    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        Row::all_in(&self.buffer).map(|(row, _)| row)
-    }
-
+impl Hiding {
     /// Whether what the disk has under this name has been removed by a `FLUSHALL`.
     pub fn hides(&self, name: &[u8]) -> bool {
-        !self.hiding.is_empty() && {
+        !self.stripes.is_empty() && {
             let key = Key { space: self.space, name: name.into() };
-            self.hiding.contains(&stripe_of(self.hasher.hash_one(&key)))
+            self.stripes.contains(&stripe_of(self.hasher.hash_one(&key)))
         }
     }
 }
@@ -123,6 +123,7 @@ impl Memtable {
             sequence: CachePadded(sequence.into()),
             emptied_at: 0.into(),
             elements: Mutex::default(),
+            sorted: Mutex::default(),
         }
     }
 
@@ -207,27 +208,36 @@ impl Memtable {
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
             layers.active.remove_all();
+            layers.departures += 1;
             layers.young.clear();
             layers.old.clear();
         }
     }
 
-    /// Copies the written rows of a space that `FLUSHALL` empties.
-    pub fn copy(&self, space: Space) -> WrittenRows {
-        let mut copy =
-            WrittenRows { hasher: self.hasher.clone(), space, buffer: Vec::new(), hiding: Vec::new() };
-        let mut active = Vec::new();
-        for (number, stripe) in self.stripes.iter().enumerate() {
-            let layers = stripe.0.lock();
-            let hiding = layers.newest_first().position(|rows| rows.hides_older);
-            let frozen: Vec<_> = layers.frozen.iter().take(hiding.unwrap_or(usize::MAX)).cloned().collect();
-            layers.active.copy(space, &mut active);
+    /// Copies the rows of a space that `FLUSHALL` empties, as far as they are not `copied` yet. Of one key's rows the newest
+    /// comes last. `None` if some that were copied earlier have gone.
+    pub fn copy(&self, space: Space, copied: &mut Copied) -> Option<(Vec<u8>, Hiding)> {
+        let mut hiding = Hiding { hasher: self.hasher.clone(), space, stripes: Vec::new() };
+        let (mut buffer, mut active) = (Vec::new(), Vec::new());
+        for (number, (stripe, mark)) in self.stripes.iter().zip(&mut copied.0).enumerate() {
+            let (layers, (departures, mut skipped_bytes)) = (stripe.0.lock(), *mark);
+            if skipped_bytes > 0 && departures != layers.departures {
+                return None;
+            }
+            let hider = layers.newest_first().position(|rows| rows.hides_older);
+            let frozen: Vec<_> = layers.frozen.iter().take(hider.unwrap_or(usize::MAX)).cloned().collect();
+            let frozen_bytes: usize = frozen.iter().map(|rows| rows.appended_bytes()).sum();
+            layers.active.copy(space, skipped_bytes.saturating_sub(frozen_bytes), &mut active);
+            *mark = (layers.departures, frozen_bytes + layers.active.appended_bytes());
             drop(layers);
-            frozen.iter().rev().for_each(|rows| rows.copy(space, &mut copy.buffer));
-            copy.buffer.append(&mut active);
-            copy.hiding.extend(hiding.map(|_| number));
+            for rows in frozen.iter().rev() {
+                rows.copy(space, skipped_bytes, &mut buffer);
+                skipped_bytes = skipped_bytes.saturating_sub(rows.appended_bytes());
+            }
+            buffer.append(&mut active);
+            hiding.stripes.extend(hider.map(|_| number));
         }
-        copy
+        Some((buffer, hiding))
     }
 
     /// Calls `visit` with the rows of a space that were written after `since`, the last checkpoint, and make up its state at
@@ -286,6 +296,7 @@ impl Memtable {
     /// disk.
     pub fn retire(&self, sequence: u64) {
         self.elements.lock().retain(|_, written| *written > sequence);
+        let _sorted = mem::take(&mut *self.sorted.lock());
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
             layers.retired = layers.frozen.pop_back().filter(|rows| !rows.is_oversized());

@@ -36,6 +36,7 @@ mod run;
 mod scrub;
 mod shared;
 mod snapshot;
+mod sorted_rows;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -1,17 +1,17 @@
-//! Range scans in key order, a bounded batch at a time.
-//!
-//! The memtable is a hash table, because keeping it sorted would slow every write. So each batch copies and filters all
-//! of it, which takes milliseconds. Call this from a background thread, with batches of a thousand rows or more.
+//! Range scans in key order, a bounded batch at a time. Call them from a background thread: the first after a flush
+//! [sorts the memtable](super::sorted_rows).
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use skein_data::{CURSOR_BITS_IN_SLOT, Due, SLOTS, Space, Walk, WalkResult, slot_of};
+use skein_data::{CURSOR_BITS_IN_SLOT, Due, Space, Walk, WalkResult};
+use skein_env::sync::Mutex;
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
-use super::memtable::WrittenRows;
+use super::memtable::Hiding;
 use super::merging_cursor::MergingCursor;
 use super::reader::Reader;
 use super::run::Run;
+use super::sorted_rows::SortedRows;
 use crate::Error;
 
 /// A batch ends only where a sort prefix is a multiple of this, so that a cursor can leave out the bits below.
@@ -34,7 +34,9 @@ pub struct KeySnapshot(SpaceView);
 struct SpaceView {
     reader: Reader,
     space: Space,
-    copy: WrittenRows,
+    /// The memtable's rows: those that are sorted, and the newer ones. Only a scan sorts those, and not who makes the view.
+    written: Mutex<(SortedRows, Option<Vec<u8>>)>,
+    hiding: Hiding,
     runs: Vec<Run>,
 }
 
@@ -87,11 +89,19 @@ impl Reader {
 
     fn view(&self, space: Space) -> SpaceView {
         // Read the memtable first: a flush publishes its runs before it drops its memtable.
-        let copy = self.store.memtable.copy(space);
+        let memtable = &self.store.memtable;
+        let mut sorted = memtable.sorted.lock()[space as usize].clone();
+        let (unsorted, hiding) = loop {
+            match memtable.copy(space, &mut sorted.copied) {
+                Some(copy) => break copy,
+                None => sorted = SortedRows::default(),
+            }
+        };
         SpaceView {
             reader: self.clone(),
             space,
-            copy,
+            written: Mutex::new((sorted, Some(unsorted))),
+            hiding,
             runs: self.store.versions.manifest().runs(space).to_vec(),
         }
     }
@@ -109,18 +119,30 @@ impl Reader {
         }
         // An entry that is written from here on lowers it again, whether this search sees it or not.
         let from_ms = earliest_ms.swap(u64::MAX, SeqCst);
-        self.due_from(from_ms, now_ms, most, begin)
+        self.due_from(SortPrefix::at_time(from_ms), now_ms, most, begin)
             .inspect_err(|_| _ = earliest_ms.fetch_min(from_ms, SeqCst))
     }
 
-    fn due_from<T>(
+    /// Goes on where [`due`](Self::due) or this has found `last`. It leaves out the rare entries that have the same sort prefix.
+    pub fn due_after<T>(
         &self,
-        from_ms: u64,
+        last: &Due,
         now_ms: u64,
         most: usize,
         begin: impl Fn() -> T,
     ) -> Result<Vec<Due>, Error> {
-        let (earliest_ms, mut from) = (&self.store.earliest_ms, SortPrefix::at_time(from_ms));
+        let SortPrefix(last) = SortPrefix::of(Space::Deadline, &last.entry().name);
+        self.due_from(SortPrefix(last + 1), now_ms, most, begin)
+    }
+
+    fn due_from<T>(
+        &self,
+        mut from: SortPrefix,
+        now_ms: u64,
+        most: usize,
+        begin: impl Fn() -> T,
+    ) -> Result<Vec<Due>, Error> {
+        let earliest_ms = &self.store.earliest_ms;
         let (mut due, mut wants_more) = (Vec::new(), true);
         while wants_more && from < SortPrefix::END {
             let _batch = begin();
@@ -142,6 +164,15 @@ impl Reader {
 }
 
 impl SpaceView {
+    fn sorted_rows(&self) -> SortedRows {
+        let (sorted, unsorted) = &mut *self.written.lock();
+        if let Some(rows) = unsorted.take() {
+            sorted.add(self.space, rows);
+            self.reader.store.memtable.sorted.lock()[self.space as usize] = sorted.clone();
+        }
+        sorted.clone()
+    }
+
     /// Calls `visit` with the names, and at least the headers of the records, from one sort prefix toward another, for about `rows` rows or until it says
     /// that it has had enough. Returns the first sort prefix that was not reached.
     fn scan_batch(
@@ -150,58 +181,30 @@ impl SpaceView {
         rows: usize,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
     ) -> Result<SortPrefix, Error> {
-        let Self { space, ref copy, ref runs, .. } = *self;
-        let mut disk = MergingCursor::new(runs.clone(), space, from)?;
-
-        // A key's slot takes a fraction of the time of its sort prefix, and rules out nearly all rows.
-        let slots: Vec<_> =
-            copy.rows().take_while(|_| space == Space::Data).map(|row| slot_of(row.name)).collect();
-        end = end.min(end_of_enough_slots(&slots, from, rows));
-        let is_near = |slot: &u16| (slot_in(from)..=slot_in(end)).contains(slot);
-        let near = copy.rows().enumerate().filter(|(at, _)| slots.get(*at).is_none_or(is_near));
-        let prefixed = near.map(|(_, row)| (SortPrefix::of(space, row.name), row.name, row.value));
-        let mut memtable: Vec<_> = prefixed.filter(|(prefix, ..)| (from..end).contains(prefix)).collect();
-        if memtable.len() > rows {
-            let mut prefixes: Vec<_> = memtable.iter().map(|(prefix, ..)| *prefix).collect();
-            end = end.min(grain_after(*prefixes.select_nth_unstable(rows).1));
-            memtable.retain(|(prefix, ..)| *prefix < end);
-        }
-        // The newest of each key comes last, and is then the first to be taken off.
-        memtable.sort_by(|a, b| (b.0, b.1).cmp(&(a.0, a.1)));
-
+        let (sorted, mut disk) =
+            (self.sorted_rows(), MergingCursor::new(self.runs.clone(), self.space, from)?);
+        let mut memtable = sorted.from(from).peekable();
         let (mut seen_rows, mut seen_bytes) = (0, 0);
         loop {
             let on_disk = disk.row().map(|row| (row.prefix, row.name(), row.value()));
-            let (in_memory, key_of) = (memtable.last().copied(), |row: &(SortPrefix, _, _)| (row.0, row.1));
+            let (in_memory, key_of) = (memtable.peek().copied(), |row: &(SortPrefix, _, _)| (row.0, row.1));
             let first = in_memory.into_iter().chain(on_disk).min_by_key(key_of);
             let Some(row @ (prefix, name, value)) = first.filter(|(prefix, ..)| *prefix < end) else {
                 return Ok(end);
             };
             let is_at = |other: Option<_>| other.is_some_and(|other| key_of(&other) == key_of(&row));
-            let is_record = value != TOMBSTONE && (is_at(in_memory) || !copy.hides(name));
+            let is_record = value != TOMBSTONE && (is_at(in_memory) || !self.hiding.hides(name));
             let wants_more = !is_record || visit(name, value)?;
             (seen_rows, seen_bytes) = (seen_rows + 1, seen_bytes + name.len() + value.len());
             if !wants_more || seen_rows >= rows || seen_bytes >= MAX_BYTES {
                 end = end.min(grain_after(prefix));
             }
-            while memtable.pop_if(|other| (other.0, other.1) == (prefix, name)).is_some() {}
+            memtable.next_if(|_| is_at(in_memory));
             if is_at(on_disk) {
                 disk.advance()?;
             }
         }
     }
-}
-
-fn slot_in(prefix: SortPrefix) -> u16 {
-    (prefix.0 >> SortPrefix::BITS_IN_SLOT) as u16
-}
-
-/// The end of the first slot by which at least `rows` of `slots` have come after `from`.
-fn end_of_enough_slots(slots: &[u16], from: SortPrefix, rows: usize) -> SortPrefix {
-    // Those in the slot of `from` itself may come before it.
-    let mut later: Vec<_> = slots.iter().copied().filter(|&slot| slot > slot_in(from)).collect();
-    let last = if later.len() > rows { *later.select_nth_unstable(rows).1 } else { SLOTS - 1 };
-    SortPrefix((u64::from(last) + 1) << SortPrefix::BITS_IN_SLOT)
 }
 
 fn grain_after(prefix: SortPrefix) -> SortPrefix {

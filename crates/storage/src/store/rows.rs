@@ -123,10 +123,16 @@ impl Rows {
         }
     }
 
-    /// Appends all rows that were ever put in `space` to a buffer, the oldest first. Of each value it keeps only
-    /// the [header](super::encoding::HEADER_BYTES).
-    pub fn copy(&self, space: Space, buffer: &mut Vec<u8>) {
-        for (row, bytes) in Row::all_in(&self.buffer).filter(|(row, _)| row.space == space) {
+    /// The size of all rows that were ever put.
+    pub fn appended_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Appends the rows of `space` that were put after the first `skipped_bytes` to a buffer, the oldest first. Of each value it
+    /// keeps only the [header](super::encoding::HEADER_BYTES).
+    pub fn copy(&self, space: Space, skipped_bytes: usize, buffer: &mut Vec<u8>) {
+        let rest = self.buffer.get(skipped_bytes..).unwrap_or_default();
+        for (row, bytes) in Row::all_in(rest).filter(|(row, _)| row.space == space) {
             let (start, value_bytes) = (buffer.len(), row.value.len().min(HEADER_BYTES));
             buffer.extend_from_slice(&bytes[..HEAD_BYTES + row.name.len() + value_bytes]);
             buffer[start..][VALUE_LENGTH].copy_from_slice(&(value_bytes as u32).to_le_bytes());
@@ -149,7 +155,7 @@ impl Rows {
 
 impl<'a> Row<'a> {
     /// The row with which `bytes` begin.
-    fn first_in(bytes: &'a [u8]) -> Self {
+    pub fn first_in(bytes: &'a [u8]) -> Self {
         let (head, rest) = bytes.split_at(HEAD_BYTES);
         let length =
             |at: usize| u32::from_le_bytes([head[at], head[at + 1], head[at + 2], head[at + 3]]) as usize;

@@ -39,6 +39,19 @@ impl Rig {
 }
 
 #[test]
+fn a_leg_copies_only_what_was_written_since_the_last() {
+    let mut rig = Rig::new(0);
+    (0..100).for_each(|n| rig.run(&n.to_string(), [Op::Set("x".into())].into_iter()));
+    rig.check_in_order(0);
+    rig.run("new", [Op::Set("x".into())].into_iter());
+    let memtable = &rig.reader.store.memtable;
+    let mut copied = memtable.sorted.lock()[Space::Data as usize].copied.clone();
+    let (rows, _) = memtable.copy(Space::Data, &mut copied).unwrap();
+    assert!(crate::store::rows::Row::all_in(&rows).map(|(row, _)| row.name).eq([b"new"]));
+    rig.check_in_order(0);
+}
+
+#[test]
 fn compactions_drop_the_pages_of_overwritten_hashes_and_no_others() {
     let mut rig = Rig::new(0);
     rig.fill_hash("kept", 100);
