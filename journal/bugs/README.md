@@ -221,6 +221,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [One `SCAN` or `RANDOMKEY` took tens of seconds after many deletions](scan-stalls-after-deletes.md)
+- [A script was quadratic in strings that differ in a few bytes](script-is-quadratic-in-similar-strings.md)
 - [A timestamp that rose and fell back left a key locked for good](fallen-timestamp-locks-a-key-for-good.md)
 - [About one planned restart in four delayed a request for 70 ms, not 20](restart-pauses-a-shard-for-70-ms.md)
 - [A script that reads a lifetime can miss its time until it is refused](script-misses-its-time.md)

@@ -175,3 +175,18 @@ fn keys_dbsize_and_randomkey_see_a_key_that_moves_between_shards_exactly_once() 
     });
     assert_eq!(cluster.ask("s1b", &["DBSIZE"]), Reply::Integer(1));
 }
+
+#[test]
+fn a_scan_does_not_pass_all_deleted_keys_in_one_call_and_randomkey_does() {
+    let cluster = Cluster::start(1);
+    cluster.ask("s0a", &["SET kept 1"]);
+    for thousand in 0..20 {
+        let names = Vec::from_iter((0..1_000).map(|n| format!("job:{thousand}:{n}")));
+        cluster.ask("s0a", &[format!("MSET {} 1", names.join(" 1 "))]);
+        assert_eq!(cluster.ask("s0a", &[format!("DEL {}", names.join(" "))]), Reply::Integer(1_000));
+    }
+    let Reply::Array(page) = cluster.ask("s0b", &["SCAN 0"]) else { panic!("it is no page") };
+    assert_ne!(page[0], text(0));
+    assert_eq!(scan(&cluster, "SCAN"), [text("kept")]);
+    (0..10).for_each(|_| assert_eq!(cluster.ask("s0b", &["RANDOMKEY"]), text("kept")));
+}

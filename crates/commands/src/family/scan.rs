@@ -14,6 +14,8 @@ const MAX_COUNT: i64 = 2_000;
 
 /// `SCAN` looks at this many keys for each that `COUNT` asks for. A call takes three round trips, where Redis takes one.
 const KEYS_PER_COUNT: u32 = 4;
+/// A client that asks for a second page usually wants all, and would spend most of its time on those round trips.
+const LATER_PAGE_KEYS: u32 = 4_000;
 
 pub(super) struct ScanOptions {
     pub cursor: u64,
@@ -50,7 +52,8 @@ impl ScanOptions {
 
 pub fn scan(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
     let ScanOptions { cursor, count, filter } = ScanOptions::parse(args, true)?;
-    let walk = narrow(plan, &filter, Some(KEYS_PER_COUNT * count));
+    let least_keys = if cursor == 0 { 0 } else { LATER_PAGE_KEYS };
+    let walk = narrow(plan, &filter, Some(least_keys.max(KEYS_PER_COUNT * count)));
     start(plan, KeyScan::page(Walk { cursor: cursor.clamp(walk.cursor, walk.end), ..walk }, filter))
 }
 
