@@ -1,5 +1,6 @@
 //! Identifiers of nodes, ballots, log positions and transactions.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -65,8 +66,23 @@ impl Epochs {
 pub type Origin = u64;
 
 /// The low 32 bits of an [`Origin`], which every part and every [`TxnId`] carries. The default value means no origin.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OriginTag([u8; 4]);
+
+/// The order of the bytes, without a call to `memcmp` in every comparison of ids.
+impl Ord for OriginTag {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        u32::from_be_bytes(self.0).cmp(&u32::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for OriginTag {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl From<Origin> for OriginTag {
     fn from(origin: Origin) -> Self {

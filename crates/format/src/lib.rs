@@ -9,6 +9,7 @@
 
 mod committed;
 mod disk;
+mod encoding;
 mod ended;
 mod entry;
 mod founding;
@@ -24,6 +25,7 @@ mod txn_table;
 
 pub use committed::{Delivery, VerdictMismatch};
 pub use disk::{Block, Checkpoint, HardState, Stored};
+pub use encoding::encode;
 pub use ended::{Ended, EndedTxns};
 pub use entry::{Entry, Proposed};
 pub use founding::{FolderId, Founders};

@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use skein_data::{TokenWindow, deletion_floor};
+use serde::{Deserialize, Serialize, Serializer};
+use skein_data::{Map, ShardId, TokenWindow, deletion_floor};
 
 use crate::{
     Ballot, Checkpoint, Decision, Delivery, Destinations, Ended, EndedTxns, Entry, History, Horizon, Issuer,
-    Outcome, Position, Proposed, TimeReading, TokenHistory, TxnId,
+    Outcome, Position, Proposed, TimeReading, TokenHistory, TxnId, encode,
 };
 
 /// About what the transaction table keeps of a transaction besides its part.
@@ -21,7 +21,8 @@ pub struct TxnTable {
     /// The transaction table reflects the log up to here.
     pub position: Position,
     /// Those that are proposed, and have not ended.
-    pub open: BTreeMap<TxnId, Proposed>,
+    #[serde(serialize_with = "serialize_in_order")]
+    pub open: Map<TxnId, Proposed>,
     /// Those that have ended, and are not yet forgotten.
     pub ended: EndedTxns,
     horizons: BTreeMap<Issuer, Horizon>,
@@ -34,7 +35,20 @@ pub struct TxnTable {
     pub highest: u64,
 }
 
+fn in_order(open: &Map<TxnId, Proposed>) -> BTreeMap<TxnId, &Proposed> {
+    open.iter().map(|(&id, proposed)| (id, proposed)).collect()
+}
+
+fn serialize_in_order<S: Serializer>(open: &Map<TxnId, Proposed>, serializer: S) -> Result<S::Ok, S::Error> {
+    in_order(open).serialize(serializer)
+}
+
 impl TxnTable {
+    /// The open transactions, in the order of their ids.
+    pub fn open_in_order(&self) -> BTreeMap<TxnId, &Proposed> {
+        in_order(&self.open)
+    }
+
     /// The table that `checkpoint` holds.
     pub fn from_checkpoint(checkpoint: &Checkpoint) -> Self {
         postcard::from_bytes(&checkpoint.txn_table).expect("a checksummed checkpoint holds a txn_table")
@@ -45,11 +59,12 @@ impl TxnTable {
         let floors = self.open.values().map(|proposed| proposed.window.floor_ms);
         // Open parts can be megabytes, which a growing buffer would copy again and again.
         let open_bytes: usize = self.open.values().map(|proposed| proposed.part.len() + ENTRY_BYTES).sum();
-        let buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
+        let mut buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
+encode(self, &mut buffer);
         Checkpoint {
             position: self.position,
             history: log.up_to(self.position.index),
-            txn_table: postcard::to_io(self, buffer).expect("a txn_table can be encoded").into(),
+            txn_table: buffer.into(),
             token_floor_ms: floors.fold(self.window.floor_ms, u64::min),
             deletion_floor: deletion_floor(self.oldest_period()),
         }
@@ -81,12 +96,13 @@ impl TxnTable {
         assert_eq!(position.index, self.position.index + 1, "blocks are applied in order, without gaps");
         self.position = position;
         // A transaction that ran at once is delivered by the very next entry, so it is not inserted into `open`.
-        let mut latest = None;
+        let mut latest: Option<(TxnId, Proposed)> = None;
         for entry in entries {
-            let is_delivered =
-                |(id, _): &mut (TxnId, _)| matches!(&entry, Entry::Deliver { id: other, .. } if other == id);
-            let delivered = latest.take_if(is_delivered).map(|(_, proposed)| proposed);
-            self.open.extend(latest.take());
+            let stays_open =
+                |(id, _): &mut (TxnId, _)| !matches!(&entry, Entry::Deliver { id: other, .. } if other == id);
+            if let Some((id, proposed)) = latest.take_if(stays_open) {
+                self.open.insert(id, proposed);
+            }
             match entry {
                 Entry::Propose(id, proposed) => {
                     self.highest = self.highest.max(proposed.timestamp.counter);
@@ -95,7 +111,7 @@ impl TxnTable {
                     latest = Some((id, proposed));
                 }
                 Entry::Deliver { id, decision, cost_bytes, token_delay_ms } => {
-                    let proposed = delivered.or_else(|| self.open.remove(&id));
+                    let proposed = latest.take().map(|(_, proposed)| proposed).or_else(|| self.open.remove(&id));
                     let mut proposed = proposed.expect("only what was proposed is delivered");
                     proposed.window.token_clock_ms += token_delay_ms;
                     self.window.token_clock_ms =
@@ -119,7 +135,7 @@ impl TxnTable {
                 }
                 Entry::Abandon(id) => {
                     self.open.remove(&id);
-                    self.end(id, &Outcome::Refused, Destinations::new());
+                    self.end(id, &Outcome::Refused, &[], 0);
                 }
                 Entry::Forget { horizons, ended_everywhere, window } => {
                     (self.window, self.window_ballot) = (window, Some(position.ballot));
@@ -132,15 +148,13 @@ impl TxnTable {
 
     fn end_decided(&mut self, id: TxnId, proposed: &Proposed, decision: Arc<Decision>) {
         self.highest = self.highest.max(decision.timestamp.counter);
-        let shard = proposed.timestamp.shard;
-        let others = proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
-        self.end(id, &Outcome::Decided(decision), others);
+        self.end(id, &Outcome::Decided(decision), &proposed.destinations, proposed.timestamp.shard);
     }
 
-    fn end(&mut self, id: TxnId, outcome: &Outcome, others: Destinations) {
+    fn end(&mut self, id: TxnId, outcome: &Outcome, destinations: &[ShardId], own: ShardId) {
         // Its delegate's horizon may have been logged first, and need not be followed by another.
-        if !(others.is_empty() && self.is_released(id)) {
-            self.ended.insert(id, Ended::new(outcome, others));
+        if destinations.len() > 1 || !self.is_released(id) {
+            self.ended.insert(id, outcome, destinations.iter().copied().filter(|&other| other != own));
         }
     }
 
@@ -149,14 +163,13 @@ impl TxnTable {
             let kept = self.horizons.entry(horizon.next.issuer());
             kept.and_modify(|old| *old = old.union(&horizon)).or_insert(horizon);
         }
-        for id in ended_everywhere {
-            if let Some(ended) = self.ended.get_mut(*id) {
-                ended.others.clear();
+        ended_everywhere.iter().for_each(|&id| self.ended.clear_others(id));
+        self.ended.retain(|first| {
+            let horizon = self.horizons.get(&first.issuer());
+            move |id, ended: Ended| {
+                let released = horizon.is_some_and(|horizon| horizon.covers(id));
+                !(released && ended.is_ended_everywhere())
             }
-        }
-        self.ended.retain(|id, ended| {
-            let released = self.horizons.get(&id.issuer()).is_some_and(|horizon| horizon.covers(id));
-            !(released && ended.others.is_empty())
         });
     }
 }

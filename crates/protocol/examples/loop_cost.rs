@@ -80,9 +80,7 @@ impl Node {
         self.replica.advance(Now { monotonic_us: now_us, wall_us: WALL_US + now_us }, &self.store);
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Send(to, message) => {
-                    postcard::to_io(&message, self.sent.entry(to).or_default()).expect("it can be encoded");
-                }
+                Effect::Send(to, message) => skein_protocol::encode(&message, self.sent.entry(to).or_default()),
                 other => self.effects.push(other),
             }
         }
@@ -189,7 +187,7 @@ fn start(slots: &SlotMap) -> Vec<Node> {
 }
 
 fn main() {
-    let numbers: Vec<u64> = std::env::args().skip(1).filter_map(|text| text.parse().ok()).collect();
+let numbers: Vec<u64> = std::env::args().skip(1).filter_map(|text| text.parse().ok()).collect();
     let [shards, rate, duration_ms] = numbers.try_into().expect("give SHARDS, RATE and MILLISECONDS");
     let slots = SlotMap::even(shards as u16);
     let (mut nodes, mut riders) = (start(&slots), Riders::new(&slots));

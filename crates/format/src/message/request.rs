@@ -58,10 +58,15 @@ pub struct Horizon {
 
 impl Horizon {
     /// Whether the delegate is done with `id`, which must have the same issuer.
+    #[inline]
     pub fn covers(&self, id: TxnId) -> bool {
-        let awaited =
-            id.incarnation == self.next.incarnation && self.awaited.binary_search(&id.sequence).is_ok();
-        id < self.next && !awaited
+        let is_awaited = || {
+            // Nearly all that it covers are older than all that it awaits.
+            id.incarnation == self.next.incarnation
+                && self.awaited.first().is_some_and(|&first| first <= id.sequence)
+                && self.awaited.binary_search(&id.sequence).is_ok()
+        };
+        id < self.next && !is_awaited()
     }
 
     /// The horizon that covers what either does. A lower one can still add to a higher one, if a later process sends it for

@@ -89,12 +89,14 @@ impl Forgetting {
         let mut confirmed = std::mem::take(&mut self.confirmed);
         let mut ended_everywhere = Vec::new();
         let mut questions = BTreeMap::<ShardId, Vec<TxnId>>::new();
-        for &(id, ref ended) in env.txn_table.ended.iter().filter(|(_, ended)| !ended.others.is_empty()) {
+        for (id, ended) in env.txn_table.ended.iter().filter(|(_, ended)| !ended.is_ended_everywhere()) {
             let done = confirmed.remove(&id).unwrap_or_default();
-            let missing: Destinations =
-                ended.others.iter().copied().filter(|shard| !done.contains(shard)).collect();
-            missing.iter().for_each(|&shard| questions.entry(shard).or_default().push(id));
-            if missing.is_empty() {
+            let mut is_confirmed = true;
+            for missing in ended.others().filter(|shard| !done.contains(shard)) {
+                questions.entry(missing).or_default().push(id);
+                is_confirmed = false;
+            }
+            if is_confirmed {
                 ended_everywhere.push(id);
             } else if !done.is_empty() {
                 self.confirmed.insert(id, done);
@@ -123,7 +125,7 @@ impl Forgetting {
     /// Asks delegates for their horizons. The last one may have been lost, or the delegate may have restarted.
     fn remind_delegates(&self, env: &mut Env) {
         let mut settled = None;
-        for &(id, _) in env.txn_table.ended.iter().rev() {
+        for (id, _) in env.txn_table.ended.iter().rev() {
             if settled == Some(id.issuer()) {
                 continue;
             }

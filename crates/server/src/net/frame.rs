@@ -29,7 +29,7 @@ impl Framer {
         if self.0.is_empty() {
             self.0.resize(HEADER_BYTES, 0);
         }
-        postcard::to_io(message, &mut self.0).expect("messages can be encoded");
+        skein_protocol::encode(message, &mut self.0);
     }
 
     /// Passes the finished frame to `take`, and starts the next. The frame is empty if there were no messages.

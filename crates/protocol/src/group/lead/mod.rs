@@ -176,7 +176,7 @@ impl Group {
     pub fn append(&mut self, entry: &impl Serialize, cx: &Context) -> Index {
         let index = self.log.tail().index + 1;
         let leader = self.leader();
-        postcard::to_io(entry, &mut leader.draft).expect("entries can be encoded");
+        crate::encode(entry, &mut leader.draft);
         if leader.draft.len() as u64 >= cx.settings.limits.block_bytes {
             leader.waiting += FULL_ROUND;
             self.seal();
