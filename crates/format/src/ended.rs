@@ -90,7 +90,8 @@ impl Slot {
     }
 
     fn read(self, bytes: &[u8]) -> Ended<'_> {
-        let (outcome, others) = bytes[self.start..][..self.size_bytes()].split_at(self.outcome_bytes as usize);
+        let (outcome, others) =
+            bytes[self.start..][..self.size_bytes()].split_at(self.outcome_bytes as usize);
         Ended { outcome, others: others.as_chunks().0 }
     }
 }
@@ -99,7 +100,9 @@ impl Chunk {
     /// Where `offset` is, or else where it would go.
     fn search(&self, offset: u16) -> Result<usize, usize> {
         match self.slots.last() {
-            Some(last) if last.offset >= offset => self.slots.binary_search_by_key(&offset, |slot| slot.offset),
+            Some(last) if last.offset >= offset => {
+                self.slots.binary_search_by_key(&offset, |slot| slot.offset)
+            }
             _ => Err(self.slots.len()),
         }
     }

@@ -60,7 +60,7 @@ impl TxnTable {
         // Open parts can be megabytes, which a growing buffer would copy again and again.
         let open_bytes: usize = self.open.values().map(|proposed| proposed.part.len() + ENTRY_BYTES).sum();
         let mut buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
-encode(self, &mut buffer);
+        encode(self, &mut buffer);
         Checkpoint {
             position: self.position,
             history: log.up_to(self.position.index),
@@ -111,7 +111,8 @@ encode(self, &mut buffer);
                     latest = Some((id, proposed));
                 }
                 Entry::Deliver { id, decision, cost_bytes, token_delay_ms } => {
-                    let proposed = latest.take().map(|(_, proposed)| proposed).or_else(|| self.open.remove(&id));
+                    let proposed =
+                        latest.take().map(|(_, proposed)| proposed).or_else(|| self.open.remove(&id));
                     let mut proposed = proposed.expect("only what was proposed is delivered");
                     proposed.window.token_clock_ms += token_delay_ms;
                     self.window.token_clock_ms =

@@ -80,7 +80,9 @@ impl Node {
         self.replica.advance(Now { monotonic_us: now_us, wall_us: WALL_US + now_us }, &self.store);
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Send(to, message) => skein_protocol::encode(&message, self.sent.entry(to).or_default()),
+                Effect::Send(to, message) => {
+                    skein_protocol::encode(&message, self.sent.entry(to).or_default())
+                }
                 other => self.effects.push(other),
             }
         }
@@ -129,7 +131,13 @@ impl Riders {
             *sum += (rank as f64).powf(-1.2);
             Some(*sum)
         });
-        Self { slots: slots.clone(), rng: fastrand::Rng::with_seed(1), tags, weights: weights.collect(), started: 0 }
+        Self {
+            slots: slots.clone(),
+            rng: fastrand::Rng::with_seed(1),
+            tags,
+            weights: weights.collect(),
+            started: 0,
+        }
     }
 
     fn other_shard(&mut self, not: &[ShardId]) -> ShardId {
@@ -153,7 +161,8 @@ impl Riders {
             Key::data(format!("{kind}:{{{}}}", tags[self.rng.usize(..tags.len())]))
         };
         let (wallet, points) = (account("wallet", wallet), account("points", points));
-        let (fare, seat) = (Key::data(format!("fare:{{{train}}}")), Key::data(format!("seat:{{{train}}}:7:{id}")));
+        let (fare, seat) =
+            (Key::data(format!("fare:{{{train}}}")), Key::data(format!("seat:{{{train}}}:7:{id}")));
         let steps = |steps: Vec<(Key, Op)>| {
             (0..).zip(steps).map(|(position, (key, op))| Step { position, key, op }).collect()
         };
@@ -168,7 +177,8 @@ impl Riders {
             (points, Op::Add(5)),
             (Key::data(format!("booking:{{{train}}}:{id}")), Op::Set(Blob::new(&[7; 200]))),
         ]);
-        let (key, purpose) = (Key::token(format!("{{{train}}}:{id}")), TokenUse::Once { fingerprint: u128::MAX });
+        let (key, purpose) =
+            (Key::token(format!("{{{train}}}:{id}")), TokenUse::Once { fingerprint: u128::MAX });
         let token = Some(Token { key, sent_ms: Some((WALL_US + START_US) / 1_000), purpose });
         (home, Transaction { steps: read, token: None }, Transaction { steps: commit, token })
     }
@@ -187,7 +197,7 @@ fn start(slots: &SlotMap) -> Vec<Node> {
 }
 
 fn main() {
-let numbers: Vec<u64> = std::env::args().skip(1).filter_map(|text| text.parse().ok()).collect();
+    let numbers: Vec<u64> = std::env::args().skip(1).filter_map(|text| text.parse().ok()).collect();
     let [shards, rate, duration_ms] = numbers.try_into().expect("give SHARDS, RATE and MILLISECONDS");
     let slots = SlotMap::even(shards as u16);
     let (mut nodes, mut riders) = (start(&slots), Riders::new(&slots));
@@ -208,7 +218,11 @@ let numbers: Vec<u64> = std::env::args().skip(1).filter_map(|text| text.parse().
             let (node, began) = (&mut nodes[at], Instant::now());
             let is_loaded = now_us >= START_US;
             assert!(!is_loaded || node.replica.leads() == (node.id.replica == 0), "first replicas lead");
-            if is_loaded && node.replica.leads() { node.leaders_turn(now_us) } else { node.turn(now_us) }
+            if is_loaded && node.replica.leads() {
+                node.leaders_turn(now_us)
+            } else {
+                node.turn(now_us)
+            }
             node.spent += if is_loaded { began.elapsed() } else { Duration::ZERO };
             for (ticket, answer) in node.serve_effects() {
                 match unsent.remove(&ticket) {

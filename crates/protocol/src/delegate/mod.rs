@@ -54,7 +54,7 @@ pub(crate) struct Delegate {
     origin: OriginTag,
     next_sequence: u64,
     /// The attempts in flight, by sequence number.
-    sent: Map<u64, Attempt>,
+    sent: Map<u64, Box<Attempt>>,
     windows: ShardWindows,
     hot_keys: HotKeys,
     queues: Queues,
@@ -115,10 +115,8 @@ struct Job {
 #[derive(Clone, Debug)]
 struct Attempt {
     job: Job,
-    /// For each part, how many copies may have reached its shard.
-    copies: SmallVec<[u32; 2]>,
-    /// For each part, the origin that its shard was known to have when the attempt began.
-    origins: SmallVec<[Option<OriginTag>; 2]>,
+    /// One for each part.
+    copies: SmallVec<[Copies; 3]>,
     sent_us: u64,
     resend: Backoff,
     /// It waits for a shard that has failed, and so no longer counts in any window.
@@ -135,6 +133,15 @@ struct Attempt {
     replies: Vec<Option<Verdict>>,
     /// The read is known to be decided, so a reply that is long overdue was lost.
     is_decided: bool,
+}
+
+/// The copies of one part of an attempt.
+#[derive(Clone, Copy, Debug)]
+struct Copies {
+    /// How many may have reached its shard.
+    count: u32,
+    /// The origin that its shard was known to have when the attempt began.
+    origin: Option<OriginTag>,
 }
 
 impl Job {
@@ -265,19 +272,21 @@ impl Job {
 impl Attempt {
     /// Sends the part of `only` that shard, or else all parts.
     fn send(&mut self, id: TxnId, only: Option<ShardId>, directory: &mut Directory, cx: &mut Context) {
-        for (at, (shard, part)) in self.job.parts.iter().enumerate() {
+        for ((shard, part), copies) in self.job.parts.iter().zip(&mut self.copies) {
             if only.is_some_and(|only| only != *shard) || directory.suspected_us(*shard, cx).is_some() {
                 continue;
             }
-            // Only the first copy may be accepted by any origin. Later ones can only get the first one's status.
-            let origin = self.origins[at].or((self.copies[at] > 0).then(OriginTag::default));
-            let (part, destinations) = (part.clone(), self.job.shards().collect());
-            let limit = self.job.time_limit(*shard, directory, cx);
-            match self.job.is_read() {
-                true => directory.ask(*shard, Request::Read(id, part), cx),
-                false => directory.ask(*shard, Request::Part { id, destinations, part, origin, limit }, cx),
+            let part = part.clone();
+            if self.job.is_read() {
+                directory.ask(*shard, Request::Read(id, part), cx);
+            } else {
+                // Only the first copy may be accepted by any origin. Later ones can only get the first one's status.
+                let origin = copies.origin.or((copies.count > 0).then(OriginTag::default));
+                let (destinations, limit) =
+                    (self.job.shards().collect(), self.job.time_limit(*shard, directory, cx));
+                directory.ask(*shard, Request::Part { id, destinations, part, origin, limit }, cx);
             }
-            self.copies[at] += 1;
+            copies.count += 1;
         }
     }
 }
@@ -290,7 +299,7 @@ impl Delegate {
     /// The attempts in flight for requests that came before `before_us`.
     pub fn pending(&self, before_us: u64, cx: &Context) -> impl Iterator<Item = Pending> {
         let old = self.sent.iter().filter(move |(_, attempt)| attempt.job.arrived_us < before_us);
-        old.map(|(&sequence, Attempt { job, .. })| Pending {
+        old.map(|(&sequence, attempt)| (sequence, &attempt.job)).map(|(sequence, job)| Pending {
             id: self.id(sequence, cx),
             since_us: job.arrived_us,
             shards: job.shards().collect(),
@@ -338,6 +347,7 @@ impl Delegate {
         self.dispatch(job, directory, cx);
     }
 
+    #[inline]
     fn attempt(&mut self, job: Job, hot_keys: Vec<KeyClass>, directory: &mut Directory, cx: &mut Context) {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
@@ -348,12 +358,12 @@ impl Delegate {
         }
         let sending_us = job.footprint.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
         let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
-        let copies = job.parts.iter().map(|_| 0).collect();
+        let mut copies = SmallVec::new();
+        job.shards().for_each(|shard| copies.push(Copies { count: 0, origin: directory.origin(shard, cx) }));
         self.hot_keys.on_sent(&job, &hot_keys);
         self.queues.on_sent(job.windows(&hot_keys), cx);
-        let mut attempt = Attempt {
+        let mut attempt = Box::new(Attempt {
             copies,
-            origins: job.shards().map(|shard| directory.origin(shard, cx)).collect(),
             job: Job { is_outdated: false, ..job },
             sent_us: cx.now_us,
             resend,
@@ -364,7 +374,7 @@ impl Delegate {
             large_replies: Vec::new(),
             replies: Vec::new(),
             is_decided: false,
-        };
+        });
         attempt.send(id, None, directory, cx);
         self.sent.insert(id.sequence, attempt);
     }

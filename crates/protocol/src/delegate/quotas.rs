@@ -5,9 +5,7 @@
 //! stuck route ends up with half of the quota, two with a third each, and some is always left for the others. Counting
 //! by shard would charge a healthy shard for all the requests that it shares with a stuck one.
 
-use std::collections::BTreeMap;
-
-use skein_data::ShardId;
+use skein_data::{Map, ShardId};
 
 use crate::Limits;
 
@@ -53,7 +51,7 @@ struct Used {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Quotas {
     all: Used,
-    routes: BTreeMap<(u64, bool), Used>,
+    routes: Map<(u64, bool), Used>,
 }
 
 impl Quotas {

@@ -14,8 +14,6 @@
 //! waits for a failed shard stops counting, or it would keep its other shards' windows shut. Bulky requests also have a
 //! fixed window in bytes, because small requests and acks share their links.
 
-use std::collections::BTreeMap;
-
 use skein_data::ShardId;
 
 use super::Job;
@@ -47,8 +45,8 @@ fn least_size(cx: &Context) -> usize {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ShardWindows {
-    /// Only the shards that have been used lately.
-    shards: BTreeMap<ShardId, ShardWindow>,
+    /// By shard. Only those that have been used lately have one.
+    shards: Vec<Option<ShardWindow>>,
     review_us: u64,
 }
 
@@ -136,35 +134,45 @@ impl ShardWindow {
 }
 
 impl ShardWindows {
+    fn get(&self, shard: ShardId) -> Option<&ShardWindow> {
+        self.shards.get(usize::from(shard))?.as_ref()
+    }
+
+    fn in_use(&mut self, shard: ShardId) -> &mut ShardWindow {
+        self.shards[usize::from(shard)].as_mut().expect("an attempt in flight keeps its windows")
+    }
+
     pub fn has_room(&self, shard: ShardId, cx: &Context) -> bool {
-        self.shards.get(&shard).is_none_or(|window| window.has_room(cx))
+        self.get(shard).is_none_or(|window| window.has_room(cx))
     }
 
     /// Whether more is in flight than the recent peak, for which the window has [`HEADROOM`].
     pub fn is_above_usual(&self, shard: ShardId) -> bool {
-        self.shards.get(&shard).is_some_and(|window| window.in_flight > window.size / HEADROOM)
+        self.get(shard).is_some_and(|window| window.in_flight > window.size / HEADROOM)
     }
 
     pub fn is_saturated(&self, shard: ShardId, queued: usize) -> bool {
         let is_full = |window: &ShardWindow| {
             window.in_flight + queued >= SATURATED_REQUESTS || window.small_bytes >= SATURATED_BYTES
         };
-        self.shards.get(&shard).is_some_and(is_full)
+        self.get(shard).is_some_and(is_full)
     }
 
     pub fn has_room_for_bytes(&self, shard: ShardId, footprint: Footprint) -> bool {
-        footprint.bulk_bytes() == 0
-            || self.shards.get(&shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
+        footprint.bulk_bytes() == 0 || self.get(shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
     }
 
     pub fn is_narrowest(&self, shard: ShardId, cx: &Context) -> bool {
-        self.shards.get(&shard).is_some_and(|window| window.size <= least_size(cx))
+        self.get(shard).is_some_and(|window| window.size <= least_size(cx))
     }
 
     pub fn on_sent(&mut self, job @ Job { footprint, .. }: &Job, cx: &Context) {
-        for shard in job.shards() {
-            let size = HEADROOM * least_size(cx);
-            let window = self.shards.entry(shard).or_insert(ShardWindow { size, ..Default::default() });
+        for at in job.shards().map(usize::from) {
+            if at >= self.shards.len() {
+                self.shards.resize(at + 1, None);
+            }
+            let new = || ShardWindow { size: HEADROOM * least_size(cx), ..Default::default() };
+            let window = self.shards[at].get_or_insert_with(new);
             window.was_empty |= window.in_flight == 0;
             window.in_flight += footprint.width;
             window.peak = window.peak.max(window.in_flight);
@@ -176,7 +184,7 @@ impl ShardWindows {
     /// An attempt that was refused, or given up, is no `sample`.
     pub fn on_ended(&mut self, job @ Job { footprint, .. }: &Job, sample: Option<Sample>, cx: &Context) {
         for shard in job.shards() {
-            let window = self.shards.get_mut(&shard).expect("an attempt in flight keeps its windows");
+            let window = self.in_use(shard);
             window.in_flight -= footprint.width;
             window.small_bytes -= footprint.small_bytes();
             window.bulk_bytes -= footprint.bulk_bytes();
@@ -188,7 +196,7 @@ impl ShardWindows {
     pub fn pause_after(&mut self, job: &Job, sent_us: u64, is_abandoned: bool, cx: &Context) {
         if cx.settings.order == Order::Total && job.parts.len() > 1 {
             for shard in job.shards() {
-                self.shards.entry(shard).and_modify(|it| it.pause(cx.now_us - sent_us, is_abandoned, cx));
+                self.in_use(shard).pause(cx.now_us - sent_us, is_abandoned, cx);
             }
         }
     }
@@ -198,7 +206,8 @@ impl ShardWindows {
             return;
         }
         self.review_us = cx.now_us + cx.timing.retry_us;
-        self.shards.retain(|&shard, window| {
+        for (shard, slot) in (0..).zip(&mut self.shards) {
+            let Some(window) = slot else { continue };
             if directory.suspected_us(shard, cx).is_some() {
                 // A failover is no overload, and the answers that come after it are late for another reason.
                 window.sized_us = cx.now_us;
@@ -210,8 +219,10 @@ impl ShardWindows {
             window.peak = window.in_flight.max(window.peak - window.peak.div_ceil(16));
             window.base_us =
                 window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * cx.timing.retry_us));
-            window.peak > 0 || has_queue(shard)
-        });
+            if window.peak == 0 && !has_queue(shard) {
+                *slot = None;
+            }
+        }
     }
 }
 

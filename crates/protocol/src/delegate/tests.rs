@@ -70,7 +70,8 @@ impl Rig {
             Requester::Client(ticket) => (self.delegate.id(sequence, &self.cx), ticket),
             _ => unreachable!("only clients ask"),
         };
-        let mut attempts: Vec<_> = self.delegate.sent.iter().map(attempt).collect();
+        let mut attempts: Vec<_> =
+            self.delegate.sent.iter().map(|(sequence, boxed)| attempt((sequence, boxed))).collect();
         attempts.sort_unstable();
         attempts
     }
