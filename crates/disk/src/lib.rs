@@ -86,6 +86,7 @@ impl Disk {
     ) -> io::Result<Self> {
         let store =
             Store { node: node.clone(), reader, applied: Arc::default(), key_snapshots: Default::default() };
+        node.state().seal.get_or_init(|| log.seal().clone());
         repair::start(node, &store.reader)?;
         let (view, folder) = (store.clone(), dir.clone());
         thread::Builder::new()
@@ -132,6 +133,9 @@ impl Disk {
     pub fn carry_out(&mut self, effect: Effect) -> Option<Effect> {
         match effect {
             Effect::Save(save) => self.saves.send(save).expect("the log writer outlives the event loop"),
+            Effect::Seal(epoch) => {
+                self.store.node.state().seal.get().expect("the disk has started").set(epoch)
+            }
             Effect::Apply { index, deliveries } => self.apply(index, deliveries),
             Effect::Checkpoint(checkpoint) => self.give(Job::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, origin, beyond, goal, tail, is_complete } => {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use skein_env::sync::Mutex;
 use skein_env::thread::Thread;
 use skein_protocol::Delivery;
+use skein_seal::Seal;
 
 use crate::activity::Activity;
 use crate::reads::{Read, Reads};
@@ -26,6 +27,8 @@ pub struct DiskState {
     pub(crate) activity: Activity,
     /// An operator has told it to stop at no verdict mismatch.
     pub forces_all: AtomicBool,
+    /// The log's seal, once the threads have started.
+    pub seal: OnceLock<Seal>,
 }
 
 impl DiskState {

@@ -28,6 +28,9 @@ pub enum Effect {
     },
     /// Make this durable, then call [`handle_saved`](crate::Replica::handle_saved).
     Save(Save),
+    /// Set the seal with which the next process may [keep this epoch](crate::Settings::sealed_epoch), or erase it. That must be
+    /// done before any later effect.
+    Seal(Option<crate::Epoch>),
     /// Apply these to the store in order, then call [`handle_applied`](crate::Replica::handle_applied).
     Apply {
         /// The log up to here is then applied.

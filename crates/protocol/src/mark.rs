@@ -63,6 +63,8 @@ marks! {
     WrongOrigin,
     /// A replica recovered only because an operator had confirmed that the disks were not restored from copies.
     RecoveredOnConfirmation,
+    /// A process started on the seal of the one before, which shows that its disk is current.
+    Resumed,
     /// A replica started with an empty disk, and a peer showed that it had acked blocks before.
     DiskWasEmpty,
     /// A replica started with an old copy of its disk, and a peer showed it.

@@ -38,6 +38,8 @@ pub struct Settings {
     pub generation: Generation,
     /// Whether this server starts as a non-voting learner, which copies from the one that it is to replace.
     pub starts_as_learner: bool,
+    /// The epoch in the former process's seal, if that fits the disk that this one starts on.
+    pub sealed_epoch: Option<crate::Epoch>,
     /// Which transactions wait for one another.
     pub order: Order,
     /// How long tokens are kept.
@@ -65,6 +67,7 @@ impl Settings {
             rollback_tolerance: replicas / 2,
             generation: 0,
             starts_as_learner: false,
+            sealed_epoch: None,
             order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
             reservation_us: 100 * MS,

@@ -10,6 +10,8 @@ use crate::volume::Volume;
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     pub(crate) log: Stored,
+    /// The stamp of its last save. The real log has its own.
+    pub(crate) stamp: skein_seal::Stamp,
     pub(crate) store: Option<(Checkpoint, StoreImage)>,
     /// Its id, if it has been formatted and no replica has started on it.
     pub(crate) folder: Option<FolderId>,

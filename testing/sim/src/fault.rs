@@ -4,8 +4,15 @@ use crate::enum_with_all::enum_with_all;
 
 enum_with_all! {
     pub(crate) enum Fault {
+        /// Its process is killed, or its machine loses power.
         Crash,
         CrashLeader,
+        /// The node stays down for long, and the processes of its peers are killed again and again.
+        KillBesideOutage,
+        /// Its process is killed, and an earlier copy is written over its data. The seal stays.
+        OldDiskInPlace,
+        /// A `Duplicate`, after which the first process is killed and started again on its seal.
+        DuplicateAndResume,
         ShardPowerCut,
         ClusterPowerCut,
         /// The node crashes, and comes back with an empty disk.

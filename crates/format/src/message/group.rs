@@ -205,6 +205,8 @@ pub enum Trust {
     Unverified,
     /// An operator has stated that it is not, and that no copy of it has run.
     Confirmed,
+    /// A seal in its machine's memory shows that it has the last save of a process that had recovered, whose epoch goes on.
+    Resumed,
     /// Its replica has recovered, so it lacks nothing that counts, whatever it started with.
     Recovered,
 }

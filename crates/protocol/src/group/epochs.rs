@@ -2,7 +2,8 @@
 //!
 //! [`recovery`](super::recovery) makes a start safe on one condition: the replica's former process is dead. It may not be.
 //! Its server may have been replaced by one of a higher **generation**, or the same node may have been started twice.
-//! So every process takes an **epoch**, above all that its replica is known to have had, and earlier ones are ignored:
+//! So every process that does not [resume](super::sealing) takes an **epoch**, above all that its replica is known to have had, and
+//! earlier ones are ignored:
 //!
 //! - Every message within the group carries the epochs that its sender knows. It is accepted only if it comes from the
 //!   highest epoch of its sender, names no higher epoch of the receiver, and is meant for the receiver's generation.
@@ -36,7 +37,7 @@ impl Group {
         self.set_epochs(self.hard.epochs.with(cx.me, epoch), cx);
     }
 
-    fn set_epochs(&mut self, epochs: Epochs, cx: &mut Context) {
+    pub(super) fn set_epochs(&mut self, epochs: Epochs, cx: &mut Context) {
         (self.hard.epochs, cx.header.epochs) = (epochs, epochs.into());
     }
 
@@ -108,9 +109,13 @@ impl Group {
         match &mut self.phase {
             Phase::Recovering(recovery) if recovery.fence().is_none() => {
                 recovery.start_over(cx);
+                self.give_up_seal(cx);
                 self.take_epoch_above(by, cx);
             }
-            _ => cx.report(Event::Superseded),
+            _ => {
+                self.forfeit_seal(cx);
+                cx.report(Event::Superseded);
+            }
         }
     }
 }

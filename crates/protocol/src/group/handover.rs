@@ -241,6 +241,7 @@ impl Group {
         self.step_down(cx);
         self.handover.displaced_epochs[usize::from(cx.me.replica)] = Some(self.hard.epochs.of(cx.me));
         self.hard.epochs = self.hard.epochs.with(cx.me, successor);
+        self.forfeit_seal(cx);
         cx.mark(Mark::Retired);
         cx.report(Event::Retired);
     }

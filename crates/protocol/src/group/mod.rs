@@ -14,7 +14,8 @@
 //! An [`idle`] shard sends fewer heartbeats.
 //! The [`detector`] says when a leader has failed, and its [`condition`] when a replica's own disk has. [`slow_disks`] cost no leader.
 //! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
-//! [`origin`] starts a shard, and [`epochs`] shuts out its former processes. An operator's [`confirmation`] ends a recovery's wait.
+//! [`origin`] starts a shard, and [`epochs`] shuts out its former processes. An operator's [`confirmation`] ends a recovery's wait,
+//! and [`sealing`] spares most restarts that.
 //! [`leadership`] is the policy by which a leader gives way, and [`retention`] says how much log is kept.
 
 mod catch_up;
@@ -37,6 +38,7 @@ mod recovery;
 mod retention;
 mod rollback;
 mod saving;
+mod sealing;
 mod slow_disks;
 mod timers;
 
@@ -55,6 +57,7 @@ use self::recovery::Recovery;
 use self::retention::Retention;
 use self::rollback::Witnesses;
 use self::saving::Saving;
+use self::sealing::Sealing;
 use crate::context::Context;
 use crate::{Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, History, Index, NodeId, Stored};
 
@@ -80,6 +83,7 @@ pub(crate) struct Group {
     /// From an unsafe recovery until the shard has a leader, or this replica another process.
     unsafe_recovery: Option<UnsafeRecovery>,
     confirmation: Confirmation,
+    sealing: Sealing,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,
     // No vote, ack or commit depends on the rest, which others may therefore use directly.
@@ -126,16 +130,16 @@ impl Group {
             handover: Handover::new(cx),
             unsafe_recovery: None,
             confirmation: Confirmation::default(),
+            sealing: Sealing::Unsealed,
             disk_loss: None,
             witnesses: Witnesses::default(),
             retention: Retention::default(),
             detector: Detector::new(),
             leadership: Leadership::default(),
         };
+        group.resume_or_begin(cx);
         if group.is_retired(cx) {
             cx.report(Event::Retired);
-        } else {
-            group.take_epoch_above(stored.hard.epochs.of(cx.me), cx);
         }
         group.adopt_checkpoint(checkpoint);
         group
@@ -256,6 +260,7 @@ impl Group {
         let before = confirmed(self);
         self.replicate(cx);
         self.assert_invariants(cx);
+        self.seal_if_earned(cx);
         self.save(cx);
         confirmed(self) != before
     }

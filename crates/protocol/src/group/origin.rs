@@ -57,6 +57,7 @@ impl Group {
         self.set_origin(origin, cx);
         (self.hard.acked, self.hard.filled) = Default::default();
         self.make_loss_final();
+        self.give_up_seal(cx);
         if let Phase::Recovering(recovery) = &mut self.phase {
             recovery.start_over(cx);
         }

@@ -89,6 +89,9 @@ impl Group {
                 !has_recovered && witness.as_ref().is_some_and(|former| former.is_contradicted);
             *witness = Some(Witness { boot_id, has_recovered, committed, is_gone: false, is_contradicted });
         }
+        if is_behind || is_earlier {
+            self.give_up_seal(cx);
+        }
         gives_up
     }
 
@@ -136,6 +139,8 @@ impl Group {
             Trust::Recovered
         } else if self.disk_loss.is_some_and(|loss| !loss.was_empty) {
             Trust::RolledBack
+        } else if self.is_resuming() {
+            Trust::Resumed
         } else if self.is_confirmed() {
             Trust::Confirmed
         } else {

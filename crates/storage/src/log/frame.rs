@@ -4,11 +4,13 @@
 //! magic | six header fields | body length | body checksum | header checksum | body | zeros to a whole page
 //! ```
 //!
-//! The body is [compressed](crate::compression). All before it are little-endian `u64`s. The checksums are seeded with a random salt of the log's
+//! The body ends in the frame's [`Stamp`], unless an earlier release wrote it, and is [compressed](crate::compression).
+//! All before it are little-endian `u64`s. The checksums are seeded with a random salt of the log's
 //! own, so that no client can store a value that recovery would take for a frame. On disk it is cut into [`sector`]s.
 
 use serde::{Deserialize, Serialize};
 use skein_format::{Block, HardState, Position};
+use skein_seal::{NO_STAMP, Stamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sector;
@@ -45,8 +47,10 @@ pub(super) struct Body<Blocks = Vec<Block>> {
 
 impl Body {
     /// Reads the body of an intact [`Frame`].
-    pub fn decode(packed: &[u8]) -> Option<Self> {
-        postcard::from_bytes(compression::unpack(packed, &mut Buffer::new())?).ok()
+    pub fn decode(packed: &[u8]) -> Option<(Self, Stamp)> {
+        let mut buffer = Buffer::new();
+        let (body, rest) = postcard::take_from_bytes(compression::unpack(packed, &mut buffer)?).ok()?;
+        Some((body, rest.try_into().map_or(NO_STAMP, Stamp::from_le_bytes)))
     }
 }
 
@@ -72,9 +76,13 @@ pub(super) fn encode<'a>(
     salt: u64,
     header: Header,
     body: &Body<impl Serialize>,
+    stamp: Stamp,
 ) -> &'a [u8] {
     let mut packed = Vec::new();
-    compression::pack(&postcard::to_stdvec(body).expect("a body can be encoded"), &mut packed);
+    compression::pack(
+        &postcard::to_stdvec(&(body, stamp.to_le_bytes())).expect("a body can be encoded"),
+        &mut packed,
+    );
     let (body_bytes, body_checksum) = (packed.len(), xxh3_64_with_seed(&packed, salt));
     let pages = buffer.get(sector::room_for(HEADER_BYTES + body_bytes));
     pages[HEADER_BYTES..][..body_bytes].copy_from_slice(&packed);

@@ -25,7 +25,8 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use skein_format::{Block, HardState, Origin, Position, Save, Stored};
+use skein_format::{Block, Epoch, HardState, Origin, Position, Save, Stored};
+use skein_seal::{NO_STAMP, Seal, Stamp};
 
 use self::frame::{Body, Header};
 use self::pool::Pool;
@@ -42,6 +43,11 @@ pub struct Log {
     salt: u64,
     /// The header of the newest frame.
     newest: Header,
+    /// The stamp of the newest frame when the log was opened.
+    found_stamp: Stamp,
+    /// A frame's stamp is its number plus this, which is drawn at each opening.
+    stamp_offset: u64,
+    seal: Seal,
     /// For each edit that recovery would need, oldest first: the index at which it left the log's end.
     edits: VecDeque<u64>,
     /// The segment being written, and where its next frame goes.
@@ -68,7 +74,7 @@ impl Log {
     pub(crate) fn create(folder: &Path, label: &Label, hard: HardState) -> Result<(), Error> {
         let (salt, segment) = Pool::create(folder, label)?;
         let body = Body { hard, base: Position::default(), after_index: 0, blocks: Vec::<Block>::new() };
-        segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body))
+        segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body, NO_STAMP))
     }
 
     /// Reads the log in `folder`.
@@ -87,6 +93,9 @@ impl Log {
         let mut log = Self {
             salt: pool.salt(),
             newest: found.newest,
+            found_stamp: found.stamp,
+            stamp_offset: skein_env::random_u64(),
+            seal: Seal::default(),
             edits: found.edits,
             current,
             offset: found.end_offset,
@@ -112,7 +121,9 @@ impl Log {
         let blocks = &save.blocks;
         let body = Body { hard: save.hard, base: save.base, after_index: save.after.index, blocks };
         let mut buffer = std::mem::take(&mut self.buffer);
-        let frame = frame::encode(&mut buffer, self.salt, header, &body);
+        let stamp = self.stamp_offset.wrapping_add(header.number);
+        let frame = frame::encode(&mut buffer, self.salt, header, &body, stamp);
+        self.seal.begin_save(stamp);
         let frame_bytes = frame.len() as u64;
         let written = self
             .make_room(frame_bytes)
@@ -125,9 +136,22 @@ impl Log {
             Err(_) => Health::Poisoned,
         };
         written?;
+        self.seal.end_save(stamp);
         self.pool.label.set_origin(save.hard.origin);
         self.advance(header, frame_bytes);
         Ok(())
+    }
+
+    /// [Checks](Seal::check) the seal against what the log was opened with, and keeps it up to date from the first save on.
+    pub fn attach_seal(&mut self, seal: Seal, stored: &Stored) -> Option<Epoch> {
+        assert_eq!(self.written_bytes, 0, "a seal is attached before any save");
+        self.seal = seal;
+        self.seal.check(self.found_stamp, stored.hard.complete)
+    }
+
+    /// The seal that has its stamps.
+    pub fn seal(&self) -> &Seal {
+        &self.seal
     }
 
     /// The origin in its last save.

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 
 use skein_format::{Origin, Position, Stored};
+use skein_seal::Stamp;
 
 use super::frame::{self, Body, DecodeError, Frame, Header};
 use super::pool;
@@ -27,6 +28,7 @@ use crate::label::Label;
 pub(super) struct Recovered {
     pub stored: Stored,
     pub newest: Header,
+    pub stamp: Stamp,
     /// The index at which each needed edit left the log's end.
     pub edits: VecDeque<u64>,
     /// Which of the segments holds the newest frame, and where that frame ends.
@@ -40,6 +42,7 @@ pub(super) struct Recovered {
 struct Found {
     header: Header,
     body: Body,
+    stamp: Stamp,
     segment_at: usize,
     end_offset: u64,
 }
@@ -140,8 +143,9 @@ impl FrameScan {
                 end_edit = end_edit.max(header.end_edit);
             }
             let number = header.number;
-            let body = Body::decode(&body).ok_or_else(|| format!("frame {number} cannot be decoded"))?;
-            let found = Found { header, body, segment_at, end_offset: offset as u64 };
+            let (body, stamp) =
+                Body::decode(&body).ok_or_else(|| format!("frame {number} cannot be decoded"))?;
+            let found = Found { header, body, stamp, segment_at, end_offset: offset as u64 };
             if self.intact.insert(number, found).is_some() {
                 return Err(format!("frame {number} is there twice"));
             }
@@ -175,7 +179,7 @@ impl FrameScan {
 
     fn replay(self) -> Result<Recovered, String> {
         let (_, end) = self.intact.last_key_value().ok_or("it has no intact frame")?;
-        let (newest, segment_at, end_offset) = (end.header, end.segment_at, end.end_offset);
+        let (newest, stamp, segment_at, end_offset) = (end.header, end.stamp, end.segment_at, end.end_offset);
         if self.highest_number > newest.number + 1 {
             return Err(format!("frame {} is lost, and was not the last", newest.number + 1));
         }
@@ -210,6 +214,6 @@ impl FrameScan {
             .filter(|(number, _)| *number > newest.number)
             .map(|(_, at)| at)
             .collect();
-        Ok(Recovered { stored, newest, edits, segment_at, end_offset, torn })
+        Ok(Recovered { stored, newest, stamp, edits, segment_at, end_offset, torn })
     }
 }

@@ -18,8 +18,15 @@ impl Nemesis {
         world.trace(node, Topic::Fault, || format!("FAULT {fault:?} for {for_us} us"));
         world.coverage.faults[fault as usize] += 1;
         match fault {
-            Fault::Crash => self.crash(node, world),
-            Fault::CrashLeader => self.crash(leader, world),
+            Fault::Crash => self.kill_or_crash(node, world),
+            Fault::CrashLeader => self.kill_or_crash(leader, world),
+            Fault::KillBesideOutage => self.kill_beside_outage(node, for_us, world),
+            Fault::OldDiskInPlace => self.restore_in_place(node, world),
+            Fault::DuplicateAndResume => {
+                self.start_duplicate(node, leader, for_us, world);
+                let after_us = self.rng.up_to(2 * for_us);
+                self.plan(world, after_us, Action::ResumeSpare(node.shard));
+            }
             Fault::ShardPowerCut => world.replicas_of(node.shard).for_each(|node| self.crash(node, world)),
             Fault::ClusterPowerCut => world.nodes().for_each(|node| self.crash(node, world)),
             Fault::Wipe => self.swap_disk(node, Disk::default(), world),
@@ -44,7 +51,7 @@ impl Nemesis {
             Fault::CrashLeaderAndWipe => {
                 let follower = if node == leader { self.peer(leader, world) } else { node };
                 self.swap_disk(follower, Disk::default(), world);
-                self.crash(leader, world);
+                self.kill_or_crash(leader, world);
             }
             Fault::Outage => self.take_down(node, 6 * for_us, world),
             Fault::BackUp => self.plan(world, 0, Action::BackUp),
@@ -203,7 +210,12 @@ impl Nemesis {
     }
 
     pub(super) fn crash(&mut self, node: NodeId, world: &mut World) {
-        world.crash(node, self.rng.pick(&[0, 50, 100]));
+        self.kill(node, world);
+        world.crash(node, 0);
+    }
+
+    pub(super) fn kill(&mut self, node: NodeId, world: &mut World) {
+        world.kill(node, self.rng.pick(&[0, 50, 100]));
         if self.rng.percent(50) {
             self.disconnect_everybody(node, world);
         }

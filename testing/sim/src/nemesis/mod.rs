@@ -12,6 +12,7 @@ mod faults;
 mod operator;
 mod returns;
 mod scripts;
+mod seals;
 mod sequences;
 mod workload;
 
@@ -107,6 +108,8 @@ enum Action {
     StopPredecessor(ShardId),
     PromoteLearner(NodeId, u64),
     RestartSpare(ShardId),
+    ResumeSpare(ShardId),
+    Kill(NodeId),
     /// Boots the server that was last replaced in a shard, and sends it all the replica's traffic for this long.
     ReturnPredecessor(ShardId, u64),
     Mount(NodeId),
@@ -347,6 +350,8 @@ impl Nemesis {
             Action::Start(node) => world.start(node),
             Action::StopPredecessor(shard) => world.stop_predecessor(shard),
             Action::PromoteLearner(node, for_us) => self.promote_learner(node, for_us, world),
+            Action::ResumeSpare(shard) => world.resume_spare(shard),
+            Action::Kill(node) => self.kill(node, world),
             Action::RestartSpare(shard) => world.restart_spare(shard),
             Action::ReturnPredecessor(shard, for_us) => self.return_predecessor(shard, for_us, world),
             Action::Mount(node) => self.mount(node, world),

@@ -34,6 +34,7 @@ impl World {
     }
 
     pub(super) fn carry_out(&mut self, node: NodeId, effect: Effect) -> CheckResult {
+        self.check_sealing(node, &effect)?;
         let effect = if self.has_real_storage() { self.give_real_disk(node, effect)? } else { Some(effect) };
         let Some(effect) = effect else { return Ok(()) };
         match effect {
@@ -44,8 +45,10 @@ impl World {
             Effect::CheckAlive { peer, asked_us } => self.check_alive(node, peer, asked_us),
             Effect::Save(save) => {
                 self.begin_save(node, save)?;
+                self.stamp_save(node);
                 self.start_device(node, Device::Log);
             }
+            Effect::Seal(epoch) => self.machine(node).memory.seal().set(epoch),
             Effect::Apply { index, deliveries } => self.give_store(node, StoreJob::Apply(index, deliveries)),
             Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, origin, beyond, goal, .. } => {
@@ -150,6 +153,7 @@ impl World {
         let machine = self.machine_mut(node);
         let (base, clock) = (machine.disk.log.base, machine.disk.log.hard.clock);
         machine.write(&save);
+        machine.end_save();
         if save.base != base && !save.reset {
             self.coverage.observe(Observation::LogTrimmed);
         }

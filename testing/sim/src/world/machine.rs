@@ -12,6 +12,7 @@ use skein_protocol::{
 };
 
 use super::cpu::Work;
+use super::seals::Memory;
 use super::storage::Runtime;
 use super::{Device, Input, Topic, World};
 use crate::coverage::Observation;
@@ -22,6 +23,7 @@ use crate::volume::VolumeFault;
 pub(crate) struct Machine {
     pub disk: Disk,
     pub process: Option<Box<Process>>,
+    pub(super) memory: Memory,
     /// Only in a storage run.
     pub(super) runtime: Option<Runtime>,
     /// When its event loop last finished a turn, and when its replica last recovered.
@@ -155,6 +157,7 @@ impl Machine {
 
     pub(super) fn write(&mut self, save: &Save) {
         self.disk.write(save);
+        self.disk.stamp = self.memory.last_stamp;
         self.operator_command.take_if(|operator_command| save.hard.origin == Some(operator_command.origin()));
     }
 }
@@ -191,6 +194,7 @@ impl World {
             generation,
             rollback_tolerance,
             starts_as_learner: is_learner,
+            sealed_epoch: self.check_seal(node),
             ..self.settings.clone()
         };
         if self.has_real_storage() {
@@ -233,6 +237,12 @@ impl World {
     /// Cuts the node's power. What its disk was writing may or may not be there afterwards, and `unflushed_percent`
     /// of its messages that are still on their way are lost.
     pub fn crash(&mut self, node: NodeId, unflushed_percent: u64) {
+        self.kill(node, unflushed_percent);
+        self.machine_mut(node).memory.reboot();
+    }
+
+    /// The same, but only the process ends, so its seal stays.
+    pub fn kill(&mut self, node: NodeId, unflushed_percent: u64) {
         let (number, process_id) = (self.number(node), self.new_process_id());
         if self.has_real_storage() {
             let save = self.machines[number].process.as_mut().and_then(|process| process.save.take());

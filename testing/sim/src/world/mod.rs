@@ -15,6 +15,7 @@ mod network;
 mod predecessor;
 mod revert;
 mod scripts;
+mod seals;
 mod storage;
 mod trace;
 mod trigger;

@@ -58,7 +58,7 @@ impl World {
     /// for safety must not depend on its ending.
     pub(super) fn restart_superseded(&mut self, node: NodeId) {
         if self.replica_on(node) == node {
-            self.crash(node, 0);
+            self.kill(node, 0);
             self.schedule(self.conditions.delay_us, node, Local::Start);
         }
     }

@@ -171,6 +171,7 @@ impl Nodes {
                     Effect::FindDue { .. } => replica.handle_due(Vec::new(), false),
                     Effect::Reply(ticket, reply) => replies.push((ticket, reply)),
                     Effect::Report(event) => events.push(event),
+                    Effect::Seal(_) => {}
                     other => panic!("the logs are too short for {other:?}"),
                 }
             }

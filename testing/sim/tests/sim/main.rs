@@ -37,6 +37,8 @@ mod refusing;
 mod rolling;
 mod script;
 mod script_time;
+mod seal_memory;
+mod seals;
 mod seeds;
 mod shard;
 mod slow_disks;

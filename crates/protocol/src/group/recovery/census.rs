@@ -39,10 +39,10 @@ impl Census {
 
     /// Whether that is so without an operator's statement.
     pub fn is_sufficient_unconfirmed(&self, tolerance: u8) -> bool {
-        self.covers_every_quorum(Trust::Recovered, tolerance)
+        self.covers_every_quorum(Trust::Resumed, tolerance)
     }
 
-    /// Whether the replicas that have recovered are enough by themselves.
+    /// Whether the replicas that have recovered or resumed are enough by themselves.
     pub fn is_sufficient_however_many_are_old(&self) -> bool {
         self.is_sufficient_unconfirmed(self.replicas)
     }
@@ -103,12 +103,13 @@ impl Census {
 mod tests {
     use super::*;
 
-    const KINDS: [Disk; 6] = [
+    const KINDS: [Disk; 7] = [
         Disk::Silent,
         Disk::Lost,
         Disk::Complete(Trust::RolledBack),
         Disk::Complete(Trust::Unverified),
         Disk::Complete(Trust::Confirmed),
+        Disk::Complete(Trust::Resumed),
         Disk::Complete(Trust::Recovered),
     ];
 

@@ -32,6 +32,7 @@ pub(in crate::world) enum HostCall {
 
 pub(in crate::world) struct Started {
     pub stored: Stored,
+    pub sealed_epoch: Option<skein_protocol::Epoch>,
     pub checkpoint: Checkpoint,
     pub dir: DataDir,
     pub disk: Disk,

@@ -10,6 +10,7 @@ use skein_env::sim::FaultRates;
 use skein_env::time::Instant;
 use skein_format::{FolderId, HardState};
 use skein_protocol::{NodeId, Save, Stored};
+use skein_seal::Seal;
 use skein_storage::{DataDir, Error, Loaded};
 
 use super::host::{SimHost, Started};
@@ -30,6 +31,7 @@ fn open(
     host: &Arc<dyn Host>,
     formatted: Option<(FolderId, HardState)>,
     memory_bytes: u64,
+    seal: Seal,
 ) -> Result<Started, Error> {
     match formatted.map(|(folder, _)| skein_storage::format(&data_folder(), folder)) {
         // A refusal means that an interrupted start has used the id up.
@@ -41,11 +43,12 @@ fn open(
     let (me, name) = (host.me(), host.name_of(host.me()));
     let dir = DataDir::open_or_found(&data_folder(), "simulated", me.shard, &name, first_state)?;
     let reserve = dir.reserve();
-    let Loaded { log, stored, reader, writer, checkpoint } = skein_disk::load(host, &dir, memory_bytes)?;
+    let Loaded { mut log, stored, reader, writer, checkpoint } = skein_disk::load(host, &dir, memory_bytes)?;
+    let sealed_epoch = log.attach_seal(seal, &stored);
     let disk = Disk::start(host, &dir, log, reader.clone(), writer, reserve, ForceApply::default());
     let (prefetcher, disk) =
         disk.and_then(|disk| Ok((disk.start_prefetcher()?, disk))).expect("a simulated thread can start");
-    Ok(Started { stored, checkpoint, dir, disk, prefetcher, reader })
+    Ok(Started { stored, sealed_epoch, checkpoint, dir, disk, prefetcher, reader })
 }
 
 impl World {
@@ -74,15 +77,15 @@ impl World {
         });
         self.machine_mut(node).runtime =
             Some(Runtime { threads, host: host.clone(), opened: None, is_failing: false });
-        let formatted = self.first_state(node);
+        let (formatted, seal) = (self.first_state(node), self.machine(node).memory.seal());
         self.spawn(node, move || {
-            let opened = open(&(host.clone() as _), formatted, memory_bytes);
+            let opened = open(&(host.clone() as _), formatted, memory_bytes, seal);
             host.call(opened.map_or_else(HostCall::Fail, |started| HostCall::Loaded(started.into())));
         });
     }
 
     pub(super) fn on_loaded(&mut self, node: NodeId, started: Started) -> CheckResult {
-        let Started { stored, checkpoint, dir, disk, prefetcher, reader } = started;
+        let Started { stored, sealed_epoch, checkpoint, dir, disk, prefetcher, reader } = started;
         self.check_log(node, stored)?;
         let (index, volume) = (checkpoint.position.index, self.volume(node));
         volume.failed_starts = 0;
@@ -101,6 +104,7 @@ impl World {
         self.machine_mut(node).disk.store = image.map(|image| (checkpoint, image));
         let disk = Rc::new(RefCell::new(disk));
         self.runtime(node).opened = Some(Opened { dir, disk, prefetcher, reader, awaited: None });
+        self.machine_mut(node).memory.found_epoch = sealed_epoch;
         self.start_replica(node);
         Ok(())
     }
@@ -176,7 +180,7 @@ impl World {
             1,
         );
         self.machine_mut(node).last_exit_us = self.now_us;
-        self.crash(node, 0);
+        self.kill(node, 0);
         if self.replica_on(node) != node {
             return;
         }

@@ -1,0 +1,105 @@
+//! A seal as a locked file on a tmpfs, mapped into the process.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Seek, SeekFrom, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use memmap2::MmapRaw;
+use rustix::process::geteuid;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::attachment::{disk_sequence, identify};
+use crate::{Binding, Memory, Seal, Words};
+
+const TMPFS_MAGIC: i128 = 0x0102_1994;
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+#[derive(Debug)]
+pub(crate) struct Mapping {
+    map: MmapRaw,
+    _lock: File,
+}
+
+impl Mapping {
+    #[expect(unsafe_code, reason = "memory that outlives a process has no safe interface")]
+    pub fn words(&self) -> &Words {
+        // SAFETY: the mapping begins on a page, is as long as `Words`, and lives as long as `self`. Those are atomics, for which
+        // any bytes are valid and may change at any time.
+        unsafe { &*self.map.as_ptr().cast() }
+    }
+}
+
+/// Where this user's nodes keep their seals, unless they are told otherwise.
+pub fn default_folder() -> PathBuf {
+    format!("/dev/shm/skein-{}", geteuid().as_raw()).into()
+}
+
+/// The file of a node's seal.
+pub fn path_in(folder: &Path, cluster: &str, node: &str) -> PathBuf {
+    folder.join(format!("{cluster}-{node}.seal"))
+}
+
+/// Makes the folder if need be. Fails unless it is in memory, and no other user can change it.
+pub fn prepare_folder(folder: &Path) -> io::Result<()> {
+    let nearest = folder.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
+    if i128::from(rustix::fs::statfs(nearest)?.f_type) != TMPFS_MAGIC {
+        return Err(io::Error::other("it is not on a tmpfs"));
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let found = fs::symlink_metadata(folder)?;
+    if !found.is_dir() || found.uid() != geteuid().as_raw() || found.mode() & 0o022 != 0 {
+        return Err(io::Error::other("it must be a folder of this user's, to which no other can write"));
+    }
+    Ok(())
+}
+
+impl Seal {
+    /// Opens the seal of the node whose data is in `data`, and locks it for as long as a handle lives.
+    ///
+    /// Fails with [`io::ErrorKind::WouldBlock`] if another process has it.
+    pub fn open(folder: &Path, cluster: &str, node: &str, data: &Path) -> io::Result<Self> {
+        prepare_folder(folder)?;
+        let path = path_in(folder, cluster, node);
+        let mut file =
+            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        file.try_lock()?;
+        // Written, so that a full tmpfs fails here and not at a store.
+        let length = file.seek(SeekFrom::End(0))? as usize;
+        file.write_all(&vec![0; size_of::<Words>().saturating_sub(length)])?;
+        let data = fs::metadata(data)?;
+        let binding = Binding {
+            owner: xxh3_64(format!("{cluster}/{node}").as_bytes()),
+            memory: identify(&file.metadata()?, fs::read_to_string(BOOT_ID)?),
+            volume: identify(&data, disk_sequence(&data)),
+        };
+        let mapping = Mapping { map: MmapRaw::map_raw(&file)?, _lock: file };
+        Ok(Self { memory: Memory::Mapped(Arc::new(mapping)), binding })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_that_is_not_in_memory_is_refused() {
+        assert!(prepare_folder(Path::new("/proc/self/seals")).unwrap_err().to_string().contains("tmpfs"));
+    }
+
+    #[test]
+    fn a_folder_that_others_can_change_is_refused() {
+        let scratch = TempDir::new_in("/dev/shm").unwrap();
+        let (folder, link) = (scratch.path().join("a/b"), scratch.path().join("link"));
+        prepare_folder(&folder).unwrap();
+        symlink(&folder, &link).unwrap();
+        assert!(prepare_folder(&link).is_err());
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
+        assert!(prepare_folder(&folder).is_err());
+    }
+}
