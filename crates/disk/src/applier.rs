@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
@@ -97,6 +98,16 @@ pub(super) fn run(store: &Store, writer: Writer, force_apply: &ForceApply, jobs:
     }
 }
 
+/// Brings deliveries into this processor's cache. Another thread has made them, and these loads wait for their misses together.
+fn touch(deliveries: &[Delivery]) {
+    let mut sum = 0;
+    for Delivery { proposed, decision, .. } in deliveries {
+        sum ^= decision.timestamp.counter ^ decision.verdicts.len() as u64;
+        proposed.part.bytes().iter().step_by(64).take(16).for_each(|&byte| sum ^= u64::from(byte));
+    }
+    black_box(sum);
+}
+
 impl Applier<'_> {
     fn run_job(&mut self, job: Job) {
         match job {
@@ -123,6 +134,7 @@ impl Applier<'_> {
         let batch = Batch { store, unread: Cell::new(deliveries), gave_up: Cell::new(false) };
         let mut left = deliveries;
         for some in deliveries.chunks(PREFETCHED_PARTS) {
+            touch(some);
             let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
             let read = parts.iter().flat_map(Part::lookups).map(|(_, key)| key);
             let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));

@@ -50,6 +50,11 @@ impl Packed {
         self.0.len()
     }
 
+    /// The encoding.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     /// The part.
     pub fn unpack(&self) -> Part {
         postcard::from_bytes(&self.0).expect("a checksummed block holds whole parts")

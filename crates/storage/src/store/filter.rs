@@ -15,7 +15,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use prefetch_index::prefetch_index;
+use skein_env::sync::Mutex;
+
+use super::burst::Burst;
 
 /// Tests have few flushes.
 pub(super) const MEMBERS: u32 = if cfg!(test) { 3 } else { u32::BITS };
@@ -34,6 +36,8 @@ struct Filter {
     keys: AtomicU64,
     /// The members that have entered all their keys. Any other may have any key.
     complete: AtomicU32,
+    /// Held while bits are set, which costs less than setting each atomically.
+    entering: Mutex<()>,
 }
 
 impl Filter {
@@ -41,8 +45,9 @@ impl Filter {
         (((hash >> 32) * self.lines.len() as u64) >> 32) as usize
     }
 
-    fn prefetch(&self, hash: u64) {
-        prefetch_index(&self.lines, self.line_at(hash));
+    #[inline]
+    fn prefetch(&self, hash: u64, burst: &mut Burst) {
+        burst.add(&self.lines, self.line_at(hash));
     }
 
     /// The key's words, each with its rotation.
@@ -83,15 +88,22 @@ impl Member {
             let lines = (keys * u64::from(MEMBERS)).div_ceil(KEYS_PER_LINE);
             let lines =
                 (0..lines.min(most_bytes / size_of::<Line>() as u64)).map(|_| Line::default()).collect();
-            join(Arc::new(Filter { lines, members: 0.into(), keys: 0.into(), complete: 0.into() }))
+            join(Arc::new(Filter {
+                lines,
+                members: 0.into(),
+                keys: 0.into(),
+                complete: 0.into(),
+                entering: Mutex::default(),
+            }))
         })
     }
 
     /// Enters keys by their key hashes. Their cache misses overlap, if they are some dozens.
     pub fn enter(&self, hashes: &[u64]) {
-        hashes.iter().for_each(|&hash| self.filter.prefetch(hash));
+        Burst::of(|burst| hashes.iter().for_each(|&hash| self.filter.prefetch(hash, burst)));
+        let _entering = self.filter.entering.lock();
         for (word, rotation) in hashes.iter().flat_map(|&hash| self.filter.probes(hash)) {
-            word.fetch_or(self.bit.rotate_left(rotation), Relaxed);
+            word.store(word.load(Relaxed) | self.bit.rotate_left(rotation), Relaxed);
         }
     }
 
@@ -134,8 +146,9 @@ impl Group {
     }
 
     /// Prefetches the cache line that [`candidates`](Self::candidates) will read.
-    pub fn prefetch(&self, hash: u64) {
-        self.filter.iter().for_each(|filter| filter.prefetch(hash));
+    #[inline]
+    pub fn prefetch(&self, hash: u64, burst: &mut Burst) {
+        self.filter.iter().for_each(|filter| filter.prefetch(hash, burst));
     }
 
     /// Those of its runs that may have the key with this key hash, from the newest to the oldest.

@@ -1,7 +1,6 @@
 //! The store's background thread. It flushes memtables, estimates garbage, starts a thread for each compaction, and
 //! purges tables while the disk is full.
 
-use std::hint::black_box;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,11 +10,13 @@ use skein_data::Space;
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::{Duration, Instant};
 
+use super::burst::Burst;
 use super::compaction::Compaction;
 use super::encoding::{self, SPACES, SortPrefix};
 use super::filter::{Group, Member};
 use super::purge::Purge;
 use super::rate_limiter::Urgency;
+use super::rows::Row;
 use super::run::{ROWS_AT_ONCE, Run, RunWriter};
 use super::shared::Store;
 use super::version_set::{PendingFlush, Task};
@@ -259,26 +260,31 @@ impl Flusher<'_> {
 
     fn write_runs(&self, pending: &PendingFlush) -> Result<Vec<(Space, Run)>, Error> {
         let mut sorted = SPACES.map(|_| Vec::new());
-        for row in pending.rows.iter().flat_map(|rows| rows.iter()) {
-            sorted[row.space as usize].push((SortPrefix::of(row.space, row.name), row.name, row.value));
+        let mut sizes = SPACES.map(|_| 0);
+        for (row, bytes) in pending.rows.iter().flat_map(|rows| rows.iter()) {
+            sorted[row.space as usize].push((SortPrefix::of(row.space, row.name), bytes));
+            sizes[row.space as usize] += row.name.len() + row.value.len() + ROW_OVERHEAD_BYTES;
         }
         let (seed, mut runs) = (self.store.versions.manifest().seed, Vec::new());
         for (space, mut rows) in SPACES.into_iter().zip(sorted).filter(|(_, rows)| !rows.is_empty()) {
-            rows.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
-            let bytes: usize =
-                rows.iter().map(|(_, name, value)| name.len() + value.len() + ROW_OVERHEAD_BYTES).sum();
-            let mut writer = RunWriter::new(&self.store.file_manager, seed, bytes as u64);
+            // Two sorts, so that the large one compares numbers without a branch.
+            rows.sort_unstable_by_key(|(prefix, _)| prefix.0);
+            for ties in rows.chunk_by_mut(|a, b| a.0 == b.0) {
+                ties.sort_unstable_by_key(|(_, bytes)| Row::first_in(bytes).name);
+            }
+            let mut writer = RunWriter::new(&self.store.file_manager, seed, sizes[space as usize] as u64);
             let member = self.join_filter(space, rows.len() as u64);
             let mut hashes = Vec::new();
             for some in rows.chunks(ROWS_AT_ONCE) {
-                // In this order the rows lie all over memory. These loads wait for their cache misses together.
-                let ends = some.iter().flat_map(|(_, name, value)| [name.first(), value.last()]);
-                black_box(ends.flatten().fold(0, |sum, byte| sum ^ byte));
-                some.iter()
-                    .try_for_each(|&(prefix, name, value)| writer.add(prefix, name, value).map(drop))?;
+                // In this order the rows lie all over memory.
+                Burst::of(|burst| some.iter().for_each(|(_, bytes)| burst.add_all(bytes)));
+                hashes.clear();
+                for &(prefix, bytes) in some {
+                    let Row { name, value, .. } = Row::first_in(bytes);
+                    writer.add(prefix, name, value)?;
+                    hashes.extend(member.is_some().then(|| encoding::key_hash(name, seed)));
+                }
                 if let Some(member) = &member {
-                    hashes.clear();
-                    hashes.extend(some.iter().map(|(_, name, _)| encoding::key_hash(name, seed)));
                     member.enter(&hashes);
                 }
             }

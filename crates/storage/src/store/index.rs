@@ -3,7 +3,7 @@
 //! It is a plain table with linear probing, and not a library's, for one reason: the cache line at which a search will
 //! begin is known, and can be asked for ahead of time.
 
-use prefetch_index::prefetch_index;
+use super::burst::{Burst, LINE_BYTES};
 
 const LEAST_SLOTS: usize = 16;
 
@@ -36,18 +36,32 @@ impl Index {
         self.slots.iter().filter(|slot| slot.tag != 0).map(|slot| (slot.tag, slot.offset))
     }
 
-    pub fn prefetch(&self, hash: u32) {
+    #[inline]
+    pub fn prefetch(&self, hash: u32, burst: &mut Burst) {
         if self.len > 0 {
-            prefetch_index(&self.slots, self.wrap(tag(hash) as usize));
+            // A search for an absent key passes a few slots, and so may reach the next line.
+            burst.add(&self.slots, self.wrap(tag(hash) as usize));
+            burst.add(&self.slots, self.wrap(tag(hash) as usize + 3));
         }
     }
 
+    /// Prefetches as much of the row with this hash as a small one has, and returns whether there is one.
+    #[inline]
+    pub fn prefetch_row(&self, hash: u32, rows: &[u8], burst: &mut Burst) -> bool {
+        let Some(offset) = self.find(hash, |_| true) else { return false };
+        burst.add(rows, offset as usize);
+        burst.add(rows, offset as usize + LINE_BYTES - 1);
+        true
+    }
+
     /// The first offset under this hash that `is_it` accepts.
+    #[inline]
     pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
         (self.len > 0).then(|| self.search(hash, is_it).ok())?.map(|at| self.slots[at].offset)
     }
 
     /// Adds an entry, in place of any that [`find`](Self::find) would give.
+    #[inline]
     pub fn insert(&mut self, hash: u32, offset: u32, is_it: impl Fn(u32) -> bool) {
         if 8 * self.len >= 5 * self.slots.len() {
             self.grow();
@@ -77,6 +91,7 @@ impl Index {
         self.len = 0;
     }
 
+    #[cold]
     fn grow(&mut self) {
         let slots = vec![Slot::default(); LEAST_SLOTS.max(2 * self.slots.len())];
         for slot in std::mem::replace(&mut self.slots, slots).into_iter().filter(|slot| slot.tag != 0) {
@@ -86,6 +101,7 @@ impl Index {
     }
 
     /// The entry's slot, or else the free one where it would go.
+    #[inline]
     fn search(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Result<usize, usize> {
         let mut at = self.wrap(tag(hash) as usize);
         loop {

@@ -1,5 +1,6 @@
 //! The manifest: which tables make up the store, and which checkpoint they stand for.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::ops::RangeBounds;
 use std::path::Path;
@@ -10,6 +11,7 @@ use skein_data::{Key, Record, Space};
 use skein_format::{Checkpoint, Position, Stored};
 use smallvec::SmallVec;
 
+use super::burst::Burst;
 use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};
 use super::filter::{Group, Member};
 use super::run::Run;
@@ -36,6 +38,12 @@ pub(super) struct Manifest {
     runs: [Vec<Run>; SPACES.len()],
     /// The runs grouped by their shared filters, computed when first needed.
     groups: [OnceLock<Vec<Group>>; SPACES.len()],
+}
+
+/// No run has a row for a key.
+pub(super) struct Absence {
+    /// Finding that out took more than a look at memory.
+    pub took_reads: bool,
 }
 
 /// The oldest sequence numbers at which one space can still be read for a [repair](super::repair).
@@ -245,18 +253,16 @@ impl Manifest {
         )?
     }
 
-    /// Prefetches the filter lines for `key`. Returns the key's hash.
-    pub fn prefetch_filters(&self, key: &Key) -> u64 {
-        let hash = encoding::key_hash(&key.name, self.seed);
-        self.groups(key.space).iter().for_each(|group| group.prefetch(hash));
-        hash
-    }
-
-    /// The tables that may hold `key`, from the newest to the oldest. Prefetches their hash index buckets.
-    pub fn prefetch_tables(&self, key: &Key, hash: u64) -> SmallVec<[&Table; 32]> {
-        let (runs, prefix) = (self.runs(key.space), SortPrefix::of(key.space, &key.name));
-        let tables = self.candidates(key.space, hash).filter_map(|at| runs[at].table_for(prefix, &key.name));
-        tables.inspect(|table| table.prefetch(hash)).collect()
+    /// Calls `visit` with the tables that may hold `key`, from the newest to the oldest. `hash` is its key hash.
+    #[inline]
+    pub fn tables_for<'a>(&'a self, key: &Key, hash: u64, mut visit: impl FnMut(&'a Table)) {
+        // The filters rule out most keys, and then nothing needs their sort prefixes.
+        let (runs, prefix) = (self.runs(key.space), LazyCell::new(|| SortPrefix::of(key.space, &key.name)));
+        self.candidates(key.space, hash).for_each(|at| {
+            if let Some(table) = runs[at].table_for(*prefix, &key.name) {
+                visit(table);
+            }
+        });
     }
 
     fn candidates(&self, space: Space, hash: u64) -> impl Iterator<Item = usize> {
@@ -291,20 +297,39 @@ impl Manifest {
         mode: ReadMode,
         mut read: impl FnMut(&[u8]) -> T,
     ) -> Result<T, LookupError> {
+        Ok(self.find(key, sequence, mode, &mut read)?.unwrap_or_else(|_| read(TOMBSTONE)))
+    }
+
+    /// The same, except that `read` is not called if no run says anything.
+    #[inline]
+    pub fn find<T>(
+        &self,
+        key: &Key,
+        sequence: u64,
+        mode: ReadMode,
+        mut read: impl FnMut(&[u8]) -> T,
+    ) -> Result<Result<T, Absence>, LookupError> {
+        let (hash, mut tables) = (encoding::key_hash(&key.name, self.seed), SmallVec::<[_; 32]>::new());
         // The processor waits for all the cache misses of each step at once.
-        let hash = self.prefetch_filters(key);
-        for table in self.prefetch_tables(key, hash) {
+        if let groups @ [_, _, ..] = self.groups(key.space) {
+            Burst::of(|burst| groups.iter().for_each(|group| group.prefetch(hash, burst)));
+        }
+        self.tables_for(key, hash, |table| tables.push(table));
+        if tables.len() > 1 {
+            Burst::of(|burst| tables.iter().for_each(|table| table.prefetch(hash, burst)));
+        }
+        for &table in &tables {
             match table.get(&key.name, hash, mode, &mut read) {
                 Ok(None) => {}
-                Ok(Some(found)) => return Ok(found),
+                Ok(Some(found)) => return Ok(Ok(found)),
                 Err(LookupError::Failed(error @ Error::Damaged { .. })) => {
                     if let Some(value) = self.get_despite(error, table, key, sequence)? {
-                        return mode.allows(value.len()).map(|()| read(&value));
+                        return mode.allows(value.len()).map(|()| Ok(read(&value)));
                     }
                 }
                 Err(error) => return Err(error),
             }
         }
-        Ok(read(TOMBSTONE))
+        Ok(Err(Absence { took_reads: !tables.iter().all(|table| table.has_hash_index()) }))
     }
 }

@@ -3,7 +3,7 @@
 //! Keys are spread over stripes, each behind a lock of its own that is held for one lookup at a time.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 use std::mem;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -17,7 +17,9 @@ use foldhash::quality::SeedableRandomState;
 use skein_data::{Blob, Key, Record, Space};
 use skein_env::sync::Mutex;
 
+use super::burst::Burst;
 use super::encoding::{self, SPACES, TOMBSTONE};
+use super::row_cache::RowCache;
 use super::rows::{Hashed, Row, Rows};
 use super::sorted_rows::SortedRows;
 use super::table::Direction;
@@ -31,7 +33,8 @@ pub(super) struct Memtable {
     stripes: Box<[Stripe]>,
     /// Seeded at random, because clients choose the keys.
     hasher: SeedableRandomState,
-    generation_bytes: usize,
+    /// The size of each stripe's ring of cached rows.
+    ring_bytes: usize,
     /// The [sequence number](super::repair) of the last write that is complete, and of the last `FLUSHALL` that has begun.
     sequence: CachePadded,
     emptied_at: AtomicU64,
@@ -59,10 +62,8 @@ struct Layers {
     /// The last rows to leave `frozen`, kept for their memory. Faulting in new pages for every stripe at once
     /// would hold up the writer for tens of milliseconds.
     retired: Option<Arc<Rows>>,
-    /// The cache, absent keys included. When `young` is full it becomes `old`, and `old` is forgotten; a row
-    /// that is found in `old` is copied to `young`. Neither holds a key that `active` or `frozen` holds.
-    young: Rows,
-    old: Rows,
+    /// Its rows are as new as any in `active` or `frozen`.
+    cache: RowCache,
     /// Counts the times that written rows have gone, so that a cache fill or a copy can tell whether it is out of date.
     departures: u64,
 }
@@ -80,10 +81,23 @@ pub(super) struct PrefetchHint<'a> {
     stripe: &'a Stripe,
 }
 
+/// The hashes of some keys that have just been prefetched. Steps on one key are common, and so are hot keys.
+pub(super) struct RecentKeys([u32; 256]);
+
+impl Default for RecentKeys {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
 impl<'a> PrefetchHint<'a> {
     /// Prefetches the key's row into the CPU cache. Returns the key if it is not in memory.
-    pub fn prefetch_row(self) -> Option<&'a Key> {
-        let found = self.stripe.0.lock().all().any(|rows| rows.prefetch_row(self.key.hash));
+    #[inline]
+    pub fn prefetch_row(self, burst: &mut Burst) -> Option<&'a Key> {
+        let (layers, hash) = (self.stripe.0.lock(), self.key.hash);
+        let found = is_cached(self.key.key.space) && layers.cache.prefetch_row(hash, burst)
+            || layers.active.prefetch_row(hash, burst)
+            || layers.frozen.iter().any(|rows| rows.prefetch_row(hash, burst));
         (!found).then_some(self.key.key)
     }
 }
@@ -102,10 +116,7 @@ pub(super) struct Hiding {
 impl Hiding {
     /// Whether what the disk has under this name has been removed by a `FLUSHALL`.
     pub fn hides(&self, name: &[u8]) -> bool {
-        !self.stripes.is_empty() && {
-            let key = Key { space: self.space, name: name.into() };
-            self.stripes.contains(&stripe_of(self.hasher.hash_one(&key)))
-        }
+        !self.stripes.is_empty() && self.stripes.contains(&stripe_of(hash_of(&self.hasher, self.space, name)))
     }
 }
 
@@ -119,7 +130,8 @@ impl Memtable {
         Self {
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
             hasher: SeedableRandomState::with_seed(skein_env::random_u64(), shared_seed),
-            generation_bytes: cache_bytes as usize / STRIPES / 2,
+            // A quarter is left for the index, which small rows need.
+            ring_bytes: (cache_bytes / 4 * 3 / STRIPES as u64).min(u32::MAX.into()) as usize,
             sequence: CachePadded(sequence.into()),
             emptied_at: 0.into(),
             elements: Mutex::default(),
@@ -128,19 +140,16 @@ impl Memtable {
     }
 
     /// Shows the key's encoded record to `read`, if it is in memory.
+    #[inline]
     pub fn get<'a, T>(&'a self, key: &'a Key, read: impl FnOnce(&[u8]) -> T) -> Result<T, Miss<'a>> {
         let (key, stripe) = self.locate(key);
         let layers = &mut *stripe.0.lock();
-        if let Some(value) = layers.young.get(key).or_else(|| layers.written(key)) {
+        if is_cached(key.key.space)
+            && let Some(value) = layers.cache.get(key)
+        {
             return Ok(read(value));
         }
-        let Some(value) = layers.old.get(key) else {
-            return Err(Miss { key, stripe, departures: layers.departures });
-        };
-        if layers.young.bytes() + value.len() <= self.generation_bytes {
-            layers.young.put(key, 0, |buffer| buffer.extend_from_slice(value));
-        }
-        Ok(read(value))
+        layers.written(key).map(read).ok_or(Miss { key, stripe, departures: layers.departures })
     }
 
     /// The same, but only if the key is written and not flushed yet.
@@ -149,27 +158,36 @@ impl Memtable {
         stripe.0.lock().written(key).map(read)
     }
 
-    /// Prefetches the index slots that reading or writing `key` touches first.
-    pub fn prefetch_indexes<'a>(&'a self, key: &'a Key) -> PrefetchHint<'a> {
+    /// Prefetches the index slots that reading or writing `key` touches first, unless it was among the `recent` ones.
+    #[inline]
+    pub fn prefetch_indexes<'a>(
+        &'a self,
+        key: &'a Key,
+        recent: &mut RecentKeys,
+        burst: &mut Burst,
+    ) -> Option<PrefetchHint<'a>> {
         let (key, stripe) = self.locate(key);
-        stripe.0.lock().all().for_each(|rows| rows.prefetch_index(key.hash));
-        PrefetchHint { key, stripe }
+        if mem::replace(&mut recent.0[usize::from(key.hash as u8)], key.hash) == key.hash {
+            return None;
+        }
+        let layers = stripe.0.lock();
+        if is_cached(key.key.space) {
+            layers.cache.prefetch_index(key.hash, burst);
+        }
+        layers.active.prefetch_index(key.hash, burst);
+        layers.frozen.iter().for_each(|rows| rows.prefetch_index(key.hash, burst));
+        Some(PrefetchHint { key, stripe })
     }
 
     /// Caches what the disk held for a key, unless the key may have been written since it was missed.
     pub fn fill(&self, miss: &Miss<'_>, value: &[u8]) {
-        if value.len() > self.generation_bytes {
+        if !is_cached(miss.key.key.space) {
             return;
         }
         let layers = &mut *miss.stripe.0.lock();
-        if layers.departures != miss.departures || layers.written(miss.key).is_some() {
-            return;
+        if layers.departures == miss.departures && layers.written(miss.key).is_none() {
+            layers.cache.insert(miss.key, value, self.ring_bytes);
         }
-        if layers.young.bytes() + value.len() > self.generation_bytes {
-            mem::swap(&mut layers.young, &mut layers.old);
-            layers.young.clear();
-        }
-        layers.young.put(miss.key, 0, |buffer| buffer.extend_from_slice(value));
     }
 
     pub fn sequence(&self) -> u64 {
@@ -191,14 +209,15 @@ impl Memtable {
         }
         let (key, stripe) = self.locate(key);
         let layers = &mut *stripe.0.lock();
-        layers.young.remove(key);
-        layers.old.remove(key);
         let before = layers.active.bytes();
-        layers.active.put(key, sequence, |buffer| {
+        let value = layers.active.put(key, sequence, |buffer| {
             if let Some(record) = record {
                 encoding::encode_record(record, buffer);
             }
         });
+        if is_cached(key.key.space) {
+            layers.cache.update(key, value);
+        }
         layers.active.bytes() - before + index_bytes
     }
 
@@ -209,8 +228,7 @@ impl Memtable {
             let layers = &mut *stripe.0.lock();
             layers.active.remove_all();
             layers.departures += 1;
-            layers.young.clear();
-            layers.old.clear();
+            layers.cache.clear();
         }
     }
 
@@ -315,10 +333,23 @@ impl Memtable {
         }
     }
 
+    #[inline]
     fn locate<'a>(&'a self, key: &'a Key) -> (Hashed<'a>, &'a Stripe) {
-        let hash = self.hasher.hash_one(key);
+        let hash = hash_of(&self.hasher, key.space, &key.name);
         (Hashed { key, hash: hash as u32 }, &self.stripes[stripe_of(hash)])
     }
+}
+
+#[inline]
+fn hash_of(hasher: &SeedableRandomState, space: Space, name: &[u8]) -> u64 {
+    let mut hasher = hasher.build_hasher();
+    hasher.write(name);
+    hasher.finish().wrapping_add(space as u64)
+}
+
+/// A token is found on disk only by a late resend, and looking for every new one in the cache would cost a cache miss.
+fn is_cached(space: Space) -> bool {
+    space != Space::Token
 }
 
 fn stripe_of(hash: u64) -> usize {
@@ -326,13 +357,11 @@ fn stripe_of(hash: u64) -> usize {
 }
 
 impl Layers {
+    #[inline]
     fn written(&self, key: Hashed<'_>) -> Option<&[u8]> {
         let is_hidden = |rows: &Rows| rows.hides_older && key.key.space.is_flushed();
-        self.newest_first().find_map(|rows| rows.get(key).or_else(|| is_hidden(rows).then_some(TOMBSTONE)))
-    }
-
-    fn all(&self) -> impl Iterator<Item = &Rows> {
-        std::iter::once(&self.young).chain(self.newest_first()).chain([&self.old])
+        let find_in = |rows| Rows::get(rows, key).or_else(|| is_hidden(rows).then_some(TOMBSTONE));
+        find_in(&self.active).or_else(|| self.frozen.iter().find_map(|rows| find_in(rows)))
     }
 
     fn newest_first(&self) -> impl Iterator<Item = &Rows> {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  write ──▶ memtable ──checkpoint──▶ immutable memtable ──flush──▶ a new run ──compaction──▶ older runs
-//!  get   ──▶ memtable, immutable memtables, row cache, then each run from the newest to the oldest
+//!  get   ──▶ row cache, memtable, immutable memtables, then each run from the newest to the oldest
 //! ```
 //!
 //! A [`table`] is an immutable file of rows. A *run* is a sequence of tables that do not overlap. The *manifest*
@@ -13,6 +13,7 @@
 //! A lookup asks the newest runs all at once ([`filter`]). Compactions keep the others few ([`policy`]) and free dead rows
 //! ([`garbage`]). Damage is looked for ([`scrub`]), and mended with a peer's help ([`repair`]).
 
+mod burst;
 mod compaction;
 mod elements;
 mod encoding;
@@ -31,6 +32,7 @@ mod range_scan;
 mod rate_limiter;
 mod reader;
 mod repair;
+mod row_cache;
 mod rows;
 mod run;
 mod scrub;
@@ -69,10 +71,8 @@ use crate::label::{Label, OwnLabel};
 
 /// The parts of the memory budget, as divisors, that go to cached rows and to filters. The rest is for the
 /// tables' hash indexes. Their blocks are cached by the operating system.
-const ROW_CACHE_SHARE: u64 = 16;
+const ROW_CACHE_SHARE: u64 = 8;
 const FILTER_SHARE: u64 = 16;
-/// A larger cache of rows would no longer fit in the processor's, and slow every lookup that misses it.
-const MAX_ROW_CACHE_BYTES: u64 = 8 << 20;
 
 /// Makes an empty store in an empty folder.
 pub(crate) fn create(folder: &Path, label: Label) -> Result<(), Error> {
@@ -87,7 +87,7 @@ pub(crate) fn open(
     memory_bytes: u64,
     listener: Listener,
 ) -> Result<(Reader, Writer, Checkpoint), Error> {
-    let row_cache_bytes = MAX_ROW_CACHE_BYTES.min(memory_bytes / ROW_CACHE_SHARE);
+    let row_cache_bytes = memory_bytes / ROW_CACHE_SHARE;
     let filters_bytes = memory_bytes / FILTER_SHARE;
     let hash_indexes_bytes = memory_bytes - row_cache_bytes - filters_bytes;
     let own_folder = manifest::open_folder(folder)?;

@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use skein_data::{Key, Record, Space};
 use smallvec::SmallVec;
 
-use super::encoding;
-use super::memtable::PrefetchHint;
+use super::burst::Burst;
+use super::encoding::{self, TOMBSTONE};
+use super::memtable::RecentKeys;
 use super::shared::Store;
 use super::table::{LookupError, ReadMode, Skipped};
 use crate::Error;
@@ -85,14 +86,32 @@ impl Reader {
         written: impl Iterator<Item = &'a Key>,
     ) {
         let Store { memtable, versions, .. } = &*self.store;
-        let hints: SmallVec<[_; MAX_PREFETCHED]> =
-            read.take(MAX_PREFETCHED).map(|key| memtable.prefetch_indexes(key)).collect();
-        written.take(MAX_PREFETCHED).for_each(|key| _ = memtable.prefetch_indexes(key));
-        let manifest = versions.manifest();
-        let on_disk = hints.into_iter().filter_map(PrefetchHint::prefetch_row);
-        let on_disk: SmallVec<[_; MAX_PREFETCHED]> =
-            on_disk.map(|key| (key, manifest.prefetch_filters(key))).collect();
-        on_disk.into_iter().for_each(|(key, hash)| drop(manifest.prefetch_tables(key, hash)));
+        let (mut hints, mut recent) = (SmallVec::<[_; MAX_PREFETCHED]>::new(), RecentKeys::default());
+        Burst::of(|burst| {
+            for key in read.take(MAX_PREFETCHED) {
+                if let Some(hint) = memtable.prefetch_indexes(key, &mut recent, burst) {
+                    hints.push(hint);
+                }
+            }
+            written
+                .take(MAX_PREFETCHED)
+                .for_each(|key| _ = memtable.prefetch_indexes(key, &mut recent, burst));
+        });
+        let (manifest, mut on_disk) = (versions.peek(), SmallVec::<[_; MAX_PREFETCHED]>::new());
+        Burst::of(|burst| {
+            for hint in hints.drain(..) {
+                if let Some(key) = hint.prefetch_row(burst) {
+                    let hash = encoding::key_hash(&key.name, manifest.seed);
+                    manifest.groups(key.space).iter().for_each(|group| group.prefetch(hash, burst));
+                    on_disk.push((key, hash));
+                }
+            }
+        });
+        Burst::of(|burst| {
+            for &(key, hash) in &on_disk {
+                manifest.tables_for(key, hash, |table| table.prefetch(hash, burst));
+            }
+        });
     }
 
     /// Starts reading `key`'s block in the background, so that one thread can have many reads in flight.
@@ -140,10 +159,18 @@ impl Reader {
         let Store { memtable, versions, .. } = &*self.store;
         // Read the memtable first: a flush publishes its runs before it drops its memtable.
         memtable.get(key, |value| mode.allows(value.len()).map(|()| read(value))).unwrap_or_else(|miss| {
-            versions.manifest().get(key, u64::MAX, mode, |value| {
+            let manifest = versions.peek();
+            let found = manifest.find(key, u64::MAX, mode, |value| {
                 memtable.fill(&miss, value);
                 read(value)
-            })
+            })?;
+            Ok(found.unwrap_or_else(|absence| {
+                // Most absent keys are about to be written, and would only push other rows out.
+                if absence.took_reads {
+                    memtable.fill(&miss, TOMBSTONE);
+                }
+                read(TOMBSTONE)
+            }))
         })
     }
 }

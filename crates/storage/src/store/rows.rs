@@ -3,11 +3,10 @@
 //! Copying rows into one buffer costs less than allocating for each, frees them all at once, makes their
 //! size exact, and keeps no network buffer alive through a slice of it.
 
-use std::hint::black_box;
-
 use prefetch_index::prefetch_index;
 use skein_data::{Key, Space};
 
+use super::burst::{Burst, LINE_BYTES};
 use super::encoding::{HEADER_BYTES, SPACES};
 use super::index::Index;
 
@@ -15,7 +14,6 @@ use super::index::Index;
 const HEAD_BYTES: usize = 1 + 4 + 4 + 4;
 const VALUE_LENGTH: std::ops::Range<usize> = 5..9;
 
-const LINE_BYTES: usize = 64;
 /// How far beyond its last row a buffer is kept in the CPU cache.
 const AHEAD_BYTES: usize = 6 * LINE_BYTES;
 
@@ -54,36 +52,37 @@ impl Rows {
         self.buffer.len() + self.index.bytes()
     }
 
+    #[inline]
     pub fn get(&self, key: Hashed<'_>) -> Option<&[u8]> {
         let offset = self.index.find(key.hash, |offset| key.is_at(offset, &self.buffer))?;
         Some(self.row(offset).value)
     }
 
     /// Prefetches the index slot at which a search for `hash` begins.
-    pub fn prefetch_index(&self, hash: u32) {
-        self.index.prefetch(hash);
+    #[inline]
+    pub fn prefetch_index(&self, hash: u32, burst: &mut Burst) {
+        self.index.prefetch(hash, burst);
     }
 
     /// Prefetches the row with this hash, and returns whether there is one.
-    pub fn prefetch_row(&self, hash: u32) -> bool {
-        let Some(offset) = self.index.find(hash, |_| true) else { return false };
-        prefetch_index(&self.buffer, offset as usize);
-        prefetch_index(&self.buffer, (offset as usize + LINE_BYTES).min(self.buffer.len() - 1));
-        true
+    #[inline]
+    pub fn prefetch_row(&self, hash: u32, burst: &mut Burst) -> bool {
+        self.index.prefetch_row(hash, &self.buffer, burst)
     }
 
+    #[inline]
     fn row(&self, offset: u32) -> Row<'_> {
         Row::first_in(&self.buffer[offset as usize..])
     }
 
-    /// Sets `key` to whatever `encode` appends to the buffer that it is given.
-    pub fn put(&mut self, key: Hashed<'_>, sequence: u64, encode: impl FnOnce(&mut Vec<u8>)) {
+    /// Sets `key` to whatever `encode` appends to the buffer that it is given, and returns that.
+    #[inline]
+    pub fn put(&mut self, key: Hashed<'_>, sequence: u64, encode: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
         let Self { index, buffer, .. } = self;
-        let start = buffer.len();
-        buffer.push(key.key.space as u8);
-        buffer.extend_from_slice(&(key.key.name.len() as u32).to_le_bytes());
-        buffer.extend_from_slice(&[0; 4]);
-        buffer.extend_from_slice(&(sequence as u32).to_le_bytes());
+        let (start, mut head) = (buffer.len(), [key.key.space as u8; HEAD_BYTES]);
+        head[1..VALUE_LENGTH.start].copy_from_slice(&(key.key.name.len() as u32).to_le_bytes());
+        head[VALUE_LENGTH.end..].copy_from_slice(&(sequence as u32).to_le_bytes());
+        buffer.extend_from_slice(&head);
         buffer.extend_from_slice(&key.key.name);
         let value_start = buffer.len();
         encode(buffer);
@@ -97,10 +96,7 @@ impl Rows {
         let (bytes, spare) = (buffer.len() - start, buffer.spare_capacity_mut());
         let ahead = AHEAD_BYTES.saturating_sub(bytes)..AHEAD_BYTES.min(spare.len());
         ahead.step_by(LINE_BYTES).for_each(|at| prefetch_index(&*spare, at));
-    }
-
-    pub fn remove(&mut self, key: Hashed<'_>) {
-        self.index.remove(key.hash, |offset| key.is_at(offset, &self.buffer));
+        &buffer[value_start..]
     }
 
     /// Forgets every row, and keeps the memory.
@@ -145,16 +141,24 @@ impl Rows {
         Row::all_in(&self.buffer).map(|(row, _)| row).filter(is_early)
     }
 
-    /// The rows, in no order.
-    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
-        // One pass in order brings the buffer into the CPU cache far faster than jumping about in it would.
-        black_box(self.buffer.iter().step_by(LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
-        self.index.iter().map(|(_, offset)| self.row(offset))
+    /// The rows that count, each with its bytes. They come in the order of the buffer, which is the fastest to read.
+    pub fn iter(&self) -> impl Iterator<Item = (Row<'_>, &[u8])> {
+        // No two rows begin within one stretch of this size.
+        const STRETCH_BYTES: usize = 8;
+        let bit_of = |offset: usize| (offset / STRETCH_BYTES / 64, 1 << (offset / STRETCH_BYTES % 64));
+        let (mut indexed, mut offset) = (vec![0_u64; bit_of(self.buffer.len()).0 + 1], 0);
+        self.index.iter().map(|(_, offset)| bit_of(offset as usize)).for_each(|(at, bit)| indexed[at] |= bit);
+        Row::all_in(&self.buffer).filter(move |(_, bytes)| {
+            let (at, bit) = bit_of(offset);
+            offset += bytes.len();
+            indexed[at] & bit != 0
+        })
     }
 }
 
 impl<'a> Row<'a> {
     /// The row with which `bytes` begin.
+    #[inline]
     pub fn first_in(bytes: &'a [u8]) -> Self {
         let (head, rest) = bytes.split_at(HEAD_BYTES);
         let length =
@@ -179,6 +183,7 @@ impl<'a> Row<'a> {
 }
 
 impl Hashed<'_> {
+    #[inline]
     fn is_at(self, offset: u32, buffer: &[u8]) -> bool {
         let row = Row::first_in(&buffer[offset as usize..]);
         row.space == self.key.space && *row.name == *self.key.name

@@ -1,18 +1,20 @@
 //! The current manifest, the queue of memtables to flush, and the atomic edits that connect them.
 //!
-//! Three locks, taken in this order, so that nobody on a booking's path waits for a disk:
+//! Two locks, taken in this order, so that nobody on a booking's path waits for a disk:
 //!
 //! - `editing` is held across the saving of a manifest, by background threads and by an install;
-//! - `work` guards the queue of checkpoints, and is held for moments;
-//! - `manifest` is held by readers, just long enough to clone a pointer.
+//! - `work` guards the queue of checkpoints, and is held for moments.
+//!
+//! Readers of the manifest take neither.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::{ArcSwap, Guard};
 use skein_data::Space;
-use skein_env::sync::{Condvar, Mutex, RwLock};
+use skein_env::sync::{Condvar, Mutex};
 use skein_format::Checkpoint;
 
 use super::encoding::SPACES;
@@ -44,7 +46,7 @@ pub(super) struct VersionSet {
     editing: Mutex<()>,
     work: Mutex<Work>,
     changed: Condvar,
-    manifest: RwLock<Arc<Manifest>>,
+    manifest: ArcSwap<Manifest>,
 }
 
 #[derive(Default)]
@@ -77,13 +79,19 @@ impl VersionSet {
             editing: Mutex::default(),
             work: Mutex::default(),
             changed: Condvar::new(),
-            manifest: RwLock::new(Arc::new(manifest)),
+            manifest: ArcSwap::from_pointee(manifest),
         }
     }
 
     /// The saved manifest.
     pub fn manifest(&self) -> Arc<Manifest> {
-        self.manifest.read().clone()
+        self.manifest.load_full()
+    }
+
+    /// The same for the time of a lookup. It writes no memory that other readers use.
+    #[inline]
+    pub fn peek(&self) -> Guard<Arc<Manifest>> {
+        self.manifest.load()
     }
 
     /// Whether the last checkpoint is not durable yet, or runs are piling up.
@@ -246,9 +254,7 @@ impl VersionSet {
         }
         manifest.tables().for_each(|table| table.file.set_listed(true));
         saved?;
-        let old = mem::replace(&mut *self.manifest.write(), Arc::new(manifest));
-        // Frees hash indexes, which readers should not wait for.
-        drop(old);
+        self.manifest.store(Arc::new(manifest));
         Ok(())
     }
 

@@ -23,7 +23,6 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, OnceLock};
 
-use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use skein_data::limits::CHEAP_COST_BYTES;
 use skein_env::fs::File;
@@ -37,6 +36,7 @@ pub(super) use self::file_manager::{FileManager, TableFile, fresh_number};
 use self::hash_index::{BUCKET_BYTES, Bucket};
 pub use self::scan::Direction;
 pub(super) use self::scan::OwnedRow;
+use super::burst::Burst;
 use super::encoding::{self, SortKey};
 use crate::Error;
 use crate::compression::{self, Buffer};
@@ -164,6 +164,11 @@ impl Table {
         }
     }
 
+    /// Whether the hash index is in memory.
+    pub fn has_hash_index(&self) -> bool {
+        self.buckets.get().is_some()
+    }
+
     fn buckets(&self) -> &[Bucket] {
         self.buckets.get().map_or(&[], |buckets| buckets)
     }
@@ -175,11 +180,12 @@ impl Table {
 
     /// Prefetches the bucket at which a lookup of `hash` begins, and the next one. One lookup in six goes on to the
     /// next, which with a dozen tables to check would be two misses in a row.
-    pub fn prefetch(&self, hash: u64) {
+    #[inline]
+    pub fn prefetch(&self, hash: u64, burst: &mut Burst) {
         if let Some(last) = self.buckets().len().checked_sub(1) {
             let home = hash_index::home(hash, self.metadata.buckets) as usize;
-            prefetch_index(self.buckets(), home);
-            prefetch_index(self.buckets(), last.min(home + 1));
+            burst.add(self.buckets(), home);
+            burst.add(self.buckets(), last.min(home + 1));
         }
     }
 

@@ -29,7 +29,9 @@ impl Rig {
         let manifest = self.reader.store.versions.manifest();
         let ask = |(key, record): (&Key, &Record)| {
             assert_eq!(manifest.record(key, self.folder.path()).unwrap().as_ref(), Some(record));
-            manifest.prefetch_tables(key, manifest.prefetch_filters(key)).len()
+            let mut tables = 0;
+            manifest.tables_for(key, encoding::key_hash(&key.name, manifest.seed), |_| tables += 1);
+            tables
         };
         self.model.iter().map(ask).sum::<usize>() < self.model.len() * 11 / 10
     }
