@@ -3,7 +3,6 @@
 //! Commands are planned as they are queued. Guards, from `EXEC`'s conditions and then from `WATCH`, go after
 //! all of them, so a command's positions are the same in a resend that has lost its watches.
 
-use ring::digest::{Context, SHA256};
 use skein_data::TokenUse;
 use skein_data::limits::MAX_STEPS;
 use skein_data::script::Eval;
@@ -11,6 +10,7 @@ use skein_data::script::Eval;
 use crate::Args;
 use crate::error::Error;
 use crate::family::{conditions, scripts};
+use crate::fingerprint::Fingerprint;
 use crate::plan::Plan;
 use crate::reply::{Queued, ReplyFormat, Shape};
 
@@ -18,18 +18,18 @@ use crate::reply::{Queued, ReplyFormat, Shape};
 const USUAL_COMMANDS: usize = 10;
 
 pub(crate) struct Block {
-    plan: Plan,
+    plan: Box<Plan>,
     queued: Vec<Queued>,
     /// Of the commands so far, without `ONCE`.
-    hash: Context,
+    fingerprint: Fingerprint,
     /// The first error, which `EXEC` will return. Once there is one, further commands are discarded.
-    error: Option<Error>,
+    error: Option<Box<Error>>,
 }
 
 impl Block {
     pub fn new() -> Self {
         let (plan, queued) = (Plan::for_block(USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
-        Self { plan, queued, hash: Context::new(&SHA256), error: None }
+        Self { plan: Box::new(plan), queued, fingerprint: Fingerprint::new(), error: None }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -41,7 +41,7 @@ impl Block {
         if self.error.is_some() {
             return;
         }
-        self.hash(name, args);
+        self.fingerprint.add(name, args);
         self.plan_next(plan);
     }
 
@@ -68,8 +68,8 @@ impl Block {
             return;
         }
         if let Ok(eval) = &eval {
-            self.hash("script", &[&eval.sha1]);
-            self.hash("eval", &args[1..]);
+            self.fingerprint.add("script", &[&eval.sha1]);
+            self.fingerprint.add("eval", &args[1..]);
         }
         self.plan_next(|plan| scripts::plan(plan, eval?));
     }
@@ -100,34 +100,23 @@ impl Block {
 
     /// Makes `reply` the answer to `EXEC`, unless an earlier error is.
     pub fn abort(&mut self, reply: Error) {
-        self.error.get_or_insert(reply);
-        self.plan = Plan::default();
+        self.error.get_or_insert_with(|| Box::new(reply));
+        *self.plan = Plan::default();
         self.queued = Vec::new();
     }
 
     /// Ends the block with `EXEC` and its arguments.
-    pub fn finish(mut self, args: Args) -> Result<(Plan, ReplyFormat), Error> {
+    pub fn finish(mut self, args: Args) -> Result<(Box<Plan>, ReplyFormat), Error> {
         if let Some(reply) = self.error {
-            return Err(reply);
+            return Err(*reply);
         }
         conditions::exec(&mut self.plan, args).map_err(Error::aborts)?;
-        self.hash("exec", args);
-        let digest = self.hash.finish();
-        self.plan.fingerprint = u128::from_be_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes"));
+        self.fingerprint.add("exec", args);
+        self.plan.fingerprint = self.fingerprint.finish();
         if let Some(token) = &mut self.plan.transaction.token {
             token.purpose = TokenUse::Once { fingerprint: self.plan.fingerprint };
         }
         Ok((self.plan, ReplyFormat::Block(self.queued)))
-    }
-
-    /// Fingerprints are saved with tokens and compared by other nodes and later releases: this must not change.
-    /// Clients choose the words, so the hash must resist collisions.
-    fn hash(&mut self, name: &str, args: Args) {
-        self.hash.update(&(args.len() as u32).to_le_bytes());
-        for word in [name.as_bytes()].iter().chain(args) {
-            self.hash.update(&(word.len() as u32).to_le_bytes());
-            self.hash.update(word);
-        }
     }
 }
 

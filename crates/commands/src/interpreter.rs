@@ -34,7 +34,7 @@ pub(crate) enum Work {
     Unwatch(Encoded),
     /// A `WATCH` was invalid, so the next `EXEC` must not run.
     FailWatch(Error),
-    Run(Plan, ReplyFormat),
+    Run(Box<Plan>, ReplyFormat),
     /// Have the node look up the shards' leaders, then reply with the slot map in this format.
     Topology(Topology),
     /// Send this reply, and close the connection.
@@ -49,7 +49,7 @@ impl Work {
         size_of::<Self>()
             + match self {
                 Self::Reply(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
-                Self::Run(plan, format) => plan.size_bytes() + format.size_bytes(),
+                Self::Run(plan, format) => size_of::<Plan>() + plan.size_bytes() + format.size_bytes(),
                 Self::FailWatch(_) | Self::Topology(_) | Self::Drop => 0,
             }
     }
@@ -111,7 +111,7 @@ impl Interpreter {
     }
 
     /// The unit that `raw` completes. There is none for `ASYNC`, or in the midst of its block.
-    pub fn interpret(&mut self, raw: RawCommand, node: &dyn NodeInfo) -> Option<Unit> {
+    pub fn interpret(&mut self, raw: &RawCommand, node: &dyn NodeInfo) -> Option<Unit> {
         let (name, args) = raw.words.split_first().map_or((&[][..], &[][..]), |(name, args)| (*name, args));
         let command = table::find(name);
         self.commands_before_login = if self.awaits_login() { self.commands_before_login + 1 } else { 0 };
@@ -123,7 +123,7 @@ impl Interpreter {
             // An unauthenticated client is not even told which commands exist.
             None => self.client.login.check_done(),
         };
-        let outcome = match (command, permitted.err().or(raw.oversized)) {
+        let outcome = match (command, permitted.err().or_else(|| raw.oversized.clone())) {
             // A web page can make a browser post commands to a local port.
             (None, _) if is(name, "POST") || is(name, "Host:") => return Some(self.untagged(Work::Drop)),
             (_, Some(error)) => Err(error),
@@ -192,7 +192,7 @@ impl Interpreter {
                 Work::Reply(QUEUED)
             }
             (Action::Script(call), None) => {
-                let mut plan = Plan::default();
+                let mut plan = Box::<Plan>::default();
                 let shape =
                     scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node.scripts())?)?;
                 Work::Run(plan, ReplyFormat::Command(shape))
@@ -225,7 +225,7 @@ impl Interpreter {
             block.queue(command.name, args, planner);
             return Ok(Work::Reply(QUEUED));
         }
-        let mut plan = Plan::default();
+        let mut plan = Box::<Plan>::default();
         plan.visible_slots = self.visible_slots;
         let shape = planner(&mut plan)?;
         Ok(Work::Run(plan, ReplyFormat::Command(shape)))
@@ -278,11 +278,11 @@ impl Interpreter {
                 Work::Reply(QUEUED)
             }
             (Control::Outcome, _) => {
-                let mut plan = Plan::default();
+                let mut plan = Box::<Plan>::default();
                 plan.set_token(args, TokenUse::Outcome)?;
                 Work::Run(plan, ReplyFormat::Command(Shape::Outcome))
             }
-            (Control::Time, None) => Work::Run(Plan::default(), ReplyFormat::Command(Shape::Time(0))),
+            (Control::Time, None) => Work::Run(Box::default(), ReplyFormat::Command(Shape::Time(0))),
             (Control::Time, Some(block)) => {
                 block.queue_time();
                 Work::Reply(QUEUED)

@@ -18,6 +18,7 @@ mod block;
 mod error;
 mod family;
 mod filter;
+mod fingerprint;
 mod interpreter;
 mod key_scan;
 pub mod limits;

@@ -141,7 +141,15 @@ impl Answer {
     }
 
     /// Combines the verdicts of all of a transaction's shards.
+    #[inline]
     pub fn of(verdicts: &[Verdict]) -> Self {
+        match verdicts.iter().all(|verdict| matches!(verdict, Verdict::Yes(outputs) if outputs.is_empty())) {
+            true => Self::Committed(Vec::new()),
+            false => Self::combine(verdicts),
+        }
+    }
+
+    fn combine(verdicts: &[Verdict]) -> Self {
         let (mut outputs, mut due, mut has_sizes_only) = (Vec::new(), Vec::new(), false);
         let (mut rejection, mut guesses) = (None, Vec::new());
         let (mut snapshots, mut failure, mut is_batch) = (Vec::new(), None, false);
@@ -191,6 +199,19 @@ impl Answer {
         }
         outputs.sort_by_key(|(position, _)| *position);
         Self::Committed(outputs)
+    }
+}
+
+/// As [`Answer::of`] for a transaction of one shard, without copying its outputs.
+impl From<Verdict> for Answer {
+    fn from(verdict: Verdict) -> Self {
+        let fits = verdict.output_bytes() <= MAX_OUTPUT_BYTES;
+        match verdict {
+            Verdict::Yes(outputs) if fits && outputs.is_sorted_by_key(|(position, _)| *position) => {
+                Self::Committed(outputs)
+            }
+            other => Self::of(&[other]),
+        }
     }
 }
 

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::ScriptFailure;
-use crate::limits::MAX_INTEGER_BYTES;
 use crate::{
     Blob, Collection, Key, Node, Output, Page, Rejection, RetryReason, ShardTime, StepError, Stream,
     ValueType, Version,
@@ -154,10 +153,35 @@ pub(crate) fn counter(record: Option<&Record>) -> Result<i64, StepError> {
 
 /// Reads an integer as strictly as Redis does: no `+`, no leading zeros, no spaces.
 pub fn parse_integer(text: &[u8]) -> Option<i64> {
+    let magnitude = |digits: &[u8]| {
+        digits.iter().try_fold(0_u64, |sum, &digit| {
+            sum.checked_mul(10)?.checked_add(char::from(digit).to_digit(10)?.into())
+        })
+    };
     match text {
         b"0" => Some(0),
-        _ if text.len() > MAX_INTEGER_BYTES => None,
-        [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => std::str::from_utf8(text).ok()?.parse().ok(),
+        [b'1'..=b'9', ..] => magnitude(text)?.try_into().ok(),
+        [b'-', digits @ ..] if matches!(digits, [b'1'..=b'9', ..]) => {
+            0_i64.checked_sub_unsigned(magnitude(digits)?)
+        }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_integer_is_read_only_in_the_form_in_which_it_is_written() {
+        let edges =
+            [0, i64::MAX.into(), i64::MIN.into(), u64::MAX.into(), -i128::from(u64::MAX), i128::MAX / 2];
+        for number in edges.into_iter().flat_map(|edge| edge - 11..edge + 11) {
+            assert_eq!(parse_integer(number.to_string().as_bytes()), number.try_into().ok());
+        }
+        for text in ["", "-", "-0", "00", "01", "-01", "+1", " 1", "1 ", "1a", "--1", "1-", "1.0", "1\u{b2}"]
+        {
+            assert_eq!(parse_integer(text.as_bytes()), None, "{text}");
+        }
     }
 }

@@ -38,6 +38,7 @@ mod settings;
 mod status;
 mod time;
 mod transfer_reason;
+mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
 pub use effect::{Effect, Event, Refusal, ScanChunk, Ticket};

@@ -44,8 +44,8 @@ pub fn exec(plan: &mut Plan, mut args: Args) -> Result<(), Error> {
 }
 
 /// `WATCH` is a read of versions. No shard remembers it: the session turns them into guards at `EXEC`.
-pub fn watch(keys: Args) -> Result<(Plan, ReplyFormat), Error> {
-    let mut plan = Plan::default();
+pub fn watch(keys: Args) -> Result<(Box<Plan>, ReplyFormat), Error> {
+    let mut plan = Box::<Plan>::default();
     each(&mut plan, keys, Op::Version)?;
     let keys = plan.steps().iter().map(|step| step.key.clone()).collect();
     Ok((plan, ReplyFormat::Command(Shape::Watch(keys))))

@@ -1,5 +1,7 @@
 //! A queue of bytes that can be seen as one slice.
 
+use skein_data::Warm;
+
 /// More room than this is given back whenever the buffer is mostly empty, so that idle connections stay small.
 const KEPT_BYTES: usize = 16 << 10;
 
@@ -17,6 +19,12 @@ impl Buffer {
     /// The room that it has beside the unread bytes, beyond what any buffer may keep.
     pub fn spare_bytes(&self) -> usize {
         self.bytes.capacity().saturating_sub(KEPT_BYTES.max(self.unread().len()))
+    }
+
+    /// Warms the room for this many more bytes.
+    pub fn warm(&self, bytes: usize) {
+        let room_bytes = self.bytes.capacity() - self.bytes.len();
+        Warm::ToWrite.range(self.bytes.as_ptr_range().end, bytes.min(room_bytes));
     }
 
     /// The vector to append to.

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use skein_data::Warm;
 use skein_data::limits::MAX_KEY_BYTES;
 use smallvec::SmallVec;
 
@@ -92,6 +93,13 @@ impl Reader {
         self.input.tail().extend_from_slice(bytes);
         self.starved = false;
         self.received_bytes += bytes.len() as u64;
+    }
+
+    /// Warms what it takes to read this many more bytes.
+    pub fn warm(&self, bytes: usize) {
+        self.input.warm(bytes);
+        Warm::ToWrite
+            .range(self.words.as_ptr().cast(), self.words.capacity().min(8) * size_of::<Range<usize>>());
     }
 
     /// Sets the stamp of the input that follows.

@@ -6,6 +6,7 @@ mod pace;
 mod pages;
 mod pipeline;
 mod scripts;
+mod warming;
 mod watches;
 mod window;
 
@@ -457,7 +458,7 @@ impl Session {
                 return None;
             }
             let unit = match next {
-                Ok(Some(raw)) => {
+                Ok(Some(ref raw)) => {
                     if !std::mem::replace(&mut self.has_read_a_request, true) && is_proxy_header(&raw.words) {
                         self.is_proxied = true;
                         continue;

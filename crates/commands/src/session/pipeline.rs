@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Answer, Rejection};
+use skein_data::{Answer, Rejection, Warm};
 
 use super::Request;
 use super::combine::{Combination, Combined};
@@ -92,6 +92,14 @@ impl Pipeline {
     /// The format of the reply that is awaited first.
     pub fn awaited_format(&mut self) -> Option<&mut ReplyFormat> {
         if let Work::Run(_, format) = &mut self.queue.front_mut()?.work { Some(format) } else { None }
+    }
+
+    pub fn first_format(&self) -> Option<&ReplyFormat> {
+        if let Work::Run(_, format) = &self.queue.front()?.work { Some(format) } else { None }
+    }
+
+    pub fn warm(&self) {
+        self.queue.front().into_iter().for_each(|entry| Warm::ToWrite.value(entry));
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -210,7 +218,7 @@ impl Pipeline {
         match &mut self.queue[0].work {
             Work::Run(plan, _) => {
                 self.started = (waiting > 0).then(|| Started::new(plan, waiting, node));
-                Request::Run(std::mem::take(plan).transaction.into())
+                Request::Run(std::mem::take(&mut **plan).transaction.into())
             }
             _ => Request::FindLeaders,
         }

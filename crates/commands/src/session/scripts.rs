@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::script::Eval;
-use skein_data::{Answer, Map, Transaction};
+use skein_data::{Answer, Map, Transaction, Warm};
 
 use super::pace::Pace;
 use super::{Request, RequestId};
@@ -106,6 +106,11 @@ impl Scripts {
         let execution = Execution::new(program, node);
         self.paces.insert(id, Pace::new(execution.began_monotonic_us()));
         self.ready.push_back((id, execution, None));
+    }
+
+    pub fn warm(&self, id: RequestId) {
+        self.committing.get(&id).into_iter().for_each(|execution| Warm::ToWrite.value(execution));
+        self.paces.get(&id).into_iter().for_each(|pace| Warm::ToWrite.value(pace));
     }
 
     fn pace(&mut self, id: RequestId) -> &mut Pace {

@@ -385,20 +385,25 @@ pub(crate) fn all() -> impl Iterator<Item = (&'static str, &'static Command)> {
 
 /// The command called `name`, in any case.
 pub(crate) fn find(name: &[u8]) -> Option<&'static Command> {
-    // A few comparisons of lengths and letters take less time than hashing the name.
-    static BY_INITIAL: LazyLock<[Vec<&Command>; INITIALS]> = LazyLock::new(|| {
-        let mut lists = [const { Vec::new() }; INITIALS];
-        for command in all().map(|(_, command)| command) {
-            lists[initial(command.name.as_bytes())].push(command);
+    static BY_HASH: LazyLock<[Option<&Command>; PLACES]> = LazyLock::new(|| {
+        let mut table = [None; PLACES];
+        for (_, command) in all() {
+            let free = places(command.name.as_bytes()).find(|&place| table[place].is_none());
+            table[free.expect("most places are free")] = Some(command);
         }
-        lists
+        table
     });
-    BY_INITIAL[initial(name)].iter().copied().find(|command| is(name, command.name))
+    let table = &*BY_HASH;
+    places(name).map_while(|place| table[place]).find(|command| is(name, command.name))
 }
 
-/// Upper and lower case are this far apart in ASCII, so both give the same remainder.
-const INITIALS: usize = 32;
+const PLACES: usize = 1 << 10;
 
-fn initial(name: &[u8]) -> usize {
-    name.first().map_or(0, |&letter| usize::from(letter) % INITIALS)
+/// Where a name may be in the hash table, in order. Its length and three of its letters tell nearly all commands apart.
+fn places(name: &[u8]) -> impl Iterator<Item = usize> {
+    // Upper and lower case differ only in a higher bit.
+    let letter = |at: usize| name.get(at).map_or(0, |&letter| usize::from(letter) % 32);
+    let first =
+        letter(0) * 331 + letter(1) * 97 + letter(name.len().wrapping_sub(1)) * 13 + name.len() % PLACES;
+    (first..first + PLACES).map(|place| place % PLACES)
 }

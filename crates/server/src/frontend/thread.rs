@@ -171,10 +171,9 @@ impl Frontend {
                     clients.adopt(accepted, now_us);
                 }
             }
-            FrontendMail::Replies(replies) => {
-                replies
-                    .into_iter()
-                    .for_each(|(ticket, reply)| clients.reply(split_ticket(ticket).1, reply, now_us));
+            FrontendMail::Replies(mut replies) => {
+                replies.iter_mut().for_each(|(ticket, _)| *ticket = split_ticket(*ticket).1);
+                clients.reply_all(replies, now_us);
             }
             FrontendMail::SlowScript(ticket, completion) => {
                 clients.finish(split_ticket(ticket).1, completion, now_us)

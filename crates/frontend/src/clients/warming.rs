@@ -1,0 +1,52 @@
+//! [Warms](Warm) what a frontend is about to use.
+
+use skein_data::{Answer, Warm};
+use skein_protocol::{Prepared, Ticket};
+
+use super::{Clients, Reply};
+use crate::host::Host;
+
+/// What this many replies touch fits in the first-level cache.
+const BATCH_REPLIES: usize = 12;
+
+impl<H: Host> Clients<H> {
+    /// As [`reply`](Self::reply) for each.
+    pub fn reply_all(&mut self, replies: Vec<(Ticket, Reply)>, now_us: u64) {
+        let mut replies = replies.into_iter();
+        while replies.len() > 0 {
+            self.warm(&replies.as_slice()[..replies.len().min(BATCH_REPLIES)]);
+            replies
+                .by_ref()
+                .take(BATCH_REPLIES)
+                .for_each(|(ticket, reply)| self.reply(ticket, reply, now_us));
+        }
+    }
+
+    /// Warms the buffers of the connection that is about to be read, and the next connection itself. That goes on during the
+    /// system call.
+    pub(super) fn warm_input(&self, key: usize, next_key: Option<usize>) {
+        next_key.and_then(|key| self.clients.get(key)).into_iter().for_each(|next| Warm::ToWrite.value(next));
+        self.clients.get(key).into_iter().for_each(|client| client.session.warm_for_input());
+    }
+
+    fn warm(&self, replies: &[(Ticket, Reply)]) {
+        for (ticket, reply) in replies {
+            Warm::ToWrite.value(&self.tickets[*ticket as usize]);
+            if let Ok(Answer::Committed(outputs)) = reply {
+                Warm::ToWrite.value(&outputs[..]);
+            }
+        }
+        let mut last_key = None;
+        for depth in 0..Prepared::DEPTHS {
+            for pending in replies.iter().map(|(ticket, _)| &self.tickets[*ticket as usize]) {
+                pending.transaction.iter().for_each(|request| request.warm(Warm::ToWrite, depth));
+                let key = pending.client.0;
+                match (self.clients.get(key), depth) {
+                    (Some(client), 0) if last_key.replace(key) != Some(key) => Warm::ToWrite.value(client),
+                    (Some(client), 1 | 2) => client.session.warm_for_answer(pending.request_id, depth - 1),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
