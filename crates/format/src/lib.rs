@@ -35,7 +35,7 @@ pub use ids::{
     Position, Replicas, TxnId,
 };
 pub use message::*;
-pub use part::{AnnouncedReplies, Packed, PreparedPart};
+pub use part::{AnnouncedReplies, OtherParts, Packed, PreparedPart};
 pub use prefetched::{Prefetched, PrefetchedView};
 pub use save::{Receipt, Save};
 pub use time::{DRIFT, TimeReading, TokenHistory};

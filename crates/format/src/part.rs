@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use skein_data::{Blob, Key, Part, Record, Transaction};
+use skein_data::{Blob, Key, Part, Record, ShardId, Transaction};
 
 use crate::{Index, Prefetched};
 
@@ -16,17 +16,39 @@ pub struct PreparedPart {
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
-    /// Its request is the only one of a client that has no more to send. This field and the next three are sent to the
+    /// Its request is the only one of a client that has no more to send. This field and the next four are sent to the
     /// leader, but not logged.
     pub is_sparse: bool,
     /// Its request has waited for a hot key for so long that it has bypassed the key's window.
     pub is_urgent: bool,
     /// The request whose scripts produced it, which a leader may run again.
     pub program: Option<Arc<Transaction>>,
+    /// If the request has other parts, this shard may decide it last.
+    pub others: Option<Box<OtherParts>>,
     /// How large the verdicts may be.
     pub announced: AnnouncedReplies,
     /// The records that this node has prefetched. They are not sent.
     fetched: OnceLock<Prefetched>,
+}
+
+/// The parts that a run of a script has left for the other shards. A later run may replace it only if it leaves the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OtherParts {
+    /// In the order of their shards.
+    pub parts: Vec<(ShardId, Packed)>,
+}
+
+impl OtherParts {
+    /// Whether they are `parts`.
+    pub fn are(&self, parts: impl IntoIterator<Item = (ShardId, Part)>) -> bool {
+        let packed = parts.into_iter().map(|(shard, part)| (shard, Packed::new(&part)));
+        packed.eq(self.parts.iter().cloned())
+    }
+
+    /// Roughly the memory that they take.
+    pub fn size_bytes(&self) -> usize {
+        self.parts.iter().map(|(_, part)| part.len()).sum()
+    }
 }
 
 /// How large the verdicts on a transaction may be. All is 0 unless an earlier attempt had verdicts too large to go
@@ -45,6 +67,13 @@ pub struct Packed(Blob);
 
 #[expect(clippy::len_without_is_empty, reason = "no encoding is empty")]
 impl Packed {
+    fn new(part: &Part) -> Self {
+        Self(match postcard::to_slice(part, &mut [0; 1024]) {
+            Ok(bytes) => Blob::new(bytes),
+            Err(_) => postcard::to_stdvec(part).expect("a part can be encoded").into(),
+        })
+    }
+
     /// Its size in bytes.
     pub fn len(&self) -> usize {
         self.0.len()
@@ -86,6 +115,7 @@ impl PreparedPart {
             is_sparse: false,
             is_urgent: false,
             program: None,
+            others: None,
             announced: AnnouncedReplies::default(),
             fetched: OnceLock::new(),
         }
@@ -93,10 +123,15 @@ impl PreparedPart {
 
     /// The same request with the steps from a later run of its scripts.
     pub fn with_steps_of(&self, part: Part) -> Self {
-        Self { is_sparse: self.is_sparse, program: self.program.clone(), ..part.into() }
+        Self {
+            is_sparse: self.is_sparse,
+            program: self.program.clone(),
+            announced: self.announced,
+            ..part.into()
+        }
     }
 
-    /// The request whose scripts produced it, if it has no other part.
+    /// The request whose scripts produced it, if this shard may run them again.
     pub fn program(&self) -> Option<&Arc<Transaction>> {
         self.program.as_ref()
     }
@@ -113,12 +148,7 @@ impl PreparedPart {
 
     /// Its encoding.
     pub fn packed(&self) -> &Packed {
-        self.packed.get_or_init(|| {
-            Packed(match postcard::to_slice(&self.part, &mut [0; 1024]) {
-                Ok(bytes) => Blob::new(bytes),
-                Err(_) => postcard::to_stdvec(&self.part).expect("a part can be encoded").into(),
-            })
-        })
+        self.packed.get_or_init(|| Packed::new(&self.part))
     }
 }
 
@@ -158,16 +188,17 @@ impl Deref for PreparedPart {
 
 impl Serialize for PreparedPart {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.is_sparse, self.is_urgent, &self.program, self.announced, self.packed()).serialize(serializer)
+        (self.is_sparse, self.is_urgent, &self.program, &self.others, self.announced, self.packed())
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for PreparedPart {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (is_sparse, is_urgent, program, announced, packed) =
-            <(bool, bool, _, _, Packed)>::deserialize(deserializer)?;
+        let (is_sparse, is_urgent, program, others, announced, packed) =
+            <(bool, bool, _, _, _, Packed)>::deserialize(deserializer)?;
         let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
-        Ok(Self { is_sparse, is_urgent, program, announced, ..Self::new(part, packed.into()) })
+        Ok(Self { is_sparse, is_urgent, program, others, announced, ..Self::new(part, packed.into()) })
     }
 }
 

@@ -47,6 +47,8 @@ pub enum Learned<V, N> {
     Final(Timestamp),
     /// Every destination's grant counts, but some have yet to vote. This is the greatest of the other shards' notes.
     LockedEverywhere(Option<N>),
+    /// Every other destination's grant counts, and the learner's own shard has given none; see [`Learner::others_votes`].
+    OwnIsLast,
     /// Every destination's vote counts. They are in the order of their shards.
     Decided(Timestamp, SmallVec<[V; 2]>),
 }
@@ -213,7 +215,19 @@ impl<V, N: Copy + Ord> Learner<V, N> {
                 .filter(|side| side.shard != self.own)
                 .filter_map(|side| side.note(timestamp));
             self.learned.push_back((id, Learned::LockedEverywhere(notes.max())));
+        } else if txn.sides.len() > 1 && txn.others_have_granted(self.own, timestamp) {
+            self.learned.push_back((id, Learned::OwnIsLast));
         }
+    }
+
+    /// The votes of the other destinations, with `None` for each that has only granted its lock. It is `None` as a whole unless
+    /// `timestamp` is final, and all their grants count. A leader that has never voted may then decide in its log.
+    pub fn others_votes(&self, id: TxnId, timestamp: Timestamp) -> Option<impl Iterator<Item = Option<&V>>> {
+        let txn = self.transactions.get(&id).filter(|txn| txn.acks == Acks::Complete)?;
+        let votes = txn.sides.iter().filter(|side| side.shard != self.own).map(move |side| {
+            side.vote.as_ref().filter(|(grant, _)| side.counts(grant, timestamp)).map(|(_, vote)| vote)
+        });
+        txn.others_have_granted(self.own, timestamp).then_some(votes)
     }
 
     fn evidence(&mut self, id: TxnId, now_us: u64) -> &mut Evidence<V, N> {
@@ -238,7 +252,11 @@ impl<V, N: Copy + Ord> Learner<V, N> {
     }
 }
 
-impl<V, N> Evidence<V, N> {
+impl<V, N: Copy> Evidence<V, N> {
+    fn others_have_granted(&self, own: ShardId, timestamp: Timestamp) -> bool {
+        self.sides.iter().all(|side| side.shard == own || side.note(timestamp).is_some())
+    }
+
     fn side(&mut self, shard: ShardId) -> &mut Side<V, N> {
         let at = self.sides.binary_search_by_key(&shard, |side| side.shard).unwrap_or_else(|at| {
             self.sides.insert(at, Side { shard, proposal: None, grant: None, vote: None });

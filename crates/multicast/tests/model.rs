@@ -167,6 +167,7 @@ impl Cluster {
             let phase = match learned {
                 Learned::Tentative(timestamp) => Phase::Tentative(timestamp),
                 Learned::Final(timestamp) => Phase::Final(timestamp),
+                Learned::OwnIsLast => continue,
                 Learned::LockedEverywhere(_) => unreachable!("no grant comes ahead of its vote"),
                 Learned::Decided(timestamp, votes) => {
                     let decision = (timestamp, votes.to_vec());

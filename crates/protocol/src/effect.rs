@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use skein_data::{Answer, ShardId, Timestamp, Transaction, Walk};
+use skein_data::{Answer, Key, ShardId, Timestamp, Transaction, Walk};
 
 use crate::{
     Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, NodeId,
@@ -187,6 +187,8 @@ pub enum Event {
     /// As leader, it has run a single-shard transaction before replicating it. That counts only once a majority holds
     /// the entry.
     RanAhead(TxnId, Timestamp),
+    /// As leader, it has amended a script with steps on these further keys. There it may follow a later timestamp.
+    TookKeys(TxnId, Vec<Key>),
     /// As leader, it has delivered a transaction.
     Delivered(TxnId, Timestamp),
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use skein_data::{ShardId, Timestamp, Verdict};
 use skein_multicast::{self as multicast, Grant};
+use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::routing::LogWatch;
@@ -23,7 +24,16 @@ pub(crate) enum Learned {
     Tentative(Timestamp),
     Final(Timestamp),
     LockedEverywhere(Dating),
+    OwnIsLast,
     Outcome(Outcome),
+}
+
+/// What all the other shards have said of a transaction.
+pub(crate) enum Others {
+    /// Their votes count, and these are their verdicts.
+    Voted(SmallVec<[Verdict; 2]>),
+    /// The outcome must come from votes: one shard waits for this one's lock, or has been through an unsafe recovery.
+    NeedVote,
 }
 
 #[derive(Clone, Debug)]
@@ -48,6 +58,15 @@ impl Learner {
     /// The log position and clock that a majority of `shard` is known to have saved.
     pub fn held(&self, shard: ShardId) -> QuorumAck {
         self.multicast.held(shard)
+    }
+
+    /// `None` until `timestamp` is final, and every other shard has granted its lock for that.
+    pub fn others(&self, id: TxnId, timestamp: Timestamp) -> Option<Others> {
+        let verdict = |vote: Option<&(Verdict, bool)>| {
+            Some(vote.filter(|(_, spans_origins)| !spans_origins)?.0.clone())
+        };
+        let verdicts: Option<_> = self.multicast.others_votes(id, timestamp)?.map(verdict).collect();
+        Some(verdicts.map_or(Others::NeedVote, Others::Voted))
     }
 
     pub fn hear(&mut self, from: ShardId, evidence: Evidence, cx: &mut Context) {
@@ -103,6 +122,7 @@ impl Learner {
                 multicast::Learned::LockedEverywhere(others) => {
                     Learned::LockedEverywhere(others.unwrap_or(Dating::Unneeded))
                 }
+                multicast::Learned::OwnIsLast => Learned::OwnIsLast,
                 multicast::Learned::Decided(timestamp, votes) => {
                     let spans_origins = votes.iter().any(|&(_, spans_origins)| spans_origins);
                     let verdicts = votes.into_iter().map(|(verdict, _)| verdict).collect();
@@ -118,7 +138,7 @@ impl Learner {
         match &learned {
             Learned::Final(timestamp) => cx.trace(|| Event::Final(id, *timestamp)),
             Learned::Outcome(outcome) => cx.trace(|| Event::Learned(id, outcome.clone())),
-            Learned::Tentative(_) | Learned::LockedEverywhere(_) => {}
+            Learned::Tentative(_) | Learned::LockedEverywhere(_) | Learned::OwnIsLast => {}
         }
         self.learned.push_back((id, learned));
     }

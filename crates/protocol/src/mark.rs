@@ -77,6 +77,10 @@ marks! {
     ScriptRanAtLeader,
     /// It did so after the script had been proposed and had waited.
     ScriptAmended,
+    /// That run used keys for which the script had not waited.
+    ScriptTookKeys,
+    /// A leader delivered a script of several shards in place of its vote.
+    DecidedLast,
     /// A leader put off its vote until the transaction would hold its locks on all shards.
     AwaitedLocks,
     /// A leader logged a later time for a transaction than that of its proposal.

@@ -8,8 +8,8 @@
 
 use std::sync::Arc;
 
-use skein_data::{Applied, Timestamp, TokenWindow, View};
-use smallvec::smallvec;
+use skein_data::{Applied, Timestamp, TokenWindow, Verdict, View};
+use smallvec::{SmallVec, smallvec};
 
 use super::certify::Run;
 use super::flow::PartCosts;
@@ -42,9 +42,7 @@ impl Scheduler {
         let contested =
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
         let lock = self.enter(id, part, contested, timestamp);
-        if is_script {
-            self.conflicts.note_script(lock);
-        }
+        self.conflicts.set_script(lock, is_script);
         let passes = self.conflicts.may_pass(lock, timestamp, &self.overlay.over(store), cx);
         self.conflicts.leave(lock, &mut self.overlay);
         passes
@@ -57,13 +55,28 @@ impl Scheduler {
         part: &PreparedPart,
         timestamp: Timestamp,
         applied: Applied,
+        env: &mut Env,
+    ) {
+        let decide = |verdict| Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false };
+        self.deliver_unvoted(id, part, applied, decide, 0, env);
+    }
+
+    /// Logs the delivery of a part that has been run and settled. `decide` makes the decision of its verdict.
+    fn deliver_unvoted(
+        &mut self,
+        id: TxnId,
+        part: &PreparedPart,
+        applied: Applied,
+        decide: impl FnOnce(Verdict) -> Decision,
         token_delay_ms: u64,
         env: &mut Env,
     ) {
         self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
-        self.throttle.rest_after_writing(applied.written_bytes() + part.reply_bytes(&applied), env);
+        let replies_bytes = part.reply_bytes(&applied) + part.others_replies_bytes();
+        self.throttle.rest_after_writing(applied.written_bytes() + replies_bytes, env);
         let Applied { verdict, writes, cost, .. } = applied;
-        let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
+        let decision = Arc::new(decide(verdict));
+        let timestamp = decision.timestamp;
         env.cx.trace(|| Event::RanAhead(id, timestamp));
         let token_delay_ms = part.has_token().then_some(token_delay_ms);
         self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);
@@ -83,7 +96,7 @@ impl Scheduler {
         let Some(Owner::Transaction(ahead)) = self.conflicts.delivered_blocker(lock) else { return };
         if open.can_do_without_vote()
             && open.program.is_none()
-            && self.open[&ahead].program.is_none()
+            && (self.open[&ahead].program.is_none() || self.open[&ahead].others().next().is_some())
             && !self.throttle.holds(id)
             && !self.is_ahead(id, store, env)
             && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)
@@ -116,23 +129,35 @@ impl Scheduler {
         if let Some(objection) = self.open[&id].lacks_room(id, part.disk_bytes(&applied), env) {
             return self.abandon_after_run(id, objection, &applied, env);
         }
-        self.deliver_in_turn(id, window, applied, env);
+        self.deliver_in_turn(id, window, applied, &[], env);
     }
 
-    /// Delivers a transaction of this shard alone that has run at `window`. It keeps its keys until that has committed.
+    /// Delivers a transaction that has run at `window`. It keeps its keys until that has committed. If it has other shards,
+    /// `others` are their verdicts, and its run is not settled yet.
     pub(super) fn deliver_in_turn(
         &mut self,
         id: TxnId,
         window: TokenWindow,
-        applied: Applied,
+        mut applied: Applied,
+        others: &[Verdict],
         env: &mut Env,
     ) {
-        let Open { proposed, part, .. } = &self.open[&id];
-        let (part, timestamp, logged) = (part.clone(), proposed.timestamp, proposed.window);
-        if window.now_ms != logged.now_ms {
+        let &Open { ref proposed, ref part, lock, .. } = &self.open[&id];
+        let (part, timestamp, logged) = (part.clone(), self.conflicts.floor(lock), proposed.window);
+        let own = proposed.destinations.partition_point(|&shard| shard < env.cx.me.shard);
+        let mut verdicts = SmallVec::from_iter(others.iter().cloned());
+        if !others.is_empty() {
+            verdicts.insert(own, applied.verdict.clone());
+            applied.settle(&part, window, &verdicts);
+        }
+        if window.now_ms != logged.now_ms || (!others.is_empty() && applied.depends_on_time()) {
             self.date(id, window.now_ms, env);
         }
-        self.deliver_alone(id, &part, timestamp, applied, window.token_clock_ms - logged.token_clock_ms, env);
+        let decide = |verdict| {
+            let verdicts = if others.is_empty() { smallvec![verdict] } else { verdicts };
+            Decision { timestamp, verdicts, spans_origins: false }
+        };
+        self.deliver_unvoted(id, &part, applied, decide, window.token_clock_ms - logged.token_clock_ms, env);
         let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
         open.progress.end();
         open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);

@@ -22,6 +22,8 @@ pub(super) struct Open {
     pub timers: Timers,
     /// The request, if it is a script that this leader may run again.
     pub program: Option<Arc<Transaction>>,
+    /// That script was stale in its turn, so this shard [decides](super::deciding) it last.
+    pub awaits_others: bool,
     /// It applies again if the proposal is lost before it is logged.
     pub limit: Option<TimeLimit>,
     /// The summary of acks is not sent to the other leaders until their proposals have arrived.
@@ -69,8 +71,20 @@ impl Open {
     ) -> Self {
         let (now_us, next_query) = (cx.now_us, Backoff::new(cx.now_us, cx.timing.retry_us));
         let timers = Timers { opened_us: now_us, counted_us: now_us, progress_us: now_us, next_query };
-        let (program, limit, withholds_summary, withheld, dating) = Default::default();
-        Self { progress, proposed, part, lock, timers, program, limit, withholds_summary, withheld, dating }
+        let (program, awaits_others, limit, withholds_summary, withheld, dating) = Default::default();
+        Self {
+            progress,
+            proposed,
+            part,
+            lock,
+            timers,
+            program,
+            awaits_others,
+            limit,
+            withholds_summary,
+            withheld,
+            dating,
+        }
     }
 
     /// The log up to this index contains the proposal.

@@ -28,6 +28,7 @@ impl Replica {
                 if let Some(scheduler) = &mut self.scheduler {
                     scheduler.refresh_request(&mut transaction, store, &mut env_of!(self));
                 }
+                transaction.name_decider();
                 self.delegate.submit(ticket, transaction, &mut self.directory, &mut self.cx)
             }
             Input::Message(from, message) => self.receive(from, message),

@@ -235,6 +235,10 @@ impl Checkers {
                 self.history.on_ran_ahead(*id, *timestamp);
                 Ok(())
             }
+            Event::TookKeys(id, keys) => {
+                self.order.on_took_keys(*id, keys);
+                Ok(())
+            }
             // No simulated fault makes an unsafe recovery lose a commit, so nothing may be skipped.
             Event::Skipped(id, _) => Err(Violation {
                 invariant: Invariant::StableVerdicts,

@@ -62,6 +62,8 @@ pub(crate) enum Theme {
     Drawn,
     /// Lifetimes, and so dates, holds and the times that scripts expect.
     Lifetimes,
+    /// Scripts of several shards that contend for a few keys.
+    Contention,
 }
 
 pub(crate) struct Nemesis {
@@ -158,9 +160,11 @@ impl Nemesis {
             (config::settings(tick_us, &mut rng), config::conditions(tick_us, &mut rng));
         // Few other workloads have lifetimes on two shards of one transaction.
         let theme = if seed % 16 == 15 { Theme::Lifetimes } else { theme };
+        let theme = if seed % 8 == 6 && theme == Theme::Drawn { Theme::Contention } else { theme };
         let sequence = match theme {
             Theme::Drawn => FaultSequence::draw(&mut rng),
             Theme::Lifetimes => FaultSequence::draw_around_dates(&mut rng),
+            Theme::Contention => FaultSequence::draw_around_deciders(&mut rng),
         };
         (sequence.configure)(&mut settings, &mut conditions, tick_us);
         settings.rollback_tolerance = settings.rollback_tolerance.min(settings.replicas / 2);
@@ -206,8 +210,10 @@ impl Nemesis {
             operated_shards: Vec::new(),
             rng,
         };
-        if theme == Theme::Lifetimes {
-            nemesis.favor_lifetimes();
+        match theme {
+            Theme::Drawn => {}
+            Theme::Lifetimes => nemesis.favor_lifetimes(),
+            Theme::Contention => nemesis.favor_contention(),
         }
         nemesis.plan_at_random(scale, &world);
         (world, nemesis)
@@ -221,6 +227,15 @@ impl Nemesis {
         let at_us = *begins_us + 8 * self.tick_us + rng.up_to((*ends_us - *begins_us) / 4);
         for _ in 0..rng.pick(&[2, 4, 8]) {
             event_queue.add(at_us + rng.up_to(10 * self.tick_us), Action::Ask(rng.pick(&workload.mix), None));
+        }
+    }
+
+    fn favor_contention(&mut self) {
+        let Self { rng, event_queue, workload, begins_us, ends_us, .. } = self;
+        workload.favor_contention(rng);
+        let at_us = *begins_us + rng.up_to((*ends_us - *begins_us) / 2);
+        for _ in 0..rng.pick(&[4, 8, 12]) {
+            event_queue.add(at_us + rng.up_to(12 * self.tick_us), Action::Ask(rng.pick(&workload.mix), None));
         }
     }
 

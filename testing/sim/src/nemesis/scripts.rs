@@ -18,6 +18,8 @@ pub(super) enum Takes {
     /// A string, and then the counter.
     StringAndCounter,
     Hash,
+    /// Both strings and the counter of one shard, which is mostly the first, and then those of one other.
+    EventAndWallet,
 }
 
 pub(super) type Source = (Takes, &'static str);
@@ -235,6 +237,46 @@ const LIFETIME_READERS: &[Source] = &[
     ),
 ];
 
+/// Only for runs that favor contention. Each draws a ticket from its first key.
+const BOOKINGS: &[&str] = &[
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     redis.call('REQUIRE', KEYS[6], 'GE', ARGV[3])
+     redis.call('ADD', KEYS[6], ARGV[2])
+     return ticket",
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     redis.call('REQUIRE', KEYS[3], 'LE', ARGV[3])
+     redis.call('ADD', KEYS[3], ARGV[2])
+     redis.call('SET', KEYS[4], ARGV[1])
+     return ticket",
+    // The ticket chooses a further key.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     redis.call('ADD', KEYS[6], ARGV[2])
+     if ticket % 3 == 0 then return {ticket, redis.call('APPEND', KEYS[2], ARGV[1])} end
+     if ticket % 3 == 1 then redis.call('ADD', KEYS[3], ARGV[2]) end
+     return ticket",
+    // The ticket sets the price.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     redis.call('ADD', KEYS[6], ticket % 2 + 1)
+     return ticket",
+    // Some tickets need no other shard, and some fail.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     if ticket % 5 > 0 then redis.call('SET', KEYS[5], ARGV[1]) end
+     if ticket % 5 == 1 then error('ticket ' .. ticket) end
+     return ticket",
+    // A hold.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     redis.call('SET', KEYS[2], ARGV[1], 'NX', 'PX', ARGV[4])
+     redis.call('ADD', KEYS[6], ARGV[2])
+     return {ticket, ARGV[2] % 2 == 0 and math.min(redis.call('PTTL', KEYS[2]), 1)}",
+    // It reads the wallet too.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     local owner = redis.call('GET', KEYS[5]) or ''
+     if #owner % 2 == 0 then redis.call('ADD', KEYS[6], ARGV[2]) end
+     return {ticket, owner}",
+    // Both shards are hot.
+    "return {redis.call('APPEND', KEYS[1], ARGV[1]), redis.call('APPEND', KEYS[4], ARGV[1])}",
+];
+
 /// The scripts of one seed.
 pub(super) struct Scripts {
     pub writers: Vec<Source>,
@@ -248,6 +290,11 @@ impl Scripts {
             writers.push(rng.pick(RARE_WRITERS));
         }
         Self { writers, readers: rng.mix(READERS) }
+    }
+
+    pub fn favor_contention(&mut self, rng: &mut Rng) {
+        self.writers.truncate(rng.pick(&[0, 0, 2]));
+        self.writers.extend(rng.mix(BOOKINGS).repeat(2).into_iter().map(|it| (Takes::EventAndWallet, it)));
     }
 
     pub fn favor_lifetimes(&mut self, rng: &mut Rng) {

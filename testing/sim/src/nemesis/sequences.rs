@@ -80,6 +80,23 @@ impl FaultSequence {
             Mark::Inherited,
             Mark::AbandonedOutdated,
         ];
+        let kinds = [Limit, WriteAndReadLeft, ReadLeft, Count, Append, Script, Batch, Resend];
+        Self::draw_around(&steps, &kinds, rng)
+    }
+
+    /// The same for leaders that decide contended scripts.
+    pub fn draw_around_deciders(rng: &mut Rng) -> Self {
+        let steps = [
+            Mark::DecidedLast,
+            Mark::DecidedLast,
+            Mark::ScriptAmended,
+            Mark::ScriptTookKeys,
+            Mark::Inherited,
+        ];
+        Self::draw_around(&steps, &[Script, Script, Script, Count, Append, Read, Resend], rng)
+    }
+
+    fn draw_around(steps: &[Mark], kinds: &[Kind], rng: &mut Rng) -> Self {
         let faults =
             [CutFromFollowers, CutFromFollowers, CrashLeader, PauseLeader, IsolateLeader, HandOver, HangLog];
         let configure =
@@ -87,8 +104,8 @@ impl FaultSequence {
         let clocks = rng.pick(&[Clocks::AsDrawn, Clocks::AsDrawn, Clocks::Behind, Clocks::FirstLeaderAhead]);
         let mut sequence = Self::new(&[]).configured(configure).clocks(clocks);
         for _ in 0..rng.pick(&[0, 1, 1, 2, 3]) {
-            let (step, faults) = (rng.pick(&steps), if rng.percent(70) { &faults[..] } else { Fault::ALL });
-            let kind = rng.pick(&[Limit, WriteAndReadLeft, ReadLeft, Count, Append, Script, Batch, Resend]);
+            let (step, faults) = (rng.pick(steps), if rng.percent(70) { &faults[..] } else { Fault::ALL });
+            let kind = rng.pick(kinds);
             sequence = sequence.ask(Milestone::Proposed, kind).inject(step, rng.pick(faults));
             if rng.percent(50) {
                 sequence = sequence.then(Mark::Elected, Reaction::AskVictim(kind));

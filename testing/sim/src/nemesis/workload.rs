@@ -140,6 +140,16 @@ impl Workload {
         self.scripts.favor_lifetimes(rng);
     }
 
+    /// Makes it one in which most requests are scripts that read the first shard's keys, and write on another.
+    pub(super) fn favor_contention(&mut self, rng: &mut Rng) {
+        use Kind::*;
+        self.theme = Theme::Contention;
+        self.mix = rng.mix(&[Read, ReadSeveral, Write, Append, Guarded, Count, Resend, Outcome, Limit, Walk]);
+        self.mix.extend([Script].repeat(self.mix.len() * rng.pick(&[1, 4])));
+        self.used_strings = 2;
+        self.scripts.favor_contention(rng);
+    }
+
     pub(super) fn delegate(&self, rng: &mut Rng) -> NodeId {
         rng.pick(&self.delegates)
     }
@@ -167,7 +177,7 @@ impl Workload {
     fn lifetime_ms(&self, world: &World, rng: &mut Rng) -> u64 {
         let quarters: &[u64] = match self.theme {
             Theme::Drawn => &[1, 2, 4, 12],
-            Theme::Lifetimes => &[1, 4, 12, 30, 30, 80],
+            Theme::Lifetimes | Theme::Contention => &[1, 4, 12, 30, 30, 80],
         };
         (world.settings.timing.heartbeat_us * rng.pick(quarters)).div_ceil(4_000)
     }
@@ -375,12 +385,20 @@ impl Workload {
     fn script(&self, kind: Kind, home: usize, world: &World, rng: &mut Rng) -> (Key, Op) {
         let writes = kind == Kind::Script;
         let (takes, source) = rng.pick(if writes { &self.scripts.writers } else { &self.scripts.readers });
-        // Only scripts of one shard take turns at their leader.
+        // Scripts of one shard take turns at their leader in a way of their own.
         let spread_percent = if writes && rng.percent(60) { 0 } else { self.spread_percent };
         let mut keys = Vec::new();
+        if takes == Takes::EventAndWallet {
+            let event = if rng.percent(85) { 0 } else { home };
+            let wallet = (event + 1 + rng.index(self.used_shards.max(2) - 1)) % self.used_shards;
+            for Keys { strings, counter, .. } in [event, wallet].map(|shard| &self.shards[shard]) {
+                keys.extend(strings.iter().chain([counter]).cloned());
+            }
+        }
         for (shard, own) in self.shards[..self.used_shards].iter().enumerate() {
             if shard == home || rng.percent(spread_percent) {
                 match takes {
+                    Takes::EventAndWallet => {}
                     Takes::Any => {
                         keys.extend((0..rng.pick(&[1, 1, 2])).map(|_| self.key(kind, own, rng).clone()))
                     }

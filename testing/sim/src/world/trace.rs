@@ -212,6 +212,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Final(id, timestamp) => format!("knows the final timestamp of {id:?}: {timestamp:?}"),
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
         Event::RanAhead(id, timestamp) => format!("runs {id:?} at once, at {timestamp:?}"),
+        Event::TookKeys(id, keys) => format!("gives {id:?} {} more keys", keys.len()),
         Event::Skipped(id, _) => format!("skips {id:?}"),
         Event::Delivered(id, timestamp) => format!("delivers {id:?} at {timestamp:?}"),
     }

@@ -44,7 +44,12 @@ impl Facts {
     pub fn on_reply(&mut self, ticket: Ticket, reply: &Result<Answer, Refusal>) {
         match reply {
             Ok(Answer::Committed(outputs)) => {
-                let length = |at: usize| if let Output::Integer(length) = outputs[at].1 { length } else { 0 };
+                let length = |at: usize| match &outputs[at].1 {
+                    Output::Integer(length) => *length,
+                    // A script's reply, such as `:1`.
+                    Output::String(reply) => i64::from(reply[1] - b'0'),
+                    _ => 0,
+                };
                 self.surprise |= self.lengths[ticket as usize].replace([length(0), length(1)]).is_some();
             }
             _ => self.surprise = true,

@@ -10,6 +10,9 @@
 //!
 //! A second search, `no_dated_course`, gives both keys lifetimes, which the transactions read. So each shard must date them.
 //!
+//! In a third, `no_course_of_scripts`, a script appends to one of the keys, and its first run is stale. So that key's shard decides
+//! last. It is either shard, and the second transaction is such a script or a plain one.
+//!
 //! Timers fire when nothing else can happen. All that is held up comes through after [`STORMY_TICKS`] of them, and by
 //! [`MAX_TICKS`] both clients must have their answers. Disks take no time, and nobody restarts.
 //!
@@ -21,11 +24,12 @@
 
 mod facts;
 mod node;
+mod scripts;
 
 use std::collections::BTreeMap;
 
-use skein_data::{Blob, ExpiryOp, Key, Op, Record, SlotMap, Step, Transaction, Value, Version};
-use skein_protocol::{Mark, Message, NodeId, Routing, Settings, Timing};
+use skein_data::{Answer, Blob, ExpiryOp, Key, Op, Record, SlotMap, Step, Transaction, Value, Version};
+use skein_protocol::{Mark, Message, NodeId, Routing, Settings, Ticket, Timing};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::facts::Facts;
@@ -45,12 +49,24 @@ const KEYS: [&str; 2] = ["b", "a"];
 /// The doomed leader proposes the largest timestamps, and its successors the smallest.
 const WALLS_US: [u64; 6] = [500_000, 500_000, 500_000, 900_000, 100_000, 100_000];
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Plain,
+    Dated,
+    /// So many of the requests have a script, which reads this shard.
+    Scripts {
+        count: Ticket,
+        decider: usize,
+    },
+}
+
 struct Case {
     nodes: Nodes,
     stalls: u8,
     resumes_anywhere: bool,
-    has_lifetimes: bool,
-    requests: [Kept<Input>; 2],
+    kind: Kind,
+    requests: [Transaction; 2],
+    submissions: [Kept<Input>; 2],
     tick: Kept<Input>,
     leader_lost: Kept<Input>,
 }
@@ -116,7 +132,13 @@ fn settings(reservation_us: u64) -> Settings {
         forget_us: never_us,
         active_expiry_us: never_us,
     };
-    Settings { reservation_us, timing, trace: true, ..usual }
+    Settings {
+        reservation_us,
+        timing,
+        trace: true,
+        run_scripts: Some(skein_commands::script::rerun),
+        ..usual
+    }
 }
 
 impl State {
@@ -143,7 +165,8 @@ fn has_marked(node: &Node, mark: Mark) -> bool {
 }
 
 impl Case {
-    fn new(has_lifetimes: bool) -> Self {
+    fn new(kind: Kind) -> Self {
+        let has_lifetimes = kind == Kind::Dated;
         let stalls =
             std::env::var("STALLS").map_or(0, |stalls| stalls.parse().expect("STALLS is a small number"));
         let resumes_anywhere = std::env::var_os("RESUME_ANYWHERE").is_some();
@@ -153,16 +176,25 @@ impl Case {
                 [0, 1].map(|shard| if shard == ticket { ExpiryOp::Pttl } else { ExpiryOp::Ttl }.into());
             let ops = [Some(KEYS.map(|_| Op::Append("x".to_owned().into()))), has_lifetimes.then_some(lefts)];
             let steps = ops.into_iter().flatten().flat_map(|ops| KEYS.map(Key::data).into_iter().zip(ops));
-            let steps = steps.zip(0..).map(|((key, op), position)| Step { position, key, op }).collect();
-            Kept::new(Input::Request(ticket, Transaction { steps, token: None }))
+            let mut steps =
+                Vec::from_iter(steps.zip(0..).map(|((key, op), position)| Step { position, key, op }));
+            if let Kind::Scripts { count, decider } = kind
+                && ticket < count
+            {
+                let (source, key) = ("return redis.call('APPEND', KEYS[1], 'x')", Key::data(KEYS[decider]));
+                steps[decider].op = skein_sim::eval(source, &[key], &[], true);
+            }
+            Transaction { steps, token: None }
         };
+        let submission = |ticket| Kept::new(Input::Request(ticket, request(ticket), Box::default()));
         let (tick, leader_lost) = (Kept::new(Input::Wait(TICK_US)), Kept::new(Input::PeerLost(id(DOOMED))));
         Self {
             nodes: Nodes::default(),
             stalls,
             resumes_anywhere,
-            has_lifetimes,
-            requests: [request(0), request(1)],
+            kind,
+            requests: [0, 1].map(request),
+            submissions: [0, 1].map(submission),
             tick,
             leader_lost,
         }
@@ -177,7 +209,14 @@ impl Case {
         let link = |next: NodeId| [to, usize::from(next.shard) * 3 + usize::from(next.replica)];
         state.in_flight.extend(reaction.sends.iter().map(|&(next, message)| (link(next), message)));
         reaction.events.iter().for_each(|event| state.facts.on_event(event));
-        reaction.replies.iter().for_each(|(ticket, reply)| state.facts.on_reply(*ticket, reply));
+        for &(ticket, ref reply) in &reaction.replies {
+            if let Ok(Answer::Stale(snapshots)) = reply {
+                let request = self.requests[ticket as usize].clone();
+                self.give(state, to, self.nodes.input(Input::Request(ticket, request, snapshots.clone())));
+            } else {
+                state.facts.on_reply(ticket, reply);
+            }
+        }
     }
 
     /// A cluster in which all know the leaders, and the first transaction has just been submitted.
@@ -187,7 +226,7 @@ impl Case {
             version: Version::default(),
             deadline_ms: Some(60_000),
         };
-        let keys = KEYS.into_iter().filter(|_| self.has_lifetimes);
+        let keys = KEYS.into_iter().filter(|_| self.kind == Kind::Dated);
         let store = BTreeMap::from_iter(keys.map(|name| (Key::data(name), held.clone())));
         let mut state = State {
             nodes: std::array::from_fn(|n| {
@@ -211,7 +250,7 @@ impl Case {
             }
         }
         assert!(state.nodes[0].replica().leads() && state.nodes[DOOMED].replica().leads());
-        self.give(&mut state, DELEGATES[0], self.requests[0]);
+        self.give(&mut state, DELEGATES[0], self.submissions[0]);
         state
     }
 }
@@ -259,7 +298,7 @@ impl Model for Case {
             Action::Resume(link) => state.stalled.retain(|other| *other != link),
             Action::SubmitSecond => {
                 (state.has_second, state.facts.in_sequence) = (true, state.facts.lengths[0].is_some());
-                self.give(&mut state, DELEGATES[1], self.requests[1]);
+                self.give(&mut state, DELEGATES[1], self.submissions[1]);
             }
             Action::Replace(fate) => {
                 state.fate = Some(fate);
@@ -303,10 +342,11 @@ impl Model for Case {
             }),
             // With dates, there is no vote before the timestamp is final.
             Property::<Self>::sometimes(
-                "a timestamp changes, or a new leader dates",
-                |case, state| match case.has_lifetimes {
-                    false => state.has_marked(Mark::Revoted),
-                    true => state.nodes[DOOMED + 1..].iter().any(|node| has_marked(node, Mark::Dated)),
+                "a timestamp changes, a new leader dates, or a shard decides last",
+                |case, state| match case.kind {
+                    Kind::Plain => state.has_marked(Mark::Revoted),
+                    Kind::Scripts { .. } => state.has_marked(Mark::DecidedLast),
+                    Kind::Dated => state.nodes[DOOMED + 1..].iter().any(|node| has_marked(node, Mark::Dated)),
                 },
             ),
         ]
@@ -327,10 +367,17 @@ fn search(case: Case) {
 
 #[test]
 fn no_course_within_the_bounds_breaks_an_invariant() {
-    search(Case::new(false));
+    search(Case::new(Kind::Plain));
 }
 
 #[test]
 fn no_dated_course_breaks_an_invariant() {
-    search(Case::new(true));
+    search(Case::new(Kind::Dated));
+}
+
+#[test]
+fn no_course_of_scripts_breaks_an_invariant() {
+    for (count, decider) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        search(Case::new(Kind::Scripts { count, decider }));
+    }
 }

@@ -7,8 +7,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Mutex, MutexGuard, RwLock};
 
+use skein_data::script::Snapshot;
 use skein_data::{Answer, Key, Map, Record, Transaction};
 use skein_protocol::{Effect, Event, Message, NodeId, Now, Refusal, Replica, Settings, Stored, Ticket};
+
+use crate::scripts::attempt;
 
 /// A value that lives forever, and is compared by a hash made once.
 #[derive(Debug)]
@@ -60,7 +63,8 @@ pub fn fingerprint(value: &impl Hash) -> u64 {
 #[derive(Debug, Hash)]
 pub enum Input {
     Message(NodeId, Message),
-    Request(Ticket, Transaction),
+    /// With what its last attempt has brought, if that was stale.
+    Request(Ticket, Transaction, Box<[Snapshot]>),
     PeerLost(NodeId),
     /// This many microseconds pass.
     Wait(u64),
@@ -99,11 +103,18 @@ pub struct Reaction {
 #[derive(Default)]
 pub struct Nodes {
     known: Mutex<HashMap<u64, Kept<Node>>>,
+    inputs: Mutex<HashMap<u64, Kept<Input>>>,
 }
 
 impl Nodes {
     pub fn count(&self) -> usize {
         self.known.lock().expect("no thread has panicked").len()
+    }
+
+    /// Keeps an input that may come up again and again.
+    pub fn input(&self, input: Input) -> Kept<Input> {
+        let mut inputs = self.inputs.lock().expect("no thread has panicked");
+        *inputs.entry(fingerprint(&input)).or_insert_with(|| Kept::new(input))
     }
 
     pub fn start(
@@ -141,10 +152,9 @@ impl Nodes {
         let (mut replica, mut store, mut now) = (node.replica().clone(), node.store.clone(), node.now);
         match input {
             Input::Message(from, message) => replica.handle_message(*from, message.clone()),
-            Input::Request(ticket, transaction) => replica.handle_request(
-                *ticket,
-                skein_protocol::Prepared::new(transaction.clone(), &replica.settings().slots),
-            ),
+            Input::Request(ticket, transaction, snapshots) => {
+                replica.handle_request(*ticket, attempt(transaction, snapshots, &replica.settings().slots))
+            }
             Input::PeerLost(peer) => replica.handle_peer_lost(*peer),
             Input::Wait(us) => now = Now { monotonic_us: now.monotonic_us + us, wall_us: now.wall_us + us },
         }

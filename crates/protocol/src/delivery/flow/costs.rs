@@ -46,7 +46,8 @@ pub(in crate::delivery) trait PartCosts: Deref<Target = PreparedPart> {
 
     fn memory_bytes(&self) -> u64 {
         let program_bytes = self.program().map_or(0, |program| program.size_bytes());
-        (self.packed().len() + size_of_val(&self.steps[..]) + program_bytes) as u64
+        let others_bytes = self.others.as_ref().map_or(0, |others| others.size_bytes());
+        (self.packed().len() + size_of_val(&self.steps[..]) + program_bytes + others_bytes) as u64
     }
 
     /// Whether the part may not take `bytes` on each of the shard's disks, and if so what to tell its delegate.

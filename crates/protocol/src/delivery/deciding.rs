@@ -1,0 +1,176 @@
+//! A script of several shards whose keys are contended on one of them. That shard is its **decider**, and goes last.
+//!
+//! The decider's part comes with the script and with the [other parts](crate::OtherParts). If it is fresh and has no rivals, its
+//! leader votes as usual. Otherwise the script keeps its place, without a vote, until its timestamp is final and the votes of all
+//! other shards count. It then holds all its locks, and the leader runs it again, like a [script](super::scripts) of one shard. If
+//! that run leaves the other parts as they were, their votes hold for it too, and the leader logs the new steps and the delivery.
+//! The next script runs at once, so the rate at a hot key does not depend on the network.
+//!
+//! - Nobody can reach another outcome, because this shard has not voted. That holds only for the leader which has proposed
+//!   the part, and only before its first vote. The script is not logged, and is dropped with that vote.
+//! - Nobody is told the outcome before the delivery has committed, and until then only such scripts pass it.
+//! - A successor that finds the new steps without the delivery votes on them. They fit the other parts as well as the old ones.
+//! - Until then the leader may [abandon](super::abandoning) the script, so the failure of another shard leaves no hot key in doubt.
+//!
+//! If another shard's part needs a [date](super::dating), it waits for word of this shard's lock. Then this leader votes after all.
+
+use std::sync::Arc;
+
+use skein_data::{Applied, Claim, Key, Map, Timestamp, TokenWindow, Verdict, View, run_within};
+
+use super::certify::Run;
+use super::flow::PartCosts;
+use super::scripts::NoRerun;
+use super::{Env, Open, Scheduler};
+use crate::context::Context;
+use crate::learner::Others;
+use crate::{Mark, PreparedPart, TxnId};
+
+/// The keys at which scripts have lately had rivals, and until when that counts. A vote there could leave the key in doubt.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ContendedKeys(Map<Key, u64>);
+
+impl ContendedKeys {
+    /// Whether a script has read one of them.
+    pub fn are_read_by(&self, part: &PreparedPart, cx: &Context) -> bool {
+        !self.0.is_empty() && part.seen_keys().any(|key| self.contains(key, cx))
+    }
+
+    fn contains(&self, key: &Key, cx: &Context) -> bool {
+        self.0.get(key).is_some_and(|&until_us| cx.now_us < until_us)
+    }
+
+    pub fn sweep(&mut self, cx: &mut Context) {
+        cx.count_steps(self.0.len());
+        self.0.retain(|_, until_us| cx.now_us < *until_us);
+    }
+}
+
+impl Scheduler {
+    /// Takes the next step of a script that this shard may decide, and whose turn has come.
+    pub(super) fn decide_last(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
+        if self.throttle.holds(id) {
+            return;
+        }
+        let is_contended = self.note_rivals(id, env.cx);
+        match env.learner.others(id, timestamp).filter(|_| self.open[&id].progress.is_final()) {
+            Some(Others::Voted(verdicts)) => self.run_last(id, timestamp, &verdicts, store, env),
+            Some(Others::NeedVote) => self.leave_to_vote(id),
+            None if is_contended || self.open[&id].awaits_others => {}
+            None => self.vote_unless_stale(id, timestamp, store, env),
+        }
+    }
+
+    /// Whether the script writes a key that others of several shards write too, or lately have.
+    fn note_rivals(&mut self, id: TxnId, cx: &Context) -> bool {
+        let (lock, mut is_contended) = (self.open[&id].lock, false);
+        for &(row, _) in self.conflicts.claims(lock).iter().filter(|(_, claim)| *claim == Claim::Write) {
+            let key = self.overlay.key(row);
+            if self.conflicts.has_rival(lock, row) {
+                self.contended.0.insert(key.clone(), cx.now_us + cx.timing.failover_us());
+            }
+            is_contended |= !self.contended.0.is_empty() && self.contended.contains(key, cx);
+        }
+        is_contended
+    }
+
+    fn vote_unless_stale(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
+        let lock = self.open[&id].lock;
+        if self.conflicts.follows_delivered(lock, timestamp, &self.overlay.over(store), env.cx) {
+            return;
+        }
+        let Some(run) = self.certify(id, Run::Vote(timestamp), store, env) else { return };
+        if matches!(&run.verdict, Verdict::Stale(snapshot) if !snapshot.is_mistimed) {
+            self.throttle.charge(run.cost.total_bytes(), env.cx);
+            self.open.get_mut(&id).expect("it was just seen").awaits_others = true;
+        } else {
+            self.drop_script(id);
+            self.vote_on(id, timestamp, run, store, env);
+        }
+    }
+
+    /// Makes it a transaction like any other.
+    fn leave_to_vote(&mut self, id: TxnId) {
+        self.drop_script(id);
+        self.conflicts.wake(self.open[&id].lock);
+    }
+
+    /// Delivers a script that holds its locks on all shards, given the verdicts of the `others`.
+    fn run_last(
+        &mut self,
+        id: TxnId,
+        timestamp: Timestamp,
+        others: &[Verdict],
+        store: &impl View,
+        env: &mut Env,
+    ) {
+        let open @ &Open { ref part, lock, .. } = &self.open[&id];
+        let (old, is_timed) = (part.clone(), part.has_seen_lifetime() || open.has_read_time());
+        let window = self.present_window(id, env.cx);
+        let budget = env.cx.settings.limits.budget(self.allowance(env));
+        let is_stale = old.is_stale(window.time(), budget, &self.overlay.over(store));
+        let rerun = (is_stale || is_timed).then(|| self.rerun_own(id, window, store, env));
+        let amended = match rerun {
+            Some(Err(NoRerun::Throttled)) => return self.throttle.defer(id, None, false, env.cx),
+            Some(Ok(fresh)) => self.keys_to_take(id, &fresh, env.cx).map(|keys| (fresh, keys)),
+            Some(Err(NoRerun::Impossible)) | None => None,
+        };
+        // A vote is quicker and releases its keys sooner. And only with one can a script wait for the time that it expects.
+        if amended.is_none()
+            && (old.expected_time_ms().is_some()
+                || !self.conflicts.follows_delivered(lock, timestamp, &self.overlay.over(store), env.cx))
+        {
+            return self.leave_to_vote(id);
+        }
+        let part = amended.as_ref().map_or(&old, |(fresh, _)| fresh);
+        let Some(run) = self.run_unsettled(part, window, timestamp, store, env) else {
+            self.throttle.charge_attempt(env.cx);
+            return self.throttle.defer(id, None, false, env.cx);
+        };
+        let objection = self.open[&id].lacks_room(id, part.disk_bytes(&run), env);
+        if let Some(objection) = objection.or_else(|| self.objection_to_vote(id, &run, env)) {
+            return self.abandon_after_run(id, objection, &run, env);
+        }
+        self.conflicts.note_delivered(lock, env.cx);
+        match amended {
+            Some((fresh, keys)) => self.amend(id, fresh, keys, env),
+            None if self.open[&id].has_lapsed(env.cx) => {
+                return self.abandon(id, Mark::AbandonedOutdated, env);
+            }
+            None => {}
+        }
+        env.cx.mark(Mark::DecidedLast);
+        self.deliver_in_turn(id, window, run, others, env);
+    }
+
+    /// This shard's part of a new run, if that leaves the others as they are.
+    fn rerun_own(
+        &mut self,
+        id: TxnId,
+        window: TokenWindow,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Result<Arc<PreparedPart>, NoRerun> {
+        let Open { part, program, .. } = &self.open[&id];
+        let (old, program) = (part.clone(), program.clone().expect("only a script is run again"));
+        let others = old.others.as_ref().expect("a decider is told the other parts");
+        let mut parts = self.rerun(&program, Some(window.time()), false, store, env)?;
+        let own = parts.iter().position(|(shard, _)| *shard == env.cx.me.shard).ok_or(NoRerun::Impossible)?;
+        let (_, fresh) = parts.remove(own);
+        let is_same = others.are(parts) && !fresh.is_cross_shard_read;
+        is_same.then(|| Arc::new(old.with_steps_of(fresh))).ok_or(NoRerun::Impossible)
+    }
+
+    fn run_unsettled(
+        &self,
+        part: &PreparedPart,
+        window: TokenWindow,
+        timestamp: Timestamp,
+        store: &impl View,
+        env: &Env,
+    ) -> Option<Applied> {
+        let budget = env.cx.settings.limits.budget(self.allowance(env));
+        let run = run_within(budget, part, window, timestamp, &self.overlay.over(store))?;
+        (part.logging_bytes(&run.verdict) <= budget.allowance_bytes).then_some(run)
+    }
+}

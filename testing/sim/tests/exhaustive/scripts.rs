@@ -1,0 +1,40 @@
+//! The requests with scripts, and their runs at a delegate.
+
+use skein_data::script::{Snapshot, Source};
+use skein_data::{Key, Record, ShardTime, SlotMap, Transaction, Value, Version};
+use skein_protocol::Prepared;
+
+/// A wrong guess at first, and later what the last stale attempt has brought.
+struct Known<'a> {
+    slots: &'a SlotMap,
+    snapshots: &'a [Snapshot],
+}
+
+impl Source for Known<'_> {
+    fn lookup(&self, key: &Key) -> Option<Option<Record>> {
+        let guess =
+            Record { value: Value::String("guess".into()), version: Version::default(), deadline_ms: None };
+        let found = self.snapshots.iter().flat_map(|it| &it.records).find(|(other, _)| other == key);
+        Some(found.map_or(Some(guess), |(_, record)| record.clone()))
+    }
+
+    fn slots(&self) -> &SlotMap {
+        self.slots
+    }
+
+    fn time(&self, _: &Key) -> Option<ShardTime> {
+        None
+    }
+}
+
+/// The attempt for `request`. Its script, if it has one, is run on `snapshots`.
+pub fn attempt(request: &Transaction, snapshots: &[Snapshot], slots: &SlotMap) -> Prepared {
+    if request.scripts().next().is_none() {
+        return Prepared::new(request.clone(), slots);
+    }
+    let run = skein_commands::script::rerun(request, &Known { slots, snapshots }, 0, u64::MAX);
+    let steps = run.steps.expect("the script is short");
+    let mut attempt = Prepared::new(Transaction { steps, token: None }, slots);
+    attempt.attach_program(request.clone().into());
+    attempt
+}
