@@ -27,7 +27,7 @@ The same case now takes 0.01 s for `SCAN 0`, and 0.12 s for `RANDOMKEY`.
 | No delay | 1.2 and 14.1 s | 1.8 and 2.4 s |
 | Links of 1 ms | 7.8 and 19.0 s | 8.7 and 9.7 s |
 
-What is left on links with a delay is three round trips for each of 1,000 calls. So calls after the first now examine 4,000 keys.
+What is left on links with a delay is three round trips for each of 1,000 calls. So calls after the first now examine 4,000 keys. On a quieter machine two such scans then took 2.2 s each.
 
 ## Test
 

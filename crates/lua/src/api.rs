@@ -46,6 +46,9 @@ pub trait Host {
     fn call_as_statement(&mut self, words: &[&[u8]], resp3: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
         self.call(words, resp3, reply)
     }
+
+    /// Comes before each call. Calls from the same place in the script have the same `site`.
+    fn set_site(&mut self, _site: usize) {}
 }
 
 /// Why a script returned nothing.

@@ -27,6 +27,8 @@ pub(super) struct Calls<'r, 'a> {
     count: u32,
     /// The script drops the reply to the current call.
     is_statement: bool,
+    /// The current call's place in the script.
+    site: usize,
     database: Database,
     /// These two are scratch space for one call, reused to save allocations.
     plan: Plan,
@@ -39,6 +41,7 @@ pub(super) struct Calls<'r, 'a> {
 impl Host for Calls<'_, '_> {
     fn call(&mut self, words: &[&[u8]], resp3: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
         let protocol = if resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        let (first_step, reply_at) = (self.recorder.steps(), reply.len());
         let mut out = Writer { bytes: reply, protocol };
         let result = self.dispatch(words, &mut out);
         self.count += 1;
@@ -48,7 +51,8 @@ impl Host for Calls<'_, '_> {
             self.database.select(args, result.is_ok());
         }
         match result {
-            Ok(()) => {}
+            Ok(()) if self.is_statement => {}
+            Ok(()) => self.recorder.end_call((self.site, words), first_step, (reply, reply_at)),
             // These can leave a command half done, or the transaction without room, so no `pcall` may go on.
             Err(
                 error @ (Error::TooExpensive
@@ -71,6 +75,10 @@ impl Host for Calls<'_, '_> {
         self.is_statement = false;
         result
     }
+
+    fn set_site(&mut self, site: usize) {
+        self.site = site;
+    }
 }
 
 impl<'r, 'a> Calls<'r, 'a> {
@@ -90,6 +98,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             unix_us,
             count: 0,
             is_statement: false,
+            site: 0,
             database: Database::Zero,
             plan,
             outputs,

@@ -14,7 +14,7 @@ use crate::memory::Memory;
 use crate::pipelines::encode;
 
 /// Returns the first line of the reply, and the attempts. `meanwhile` is called before each is answered.
-fn attempts(
+pub fn attempts(
     memory: &mut Memory,
     words: &[&str],
     mut meanwhile: impl FnMut(&mut Memory),

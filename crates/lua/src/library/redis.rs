@@ -100,6 +100,7 @@ fn command(stack: &mut Stack) -> Result<bool> {
     stack.check_memory(bytes)?;
     stack.charge(COMMAND_STEPS + 2 * words.len() as u64 + steps_for_bytes(bytes))?;
     reply.clear();
+    host.set_site(stack.call_site());
     let meter = stack.meter();
     meter
         .untimed(|| match stack.is_statement() {

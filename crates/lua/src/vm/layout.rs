@@ -17,9 +17,12 @@ pub struct State {
 #[repr(C)]
 pub struct CallInfo {
     pub base: *const c_void,
-    _function_top_and_saved_pc: [*const c_void; 3],
+    _function_and_top: [*const c_void; 2],
+    /// The instruction after the call that it is making.
+    pub saved_pc: *const c_void,
     /// How many results the caller takes, or -1 for all.
     pub results: c_int,
+    _tail_calls: c_int,
 }
 
 /// `global_State`.
