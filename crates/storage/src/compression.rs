@@ -43,7 +43,8 @@ pub(crate) fn unpack<'a>(packed: &'a [u8], buffer: &'a mut Buffer) -> Option<&'a
         // No byte of LZ4 stands for more than 255.
         (length, body) if length / 255 > body.len() => None,
         (length, body) => {
-            *buffer = Buffer::from_elem(0, length);
+            buffer.clear();
+            buffer.resize(length, 0);
             (block::decompress_into(body, buffer).ok()? == length).then_some(&buffer[..])
         }
     }

@@ -21,6 +21,8 @@ pub struct Metadata {
     bytes: u64,
     used_bytes: u64,
     links: u64,
+    /// In seconds and nanoseconds. A simulated file has none.
+    changed_at: Option<(i64, i64)>,
     is_dir: bool,
     is_file: bool,
 }
@@ -31,12 +33,19 @@ impl Metadata {
         let contents = &image.inodes[inode];
         let (bytes, used_bytes, is_dir) =
             (contents.current.len() as u64, contents.used_bytes(), contents.is_folder);
-        Self { id: (0, inode as u64), bytes, used_bytes, links: 1, is_dir, is_file: !is_dir }
+        Self { id: (0, inode as u64), bytes, used_bytes, links: 1, changed_at: None, is_dir, is_file: !is_dir }
     }
 
     /// Whether both are of one file, under whatever names.
     pub fn is_same_file(&self, other: &Self) -> bool {
         self.id == other.id
+    }
+
+    /// Whether both are of one file, with one length and one time of its last change, which no copy can set back. Changes
+    /// within one tick of the file system's clock have the same time.
+    pub fn looks_unchanged(&self, earlier: &Self) -> bool {
+        self.changed_at.is_some()
+            && (self.id, self.bytes, self.changed_at) == (earlier.id, earlier.bytes, earlier.changed_at)
     }
 
     /// Its length.
@@ -69,7 +78,8 @@ impl From<os::Metadata> for Metadata {
     fn from(found: os::Metadata) -> Self {
         let (bytes, used_bytes, links) = (found.len(), found.blocks() * 512, found.nlink());
         let id = (found.dev(), found.ino());
-        Self { id, bytes, used_bytes, links, is_dir: found.is_dir(), is_file: found.is_file() }
+        let changed_at = Some((found.ctime(), found.ctime_nsec()));
+        Self { id, bytes, used_bytes, links, changed_at, is_dir: found.is_dir(), is_file: found.is_file() }
     }
 }
 
