@@ -5,11 +5,10 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
-use skein_data::{Key, Op, Part, Record, Space, View, Write};
+use skein_data::{Key, Op, Part, Record, Space, View, Warm, Write};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index};
@@ -98,14 +97,12 @@ pub(super) fn run(store: &Store, writer: Writer, force_apply: &ForceApply, jobs:
     }
 }
 
-/// Brings deliveries into this processor's cache. Another thread has made them, and these loads wait for their misses together.
-fn touch(deliveries: &[Delivery]) {
-    let mut sum = 0;
+/// Prefetches what the deliveries point to, which another processor has made.
+fn warm(deliveries: &[Delivery]) {
     for Delivery { proposed, decision, .. } in deliveries {
-        sum ^= decision.timestamp.counter ^ decision.verdicts.len() as u64;
-        proposed.part.bytes().iter().step_by(64).take(16).for_each(|&byte| sum ^= u64::from(byte));
+        Warm::ToRead.value(&**decision);
+        Warm::ToRead.value(proposed.part.bytes());
     }
-    black_box(sum);
 }
 
 impl Applier<'_> {
@@ -134,7 +131,7 @@ impl Applier<'_> {
         let batch = Batch { store, unread: Cell::new(deliveries), gave_up: Cell::new(false) };
         let mut left = deliveries;
         for some in deliveries.chunks(PREFETCHED_PARTS) {
-            touch(some);
+            warm(some);
             let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
             let read = parts.iter().flat_map(Part::lookups).map(|(_, key)| key);
             let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));

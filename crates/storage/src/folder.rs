@@ -55,7 +55,11 @@ impl OwnFolder {
         // A sync may have failed in a process that did not evict it.
         file.evict();
         let checksum = files::checksum_of(&fs::read(&index_path).at(&index_path)?);
-        Ok(Arc::new(Self { path: path.to_owned(), index_path, index: Mutex::new(Index { file, checksum, verified: None }) }))
+        Ok(Arc::new(Self {
+            path: path.to_owned(),
+            index_path,
+            index: Mutex::new(Index { file, checksum, verified: None }),
+        }))
     }
 
     pub fn path(&self) -> &Path {
@@ -101,7 +105,10 @@ impl OwnFolder {
     pub fn check_not_overwritten(&self) -> Result<(), Error> {
         let (mut index, asked_at) = (self.index.lock(), Instant::now());
         let metadata = fs::metadata(&self.index_path).ok();
-        let same = index.verified.take().filter(|old| metadata.is_some_and(|now| now.looks_unchanged(&old.metadata)));
+        let same = index
+            .verified
+            .take()
+            .filter(|old| metadata.is_some_and(|now| now.looks_unchanged(&old.metadata)));
         if same.as_ref().is_some_and(|same| same.is_settled) {
             index.verified = same;
             return Ok(());

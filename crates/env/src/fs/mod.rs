@@ -33,7 +33,15 @@ impl Metadata {
         let contents = &image.inodes[inode];
         let (bytes, used_bytes, is_dir) =
             (contents.current.len() as u64, contents.used_bytes(), contents.is_folder);
-        Self { id: (0, inode as u64), bytes, used_bytes, links: 1, changed_at: None, is_dir, is_file: !is_dir }
+        Self {
+            id: (0, inode as u64),
+            bytes,
+            used_bytes,
+            links: 1,
+            changed_at: None,
+            is_dir,
+            is_file: !is_dir,
+        }
     }
 
     /// Whether both are of one file, under whatever names.

@@ -4,7 +4,7 @@
 //! takes about as long as the miss itself. So prefetches overlap only if they follow each other closely: 12 ns each in a tight
 //! loop, and 56 with a hundred instructions between them. Hence addresses are collected first, and prefetched together.
 
-use prefetch_index::prefetch_index;
+use skein_data::Warm;
 
 pub(super) const LINE_BYTES: usize = 64;
 /// More would not overlap anyway.
@@ -12,7 +12,7 @@ const MAX_ADDRESSES: usize = 64;
 
 /// Addresses to prefetch. They are never read, so what lies there may be freed meanwhile.
 pub(super) struct Burst {
-    addresses: [usize; MAX_ADDRESSES],
+    addresses: [*const u8; MAX_ADDRESSES],
     len: usize,
 }
 
@@ -20,7 +20,7 @@ impl Burst {
     /// Prefetches all that `collect` adds.
     #[inline]
     pub fn of(collect: impl FnOnce(&mut Self)) {
-        let mut burst = Self { addresses: [0; _], len: 0 };
+        let mut burst = Self { addresses: [std::ptr::null(); _], len: 0 };
         collect(&mut burst);
         burst.prefetch();
     }
@@ -31,7 +31,7 @@ impl Burst {
         if self.len >= MAX_ADDRESSES {
             self.prefetch();
         }
-        self.addresses[self.len] = items.as_ptr().wrapping_add(at).addr();
+        self.addresses[self.len] = items.as_ptr().wrapping_add(at).cast();
         self.len += 1;
     }
 
@@ -44,9 +44,8 @@ impl Burst {
 
     #[inline]
     fn prefetch(&mut self) {
-        let base: &[u8] = &[];
-        for address in &self.addresses[..std::mem::take(&mut self.len)] {
-            prefetch_index(base, address.wrapping_sub(base.as_ptr().addr()));
+        for &address in &self.addresses[..std::mem::take(&mut self.len)] {
+            Warm::ToRead.range(address, 1);
         }
     }
 }

@@ -3,8 +3,7 @@
 //! Copying rows into one buffer costs less than allocating for each, frees them all at once, makes their
 //! size exact, and keeps no network buffer alive through a slice of it.
 
-use prefetch_index::prefetch_index;
-use skein_data::{Key, Space};
+use skein_data::{Key, Space, Warm};
 
 use super::burst::{Burst, LINE_BYTES};
 use super::encoding::{HEADER_BYTES, SPACES};
@@ -95,7 +94,7 @@ impl Rows {
         // Releasing the stripe's lock waits for these writes, and the processor cannot follow so many buffers by itself.
         let (bytes, spare) = (buffer.len() - start, buffer.spare_capacity_mut());
         let ahead = AHEAD_BYTES.saturating_sub(bytes)..AHEAD_BYTES.min(spare.len());
-        ahead.step_by(LINE_BYTES).for_each(|at| prefetch_index(&*spare, at));
+        Warm::ToWrite.value(spare.get(ahead).unwrap_or_default());
         &buffer[value_start..]
     }
 
