@@ -9,13 +9,14 @@
 //! 5. `results` turns it into a [`Report`], which `report` writes as text or as a web page.
 //!
 //! [`bench_peer`] does the same to another database. [`transfers`] is a family of other workloads, made to provoke
-//! convoys and overload.
+//! convoys and overload, and [`event`] sells from one hot key.
 //!
 //! `docs/benchmark.md` defines the workload and the number.
 
 mod audit;
 mod clock;
 mod drive;
+pub mod event;
 mod format;
 mod peer;
 mod progress;

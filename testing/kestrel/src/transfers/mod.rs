@@ -62,7 +62,7 @@ pub fn run(target: &Target, plan: &Plan, tell: ProgressSink) -> Result<Report, E
     Ok(Report::new(plan, &accounts, &record, &samples, outage.as_ref(), checked))
 }
 
-fn fetch_map(cluster: &RemoteCluster) -> Result<ClusterMap, Error> {
+pub(crate) fn fetch_map(cluster: &RemoteCluster) -> Result<ClusterMap, Error> {
     let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
     block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })
 }

@@ -1,5 +1,6 @@
 //! `skein bench`
 
+mod event;
 mod transfers;
 
 use std::io::IsTerminal;
@@ -22,9 +23,9 @@ pub struct Args {
     #[command(flatten)]
     target: TargetArgs,
     /// Bookings to offer each second, by all workers together; or the requests of a --workload
-    #[arg(long, value_name = "N", required_unless_present = "workload")]
+    #[arg(long, value_name = "N", required_unless_present_any = ["workload", "event"])]
     rate: Option<u32>,
-    /// Duration of the run [default: 60s, or with --workload until 5 s after the fault]
+    /// Duration of the run [default: 60s; 10s with --event; with --workload until 5 s after the fault]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     duration: Option<Duration>,
     /// The mix of requests
@@ -63,6 +64,8 @@ pub struct Args {
     report: Option<PathBuf>,
     #[command(flatten)]
     transfers: transfers::Options,
+    #[command(flatten)]
+    event: event::Options,
 }
 
 const NO_FAULT: &str = "none";
@@ -78,6 +81,9 @@ fn fault_names() -> PossibleValuesParser {
 pub fn run(args: Args) -> anyhow::Result<()> {
     if args.transfers.workload.is_some() {
         return transfers::run(&args);
+    }
+    if let Some(draw) = args.event.event {
+        return event::run(&args, draw);
     }
     let Args { traffic, client: style, seed, riders, archive_reads, .. } = args;
     let (rate, duration) = (args.rate.unwrap_or_default(), args.duration.unwrap_or(Duration::from_secs(60)));

@@ -1,0 +1,154 @@
+//! Checks the buyers' orders against each other, and against the database.
+
+use skein_client::{Client, Command, Reply};
+
+use super::Draw;
+use super::buyer::Order;
+use super::sale::{FARE, KEYS_PER_BATCH, Sale};
+use crate::threads::batches;
+use crate::{Error, Findings, Violation};
+
+pub(super) async fn audit(sale: &Sale<'_>, orders: &[Order], client: &Client) -> Result<Findings, Error> {
+    let mut findings = Findings::default();
+    let first = if sale.plan.draw == Draw::Outbox { 2 } else { 1 };
+    let sold = check_tickets(orders, first, &mut findings);
+    let wallets = check_payments(sale.plan.buyers, orders, &mut findings);
+    let mut auditor = Auditor { client, findings };
+
+    let wallets = (0..).zip(wallets).map(|(buyer, left)| (sale.wallet(buyer), Some(left.to_string())));
+    auditor.expect(wallets, Violation::WrongBalance).await?;
+    let records =
+        orders.iter().map(|it| (sale.record(&it.name()), it.ticket.map(|ticket| ticket.to_string())));
+    auditor.expect(records, Violation::PartialBooking).await?;
+
+    let (hot_key, count) = (sale.hot_key(), Some(sold.len().to_string()));
+    match sale.plan.draw {
+        Draw::TicketNumber => {
+            let tickets =
+                sold.iter().map(|(ticket, order)| (format!("{hot_key}:{ticket}"), Some(order.name())));
+            auditor.expect(tickets, Violation::LostBooking).await?;
+            auditor.expect([(hot_key, count)].into_iter(), Violation::DoubledBooking).await?;
+        }
+        Draw::TwoCounters => {
+            let counters = [hot_key, sale.second_counter()].map(|key| (key, count.clone()));
+            auditor.expect(counters.into_iter(), Violation::DoubledBooking).await?;
+        }
+        Draw::BestSeat => auditor.expect_size("ZCARD", &hot_key, sale.seats() - sold.len() as i64).await?,
+        Draw::Outbox => {
+            auditor.expect_size("LLEN", &hot_key, 1 + sold.len() as i64).await?;
+            for (start, page) in (1..).step_by(KEYS_PER_BATCH).zip(sold.chunks(KEYS_PER_BATCH)) {
+                let range = Command::new("LRANGE")
+                    .key(&hot_key)
+                    .integer(start)
+                    .integer(start + page.len() as i64 - 1);
+                let found = client.read(range).await?.into_values()?;
+                if !found.into_iter().eq(page.iter().map(|(_, order)| Some(order.name().into()))) {
+                    auditor
+                        .findings
+                        .add(Violation::LostBooking, || format!("the outbox differs after {start}"));
+                }
+            }
+        }
+    }
+    Ok(auditor.findings)
+}
+
+/// The tickets must count up from `first`, in an order that agrees with real time. Returns them in that order.
+fn check_tickets<'a>(orders: &'a [Order], first: i64, findings: &mut Findings) -> Vec<(i64, &'a Order)> {
+    let mut sold: Vec<_> = orders.iter().filter_map(|order| Some((order.ticket?, order))).collect();
+    sold.sort_by_key(|(ticket, _)| *ticket);
+    let (mut next, mut latest_sent_us) = (first, 0);
+    for &(ticket, order) in &sold {
+        if ticket < next {
+            findings.add(Violation::SeatSoldTwice, || format!("ticket {ticket}"));
+        } else if ticket > next {
+            findings.add(Violation::DoubledBooking, || format!("no buyer got ticket {next}"));
+        }
+        if order.answered_us < latest_sent_us {
+            findings.add(Violation::StaleRead, || {
+                format!("ticket {ticket} was sold before a lower one was ordered")
+            });
+        }
+        (next, latest_sent_us) = (ticket + 1, latest_sent_us.max(order.sent_us));
+    }
+    sold
+}
+
+/// An order is declined if and only if its wallet is short. Returns what each wallet must have left.
+fn check_payments(buyers: usize, orders: &[Order], findings: &mut Findings) -> Vec<i64> {
+    let mut wallets: Vec<_> = (0..buyers).map(Sale::funds).collect();
+    for order in orders {
+        let left = &mut wallets[order.buyer];
+        match (order.ticket, *left >= FARE) {
+            (Some(_), true) => *left -= FARE,
+            (Some(_), false) => findings.add(Violation::NegativeWallet, || format!("order {}", order.name())),
+            (None, true) => findings.add(Violation::FalseDecline, || format!("order {}", order.name())),
+            (None, false) => {}
+        }
+    }
+    wallets
+}
+
+struct Auditor<'a> {
+    client: &'a Client,
+    findings: Findings,
+}
+
+impl Auditor<'_> {
+    async fn expect(
+        &mut self,
+        values: impl Iterator<Item = (String, Option<String>)>,
+        violation: Violation,
+    ) -> Result<(), Error> {
+        for batch in batches(values, KEYS_PER_BATCH) {
+            let found = self.client.mget(batch.iter().map(|(key, _)| key)).await?;
+            self.findings.keys_checked += batch.len() as u64;
+            for ((key, value), found) in batch.into_iter().zip(found) {
+                if found.as_deref() != value.as_ref().map(String::as_bytes) {
+                    self.findings.add(violation, || format!("{key} has {found:?}, and not {value:?}"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn expect_size(&mut self, command: &str, key: &str, size: i64) -> Result<(), Error> {
+        let found = self.client.read(Command::new(command).key(key)).await?;
+        if found != Reply::Integer(size) {
+            self.findings
+                .add(Violation::DoubledBooking, || format!("{key} has the size {found:?}, and not {size}"));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn violations(orders: &[(usize, u32, Option<i64>)]) -> Vec<Violation> {
+        let order = |&(buyer, sent_us, ticket)| Order {
+            buyer,
+            number: 0,
+            sent_us,
+            answered_us: sent_us + 5,
+            refusals: 0,
+            ticket,
+        };
+        let (orders, mut findings) = (Vec::from_iter(orders.iter().map(order)), Findings::default());
+        check_tickets(&orders, 1, &mut findings);
+        check_payments(32, &orders, &mut findings);
+        findings.violations.into_keys().collect()
+    }
+
+    #[test]
+    fn each_wrong_answer_is_found() {
+        assert_eq!(violations(&[(0, 0, Some(2)), (1, 3, Some(1))]), []);
+        assert_eq!(violations(&[(0, 0, Some(2)), (1, 9, Some(1))]), [Violation::StaleRead]);
+        assert_eq!(violations(&[(0, 0, Some(1)), (1, 0, Some(1))]), [Violation::SeatSoldTwice]);
+        assert_eq!(violations(&[(0, 0, Some(1)), (1, 0, Some(3))]), [Violation::DoubledBooking]);
+        assert_eq!(violations(&[(0, 0, None)]), [Violation::FalseDecline]);
+        let spree = Vec::from_iter((1..=6).map(|ticket| (31, 0, Some(ticket))));
+        assert_eq!(violations(&spree), [Violation::NegativeWallet]);
+    }
+}
