@@ -2,7 +2,7 @@
 
 use skein_data::{ShardId, Timestamp};
 use skein_format::{Ballot, NodeId, QuorumAck, TxnId};
-use skein_multicast::Learned::{Decided, Final, LockedEverywhere, Tentative};
+use skein_multicast::Learned::{Decided, Final, LockedEverywhere, OwnIsLast, Tentative};
 use skein_multicast::{Duty, Grant, Leader, Learned, Phase, Progress, Proposal, Step, majority_of};
 
 type Learner = skein_multicast::Learner<char, u8>;
@@ -73,13 +73,26 @@ fn a_vote_counts_only_for_the_final_timestamp_and_the_proposals_ballot() {
     ] {
         let mut learner = learner(&[0, 1]);
         learner.hear_vote(id(), 1, grant(1, HIGH, 0), 'b', 10);
+        assert_eq!(learned(&mut learner), [OwnIsLast]);
         learner.hear_vote(id(), 0, cast, 'a', 10);
-        assert_eq!(
-            learned(&mut learner),
-            Vec::from_iter(counts.then_some(Decided(HIGH, ['a', 'b'].into()))),
-            "{cast:?}"
-        );
+        let expected = if counts { Decided(HIGH, ['a', 'b'].into()) } else { OwnIsLast };
+        assert_eq!(learned(&mut learner), [expected], "{cast:?}");
     }
+}
+
+#[test]
+fn the_last_shard_is_shown_only_the_votes_that_count() {
+    let shown = |learner: &Learner| {
+        learner.others_votes(id(), HIGH).map(|it| Vec::from_iter(it.map(|vote| vote.copied())))
+    };
+    let mut learner = learner(&[0]);
+    learner.hear_vote(id(), 1, grant(1, LOW, 0), 'x', 10);
+    learner.hear_grant(id(), 1, grant(1, HIGH, 0), 10);
+    assert_eq!(shown(&learner), None);
+    learner.hear_held(1, saved(1, 3, 9));
+    assert_eq!(shown(&learner), Some(vec![None]));
+    learner.hear_vote(id(), 1, grant(1, HIGH, 0), 'b', 10);
+    assert_eq!(shown(&learner), Some(vec![Some('b')]));
 }
 
 #[test]
