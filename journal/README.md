@@ -69,6 +69,7 @@ A few words come up everywhere:
 - [The slot map without a full mesh](slot-map-gossip.md)
 - [More data than memory](more-data-than-memory.md)
 - [Setting up the peers](peers.md)
+- [A profile-guided build](optimized-build.md)
 
 ## The code
 

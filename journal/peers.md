@@ -79,3 +79,15 @@ that await the next batch.
 
 A peer's rider who has queued for a second is refused, which counts as over the bound. That rider was over it already,
 and a run at too high a rate then ends a second or two late instead of a minute.
+
+## Peers that batch
+
+The peers above commit each booking by itself, which is not how they would be run at a holiday peak. Two more read the fare at the server, as Skein's script does, and commit
+all bookings that wait at a connection together. Each train uses one of 16 connections, so no two of them want the same seat or count. A booking that shares its seat or wallet with
+an earlier one of its batch waits for the next.
+
+- **PostgreSQL** takes a batch in [one statement](../testing/peers/src/postgres/batch.sql), at read committed. It locks wallets and then points in the order of their riders.
+- **Valkey** takes a pipeline of [script calls](../testing/peers/src/valkey/booking.lua) that ends with `WAITAOF 1 1`, with `appendfsync always` on all three servers.
+  It makes five calls for a booking, by `MGET` and `MSET`. It has no failover here, and its reads can see writes that are not synced yet.
+
+So the trait now has one method for a booking, and a peer says whether it reads first. Neither saves a token, and no rewrite or checkpoint falls within a run.
