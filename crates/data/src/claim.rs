@@ -1,10 +1,11 @@
 //! How a part uses each of its keys, which determines the transactions that it conflicts with.
 
 use std::collections::BTreeMap;
+use std::ptr;
 
 use smallvec::SmallVec;
 
-use crate::{Condition, Key, Op, Part};
+use crate::{Condition, Key, Op, Part, Step};
 
 /// A leader keeps the thresholds of all pending claims on a key in one sorted list, so a part may add only a few.
 const MAX_THRESHOLDS: usize = 4;
@@ -66,6 +67,17 @@ impl Claim {
 }
 
 impl Part {
+    /// The index for [`Part::key`] of a key that is borrowed from this very part. It looks only at the address, so it is far quicker
+    /// than a search, and finds no copy of a key.
+    #[inline]
+    pub fn index_of(&self, key: &Key) -> Option<usize> {
+        let at = ptr::from_ref(key).addr().wrapping_sub(self.steps.as_ptr().addr()) / size_of::<Step>();
+        match self.steps.get(at) {
+            Some(step) => ptr::eq(&step.key, key).then_some(at),
+            None => ptr::eq(&self.token.as_ref()?.key, key).then_some(self.steps.len()),
+        }
+    }
+
     /// One claim for each key that the part touches, its token included, sorted by key.
     pub fn claims(&self) -> Vec<(Key, Claim)> {
         self.claims_by(|key| Some(key.clone()))
@@ -73,9 +85,12 @@ impl Part {
 
     /// Like [`Part::claims`], with each key mapped by `name`. Keys that map to `None` are left out.
     pub fn claims_by<N: Ord>(&self, mut name: impl FnMut(&Key) -> Option<N>) -> Vec<(N, Claim)> {
-        let mut claims = Vec::with_capacity(self.steps.len() + 1);
-        let steps = self.steps.iter().filter(|step| step.op.uses_key());
-        claims.extend(steps.filter_map(|step| Some((name(&step.key)?, Claim::of(&step.op)))));
+        let mut claims = Vec::new();
+        for (at, step) in self.steps.iter().enumerate().filter(|(_, step)| step.op.uses_key()) {
+            let Some(name) = name(&step.key) else { continue };
+            claims.reserve(self.steps.len() + 1 - at);
+            claims.push((name, Claim::of(&step.op)));
+        }
         claims.extend(self.token.iter().filter_map(|token| Some((name(&token.key)?, Claim::Write))));
         if self.is_batch() {
             claims.extend(self.tested_after_adds().filter_map(|key| Some((name(key)?, Claim::Write))));

@@ -21,6 +21,8 @@ pub struct Prefetched {
     pub applied: Index,
     /// Each record, with the index of its key in the part.
     records: Vec<(usize, Option<Record>)>,
+    /// For each of the part's first keys, where its record is. Beyond the end of `records`, this says nothing.
+    places: [u8; MAX_KEYS],
 }
 
 impl Prefetched {
@@ -30,26 +32,36 @@ impl Prefetched {
         applied: Index,
         mut look: impl FnMut(&Key) -> Option<Option<Record>>,
     ) -> Option<Self> {
-        let mut fetched =
-            Self { applied, records: Vec::with_capacity(part.lookups().take(MAX_KEYS).count()) };
+        let records = Vec::with_capacity(part.lookups().take(MAX_KEYS).count());
+        let mut fetched = Self { applied, records, places: [u8::MAX; MAX_KEYS] };
         for (at, key) in part.lookups() {
-            if fetched.find(part, key).is_none() {
+            let place = fetched.search(part, key).unwrap_or(fetched.records.len());
+            if place == fetched.records.len() {
                 let record = look(key)?;
-                if fetched.records.len() < MAX_KEYS && record.as_ref().is_none_or(is_small) {
-                    fetched.records.push((at, record));
+                if place == MAX_KEYS || !record.as_ref().is_none_or(is_small) {
+                    continue;
                 }
+                fetched.records.push((at, record));
             }
+            fetched.places.get_mut(at).into_iter().for_each(|slot| *slot = place as u8);
         }
         Some(fetched)
     }
 
-    /// The keys that it has records for.
-    pub fn keys<'a>(&self, part: &'a Part) -> impl Iterator<Item = &'a Key> {
-        self.records.iter().map(|(at, _)| part.key(*at))
+    /// Each record, with the index of its key in the part.
+    pub fn records(&self) -> &[(usize, Option<Record>)] {
+        &self.records
     }
 
+    #[inline]
     fn find(&self, part: &Part, key: &Key) -> Option<&Option<Record>> {
-        self.records.iter().find(|(at, _)| part.key(*at) == key).map(|(_, record)| record)
+        let place = part.index_of(key).and_then(|at| self.places.get(at));
+        let found = place.and_then(|&place| self.records.get(usize::from(place)));
+        found.or_else(|| self.records.get(self.search(part, key)?)).map(|(_, record)| record)
+    }
+
+    fn search(&self, part: &Part, key: &Key) -> Option<usize> {
+        self.records.iter().position(|(at, _)| part.key(*at) == key)
     }
 }
 

@@ -46,6 +46,8 @@ struct Node {
     /// Each frame, with the time at which it arrives.
     frames: VecDeque<(u64, NodeId, Vec<u8>)>,
     requests: Vec<(Ticket, Prepared)>,
+    /// Like a frontend, it keeps each request until its reply.
+    pending: Map<Ticket, Prepared>,
     /// What the last turn has left for other threads.
     effects: Vec<Effect>,
     sent: BTreeMap<NodeId, Vec<u8>>,
@@ -190,8 +192,8 @@ fn start(slots: &SlotMap) -> Vec<Node> {
         let (settings, now) = (Settings::new(slots.clone(), 3), Now { monotonic_us: 0, wall_us: WALL_US });
         let mut replica = Replica::new(id, settings, Stored::default(), None, nonce, now);
         replica.initialize(1 + u64::from(id.shard));
-        let (store, applied, frames, requests, effects, sent, spent) = Default::default();
-        Node { id, replica, store, applied, frames, requests, effects, sent, spent }
+        let (store, applied, frames, requests, pending, effects, sent, spent) = Default::default();
+        Node { id, replica, store, applied, frames, requests, pending, effects, sent, spent }
     };
     ids.zip(1..).map(node).collect()
 }
@@ -205,6 +207,7 @@ fn main() {
         let request = Prepared::new(transaction, &slots);
         request.encode();
         request.part(node.id.shard).into_iter().for_each(|part| node.fetch(part));
+        node.pending.insert(ticket, request.clone());
         node.requests.push((ticket, request));
     };
     let (mut unsent, mut committed, end_us) = (Map::default(), 0_u32, START_US + 1_000 * duration_ms);
@@ -225,6 +228,7 @@ fn main() {
             }
             node.spent += if is_loaded { began.elapsed() } else { Duration::ZERO };
             for (ticket, answer) in node.serve_effects() {
+                node.pending.remove(&ticket);
                 match unsent.remove(&ticket) {
                     Some(commit) => submit(node, ticket, commit),
                     None => committed += u32::from(matches!(answer, Some(Answer::Committed(_)))),

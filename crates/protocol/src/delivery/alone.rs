@@ -13,6 +13,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::certify::Run;
 use super::flow::PartCosts;
+use super::overlay::Located;
 use super::{Ending, Env, Open, Owner, Scheduler};
 use crate::context::Context;
 use crate::{Decision, Event, Mark, PreparedPart, TxnId};
@@ -30,7 +31,7 @@ impl Scheduler {
     pub(super) fn is_uncontended(
         &mut self,
         id: TxnId,
-        part: &PreparedPart,
+        (part, located): (&PreparedPart, &Located),
         timestamp: Timestamp,
         is_script: bool,
         store: &impl View,
@@ -39,8 +40,8 @@ impl Scheduler {
         if self.conflicts.has_slot_reader() || part.takes_snapshot().is_some() {
             return false;
         }
-        let contested =
-            part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
+        let contested = part
+            .claims_by(|key| located.row(key, &self.overlay).filter(|&row| self.conflicts.is_claimed(row)));
         let lock = self.enter(id, part, contested, timestamp);
         self.conflicts.set_script(lock, is_script);
         let passes = self.conflicts.may_pass(lock, timestamp, &self.overlay.over(store), cx);

@@ -6,6 +6,7 @@
 use skein_data::{Applied, Timestamp, TokenWindow, View, replay, run_within};
 
 use super::flow::{LOGGING_FACTOR, PartCosts};
+use super::overlay::Located;
 use super::{Env, Open, Scheduler};
 use crate::{Decision, PreparedPart, TxnId};
 
@@ -66,9 +67,23 @@ impl Scheduler {
         store: &impl View,
         env: &Env,
     ) -> Option<Applied> {
+        self.run_alone_at((part, &self.overlay.locate(part)), window, timestamp, allowance, store, env)
+    }
+
+    /// The same for a part whose rows are known.
+    pub(super) fn run_alone_at(
+        &mut self,
+        (part, located): (&PreparedPart, &Located),
+        window: TokenWindow,
+        timestamp: Timestamp,
+        allowance: u64,
+        store: &impl View,
+        env: &Env,
+    ) -> Option<Applied> {
         let store = self.overlay.shortcut(part, store);
         let budget = env.cx.settings.limits.budget(allowance);
-        let mut applied = run_within(budget, part, window, timestamp, &self.overlay.over(&store))?;
+        let mut applied =
+            run_within(budget, part, window, timestamp, &self.overlay.over(&store).for_part(located))?;
         if part.logging_bytes(&applied.verdict) > allowance {
             return None;
         }

@@ -20,7 +20,8 @@ use std::hash::{BuildHasher, Hasher};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use skein_data::{Key, Record, Space, View, Write};
+use skein_data::{Key, Part, Record, Space, View, Write};
+use smallvec::SmallVec;
 
 use super::dense_slab::DenseSlab;
 use crate::{Index, PrefetchedView, PreparedPart};
@@ -60,6 +61,29 @@ struct Row {
     rests_on: Index,
 }
 
+/// The rows of a part's keys, so that each is looked up once. It is out of date as soon as the overlay gains or loses a row.
+pub(super) struct Located<'a> {
+    part: &'a Part,
+    /// By the index of the key in the part.
+    rows: SmallVec<[Option<u32>; 16]>,
+}
+
+impl Located<'_> {
+    /// The row of any key. Only those that are borrowed from the part need no lookup.
+    #[inline]
+    pub fn row(&self, key: &Key, overlay: &Overlay) -> Option<RowId> {
+        match self.part.index_of(key) {
+            Some(at) => self.rows[at].map(|row| row as RowId),
+            None => overlay.find(key),
+        }
+    }
+
+    /// The row of each step's key, and then that of the token.
+    pub fn rows(&self) -> impl Iterator<Item = Option<RowId>> {
+        self.rows.iter().map(|row| row.map(|row| row as RowId))
+    }
+}
+
 impl Overlay {
     /// Creates the overlay of a leader whose first block is `start`. Clients choose the keys, so `seed` should be
     /// secret.
@@ -78,14 +102,24 @@ impl Overlay {
     }
 
     /// The name alone is hashed in one step, and the spaces are too few to crowd the table.
+    #[inline]
     fn hash(&self, key: &Key) -> u64 {
         let mut hasher = self.hasher.build_hasher();
         hasher.write(&key.name);
         hasher.finish()
     }
 
+    #[inline]
     pub fn find(&self, key: &Key) -> Option<RowId> {
         self.by_key.find(self.hash(key), |&row| self.rows[row as RowId].key == *key).map(|&row| row as RowId)
+    }
+
+    #[inline]
+    pub fn locate<'a>(&self, part: &'a Part) -> Located<'a> {
+        let mut rows = SmallVec::new();
+        let keys = part.steps.iter().map(|step| &step.key).chain(part.token.iter().map(|token| &token.key));
+        keys.for_each(|key| rows.push(self.find(key).map(|row| row as u32)));
+        Located { part, rows }
     }
 
     /// Finds or makes the key's row, which the caller must then pin.
@@ -202,14 +236,15 @@ impl Overlay {
 
     /// Copies a locked part's prefetched records into its rows, before they can become stale.
     pub fn keep_fetched(&mut self, share: &PreparedPart, store: &impl View) {
-        let shortcut = self.shortcut(share, store);
-        for key in shortcut.fetched.iter().flat_map(|fetched| fetched.keys(share)) {
-            self.record(self.find(key).expect("a claimed key has a row"), &shortcut);
+        for (at, found) in self.shortcut(share, store).fetched.iter().flat_map(|fetched| fetched.records()) {
+            let row = self.find(share.key(*at)).expect("a claimed key has a row");
+            let Row { key, record, .. } = &self.rows[row];
+            record.get_or_init(|| if self.hides(key) { None } else { found.clone() });
         }
     }
 
     pub fn over<'a, V: View>(&'a self, store: &'a V) -> Layered<'a, V> {
-        Layered { overlay: self, store, rests_on: self.all_rest_on.into() }
+        Layered { overlay: self, store, located: None, rests_on: self.all_rest_on.into() }
     }
 }
 
@@ -217,10 +252,16 @@ impl Overlay {
 pub(super) struct Layered<'a, V> {
     overlay: &'a Overlay,
     store: &'a V,
+    located: Option<&'a Located<'a>>,
     rests_on: Cell<Index>,
 }
 
-impl<V> Layered<'_, V> {
+impl<'a, V> Layered<'a, V> {
+    /// The same view, which is quicker for this part.
+    pub fn for_part(self, located: &'a Located) -> Self {
+        Self { located: Some(located), ..self }
+    }
+
     pub fn overlay(&self) -> &Overlay {
         self.overlay
     }
@@ -240,7 +281,8 @@ impl<V: View> Layered<'_, V> {
     /// The key's record in the overlay, or `None` if the store must be asked.
     #[inline]
     fn shadowed(&self, key: &Key) -> Option<Option<Record>> {
-        let Some(row) = self.overlay.find(key) else { return self.overlay.hides(key).then_some(None) };
+        let row = self.located.map_or_else(|| self.overlay.find(key), |it| it.row(key, self.overlay));
+        let Some(row) = row else { return self.overlay.hides(key).then_some(None) };
         self.rests_on.update(|index| index.max(self.overlay.rows[row].rests_on));
         self.overlay.record(row, self.store).map(Option::<&Record>::cloned)
     }

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within};
 
 use super::flow::{Backpressure, PartCosts};
+use super::overlay::Located;
 use super::{Env, LockId, Owner, Scheduler};
 use crate::context::Context;
 use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};
@@ -47,6 +48,8 @@ pub(super) struct Reads {
 struct Evaluated {
     id: TxnId,
     verdict: Verdict,
+    /// The size of that.
+    bytes: u64,
     /// The last block that its result depends on.
     needs: Index,
 }
@@ -66,8 +69,8 @@ impl Reads {
         if needs <= env.group.commit() {
             return env.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), env.cx);
         }
-        self.count_answer(&verdict, env.cx);
-        self.confirmed.push(Evaluated { id, verdict, needs });
+        let bytes = self.count_answer(&verdict, env.cx);
+        self.confirmed.push(Evaluated { id, verdict, bytes, needs });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -89,10 +92,12 @@ impl Reads {
         self.large_answer_bytes
     }
 
-    fn count_answer(&mut self, verdict: &Verdict, cx: &Context) {
+    /// Returns its size.
+    fn count_answer(&mut self, verdict: &Verdict, cx: &Context) -> u64 {
         let bytes = verdict.size_bytes() as u64;
         self.answer_bytes += bytes;
         self.large_answer_bytes += if_large(bytes, cx);
+        bytes
     }
 }
 
@@ -114,10 +119,13 @@ impl Scheduler {
         if handling_bytes > self.allowance(env) {
             return self.defer_read(id, part, env);
         }
-        part.steps.iter().for_each(|step| self.conflicts.note_read(&step.key, &self.overlay, env.cx));
-        if !part.steps.iter().any(|step| self.conflicts.delays_reads(&step.key, &self.overlay)) {
-            return self.evaluate(id, part, store, env);
+        let located = self.overlay.locate(&part);
+        let rows = || located.rows().take(part.steps.len());
+        rows().flatten().for_each(|row| self.conflicts.note_read(row, env.cx));
+        if !rows().any(|row| self.conflicts.delays_reads(row)) {
+            return self.evaluate_at(id, &part, &located, store, env);
         }
+        drop(located);
         self.throttle.charge(handling_bytes, env.cx);
         let doubt = self.doubt_before_reads(&part.claims_by(|key| self.overlay.find(key)), store, env.cx);
         if let Some(backpressure) = doubt {
@@ -152,7 +160,7 @@ impl Scheduler {
 
     pub(super) fn step_reads(&mut self, lock: LockId, store: &impl View, env: &mut Env) {
         let (keys, timestamp) = &self.reads.locked[&lock];
-        let clear = !keys.iter().any(|key| self.conflicts.delays_reads(key, &self.overlay));
+        let clear = !keys.iter().any(|key| self.conflicts.delays_reads(self.overlay.find(key)));
         if clear || self.conflicts.may_pass(lock, *timestamp, &self.overlay.over(store), env.cx) {
             let held_up_writers = self.conflicts.has_waiters(lock);
             let keys = self.unlock_reads(lock);
@@ -206,22 +214,33 @@ impl Scheduler {
     }
 
     pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
+        self.evaluate_at(id, &part, &self.overlay.locate(&part), store, env);
+    }
+
+    fn evaluate_at(
+        &mut self,
+        id: TxnId,
+        part: &Arc<PreparedPart>,
+        located: &Located,
+        store: &impl View,
+        env: &mut Env,
+    ) {
         let window = self.timekeeper.window(env.cx);
         let budget = env.cx.settings.limits.budget(self.allowance(env));
-        let store = self.overlay.shortcut(&part, store);
-        let view = self.overlay.over(&store);
-        let run = run_within(budget, &part, window, Timestamp::default(), &view);
+        let store = self.overlay.shortcut(part, store);
+        let view = self.overlay.over(&store).for_part(located);
+        let run = run_within(budget, part, window, Timestamp::default(), &view);
         // A large answer earns a pause. If it could be given during one, a stream of them would never let that end.
         let Some(run) = run.filter(|run| run.verdict.size_bytes() as u64 <= budget.allowance_bytes) else {
             self.throttle.charge_attempt(env.cx);
-            return self.defer_read(id, part, env);
+            return self.defer_read(id, part.clone(), env);
         };
         self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
         let verdict = run.verdict;
-        self.reads.count_answer(&verdict, env.cx);
+        let bytes = self.reads.count_answer(&verdict, env.cx);
         let read_round = env.group.leader().read_index.request();
         let needs = view.rests_on();
-        self.reads.evaluated.push_back((read_round, Evaluated { id, verdict, needs }));
+        self.reads.evaluated.push_back((read_round, Evaluated { id, verdict, bytes, needs }));
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {
@@ -230,8 +249,7 @@ impl Scheduler {
         while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= read_round) {
             confirmed.push(read);
         }
-        for Evaluated { id, verdict, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
-            let bytes = verdict.size_bytes() as u64;
+        for Evaluated { id, verdict, bytes, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
             *answer_bytes -= bytes;
             *large_answer_bytes -= if_large(bytes, env.cx);
             self.throttle.on_answered(bytes, env.cx);

@@ -3,11 +3,11 @@
 //! From this shard's vote until its delivery, a writer may commit without another message from this leader. An
 //! inherited transaction counts as voted, because an earlier leader may have voted on it.
 
-use skein_data::{Claim, Key};
+use skein_data::Claim;
 
 use super::{Conflicts, Lock, LockId, Owner};
 use crate::context::Context;
-use crate::delivery::overlay::{Overlay, RowId};
+use crate::delivery::overlay::RowId;
 
 impl Lock {
     fn written_rows(&self) -> impl Iterator<Item = RowId> {
@@ -54,15 +54,15 @@ impl Conflicts {
         self.locks[id].voted_up_to.is_some()
     }
 
-    pub fn has_voted_writer(&self, key: &Key, overlay: &Overlay) -> bool {
-        overlay.find(key).and_then(|row| self.queues.get(row)).is_some_and(|queue| queue.voted_writers > 0)
-            || self.flushes.locks().any(|flush| self.has_voted(flush))
-    }
-
-    /// Whether a read of `key` waits.
-    pub fn delays_reads(&self, key: &Key, overlay: &Overlay) -> bool {
-        self.has_voted_writer(key, overlay)
-            || overlay.find(key).is_some_and(|row| self.imminent_writer(row).is_some())
+    /// Whether a read of the key with this row waits.
+    #[inline]
+    pub fn delays_reads(&self, row: Option<RowId>) -> bool {
+        let has_writer = |row: RowId| {
+            self.queues.get(row).is_some_and(|queue| queue.voted_writers > 0)
+                || self.imminent_writer(row).is_some()
+        };
+        row.is_some_and(has_writer)
+            || (self.has_flush() && self.flushes.locks().any(|flush| self.has_voted(flush)))
     }
 
     /// The floor of the key's next writer, if that involves no other shard and waits only for transactions that have
@@ -83,9 +83,9 @@ impl Conflicts {
         locks.filter_map(|lock| Some(lock.voted_up_to?.max(lock.floor.counter))).chain(imminent).max()
     }
 
-    /// Notes a read of `key`. If it must wait, the key's writers vote late for as long as reads keep coming.
-    pub fn note_read(&mut self, key: &Key, overlay: &Overlay, cx: &Context) {
-        if let Some(queue) = overlay.find(key).and_then(|row| self.queues.get_mut(row))
+    /// Notes a read of a key. If it must wait, the key's writers vote late for as long as reads keep coming.
+    pub fn note_read(&mut self, row: RowId, cx: &Context) {
+        if let Some(queue) = self.queues.get_mut(row)
             && (queue.voted_writers > 0 || cx.now_us < queue.late_votes_until_us)
         {
             queue.late_votes_until_us = cx.now_us + cx.timing.failover_us();
