@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use skein_data::{Map, ShardId};
 
+use crate::effect_queue::EffectQueue;
 use crate::outbox::Outbox;
 use crate::time::ProcessStalls;
 use crate::time::clock_skew::PeerClocks;
@@ -49,7 +50,7 @@ pub(crate) struct Context {
     pub bulk_until_us: u64,
     /// For each node, when part of a large message last came from it, and the read that this answers, if any.
     pub arrivals: Map<NodeId, (u64, Option<TxnId>)>,
-    pub effects: VecDeque<Effect>,
+    pub effects: EffectQueue,
     /// Messages to itself, such as a part for a destination that the delegate happens to lead.
     pub loopback: VecDeque<Message>,
     pub outbox: Outbox,
@@ -119,20 +120,20 @@ impl Context {
         if let Message::Group(header, _) = &mut message {
             let (time, keep_tokens_ms) =
                 (self.shard_clock.read(self.monotonic_us), self.settings.keep_tokens_ms);
-            *header = GroupHeader { time, keep_tokens_ms, ..self.header.clone() };
+            **header = GroupHeader { time, keep_tokens_ms, ..self.header.clone() };
         }
         if to == self.me && matches!(message, Message::Group(..)) {
             // This is for its predecessor or its successor.
-            self.effects.push_back(Effect::Send(to, message));
+            self.effects.push(Effect::Send(to, message));
         } else if to == self.me {
             self.loopback.push_back(message);
         } else if !self.is_learner {
             self.send_waiting(to);
             let ping = self.measurements.ping(to, &message, self.now_us, &self.settings.timing);
-            self.effects.push_back(Effect::Send(to, message));
+            self.effects.push(Effect::Send(to, message));
             if let Some(ping) = ping {
                 self.ping_monotonic_us = self.monotonic_us;
-                self.effects.push_back(Effect::Send(to, ping));
+                self.effects.push(Effect::Send(to, ping));
             }
         }
     }
@@ -185,12 +186,13 @@ impl Context {
 
     fn send_waiting(&mut self, to: NodeId) {
         if !self.outbox.is_empty() {
-            self.effects.extend(self.outbox.take(to).into_iter().map(|message| Effect::Send(to, message)));
+            self.outbox.take(to).into_iter().for_each(|message| self.effects.push(Effect::Send(to, message)));
         }
     }
 
+    #[inline(always)]
     pub fn emit(&mut self, effect: Effect) {
-        self.effects.push_back(effect);
+        self.effects.push(effect);
     }
 
     pub fn report(&mut self, event: Event) {

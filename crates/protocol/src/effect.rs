@@ -15,6 +15,7 @@ pub type Ticket = u64;
 /// One thing for the host to do. `Apply`, `Checkpoint` and the installing of a snapshot must happen in the
 /// order asked; everything else may take its time.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "the large ones are queued in boxes")]
 pub enum Effect {
     /// Send a message to another node. One to the replica's own id is for its predecessor or its successor.
     Send(NodeId, Message),

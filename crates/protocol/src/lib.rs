@@ -25,6 +25,7 @@ mod context;
 mod delegate;
 mod delivery;
 mod effect;
+mod effect_queue;
 mod group;
 mod inspection;
 mod lanes;

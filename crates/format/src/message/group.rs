@@ -9,7 +9,7 @@ use crate::{Ballot, Block, BootId, Complaint, HardState, History, Index, NodeId,
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum GroupMessage {
     /// From the leader: new blocks, or a heartbeat.
-    Append(Append),
+    Append(Box<Append>),
     /// Asks for the blocks after the first of these positions that the receiver's log holds.
     Fetch {
         /// The end of the sender's log, and a position that it expects the receiver to share.

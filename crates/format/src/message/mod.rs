@@ -27,7 +27,7 @@ pub const PEER_PROTOCOL: u8 = 18;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     /// Between the replicas of one shard.
-    Group(GroupHeader, GroupMessage),
+    Group(Box<GroupHeader>, GroupMessage),
     /// Between those too, about their disks and their leader.
     Health(Health),
     /// A replica has saved its leader's log and clock this far. For its leader, and for whoever else waits.
@@ -53,10 +53,13 @@ pub enum Message {
     },
 }
 
+// Every message is moved half a dozen times. Up to this size that takes a few instructions, and no call.
+const _: () = assert!(size_of::<Message>() <= 104, "put what is large and rare in a box");
+
 /// The header of every message between the replicas of one shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupHeader {
-    /// The replicas' epochs, as the sender knows them. They are behind a pointer to keep [`Message`] small.
+    /// The replicas' epochs, as the sender knows them.
     pub epochs: Arc<Epochs>,
     /// The origin of the sender's disk.
     pub origin: Option<Origin>,
@@ -122,7 +125,7 @@ impl Message {
 
 impl From<GroupMessage> for Message {
     fn from(message: GroupMessage) -> Self {
-        Self::Group(GroupHeader::default(), message)
+        Self::Group(Box::default(), message)
     }
 }
 

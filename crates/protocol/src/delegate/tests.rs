@@ -123,7 +123,7 @@ impl Rig {
     fn refusals(&mut self) -> Vec<(Ticket, Refusal)> {
         let refusal =
             |effect| if let Effect::Reply(ticket, Err(why)) = effect { Some((ticket, why)) } else { None };
-        self.cx.effects.drain(..).filter_map(refusal).collect()
+        std::iter::from_fn(|| self.cx.effects.pop()).filter_map(refusal).collect()
     }
 }
 

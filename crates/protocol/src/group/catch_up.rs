@@ -39,7 +39,7 @@ impl Group {
             return;
         }
         let answer = match (after.into_iter().find(|&position| self.log.holds(position)), nonce) {
-            (Some(after), None) => GroupMessage::Append(self.append_after(from, after, cx)),
+            (Some(after), None) => GroupMessage::Append(Box::new(self.append_after(from, after, cx))),
             (Some(after), Some(nonce)) => {
                 let blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
                 GroupMessage::Blocks { nonce, after, blocks, tail: self.log.tail(), commit: self.commit }

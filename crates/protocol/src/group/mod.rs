@@ -211,7 +211,7 @@ impl Group {
             GroupMessage::NeedCheckpoint(index) => {
                 self.retention.checkpoint_needed = self.retention.checkpoint_needed.max(index)
             }
-            GroupMessage::Append(append) => self.on_append(from, append, cx),
+            GroupMessage::Append(append) => self.on_append(from, *append, cx),
             GroupMessage::Superseded | GroupMessage::FetchAsLearner { .. } => {}
             _ if matches!(self.phase, Phase::Recovering(_)) => {}
             GroupMessage::PreVote { tail } => {

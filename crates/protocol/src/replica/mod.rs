@@ -118,6 +118,7 @@ impl Replica {
     }
 
     /// A client wants a transaction or a read done. Exactly one [`Effect::Reply`] follows, in time.
+    #[inline]
     pub fn handle_request(&mut self, ticket: Ticket, transaction: Prepared) {
         self.inbox.push_back(Input::Submit(ticket, transaction));
     }
@@ -133,6 +134,7 @@ impl Replica {
     }
 
     /// A message has come from another node of this cluster.
+    #[inline]
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         self.inbox.push_back(Input::Message(from, message));
     }
@@ -346,8 +348,9 @@ impl Replica {
     }
 
     /// The next thing for the host to do.
+    #[inline(always)]
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        self.cx.effects.pop_front()
+        self.cx.effects.pop()
     }
 
     /// Its configuration.

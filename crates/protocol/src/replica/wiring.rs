@@ -80,7 +80,7 @@ impl Replica {
             Message::Group(header, message) if from == cx.me => {
                 self.group.receive_from_counterpart(&header, message, cx)
             }
-            Message::Group(header, message) if is_peer => self.receive_from_peer(from, header, message),
+            Message::Group(header, message) if is_peer => self.receive_from_peer(from, &header, message),
             Message::Health(health) if is_peer => self.on_health(from, health),
             Message::Group(..) | Message::Health(_) => {}
             Message::Ack(ack) => {
@@ -225,7 +225,7 @@ impl Replica {
         }
     }
 
-    fn receive_from_peer(&mut self, from: NodeId, header: GroupHeader, message: GroupMessage) {
+    fn receive_from_peer(&mut self, from: NodeId, header: &GroupHeader, message: GroupMessage) {
         let Self { cx, group, .. } = self;
         if !group.meet(from, *header.epochs, &message, cx) {
             return;

@@ -114,7 +114,8 @@ mod tests {
         let is_question = |effect: &Effect| {
             matches!(effect, Effect::Send(_, crate::Message::Routing(Routing::AskHolds(_))))
         };
-        let questions = |cx: &mut Context| cx.effects.drain(..).filter(is_question).count();
+        let questions =
+            |cx: &mut Context| std::iter::from_fn(|| cx.effects.pop()).filter(is_question).count();
         let mut watch = LogWatch::new(2);
         watch.on_committed(1, held(1, 200), cx);
         watch.check(1, ballot(2), cx);

@@ -8,7 +8,7 @@ use std::fmt;
 
 use skein_data::Map;
 use skein_data::limits::CHEAP_COST_BYTES;
-use skein_protocol::{Append, Block, Effect, GroupMessage, Message, NodeId, Request, TURN_REQUESTS};
+use skein_protocol::{Block, Effect, GroupMessage, Message, NodeId, Request, TURN_REQUESTS};
 
 const TURN_NS: u64 = 2_000;
 /// A system call and the network stack, for each peer that a turn reads from or writes to.
@@ -84,10 +84,8 @@ impl Work {
     /// Counts a message, unless the turn has had its `most_bytes` from that peer.
     pub(super) fn try_receive(&mut self, from: NodeId, message: &Message, most_bytes: usize) -> bool {
         let blocks = match message {
-            Message::Group(
-                _,
-                GroupMessage::Append(Append { blocks, .. }) | GroupMessage::Blocks { blocks, .. },
-            ) => &blocks[..],
+            Message::Group(_, GroupMessage::Append(append)) => &append.blocks[..],
+            Message::Group(_, GroupMessage::Blocks { blocks, .. }) => blocks,
             _ => &[],
         };
         let bytes = MESSAGE_BYTES + payload_bytes(blocks);

@@ -244,10 +244,8 @@ fn blocks(blocks: &[Block]) -> String {
 
 pub(super) fn message(message: &Message) -> String {
     match message {
-        Message::Group(
-            _,
-            GroupMessage::Append(Append { ballot, after, blocks: sent, commit, clock, .. }),
-        ) => {
+        Message::Group(_, GroupMessage::Append(append)) => {
+            let Append { ballot, after, blocks: sent, commit, clock, .. } = &**append;
             format!("append {ballot:?} after {}{}, commit {commit}, clock {clock}", after.index, blocks(sent))
         }
         Message::Group(_, GroupMessage::Blocks { after, blocks: sent, tail, .. }) => {

@@ -130,7 +130,7 @@ impl Group {
                 ..self.append_after(peer, self.log.position(sent), cx)
             };
             sent += append.blocks.len() as u64;
-            cx.send(peer, GroupMessage::Append(append));
+            cx.send(peer, GroupMessage::Append(Box::new(append)));
             if sent == tail {
                 break;
             }

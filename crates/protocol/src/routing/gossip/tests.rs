@@ -62,9 +62,7 @@ impl Cluster {
             for ((gossip, cx), (links, messages)) in self.nodes.iter_mut().zip(&mut self.sent) {
                 (cx.now_us, cx.monotonic_us) = (self.now.monotonic_us, self.now.monotonic_us);
                 gossip.flush(cx);
-                while let Some(Effect::Send(to, Message::Routing(Routing::Gossip(map)))) =
-                    cx.effects.pop_front()
-                {
+                while let Some(Effect::Send(to, Message::Routing(Routing::Gossip(map)))) = cx.effects.pop() {
                     self.in_flight.push((to, map));
                     links.insert(to);
                     *messages += 1;

@@ -1,0 +1,37 @@
+//! The effects that the host has yet to take. An [`Effect`] is hundreds of bytes, but the two kinds that every request causes are small.
+
+use std::collections::VecDeque;
+
+use skein_data::Answer;
+
+use crate::{Effect, Message, NodeId, Refusal, Ticket};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct EffectQueue(VecDeque<Queued>);
+
+#[derive(Clone, Debug)]
+enum Queued {
+    Send(NodeId, Message),
+    Reply(Ticket, Result<Answer, Refusal>),
+    Other(Box<Effect>),
+}
+
+impl EffectQueue {
+    #[inline(always)]
+    pub fn push(&mut self, effect: Effect) {
+        self.0.push_back(match effect {
+            Effect::Send(to, message) => Queued::Send(to, message),
+            Effect::Reply(ticket, answer) => Queued::Reply(ticket, answer),
+            other => Queued::Other(Box::new(other)),
+        });
+    }
+
+    #[inline(always)]
+    pub fn pop(&mut self) -> Option<Effect> {
+        Some(match self.0.pop_front()? {
+            Queued::Send(to, message) => Effect::Send(to, message),
+            Queued::Reply(ticket, answer) => Effect::Reply(ticket, answer),
+            Queued::Other(effect) => *effect,
+        })
+    }
+}
