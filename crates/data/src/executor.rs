@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::counter::added;
 use crate::guess::GuessCheck;
 use crate::limits::{CHEAP_COST_BYTES, MAX_VALUE_BYTES};
-use crate::record::{counter, string};
+use crate::record::string;
 use crate::{
     Blob, Budget, Cost, Deadline, Due, Key, Output, Record, ShardTime, StepError, Timestamp, Value, Version,
     View, Write,
@@ -250,12 +251,8 @@ impl<'a, V: View> Executor<'a, V> {
     }
 
     pub fn add(&mut self, key: &Key, n: i64) -> Result<(), StepError> {
-        let old = self.get(key)?;
-        let sum = counter(old.as_ref())?.checked_add(n).ok_or(StepError::Overflow)?;
-        let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
-        let version = Version { latest: before.latest.max(self.timestamp), adds: before.adds + 1 };
-        self.written
-            .insert(key, Some(Record { value: Value::String(format_integer(sum)), version, deadline_ms }));
+        let sum = added(self.get(key)?.as_ref(), n, self.timestamp)?;
+        self.written.insert(key, Some(sum));
         Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //! thread anyway, so that the leader never waits for the disk, and it passes on the records. The leader uses them
 //! instead of its store, unless the key may have been written since (see `delivery::overlay`).
 
-use skein_data::{Key, Part, Record, View};
+use skein_data::{Key, Part, Record, View, Warm};
 
 use crate::Index;
 
@@ -46,6 +46,12 @@ impl Prefetched {
             fetched.places.get_mut(at).into_iter().for_each(|slot| *slot = place as u8);
         }
         Some(fetched)
+    }
+
+    /// Starts to load its records into the processor's cache.
+    #[inline]
+    pub fn warm(&self, purpose: Warm) {
+        purpose.value(&self.records[..]);
     }
 
     /// Each record, with the index of its key in the part.

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The result of running a part.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Applied {
     /// The verdict that the part gets now.
     pub verdict: Verdict,

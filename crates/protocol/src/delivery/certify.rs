@@ -33,14 +33,16 @@ impl Scheduler {
         if self.throttle.holds(id) {
             return None;
         }
-        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
         let decision = if let Run::Delivery(decision) = run { Some(decision) } else { None };
+        let kept = decision.and_then(|decision| self.take_kept_run(id, decision, store));
+        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
         let known_bytes =
             part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
         let (budget, view) = (env.cx.settings.limits.budget(allowance), self.overlay.over(store));
         let window = proposed.window;
         let applied = match run {
             _ if known_bytes > allowance => None,
+            _ if kept.as_ref().is_some_and(|kept| kept.cost.total_bytes() <= allowance) => kept,
             Run::Vote(timestamp) => run_within(budget, part, window, timestamp, &view),
             Run::VoteAt(timestamp, now_ms) => {
                 run_within(budget, part, TokenWindow { now_ms, ..window }, timestamp, &view)

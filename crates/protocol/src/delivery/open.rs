@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use skein_data::{ShardId, Timestamp, Transaction, Verdict};
+use skein_data::{Map, ShardId, Timestamp, Transaction, Verdict};
 use skein_multicast::Phase;
 
 use super::LockId;
+use super::kept_run::KeptRun;
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Dating, Decision, Index, Outcome, PreparedPart, Proposed, TimeLimit, Vote};
+use crate::{Dating, Decision, Index, Outcome, PreparedPart, Proposed, TimeLimit, TxnId, Vote};
 
 pub(super) type Progress = skein_multicast::Progress<Vote, Arc<Decision>>;
 
@@ -30,6 +31,7 @@ pub(super) struct Open {
     pub withholds_summary: bool,
     /// The verdict with its outputs, if the vote has only their sizes.
     pub withheld: Option<Verdict>,
+    pub kept_run: Option<KeptRun>,
     /// Present only if the time matters to some part of the transaction.
     pub dating: Option<Box<DatingRecord>>,
 }
@@ -61,6 +63,64 @@ pub(super) struct DatingRecord {
     pub index: Index,
 }
 
+/// The open transactions by their ids. Each has a box, so that the table stays small and recently freed memory is reused.
+#[derive(Clone, Debug, Default)]
+pub(super) struct OpenTxns(Map<TxnId, Box<Open>>);
+
+impl OpenTxns {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn contains_key(&self, id: &TxnId) -> bool {
+        self.0.contains_key(id)
+    }
+
+    #[inline]
+    pub fn get(&self, id: &TxnId) -> Option<&Open> {
+        self.0.get(id).map(Box::as_ref)
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, id: &TxnId) -> Option<&mut Open> {
+        self.0.get_mut(id).map(Box::as_mut)
+    }
+
+    pub fn insert(&mut self, id: TxnId, open: Box<Open>) {
+        assert!(self.0.insert(id, open).is_none(), "{id:?} is proposed twice");
+    }
+
+    pub fn remove(&mut self, id: &TxnId) -> Option<Box<Open>> {
+        self.0.remove(id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&TxnId, &Open)> {
+        self.0.iter().map(|(id, open)| (id, &**open))
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Open> {
+        self.0.values().map(Box::as_ref)
+    }
+
+    pub fn into_all(self) -> impl Iterator<Item = (TxnId, Open)> {
+        self.0.into_iter().map(|(id, open)| (id, *open))
+    }
+}
+
+impl std::ops::Index<&TxnId> for OpenTxns {
+    type Output = Open;
+
+    #[inline]
+    fn index(&self, id: &TxnId) -> &Open {
+        self.get(id).expect("the transaction is open")
+    }
+}
+
 impl Open {
     pub fn new(
         progress: Progress,
@@ -68,11 +128,11 @@ impl Open {
         part: Arc<PreparedPart>,
         lock: LockId,
         cx: &Context,
-    ) -> Self {
+    ) -> Box<Self> {
         let (now_us, next_query) = (cx.now_us, Backoff::new(cx.now_us, cx.timing.retry_us));
         let timers = Timers { opened_us: now_us, counted_us: now_us, progress_us: now_us, next_query };
         let (program, awaits_others, limit, withholds_summary, withheld, dating) = Default::default();
-        Self {
+        Box::new(Self {
             progress,
             proposed,
             part,
@@ -83,8 +143,9 @@ impl Open {
             limit,
             withholds_summary,
             withheld,
+            kept_run: None,
             dating,
-        }
+        })
     }
 
     /// The log up to this index contains the proposal.

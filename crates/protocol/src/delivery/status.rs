@@ -70,7 +70,7 @@ impl Scheduler {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
         let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
-        for (&id, open) in &self.open {
+        for (&id, open) in self.open.iter() {
             if open.outcome().is_none() {
                 open.others().for_each(|shard| env.directory.need(shard, env.cx));
             }
