@@ -74,9 +74,11 @@ struct ShardAcks {
 #[derive(Clone, Debug)]
 struct Evidence<V, N> {
     /// One for each destination that has been heard, in the order of the shards.
-    sides: SmallVec<[Side<V, N>; 2]>,
+    sides: Vec<Side<V, N>>,
     /// The number of destinations, once any proposal has said it.
     destinations: usize,
+    /// The largest proposal. It is `None` until every destination has made one.
+    largest: Option<Timestamp>,
     acks: Acks,
     heard_us: u64,
 }
@@ -120,8 +122,8 @@ impl<V, N: Copy + Ord> Learner<V, N> {
             return;
         }
         side.proposal = Some(proposal);
-        txn.acks = Acks::Unchecked;
-        if let Some(timestamp) = txn.largest_proposal() {
+        (txn.acks, txn.largest) = (Acks::Unchecked, txn.largest_proposal());
+        if let Some(timestamp) = txn.largest {
             self.learned.push_back((id, Learned::Tentative(timestamp)));
             self.conclude(id);
         }
@@ -130,7 +132,7 @@ impl<V, N: Copy + Ord> Learner<V, N> {
     /// Takes the vote of a leader of the shard `from`.
     pub fn hear_vote(&mut self, id: TxnId, from: ShardId, grant: Grant<N>, vote: V, now_us: u64) {
         let txn = self.evidence(id, now_us);
-        let (largest, side) = (txn.largest_proposal(), txn.side(from));
+        let (largest, side) = (txn.largest, txn.side(from));
         if side.vote.as_ref().is_none_or(|(old, _)| grant.replaces(old, largest)) {
             side.vote = Some((grant, vote));
             self.conclude(id);
@@ -140,7 +142,7 @@ impl<V, N: Copy + Ord> Learner<V, N> {
     /// Takes a grant that comes ahead of its vote.
     pub fn hear_grant(&mut self, id: TxnId, from: ShardId, grant: Grant<N>, now_us: u64) {
         let txn = self.evidence(id, now_us);
-        let (largest, side) = (txn.largest_proposal(), txn.side(from));
+        let (largest, side) = (txn.largest, txn.side(from));
         if side.grant.is_none_or(|old| grant.replaces(&old, largest)) {
             side.grant = Some(grant);
             self.conclude(id);
@@ -180,7 +182,7 @@ impl<V, N: Copy + Ord> Learner<V, N> {
         let Some(txn) = self.transactions.get_mut(&id).filter(|txn| txn.acks != Acks::Awaited) else {
             return;
         };
-        let Some(timestamp) = txn.largest_proposal() else { return };
+        let Some(timestamp) = txn.largest else { return };
         if txn.acks == Acks::Unchecked {
             for side in &txn.sides {
                 let Some(proposal) = side.proposal else { return };
@@ -231,8 +233,13 @@ impl<V, N: Copy + Ord> Learner<V, N> {
     }
 
     fn evidence(&mut self, id: TxnId, now_us: u64) -> &mut Evidence<V, N> {
-        let nothing =
-            || Evidence { sides: SmallVec::new(), destinations: 0, acks: Acks::Unchecked, heard_us: 0 };
+        let nothing = || Evidence {
+            sides: Vec::with_capacity(3),
+            destinations: 0,
+            largest: None,
+            acks: Acks::Unchecked,
+            heard_us: 0,
+        };
         let txn = self.transactions.entry(id).or_insert_with(nothing);
         txn.heard_us = now_us;
         txn
@@ -265,7 +272,6 @@ impl<V, N: Copy> Evidence<V, N> {
         &mut self.sides[at]
     }
 
-    /// `None` until every destination has made one.
     fn largest_proposal(&self) -> Option<Timestamp> {
         let timestamps = || self.sides.iter().filter_map(|side| Some(side.proposal?.timestamp));
         timestamps().max().filter(|_| timestamps().count() == self.destinations)
