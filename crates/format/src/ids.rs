@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
@@ -183,7 +184,7 @@ impl fmt::Debug for Position {
 }
 
 /// One attempt at a transaction or a read. A retry gets a new id.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TxnId {
     /// The replica that the client is connected to.
     pub delegate: NodeId,
@@ -199,6 +200,16 @@ impl TxnId {
     /// Whose sequence it is part of. Only the ids of one issuer are in the order in which they were used.
     pub fn issuer(self) -> Issuer {
         (self.delegate, self.origin)
+    }
+}
+
+/// Two words take one multiplication. A leader hashes an id some twenty times for each transaction.
+impl Hash for TxnId {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let node = u64::from(self.delegate.shard) << 8 | u64::from(self.delegate.replica);
+        state.write_u64(node << 32 | u64::from(self.incarnation ^ u32::from_le_bytes(self.origin.0)));
+        state.write_u64(self.sequence);
     }
 }
 
