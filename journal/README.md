@@ -27,6 +27,7 @@ A few words come up everywhere:
 - [Convoys](convoys.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
+- [Surges at a busy leader](surges.md)
 - [A backlog must drain](backlogs.md)
 - [Retry storms](retry-storms.md)
 - [One age and one deadline](deadlines.md)

@@ -9,12 +9,18 @@
 //!
 //! [Sparse](Prepared::mark_sparse) requests have separate queues. The other queues pause while the replica has enough
 //! in flight at a shard that they need, so a client that floods a node delays only itself.
+//!
+//! So have reads. A write often rests on a read, which goes stale while the write waits. In one queue a backlog would thus
+//! make clients begin again, and so keep itself alive. With a turn of their own such writes never pile up, for no more of them
+//! come than reads were answered. The excess is then all reads, which have cost nobody anything yet. Once those are halfway to
+//! their deadline and still come far faster than they are served, their queue is kept short, and leaves no backlog behind.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use skein_data::ShardId;
 
 use crate::settings::DEADLINE_US;
+use crate::time::RecentCount;
 use crate::{Prepared, Ticket};
 
 /// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
@@ -28,8 +34,15 @@ const MAX_BYTES: usize = 128 << 20;
 /// A queue of sparse requests may always hold this much, because a flood can overshoot the limit above.
 const SPARSE_BYTES: usize = 64 << 10;
 
-/// A shard, and whether the queue is for sparse requests.
-type QueueId = (ShardId, bool);
+/// The longest that the first read may have waited for another to join it, while reads are being shed.
+const SHORT_WAIT_US: u64 = 20_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct QueueId {
+    shard: ShardId,
+    is_sparse: bool,
+    writes: bool,
+}
 
 /// However small its requests are, each takes a kilobyte or so.
 const MAX_REQUESTS: usize = 32 << 10;
@@ -40,11 +53,34 @@ struct Queue {
     /// Each request, with the time of its arrival.
     waiting: VecDeque<(Ticket, Prepared, u64)>,
     bytes: usize,
+    /// How many requests have lately come for it, and how many have left it in time.
+    offered: RecentCount,
+    served: RecentCount,
+    /// It is kept short until then.
+    sheds_until_us: u64,
 }
 
 impl Queue {
+    fn waited_us(&self, now_us: u64) -> u64 {
+        self.waiting.front().map_or(0, |&(.., arrived_us)| now_us.saturating_sub(arrived_us))
+    }
+
     fn is_overdue(&self, now_us: u64) -> bool {
-        self.waiting.front().is_some_and(|&(.., arrived_us)| now_us.saturating_sub(arrived_us) > DEADLINE_US)
+        self.waited_us(now_us) > DEADLINE_US
+    }
+
+    /// A request has come. Returns whether the queue is too long for it.
+    fn turns_away(&mut self, writes: bool, now_us: u64) -> bool {
+        self.offered.add(now_us, DEADLINE_US);
+        let (waited_us, is_full) = (self.waited_us(now_us), self.waiting.len() >= MAX_REQUESTS);
+        let sheds = now_us < self.sheds_until_us;
+        let is_long = is_full || waited_us > if sheds { SHORT_WAIT_US } else { DEADLINE_US / 2 };
+        // A fixed set of clients sends only one request for each answer, however long its queue is.
+        let [offered, served] = [self.offered, self.served].map(|count| count.get(now_us, DEADLINE_US));
+        if is_long && !writes && 2 * offered > 3 * served {
+            self.sheds_until_us = now_us + DEADLINE_US;
+        }
+        (is_long && now_us < self.sheds_until_us) || is_full || waited_us > DEADLINE_US
     }
 
     fn may_move(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
@@ -54,6 +90,9 @@ impl Queue {
     }
 
     fn pop(&mut self, all_bytes: &mut usize, now_us: u64) -> (Ticket, Prepared) {
+        if !self.is_overdue(now_us) {
+            self.served.add(now_us, DEADLINE_US);
+        }
         let (ticket, request, arrived_us) = self.waiting.pop_front().expect("an empty queue has no turn");
         (self.bytes, *all_bytes) = (self.bytes - request.size_bytes(), *all_bytes - request.size_bytes());
         (ticket, Prepared { waited_us: now_us.saturating_sub(arrived_us), ..request })
@@ -78,7 +117,7 @@ impl Admission {
 
     fn queue_of(own: ShardId, request: &Prepared) -> QueueId {
         let shard = request.shards().next().filter(|_| request.part(own).is_none()).unwrap_or(own);
-        (shard, request.is_sparse())
+        QueueId { shard, is_sparse: request.is_sparse(), writes: request.writes }
     }
 
     /// Takes out the requests for which there is no room.
@@ -86,8 +125,7 @@ impl Admission {
         let is_refused = |(_, request): &mut (_, Prepared)| {
             let queue = self.by_shard.entry(Self::queue_of(self.own, request)).or_default();
             let is_reserved = request.is_sparse() && queue.bytes < SPARSE_BYTES;
-            let is_full = queue.waiting.len() >= MAX_REQUESTS || queue.is_overdue(now_us);
-            is_full || (self.bytes + queue.bytes > MAX_BYTES && !is_reserved)
+            queue.turns_away(request.writes, now_us) || (self.bytes + queue.bytes > MAX_BYTES && !is_reserved)
         };
         requests.extract_if(.., is_refused).collect()
     }

@@ -138,7 +138,8 @@ impl Backoff {
     }
 }
 
-/// How often something has happened in the last period: a sliding window, estimated from two fixed ones.
+/// How often something has happened in the last period: a sliding window, estimated from two fixed ones. Threads that share one
+/// may give it times that are a little out of order.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RecentCount {
     began_us: u64,
@@ -154,11 +155,11 @@ impl RecentCount {
 
     pub fn get(self, now_us: u64, period_us: u64) -> u64 {
         let Self { began_us, current, previous } = self.at(now_us, period_us);
-        u64::from(current) + u64::from(previous) * (period_us - (now_us - began_us)) / period_us
+        u64::from(current) + u64::from(previous) * (period_us - now_us.saturating_sub(began_us)) / period_us
     }
 
     fn at(self, now_us: u64, period_us: u64) -> Self {
-        match (now_us - self.began_us) / period_us {
+        match now_us.saturating_sub(self.began_us) / period_us {
             0 => self,
             1 => Self { began_us: self.began_us + period_us, current: 0, previous: self.current },
             _ => Self { began_us: now_us, current: 0, previous: 0 },

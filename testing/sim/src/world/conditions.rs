@@ -59,6 +59,11 @@ impl Conditions {
         Self { cpu: Cpu { reports_busy_time: true, ..Cpu::scaled_down(1) }, ..self }
     }
 
+    /// The same, with processors that are this many times slower than a real server's.
+    pub fn with_slow_processors(self, by: usize) -> Self {
+        Self { cpu: Cpu::scaled_down(by), ..self }
+    }
+
     /// The same, with clients that have been seen to time out.
     pub fn with_impatient_clients(self) -> Self {
         Self { are_clients_impatient: true, ..self }

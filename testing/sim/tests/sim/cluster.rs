@@ -50,7 +50,11 @@ impl TestCluster {
     }
 
     pub fn with_delay(settings: Settings, delay_us: u64) -> TestResult<Self> {
-        Self::start(settings.slots.clone(), World::new(settings, Conditions::exact(delay_us), 0, 0))
+        Self::under(settings, Conditions::exact(delay_us))
+    }
+
+    pub fn under(settings: Settings, conditions: Conditions) -> TestResult<Self> {
+        Self::start(settings.slots.clone(), World::new(settings, conditions, 0, 0))
     }
 
     /// A cluster whose nodes have the real log and store. `seed` decides the order in which their threads run.

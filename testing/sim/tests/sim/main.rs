@@ -46,6 +46,7 @@ mod slow_leaders;
 mod slow_links;
 mod stalls;
 mod streams;
+mod surges;
 mod throttle;
 mod time;
 mod time_races;

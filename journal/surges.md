@@ -1,0 +1,31 @@
+# Surges at a busy leader
+
+**Problem.** One slow moment could tip a run into a backlog that never cleared, at a rate that the cluster had carried a second before.
+
+It shows at will with `skein bench --traffic surge`. At 4 × 3 and 45,000 bookings a second, the median was 17 ms before the surge. Six seconds after it the median was still 1 s, and
+33,000 of the 45,000 committed.
+
+## The cause
+
+A booking is a read of the fare, and then a write that requires that fare. Both waited in one queue for the leader's event loop. With 0.7 s in that queue, the fare of a hot train had usually
+changed by the time that the write was served. So the booking began again, and was more load: 84,000 restarts, against a few thousand. The fare changes once a second, which is why the slow moments did.
+
+A second effect showed in the simulator. A queue that is served in order and is a whole deadline long passes on only requests that are overdue, so the loop spends its time refusing them.
+
+**Wrong guesses.** I expected a change of fare to get its key called congested, so that the delegate would give all that train's bookings a window of four. In these runs `KeyWindowNarrowed` was counted 0 to 3 times,
+`AbandonedInTheWay` under 120 times and `Narrowed` under 10, in a million bookings. The wait behind the fare's writer is a few milliseconds and does not spread.
+
+## Options
+
+4 × 3 at 56,000 a second, which is about what the busiest leader could carry, and 10 s of twice that. One run each, on a machine that was shared with compilers. The third had a backlog even before the surge.
+
+| | Commits a second in the surge | Restarts | Median in the six seconds after it, ms |
+| --- | --- | --- | --- |
+| One queue | 61,000 | 61,000 | 850 to 1,010 |
+| Reads and writes queue apart, and take turns | 66,000 | 15,000 | 390 to 620, or no answer |
+| **The same, and a swamped queue of reads is kept to 20 ms** | 71,000 | 18,000 | 32 to 79 |
+
+- **Writes first** was not built. It could starve reads, and taking turns is enough: no more such writes come than reads were answered.
+- **Newest first** was not built. The old requests would hold their connections' `ASYNC` slots for 0.7 s, and the event loop would have to refuse them. A frontend refuses an arrival for nothing.
+- **Shedding only once a read has missed its deadline** was the third row. The simulator then showed the second effect above: the overdue reads counted as served, so the queue did not seem swamped. It now begins halfway to the deadline.
+- **Writes are not shed early.** A bulk loader keeps thousands in flight, and one stall would leave it refused for good. So after a surge of scripts, up to 0.7 s of backlog must still drain.
