@@ -44,7 +44,8 @@ Each shard's hash leaves the other shards out. So a shard can be appended with f
 
 - Installing another cluster's config *and* mounting its folders runs that cluster. No byte tells that from intent.
 - A copy of a formatted folder is an old disk, and counts against `rollback_tolerance`. `init` refuses two nodes with one id, which catches a folder that was formatted in a machine image.
-- After a forced recovery, folders on which a node had started before it are still "the real folders" if a majority of them turns up. [Unused founders are not](bugs/unused-founders-replace-a-forced-shard.md).
+- After a forced recovery, folders on which a node had started before it are still "the real folders" if a majority of them turns up. [Unused founders are not](bugs/unused-founders-replace-a-forced-shard.md),
+  unless [their former config returns too](bugs/former-config-revives-unused-founders.md) and no node on the forced shard's data answers.
 
 ## Cost
 

@@ -349,6 +349,50 @@ fn unused_founders_do_not_replace_a_shard_that_was_recovered_without_them() {
     unused_founders_turn_up_after("unsafe-recover s0a", &["s0b", "s0c"]);
 }
 
+/// A shard is forced to start, and takes a write. Then the nodes `reverted` get back their first config and their unused folders.
+fn revert_to_unused_founders(options: &str, reverted: &[&str]) -> Deployment {
+    let mut prod = Deployment::new(&format!("--shards 1 {options}"));
+    fs::copy(prod.path("prod/cluster.toml"), prod.path("first.toml")).unwrap();
+    prod.start_on(&FIRST, UNDER);
+    let mut force = prod.skein("bootstrap --lost-shard 0 --dir prod --accept-data-loss");
+    fails_saying(&mut force, "still in the config");
+    prod.start_on(&FIRST, UNDER);
+    succeeds(&mut force);
+    assert_eq!(prod.ask("s0a", "SET seat ada"), ok());
+    prod.wait_until_healthy();
+    prod.kill(reverted);
+    for id in reverted {
+        prod.spawn(
+            id,
+            prod.skein(&format!("node --config first.toml --keys prod/keys --id {id} --data {id}")),
+        );
+        prod.started(id);
+    }
+    prod
+}
+
+#[test]
+fn unused_founders_with_their_first_config_do_not_start_beside_a_forced_shard() {
+    for options in [TRUSTING, ""] {
+        let mut prod = revert_to_unused_founders(options, &FIRST[..2]);
+        prod.assert_waiting(&FIRST[..2], "comes from another initialization");
+        // The statement is true, and must change nothing.
+        prod.skein("confirm-not-restored 0 --dir prod").output().unwrap();
+        prod.assert_waiting(&FIRST[..2], "comes from another initialization");
+        prod.start_on(&FIRST[..2], UNDER);
+        assert_eq!(prod.ask("s0a", "GET seat"), text("ada"));
+    }
+}
+
+/// This is the limit of the promise: the nodes have every byte that they had before their first start.
+#[test]
+fn if_all_go_back_to_unused_founders_and_their_first_config_the_shard_is_new_until_its_folders_return() {
+    let mut prod = revert_to_unused_founders("", &FIRST);
+    assert_eq!(prod.ask("s0a", "GET seat"), skein_cluster::resp::Reply::Null);
+    prod.start_on(&FIRST, UNDER);
+    assert_eq!(prod.ask("s0a", "GET seat"), text("ada"));
+}
+
 /// Two of five have filled other folders, and a third founder has missed the write.
 #[test]
 fn late_founders_make_no_majority_among_five() {

@@ -282,6 +282,32 @@ fn an_edited_id_founds_another_history() -> TestResult {
     start_a_second_folder(true)
 }
 
+/// Two nodes get back their unused folders, and the config that names them.
+#[test]
+fn unused_founders_do_not_start_beside_a_shard_that_was_forced_to() -> TestResult {
+    for tolerance in [0, 1] {
+        let mut shard = founders(tolerance, 0)?;
+        let unused = [FolderId(50), FolderId(51)];
+        [A, B].into_iter().zip(unused).for_each(|(node, folder)| shard.0.world.edit_founder(node, folder));
+        NAMES.iter().try_for_each(|name| shard.restart(name, true))?;
+        shard.run(1_000)?;
+        shard.0.world.initialize_again(0);
+        shard.run(3_000)?;
+        shard.write("s0a")?;
+
+        let forced = [A, B]
+            .map(|node| shard.0.world.swap_disk(node, Disk::formatted(unused[usize::from(node.replica)])));
+        [A, B].into_iter().for_each(|node| shard.0.world.start(node));
+        shard.run(3_000)?;
+        shard.confirm()?;
+        shard.read_nothing_stale("s0a")?;
+        ensure(shard.status("s0a")?.waiting == Some(Waiting::Foreign(vec![C])), shard.status("s0a")?)?;
+        NAMES.iter().zip(forced).try_for_each(|(name, disk)| shard.restart_from(name, disk))?;
+        shard.find_the_write()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_late_founder_counts_as_lost_if_its_node_has_filled_another_folder() -> TestResult {
     let mut shard = founders(0, 0)?;

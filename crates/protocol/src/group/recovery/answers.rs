@@ -65,6 +65,12 @@ impl Answers {
         best.filter(|(_, peer)| peer.tail > tail).map(|(replica, _)| replica)
     }
 
+    /// Whether this replica's history has no block yet, while a peer has blocks of another. It would start a second, empty shard.
+    pub fn is_second_start(&self, own: &HardState, tail: Position) -> bool {
+        let has_blocks = |(_, peer): (u8, PeerState)| peer.tail.index > 0;
+        tail.index == 0 && !self.same_origin(own).any(has_blocks) && self.all().any(has_blocks)
+    }
+
     /// The replicas that save the fence. A peer of another origin promises nothing.
     pub fn savers(&self, own: &HardState, cx: &Context) -> Replicas {
         let origin = self.origin(own);

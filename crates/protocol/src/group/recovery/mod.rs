@@ -245,7 +245,8 @@ impl Group {
         let has_waited =
             recovery.awaited(cx).is_empty() || cx.now_us - recovery.since_us > cx.timing.quorum_us;
         let needs_no_more = has_waited || census.is_sufficient_however_many_are_old();
-        (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more)
+        let is_second_start = recovery.answers.is_second_start(&self.hard, self.log.tail());
+        (census.is_sufficient(cx.settings.rollback_tolerance) && needs_no_more && !is_second_start)
             || self.have_all_joined(recovery, cx)
     }
 

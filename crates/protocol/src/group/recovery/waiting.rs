@@ -33,7 +33,9 @@ impl Group {
         let foreign: Vec<_> = foreign.map(|(replica, _)| NodeId { replica, ..cx.me }).collect();
         let (silent, would_do) = (census.silent(), census.confirmed().is_sufficient(tolerance));
 
-        if census.is_sufficient(tolerance) || silent.len() >= census.majority() {
+        if !foreign.is_empty() && recovery.answers.is_second_start(&self.hard, self.log.tail()) {
+            Waiting::Foreign(foreign)
+        } else if census.is_sufficient(tolerance) || silent.len() >= census.majority() {
             Waiting::Peers(recovery.awaited(cx), Shortfall::Answers)
         } else if !silent.is_empty() {
             Waiting::Peers(nodes(silent), if would_do { Shortfall::Confirmation } else { Shortfall::Disks })
