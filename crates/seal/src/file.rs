@@ -19,10 +19,15 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 #[derive(Debug)]
 pub(crate) struct Mapping {
     map: MmapRaw,
-    _lock: File,
+    lock: File,
 }
 
 impl Mapping {
+    /// Whether the next process would find it. A login manager may empty a user's shared memory.
+    pub fn is_linked(&self) -> bool {
+        self.lock.metadata().is_ok_and(|file| file.nlink() > 0)
+    }
+
     #[expect(unsafe_code, reason = "memory that outlives a process has no safe interface")]
     pub fn words(&self) -> &Words {
         // SAFETY: the mapping begins on a page, is as long as `Words`, and lives as long as `self`. Those are atomics, for which
@@ -62,9 +67,14 @@ impl Seal {
     pub fn open(folder: &Path, cluster: &str, node: &str, data: &Path) -> io::Result<Self> {
         prepare_folder(folder)?;
         let path = path_in(folder, cluster, node);
-        let mut file =
-            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-        file.try_lock()?;
+        let open =
+            || File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path);
+        // A mapping holds the lock of the file that it was made from, and may outlast its process for a while.
+        let (lock, mut file) = (open()?, open()?);
+        lock.try_lock()?;
+        if lock.metadata()?.ino() != file.metadata()?.ino() {
+            return Err(io::Error::other("the seal was removed while it was being opened"));
+        }
         // Written, so that a full tmpfs fails here and not at a store.
         let length = file.seek(SeekFrom::End(0))? as usize;
         file.write_all(&vec![0; size_of::<Words>().saturating_sub(length)])?;
@@ -74,7 +84,7 @@ impl Seal {
             memory: identify(&file.metadata()?, fs::read_to_string(BOOT_ID)?),
             volume: identify(&data, disk_sequence(&data)),
         };
-        let mapping = Mapping { map: MmapRaw::map_raw(&file)?, _lock: file };
+        let mapping = Mapping { map: MmapRaw::map_raw(&file)?, lock };
         Ok(Self { memory: Memory::Mapped(Arc::new(mapping)), binding })
     }
 }

@@ -127,7 +127,7 @@ impl Seal {
 
     /// Whether another process could resume, if this one ended now.
     pub fn outlives_process(&self) -> bool {
-        matches!(self.memory, Memory::Mapped(_)) && self.epoch().is_some()
+        matches!(&self.memory, Memory::Mapped(mapping) if mapping.is_linked()) && self.epoch().is_some()
     }
 
     fn words(&self) -> &Words {

@@ -89,6 +89,14 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+    /// It cannot keep its seal where it should.
+    #[error("cannot keep a seal in {}: {cause}; give --seals a folder on a tmpfs, or `off`", folder.display())]
+    Seals {
+        /// The folder.
+        folder: PathBuf,
+        /// What is wrong with it.
+        cause: io::Error,
+    },
     /// Its storage failed.
     #[error(transparent)]
     Storage(#[from] skein_storage::Error),

@@ -18,7 +18,7 @@
 //! | `run` | Startup, listening and shutdown, on the main thread |
 //! | `http` | The operator's port |
 //! | `monitoring`, `event_loop`, `disk_host` | Monitoring; the replica's thread; what the disk threads call |
-//! | `frontend`, `settings` | Client connections; the replica's timers and limits |
+//! | `frontend`, `settings`, `seals` | Client connections; the replica's timers and limits; where its seal is |
 //! | `net`, `replica_handle` | Sockets and peer links; how other threads reach the replica |
 //! | `worker`, `stats`, `membership`, `folder`, `security` | Polling threads; published counters; who is in the cluster |
 //! | `shutdown`, `error`, `clock` | Basics |
@@ -35,6 +35,7 @@ mod monitoring;
 mod net;
 mod replica_handle;
 mod run;
+mod seals;
 mod security;
 mod settings;
 mod shutdown;
@@ -44,4 +45,5 @@ mod worker;
 
 pub use error::Error;
 pub use run::run;
+pub use seals::Seals;
 pub use security::Security;

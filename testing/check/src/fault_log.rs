@@ -8,6 +8,8 @@ use serde::Serialize;
 pub enum FaultKind {
     /// SIGKILL, and a restart.
     Kill,
+    /// The same, but without the seal in its machine's memory.
+    Reboot,
     /// SIGSTOP, and SIGCONT.
     Pause,
     /// Cut off from other nodes, but not from clients.
@@ -18,7 +20,7 @@ pub enum FaultKind {
     OldDisk,
     /// Killed, and restarted with a bit flipped in some file.
     Corrupt,
-    /// Killed together with every other node.
+    /// Killed together with every other node, as in a power cut.
     Blackout,
     /// SIGTERM, and a restart.
     Stop,
@@ -31,8 +33,9 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    pub(crate) const ALL: [Self; 11] = [
+    pub(crate) const ALL: [Self; 12] = [
         Self::Kill,
+        Self::Reboot,
         Self::Pause,
         Self::Cut,
         Self::Wipe,
@@ -49,6 +52,7 @@ impl FaultKind {
     pub fn name(self) -> &'static str {
         match self {
             Self::Kill => "kill",
+            Self::Reboot => "reboot",
             Self::Pause => "pause",
             Self::Cut => "cut",
             Self::Wipe => "wipe",

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use nix::sys::socket::{Shutdown, shutdown};
 use skein_cluster::Config;
-use skein_server::Security;
+use skein_server::{Seals, Security};
 use tracing_subscriber::EnvFilter;
 
 use crate::log::Log;
@@ -39,6 +39,10 @@ pub struct Args {
     /// Listen beyond loopback without TLS or passwords. Whoever can reach the node can then do anything
     #[arg(long)]
     insecure: bool,
+    /// A folder on a tmpfs that outlives the process, for the seal by which a restart needs no operator; or `off`
+    /// [default: /dev/shm/skein-UID]
+    #[arg(long, value_name = "DIR", env = "SKEIN_SEALS")]
+    seals: Option<Seals>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -80,7 +84,8 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
     let first_folder = std::env::current_dir().unwrap_or_else(|_| "/".into());
     // Asked now, for Linux gives no usable path once an upgrade has replaced the file.
     let program = std::env::current_exe();
-    match skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked)) {
+    let security = args.keys.map_or(unlocked, Security::Locked);
+    match skein_server::run(config, &args.id, &args.data, security, args.seals.unwrap_or_default()) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.needs_restart() => {
             tracing::error!("{error}");

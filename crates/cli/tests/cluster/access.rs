@@ -59,6 +59,7 @@ fn a_locked_cluster_does_not_start_without_its_keys() {
 
     secrets.into_iter().for_each(|name| fs::rename(aside.join(name), dir.join(name)).unwrap());
     succeeds(&mut skein(dir, "up --detach"));
+    let _guard = cluster.local.guard().unwrap();
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ann"));
 }
 

@@ -237,7 +237,7 @@ fn a_node_that_cannot_start_says_what_to_do() {
     let (good, scratch) = (cluster.local.config_path(), cluster.scratch.path());
     let node = |config: &Path, id, data: &Path| {
         let mut command = Command::new(SKEIN);
-        command.args(["node", "--id", id, "--config"]).arg(config).arg("--data").arg(data);
+        command.args(["node", "--id", id, "--seals", "off", "--config"]).arg(config).arg("--data").arg(data);
         command
     };
     let (empty, edited) = (scratch.join("empty"), scratch.join("edited.toml"));

@@ -13,10 +13,10 @@ use tempfile::TempDir;
 
 use crate::harness::{SKEIN, TIMEOUT, eventually, succeeds};
 
-/// `skein <words>`, to be run in `dir`.
+/// `skein <words>`, to be run in `dir`. A node keeps no seal, so each of its starts is as after a reboot.
 pub fn skein_in(dir: &Path, words: &str) -> Command {
     let mut command = Command::new(SKEIN);
-    command.args(words.split_whitespace()).current_dir(dir);
+    command.args(words.split_whitespace()).current_dir(dir).env("SKEIN_SEALS", "off");
     command
 }
 

@@ -16,7 +16,7 @@ fn a_forgetful_majority_waits_for_the_leader(spoil_disk: impl Fn(&Cluster, &str)
     let [_, a, _] = cluster.replicas(0);
     cluster.fault(Fault::Kill, &a);
     disk::copy(&cluster.local.data_dir(&a), &cluster.scratch.path().join("old")).unwrap();
-    cluster.fault(Fault::Restart, &a);
+    cluster.fault(Fault::Reboot, &a);
     let others: Vec<_> = cluster.replicas(0).into_iter().filter(|id| *id != a).collect();
     let (leader, b) = (&others[0], &others[1]);
     cluster.make_leader(leader);
@@ -27,7 +27,7 @@ fn a_forgetful_majority_waits_for_the_leader(spoil_disk: impl Fn(&Cluster, &str)
     cluster.fault(Fault::Kill, leader);
     cluster.fault(Fault::Kill, &a);
     spoil_disk(&cluster, &a);
-    cluster.fault(Fault::Restart, &a);
+    cluster.fault(Fault::Reboot, &a);
     cluster.fault(Fault::Resume, b);
 
     let reason = cluster.wait_until_waiting(&a);
@@ -42,7 +42,7 @@ fn a_forgetful_majority_waits_for_the_leader(spoil_disk: impl Fn(&Cluster, &str)
     }
 
     let is_empty = cluster.wait_until(|_| true).nodes().any(|node| node.id == a && node.has_lost_disk());
-    cluster.fault(Fault::Restart, leader);
+    cluster.fault(Fault::Reboot, leader);
     if is_empty {
         cluster.confirm_without(&a);
     }
@@ -93,7 +93,7 @@ fn a_wiped_replica_is_rebuilt_from_a_snapshot_under_load() {
     let load = cluster.load();
     fill_archive(&cluster);
     let [_, wiped, _] = cluster.replicas(0);
-    for fault in [Fault::Kill, Fault::Wipe, Fault::Restart] {
+    for fault in [Fault::Kill, Fault::Wipe, Fault::Reboot] {
         cluster.fault(fault, &wiped);
     }
     cluster.make_leader(&wiped);
@@ -120,7 +120,7 @@ fn a_damaged_log_is_rebuilt_from_peers() {
     let [victim, ..] = cluster.replicas(0);
     cluster.fault(Fault::Kill, &victim);
     damage(&cluster, &victim, "log");
-    cluster.fault(Fault::Restart, &victim);
+    cluster.fault(Fault::Reboot, &victim);
     cluster.make_leader(&victim);
     // `skein-lab check` reads the logs for just these words.
     cluster.wait_until_logged(&victim, &[" is damaged ("]);
@@ -153,7 +153,7 @@ fn a_replica_whose_peer_is_gone_waits_for_an_unsafe_recovery() {
     fails_saying(&mut skein(dir, "unsafe-recover s0b --accept-data-loss"), "nothing to recover");
 
     cluster.fault(Fault::Kill, "s0c");
-    cluster.fault(Fault::Restart, "s0b");
+    cluster.fault(Fault::Reboot, "s0b");
     fails_saying(&mut skein(dir, "unsafe-recover s0b"), "can lose acknowledged commits");
     let reason = cluster.wait_until_waiting("s0b");
     assert!(reason.contains("s0c") && reason.contains("skein unsafe-recover"), "{reason}");
@@ -165,7 +165,7 @@ fn a_replica_whose_peer_is_gone_waits_for_an_unsafe_recovery() {
 
     // Its replacement starts empty, and needs no unsafe recovery, as both of its peers answer.
     cluster.fault(Fault::Wipe, "s0c");
-    cluster.fault(Fault::Restart, "s0c");
+    cluster.fault(Fault::Reboot, "s0c");
     cluster.make_leader("s0c");
     assert_eq!(cluster.ask("s0c", &["GET seat"]), text("bob"));
 }

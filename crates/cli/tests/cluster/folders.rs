@@ -45,7 +45,7 @@ fn volumes_that_are_mounted_under_running_nodes_are_not_written_to() {
         cluster.wait_until_status_says(&format!("{id} does not run on the folder that is now at"));
     }
     SHARD.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
-    SHARD.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    SHARD.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
     assert!(SHARD.iter().all(|id| !cluster.local.data_dir(id).join("quarantine").exists()));
 }
@@ -86,7 +86,7 @@ fn a_node_refuses_a_config_in_which_its_shard_or_its_place_has_changed() {
     for (refusals, edited) in (1..).zip([one_shard, &reordered]) {
         fs::write(&path, edited).unwrap();
         // It may have ended before this returns.
-        drop(cluster.local.fault(Fault::Restart, "s0a"));
+        drop(cluster.local.fault(Fault::Reboot, "s0a"));
         eventually("the node to end", || cluster.local.pid("s0a").is_none());
         assert_eq!(cluster.log("s0a").matches("put back the cluster.toml").count(), refusals);
     }
@@ -111,7 +111,7 @@ fn a_node_refuses_a_config_in_which_other_shards_have_changed_places() {
     {
         fs::write(&path, toml::to_string(&edited).unwrap()).unwrap();
         // It may have ended before this returns.
-        drop(cluster.local.fault(Fault::Restart, "s0a"));
+        drop(cluster.local.fault(Fault::Reboot, "s0a"));
         eventually("the node to end", || cluster.local.pid("s0a").is_none());
         assert!(cluster.log("s0a").contains(refusal));
     }
@@ -135,6 +135,6 @@ fn a_node_does_not_start_while_another_process_answers_in_its_name() {
 fn the_status_shows_that_verdicts_are_not_checked() {
     let cluster = Cluster::start(1);
     fs::write(cluster.local.data_dir("s0b").join("force-apply"), "all\n").unwrap();
-    cluster.fault(Fault::Restart, "s0b");
+    cluster.fault(Fault::Reboot, "s0b");
     cluster.wait_until_status_says("s0b has the check for verdict mismatches turned off");
 }

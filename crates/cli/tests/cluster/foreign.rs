@@ -28,7 +28,7 @@ fn foreign_files_are_quarantined_and_no_peer_copies_them() {
     // A restart raises the ballot, and a log or a store with a later ballot is the one that peers copy.
     for (cluster, id, shard) in [(&cluster, "s1b", 1), (&stranger, "s0b", 0)] {
         for _ in 0..3 {
-            cluster.fault(Fault::Restart, id);
+            cluster.fault(Fault::Reboot, id);
             cluster.wait_until(ClusterStatus::is_healthy);
         }
         checkpoint(cluster, shard);

@@ -222,7 +222,7 @@ fn leave_a_full_replica_behind(shard: &Shard) -> usize {
 fn a_replica_without_room_for_a_snapshot_discards_its_store() {
     let Some(shard) = Shard::start(3, 96) else { return };
     let end = leave_a_full_replica_behind(&shard);
-    shard.cluster.fault(Fault::Restart, "s0c");
+    shard.cluster.fault(Fault::Reboot, "s0c");
     check_the_discarding(&shard, end);
 }
 
@@ -237,7 +237,7 @@ fn a_store_is_not_discarded_while_only_one_peer_has_a_better_one() {
     let ballast = shard.disks[1].0.join("ballast");
     fs::write(&ballast, vec![0; 64 << 20]).unwrap();
     let behind = ["s0b", "s0c"];
-    behind.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    behind.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     cluster.wait_until_asked("s0b", "confirm-not-restored 0");
     succeeds(&mut skein(cluster.local.dir(), "confirm-not-restored 0"));
     for id in behind {
@@ -332,7 +332,7 @@ fn a_replica_without_room_to_install_a_snapshot_discards_its_store() {
     cluster.wait_until(|status| status.shards[0].nodes[..2].iter().all(is_empty));
     drop(fs::remove_file(cluster.local.data_dir("s0c").join("reserve")));
     shard.disks[2].fill();
-    cluster.fault(Fault::Restart, "s0c");
+    cluster.fault(Fault::Reboot, "s0c");
     cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0c", &["DBSIZE"]), Reply::Integer(0));
 }
@@ -376,7 +376,7 @@ fn a_full_replica_does_not_keep_the_lead(values: usize, complaint: &str) {
         disk::copy(&log, &roomy).unwrap();
         fs::remove_dir_all(&log).unwrap();
         std::os::unix::fs::symlink(roomy, log).unwrap();
-        cluster.fault(Fault::Restart, "s0a");
+        cluster.fault(Fault::Reboot, "s0a");
         cluster.wait_until(ClusterStatus::is_healthy);
     }
     for number in 0..values {
@@ -393,10 +393,10 @@ fn a_full_replica_does_not_keep_the_lead(values: usize, complaint: &str) {
     }
     if complaint.contains("log") {
         cluster.wait_until_stalled("s0a", complaint);
-        cluster.fault(Fault::Restart, "s0c");
+        cluster.fault(Fault::Reboot, "s0c");
         cluster.confirm_without("s0a");
     } else {
-        cluster.fault(Fault::Restart, "s0c");
+        cluster.fault(Fault::Reboot, "s0c");
     }
     cluster.wait_until(|status| status.leader(0).is_some_and(|leader| leader.id != "s0a"));
     assert_eq!(cluster.ask("s0b", &["GETSET key:59 new"]), text(59));

@@ -79,7 +79,7 @@ impl Cluster {
     #[track_caller]
     pub fn fault(&self, fault: Fault, id: &str) {
         self.local.fault(fault, id).unwrap();
-        if fault == Fault::Restart {
+        if matches!(fault, Fault::Restart | Fault::Reboot) {
             // That watches the node only briefly. Its HTTP port is the last that it opens.
             let listens = || TcpStream::connect(self.node(id).http.to_string()).is_ok();
             eventually("the node to listen or exit", || listens() || self.local.pid(id).is_none());
@@ -116,9 +116,16 @@ impl Cluster {
         self.wait_until(|status| status.shards[usize::from(shard)].is_serving());
     }
 
-    /// Starts the nodes that are down, which must then wait because `lost` has lost its disk, and confirms.
+    /// Erases the seals of the nodes that are down.
+    pub fn cut_power_of_stopped(&self) {
+        let down = self.ids().into_iter().filter(|id| self.local.pid(id).is_none());
+        down.for_each(|id| self.local.erase_seal(id).unwrap());
+    }
+
+    /// Reboots the nodes that are down, which must then wait because `lost` has lost its disk, and confirms.
     #[track_caller]
     pub fn start_and_confirm_without(&self, lost: &str) {
+        self.cut_power_of_stopped();
         let started = self.local.start().map(drop);
         assert!(matches!(started, Err(Error::AwaitsConfirmation { .. })), "{started:?}");
         self.confirm_without(lost);

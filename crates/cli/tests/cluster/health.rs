@@ -32,7 +32,7 @@ fn a_node_that_is_cut_off_or_recovering_is_alive_but_not_ready() {
     }
     cluster.wait_until(ClusterStatus::is_healthy);
     cluster.local.stop().unwrap();
-    cluster.fault(Fault::Restart, "s0a");
+    cluster.fault(Fault::Reboot, "s0a");
     cluster.wait_until_waiting("s0a");
     assert_eq!(["/health", "/live"].map(|path| cluster.get("s0a", path).0), [503, 200]);
 }

@@ -28,7 +28,7 @@ fn a_follower_keeps_the_last_copy_of_a_commit_in_quarantine() {
 
     cluster.fault(Fault::Kill, "s0b");
     disk::copy(&copy, &cluster.local.data_dir("s0b")).unwrap();
-    IDS[1..].iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    IDS[1..].iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     assert_eq!(cluster.ask("s0b", &["SET seat resold"]), ok());
     cluster.fault(Fault::Heal, "s0a");
 
@@ -57,13 +57,13 @@ fn a_rebuild_keeps_the_last_copy_of_a_commit() {
     }
     IDS[..2].iter().for_each(|id| cluster.fault(Fault::Kill, id));
     disk::copy(&copy, &cluster.local.data_dir("s0b")).unwrap();
-    IDS[1..].iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    IDS[1..].iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     assert_eq!(cluster.ask("s0b", &["SET seat resold"]), ok());
-    cluster.fault(Fault::Restart, "s0a");
+    cluster.fault(Fault::Reboot, "s0a");
     eventually("the reason", || status_says(&cluster, "two histories"));
 
     fs::write(folder.join("rebuild"), "").unwrap();
-    cluster.fault(Fault::Restart, "s0a");
+    cluster.fault(Fault::Reboot, "s0a");
     cluster.wait_until(ClusterStatus::is_healthy);
     eventually("the verdict on the copy", || !folder.join("quarantine/1").exists());
     assert!(folder.join("quarantine/1.keep").exists());
@@ -72,7 +72,7 @@ fn a_rebuild_keeps_the_last_copy_of_a_commit() {
 #[test]
 fn an_abandoned_folder_waits_and_repairs_no_table() {
     let cluster = Cluster::start(1);
-    let restart_all = || IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    let restart_all = || IDS.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     let backup = cold_copies(&cluster, "backup");
     restart_all();
     let write = |cluster: &Cluster, value: &str, times: u64| {
@@ -90,7 +90,7 @@ fn an_abandoned_folder_waits_and_repairs_no_table() {
 
     cluster.fault(Fault::Kill, "s0c");
     disk::copy(&abandoned, &cluster.local.data_dir("s0c")).unwrap();
-    cluster.fault(Fault::Restart, "s0c");
+    cluster.fault(Fault::Reboot, "s0c");
     eventually("the reason", || status_says(&cluster, "two histories"));
     assert!(!status_says(&cluster, "unsafe-recover"));
 
@@ -119,7 +119,7 @@ fn cold_copies_of<const N: usize>(cluster: &Cluster, ids: [&str; N], name: &str)
 fn start_on(cluster: &Cluster, id: &str, copy: &Path) {
     cluster.fault(Fault::Kill, id);
     disk::copy(copy, &cluster.local.data_dir(id)).unwrap();
-    cluster.fault(Fault::Restart, id);
+    cluster.fault(Fault::Reboot, id);
 }
 
 /// `s0a` is replaced, and a cluster of two shards goes back to a backup from before that. Returns the abandoned `cluster.toml`, and the
@@ -128,7 +128,7 @@ fn go_back_on_a_replacement(cluster: &Cluster) -> (String, [PathBuf; 2]) {
     let ids = ["s0a", "s0b", "s0c", "s1a", "s1b", "s1c"];
     let read_config = || fs::read_to_string(cluster.local.config_path()).unwrap();
     let (config, backup) = (read_config(), cold_copies_of(cluster, ids, "backup"));
-    ids.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    ids.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     cluster.wait_until(ClusterStatus::is_healthy);
     let replaced = cluster.local.replace("s0a", None).unwrap();
     replaced.wait_until(TIMEOUT, ClusterStatus::is_healthy).unwrap();
@@ -181,7 +181,7 @@ fn a_node_that_has_recovered_tells_of_the_replacements_in_its_folder() {
     replaced.stop().unwrap();
 
     fs::write(cluster.local.config_path(), stale_config).unwrap();
-    ["s1a", "s1b", "s1c"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    ["s1a", "s1b", "s1c"].into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     eventually("the news", || {
         let found = RemoteCluster::discover(&cluster.node("s1c").client, None, TIMEOUT);
         found.is_ok_and(|found| found.config.find(successor).is_ok())
@@ -202,15 +202,15 @@ fn a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_ou
     start_on(&cluster, "s0c", &abandoned);
     eventually("its end", || cluster.local.pid("s0a").is_none());
     fs::write(cluster.local.config_path(), &config).unwrap();
-    cluster.fault(Fault::Restart, "s0b");
+    cluster.fault(Fault::Reboot, "s0b");
     IDS[..2].iter().for_each(|id| cluster.wait_until_logged(id, &["has been replaced"]));
 
-    [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0c"));
+    [Fault::Kill, Fault::Wipe, Fault::Reboot].into_iter().for_each(|fault| cluster.fault(fault, "s0c"));
     let raised = format!("id = \"s0a\"\ngeneration = \"{}\"", (unix_ms() / 1_000 + 1) << 28);
     fs::write(cluster.local.config_path(), config.replace("id = \"s0a\"", &raised)).unwrap();
     succeeds(&mut skein(&dir, "issue-cert s0a"));
     cluster.local = LocalCluster::open(&dir).unwrap().with_program(SKEIN);
-    cluster.fault(Fault::Restart, "s0a");
+    cluster.fault(Fault::Reboot, "s0a");
     cluster.confirm_without("s0c");
     cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s1a", &[format!("GET {seat}")]), text("sold"));
@@ -221,31 +221,31 @@ fn a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_ou
 fn an_unsafe_recovery_loses_nothing_if_only_an_abandoned_folder_has_outdated_a_disk() {
     let cluster = Cluster::start(1);
     let backup = cold_copies(&cluster, "backup");
-    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     cluster.wait_until(ClusterStatus::is_healthy);
-    [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0b"));
+    [Fault::Kill, Fault::Wipe, Fault::Reboot].into_iter().for_each(|fault| cluster.fault(fault, "s0b"));
     cluster.wait_until(ClusterStatus::is_healthy);
     let [.., abandoned] = cold_copies(&cluster, "abandoned");
 
     IDS.iter().zip(backup).for_each(|(id, copy)| disk::copy(&copy, &cluster.local.data_dir(id)).unwrap());
-    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     cluster.confirm_without("s0b");
     assert_eq!(cluster.ask("s0a", &["SET seat sold"]), ok());
     cluster.fault(Fault::Kill, "s0a");
     let is_complete = |status: &ClusterStatus| {
         status.shards[0].nodes[1].status.as_ref().filter(|it| it.has_started()).map(|it| it.complete)
     };
-    cluster.fault(Fault::Restart, "s0b");
+    cluster.fault(Fault::Reboot, "s0b");
     eventually("`s0b` to save that its disk is lost", || {
         start_on(&cluster, "s0c", &abandoned);
         cluster.wait_until(|status| is_complete(status) == Some(false));
-        [("s0c", Fault::Kill), ("s0b", Fault::Kill), ("s0b", Fault::Restart)]
+        [("s0c", Fault::Kill), ("s0b", Fault::Kill), ("s0b", Fault::Reboot)]
             .into_iter()
             .for_each(|(id, fault)| cluster.fault(fault, id));
         is_complete(&cluster.wait_until(|status| is_complete(status).is_some())) == Some(false)
     });
     cluster.fault(Fault::Wipe, "s0c");
-    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     cluster.wait_until(|status| {
         status.nodes().all(|node| node.problem.as_ref().is_some_and(|it| it.contains("disks were lost")))
     });

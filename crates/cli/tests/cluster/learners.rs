@@ -358,6 +358,7 @@ fn a_deployment_is_given_a_learner_in_two_steps_and_that_outlives_its_disk() {
     let start = || {
         let mut node = Command::new(SKEIN);
         node.args(["node", "--id", id, "--config"]).arg(&installed).arg("--data").arg(&data);
+        node.args(["--seals", "off"]);
         Process(node.stderr(Stdio::null()).spawn().unwrap())
     };
     let mut successor = start();
@@ -392,7 +393,7 @@ fn a_cancelled_learner_that_starts_again_does_not_displace_the_next() {
 
     let log = installed.join("log");
     let mut node = Command::new(SKEIN);
-    node.args(["node", "--id", &cancelled, "--config", "cluster.toml", "--data", "data"])
+    node.args(["node", "--id", &cancelled, "--config", "cluster.toml", "--data", "data", "--seals", "off"])
         .current_dir(&installed);
     let _stray = Process(node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
     eventually("it to be turned away", || fs::read_to_string(&log).unwrap().contains("a later learner"));

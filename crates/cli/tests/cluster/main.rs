@@ -39,6 +39,8 @@ mod replies;
 mod returning;
 mod rollbacks;
 mod scripts;
+#[cfg(target_os = "linux")]
+mod seals;
 mod slot_map;
 #[cfg(target_os = "linux")]
 mod stalls;

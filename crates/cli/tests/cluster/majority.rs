@@ -69,7 +69,7 @@ impl Cell {
             if self.cluster.aside(id).exists() {
                 self.cluster.mount(id)
             } else {
-                self.cluster.fault(Fault::Restart, id)
+                self.cluster.fault(Fault::Reboot, id)
             }
         }
         let lost = |status: &ClusterStatus| {
@@ -155,7 +155,7 @@ fn check_cell(
             );
             cell.cluster.fault(Fault::Kill, cell.middle());
             succeeds(&mut cell.run("confirm-not-restored 0"));
-            cell.cluster.fault(Fault::Restart, cell.middle());
+            cell.cluster.fault(Fault::Reboot, cell.middle());
         }
         other => panic!("`{other}` is no outcome"),
     }
@@ -167,7 +167,7 @@ fn check_cell(
     for id in &absent {
         _ = fs::remove_file(cell.cluster.scratch.path().join(format!("{id}.toml")));
     }
-    cell.fault(Fault::Restart, &absent);
+    cell.fault(Fault::Reboot, &absent);
     cell.cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cell.cluster.ask(&absent[0], &[format!("GET {}", cell.key)]), text("later"));
     load.into_iter().for_each(|load| cell.cluster.audit(load));
@@ -176,7 +176,7 @@ fn check_cell(
 fn cut_the_power(cell: &Cell, staying_down: usize) -> Vec<String> {
     cell.write();
     cell.fault(Fault::Kill, &cell.ids);
-    cell.fault(Fault::Restart, &cell.ids[staying_down..]);
+    cell.fault(Fault::Reboot, &cell.ids[staying_down..]);
     cell.ids[..staying_down].to_vec()
 }
 
@@ -192,19 +192,30 @@ fn two_replicas_stay_down_after_a_power_cut() {
 
 #[test]
 fn a_node_restarts_just_after_a_peer_has_died() {
-    check_row("A node restarts just after", |cell| restart_beside_a_dead_peer(cell, Duration::ZERO));
+    check_row("A machine reboots just after", |cell| {
+        restart_beside_a_dead_peer(cell, Duration::ZERO, Fault::Reboot)
+    });
 }
 
 #[test]
 fn a_node_restarts_long_after_a_peer_has_died() {
-    check_row("A node restarts long after", |cell| restart_beside_a_dead_peer(cell, LONG));
+    check_row("A machine reboots long after", |cell| restart_beside_a_dead_peer(cell, LONG, Fault::Reboot));
 }
 
-fn restart_beside_a_dead_peer(cell: &Cell, after: Duration) -> Vec<String> {
+#[test]
+#[cfg(target_os = "linux")]
+fn a_process_restarts_beside_a_dead_peer() {
+    check_row("A process restarts", |cell| {
+        cell.cluster.wait_until_sealed(&[cell.last()]);
+        restart_beside_a_dead_peer(cell, Duration::ZERO, Fault::Restart)
+    });
+}
+
+fn restart_beside_a_dead_peer(cell: &Cell, after: Duration, restart: Fault) -> Vec<String> {
     cell.write();
     cell.cluster.fault(Fault::Kill, &cell.ids[0]);
     sleep(after);
-    cell.cluster.fault(Fault::Restart, cell.last());
+    cell.cluster.fault(restart, cell.last());
     cell.ids[..1].to_vec()
 }
 
@@ -214,7 +225,7 @@ fn one_disk_is_empty_after_a_power_cut() {
         cell.write();
         cell.fault(Fault::Kill, &cell.ids);
         cell.cluster.fault(Fault::Wipe, &cell.ids[0]);
-        cell.fault(Fault::Restart, &cell.ids);
+        cell.fault(Fault::Reboot, &cell.ids);
         cell.ids[..1].to_vec()
     });
 }
@@ -229,7 +240,7 @@ fn one_disk_is_empty_and_one_is_old_after_a_power_cut() {
         cell.fault(Fault::Kill, &cell.ids);
         fs::rename(cluster.local.data_dir(empty), cluster.aside(empty)).unwrap();
         disk::copy(&copy, &cluster.local.data_dir(cell.middle())).unwrap();
-        cell.fault(Fault::Restart, &cell.ids);
+        cell.fault(Fault::Reboot, &cell.ids);
         vec![empty.clone()]
     });
 }
@@ -243,12 +254,12 @@ fn a_node_restarts_while_a_peers_disk_hangs() {
             .unwrap();
         program
     };
-    check_row_of(program, "A node restarts while", |cell| {
+    check_row_of(program, "A machine reboots while", |cell| {
         cell.write();
         // It lasts as long as that process.
         std::mem::forget(crate::stalls::Hang::new(&cell.cluster, &cell.ids[0], ""));
         cell.cluster.wait_until_stalled(&cell.ids[0], "its log has stalled");
-        cell.cluster.fault(Fault::Restart, cell.last());
+        cell.cluster.fault(Fault::Reboot, cell.last());
         cell.ids[..1].to_vec()
     });
 }
@@ -259,7 +270,7 @@ fn a_node_starts_empty_long_after_a_peer_has_died() {
         cell.write();
         cell.cluster.fault(Fault::Kill, &cell.ids[0]);
         sleep(LONG);
-        [Fault::Kill, Fault::Wipe, Fault::Restart]
+        [Fault::Kill, Fault::Wipe, Fault::Reboot]
             .into_iter()
             .for_each(|it| cell.cluster.fault(it, cell.last()));
         cell.ids[..1].to_vec()
@@ -281,7 +292,7 @@ fn a_replica_returns_from_a_long_absence_after_others_have_died() {
 
 #[test]
 fn two_nodes_restart_with_the_link_between_them_broken() {
-    check_row("Two nodes restart", |cell| {
+    check_row("Two machines reboot", |cell| {
         cell.write();
         let (pair, config) = (&cell.ids[..2], fs::read_to_string(cell.cluster.local.config_path()).unwrap());
         for (id, other) in pair.iter().zip(pair.iter().rev()) {
@@ -291,7 +302,7 @@ fn two_nodes_restart_with_the_link_between_them_broken() {
             fs::write(cell.cluster.scratch.path().join(format!("{id}.toml")), broken).unwrap();
         }
         cell.fault(Fault::Kill, pair);
-        cell.fault(Fault::Restart, pair);
+        cell.fault(Fault::Reboot, pair);
         pair.to_vec()
     });
 }
@@ -302,7 +313,7 @@ fn lose_a_disk(cell: &Cell, spoil: impl Fn(&Path)) -> Vec<String> {
     cell.fault(Fault::Kill, cell.minority());
     cell.cluster.fault(Fault::Kill, cell.middle());
     spoil(&cell.cluster.local.data_dir(cell.middle()));
-    cell.cluster.fault(Fault::Restart, cell.middle());
+    cell.cluster.fault(Fault::Reboot, cell.middle());
     cell.minority().to_vec()
 }
 

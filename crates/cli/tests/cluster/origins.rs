@@ -21,14 +21,14 @@ impl Cluster {
     pub fn unmount(&self, ids: &[&str]) {
         ids.iter().for_each(|id| self.fault(Fault::Kill, id));
         ids.iter().for_each(|id| fs::rename(self.local.data_dir(id), self.aside(id)).unwrap());
-        ids.iter().for_each(|id| self.fault(Fault::Restart, id));
+        ids.iter().for_each(|id| self.fault(Fault::Reboot, id));
     }
 
     pub fn mount(&self, id: &str) {
         self.fault(Fault::Kill, id);
         fs::remove_dir_all(self.local.data_dir(id)).unwrap();
         fs::rename(self.aside(id), self.local.data_dir(id)).unwrap();
-        self.fault(Fault::Restart, id);
+        self.fault(Fault::Reboot, id);
     }
 
     pub fn wait_until_started(&self) -> ClusterStatus {
@@ -39,7 +39,7 @@ impl Cluster {
 
     fn cut_power(&self, ids: &[&str]) {
         ids.iter().for_each(|id| self.fault(Fault::Kill, id));
-        ids.iter().for_each(|id| self.fault(Fault::Restart, id));
+        ids.iter().for_each(|id| self.fault(Fault::Reboot, id));
     }
 }
 
@@ -93,7 +93,7 @@ fn a_replica_that_is_copying_does_not_pass_on_its_origin() {
     let old = origins(&cluster.wait_until(ClusterStatus::is_healthy))[0];
     eventually("a copy to be caught half done", || {
         cluster.wait_until(ClusterStatus::is_healthy);
-        [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
+        [Fault::Kill, Fault::Wipe, Fault::Reboot].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
         cluster.wait_until(|status| origins(status)[0].is_some());
         ["s0b", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
         let status = cluster.local.status().unwrap();
@@ -117,7 +117,7 @@ fn unsafe_recovery_does_not_erase_a_better_copy_that_turns_up_later() {
     cluster.fault(Fault::Kill, "s0c");
     assert_eq!(cluster.ask("s0a", &["SET seat bob"]), ok());
     cluster.unmount(&["s0a", "s0b"]);
-    cluster.fault(Fault::Restart, "s0c");
+    cluster.fault(Fault::Reboot, "s0c");
     cluster.wait_until_waiting("s0c");
     succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0c --accept-data-loss"));
     cluster.wait_until(ClusterStatus::is_healthy);
@@ -154,7 +154,7 @@ fn an_unsafe_recovery_that_has_reached_an_empty_disk_can_be_repeated() {
     cluster.make_leader("s0c");
     cluster.fault(Fault::Kill, "s0c");
     cluster.unmount(&["s0a", "s0b"]);
-    cluster.fault(Fault::Restart, "s0c");
+    cluster.fault(Fault::Reboot, "s0c");
     let (status, place) = (cluster.wait_until_started(), cluster.local.config().find("s0c").unwrap().0);
     let mut half = UnsafeRecoveryPlan::plan(&status, place).unwrap();
     half.kept.truncate(2);
@@ -196,7 +196,7 @@ fn two_of_three_restart_without_the_third_only_after_a_confirmation() {
     let load = cluster.load();
     cluster.fault(Fault::Kill, "s0b");
     succeeds(Command::new("cp").arg("-r").arg(cluster.local.data_dir("s0b")).arg(cluster.aside("s0b")));
-    cluster.fault(Fault::Restart, "s0b");
+    cluster.fault(Fault::Reboot, "s0b");
     cluster.wait_until(ClusterStatus::is_healthy);
 
     cluster.fault(Fault::Kill, "s0a");
@@ -209,9 +209,9 @@ fn two_of_three_restart_without_the_third_only_after_a_confirmation() {
     // One of the two disks knows of none of those writes, so no statement would be true.
     cluster.fault(Fault::Kill, "s0c");
     cluster.mount("s0b");
-    cluster.fault(Fault::Restart, "s0c");
+    cluster.fault(Fault::Reboot, "s0c");
     assert!(cluster.wait_until_waiting("s0b").contains("waiting for s0a"));
-    cluster.fault(Fault::Restart, "s0a");
+    cluster.fault(Fault::Reboot, "s0a");
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("three"));
     cluster.make_leader("s0a");
     cluster.audit(load);
@@ -251,7 +251,7 @@ fn a_node_does_not_answer_with_an_origin_that_it_has_not_saved() {
         assert!(!has_answered);
         assert!(answer.join().unwrap().ends_with("07"));
     });
-    cluster.fault(Fault::Restart, "s0a");
+    cluster.fault(Fault::Reboot, "s0a");
     cluster.wait_until_started();
     assert!(reinitialize(8).ends_with("07"));
 }

@@ -103,7 +103,7 @@ fn cut(cluster: &Cluster, disks: &[Disk], chosen: impl Fn(&str) -> bool) -> usiz
         nodes.iter().for_each(|(id, _)| drop(scope.spawn(|| cluster.fault(Fault::Kill, id))));
     });
     let lost = nodes.iter().filter(|(_, disk)| disk.cut().unwrap()).count();
-    nodes.iter().for_each(|(id, _)| cluster.fault(Fault::Restart, id));
+    nodes.iter().for_each(|(id, _)| cluster.fault(Fault::Reboot, id));
     lost
 }
 

@@ -28,7 +28,7 @@ pub fn archive_on(cluster: Cluster) -> Cluster {
     fill_archive(&cluster);
     for id in cluster.ids() {
         wait_for_compactions(&cluster, id);
-        cluster.fault(Fault::Restart, id);
+        cluster.fault(Fault::Reboot, id);
         cluster.wait_until(ClusterStatus::is_healthy);
     }
     cluster.ids().into_iter().for_each(|id| wait_for_compactions(&cluster, id));
@@ -88,7 +88,7 @@ impl Damage {
             disk::flip_bit_at(&self.copy().join(name), *at, 0).unwrap();
         }
         fs::rename(self.copy(), self.data.join("restore")).unwrap();
-        cluster.fault(Fault::Restart, id);
+        cluster.fault(Fault::Reboot, id);
     }
 }
 
@@ -127,7 +127,7 @@ fn two_replicas_damaged_beyond_repair_keep_their_data() {
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
     let damages = [("s0a", 1), ("s0c", 2)].map(|(id, key)| Damage::new(&cluster, id, key, both_lists));
-    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     cluster.fault(Fault::Resume, "s0b");
 
     damages.iter().for_each(Damage::assert_quarantined);
@@ -153,7 +153,7 @@ fn an_unreadable_table_on_every_replica_loses_nothing() {
     let damages: Vec<_> = ids.iter().map(|id| Damage::new(&cluster, id, 1, both_lists)).collect();
     let copies: Vec<_> = damages.iter().map(|damage| contents(&damage.data)).collect();
     // The second restart must not take the empty copy for the one to keep.
-    (0..2).for_each(|_| ids.iter().for_each(|id| cluster.fault(Fault::Restart, id)));
+    (0..2).for_each(|_| ids.iter().for_each(|id| cluster.fault(Fault::Reboot, id)));
 
     assert_waits(&cluster, &ids);
     assert!(damages.iter().map(|damage| contents(&damage.copy())).eq(copies));
@@ -191,7 +191,7 @@ fn damage_the_last_write(cluster: &Cluster, ids: &[&str]) {
     for id in ids {
         let (file, at) = find(id).unwrap();
         disk::flip_bit_at(&file, at, 0).unwrap();
-        cluster.fault(Fault::Restart, id);
+        cluster.fault(Fault::Reboot, id);
     }
 }
 

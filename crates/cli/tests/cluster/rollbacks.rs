@@ -22,9 +22,9 @@ fn a_node_warns_and_counts_when_its_disk_is_old_or_empty() {
 
     cluster.fault(Fault::Kill, "s0b");
     disk::copy(&copy, &cluster.local.data_dir("s0b")).unwrap();
-    cluster.fault(Fault::Restart, "s0b");
+    cluster.fault(Fault::Reboot, "s0b");
     cluster.wait_until(ClusterStatus::is_healthy);
-    [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0c"));
+    [Fault::Kill, Fault::Wipe, Fault::Reboot].into_iter().for_each(|fault| cluster.fault(fault, "s0c"));
     cluster.wait_until(ClusterStatus::is_healthy);
 
     for (id, words, mark) in [
@@ -59,13 +59,13 @@ fn a_dead_node_is_not_replaced_beside_a_disk_that_is_or_may_be_old() {
         ["s0a", "s0b"].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
         disk::copy(&copy, &cluster.local.data_dir("s0b")).unwrap();
         cluster.fault(Fault::Heal, "s0c");
-        cluster.fault(Fault::Restart, "s0b");
+        cluster.fault(Fault::Reboot, "s0b");
         assert!(cluster.wait_until_waiting("s0b").contains("waiting for s0a"));
         fails_saying(
             &mut skein(cluster.local.dir(), "replace s0a"),
             "s0b has not caught up since it started",
         );
-        cluster.fault(Fault::Restart, "s0a");
+        cluster.fault(Fault::Reboot, "s0a");
         assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ada"));
     }
 }
@@ -90,7 +90,7 @@ fn a_dead_node_is_replaced_after_a_confirmation() {
     let cluster = Cluster::start(1);
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     cluster.fault(Fault::Kill, "s0a");
-    cluster.fault(Fault::Restart, "s0b");
+    cluster.fault(Fault::Reboot, "s0b");
     cluster.wait_until_asked("s0a", "confirm-not-restored 0");
     fails_saying(&mut skein(cluster.local.dir(), "replace s0a"), "confirm-not-restored");
     cluster.confirm_without("s0a");
@@ -106,7 +106,9 @@ fn up_leaves_a_shard_running_that_waits_for_a_confirmation() {
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
     cluster.fault(Fault::Wipe, "s0b");
+    cluster.cut_power_of_stopped();
     fails_saying(&mut skein(cluster.local.dir(), "up --detach"), "`skein confirm-not-restored 0`");
+    let _guard = cluster.local.guard().unwrap();
     cluster.confirm_without("s0b");
     cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
@@ -119,7 +121,7 @@ fn a_confirmation_fails_if_the_shard_still_waits_for_nodes_that_have_not_taken_i
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
     cluster.fault(Fault::Wipe, "s0c");
-    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     cluster.ids().into_iter().for_each(|id| _ = cluster.wait_until_waiting(id));
     cluster.fault(Fault::Cut, "s0a");
     fails_saying(
@@ -150,7 +152,7 @@ fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() {
     }
     for (id, copy) in ids.iter().zip(copies) {
         disk::copy(&copy, &cluster.local.data_dir(id)).unwrap();
-        cluster.fault(Fault::Restart, id);
+        cluster.fault(Fault::Reboot, id);
     }
     assert_eq!(cluster.ask("s0a", &write), ok());
     eventually("the warning", || status_says(&cluster, "s0a saw shard 1 lose commits"));
@@ -171,7 +173,7 @@ fn the_tolerance_changes_with_a_rolling_restart() {
         fs::write(&path, format!("rollback_tolerance = {tolerance}\n{config}")).unwrap();
         for (done, id) in cluster.ids().into_iter().enumerate() {
             assert_eq!(status_says(&cluster, "differ in `rollback_tolerance`"), done > 0);
-            cluster.fault(Fault::Restart, id);
+            cluster.fault(Fault::Reboot, id);
             cluster.wait_until(ClusterStatus::is_healthy);
             commit_on(&load);
         }

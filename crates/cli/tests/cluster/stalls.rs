@@ -177,7 +177,7 @@ fn a_healthy_replica_restarts_beside_a_hung_disk_after_a_confirmation() {
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     let [leader, hung, healthy] = cluster.replicas(0);
     let hang = Hang::new(&cluster, &hung, "");
-    cluster.fault(Fault::Restart, &healthy);
+    cluster.fault(Fault::Reboot, &healthy);
     cluster.confirm_without(&hung);
     assert_eq!(cluster.ask(&leader, &["GET seat"]), text("ada"));
     let load = cluster.load();
@@ -234,7 +234,7 @@ fn a_snapshot_is_taken_from_whichever_peer_is_sound() {
     for damaged in ["s0b", "s0c"] {
         let hang = Hang::new(&cluster, damaged, "repair");
         Damage::new(&cluster, damaged, 1, |_, value| vec![value]);
-        [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
+        [Fault::Kill, Fault::Wipe, Fault::Reboot].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
         cluster.wait_until(|status| status.shards[0].nodes[0].is_active());
         drop(hang);
         eventually("the repair", || cluster.metric(damaged, "skein_tables_repaired_total", |_| true) > 0);
@@ -257,7 +257,7 @@ fn a_disk_that_cannot_read_back_a_new_table_stops_its_node_and_costs_no_data() {
     let quarantine = cluster.local.data_dir("s0c").join("quarantine");
     eventually("it to end", || cluster.local.pid("s0c").is_none() || quarantine.exists());
     assert!(!quarantine.exists(), "its log and its store were sound");
-    cluster.fault(Fault::Restart, "s0c");
+    cluster.fault(Fault::Reboot, "s0c");
     cluster.make_leader("s0c");
     assert_eq!(cluster.ask("s0c", &["GET seat"]), text("bob"));
     assert!(!quarantine.exists(), "its log and its store were sound");
@@ -293,7 +293,7 @@ fn wait_until_replaced(cluster: &Cluster, id: &str) {
 fn get_stuck(cluster: &Cluster) {
     damage_beyond_repair(cluster, &["s0a"], "s0b");
     let earlier = cluster.log("s0a").len();
-    cluster.fault(Fault::Restart, "s0a");
+    cluster.fault(Fault::Reboot, "s0a");
     eventually("its start to be logged", || cluster.log("s0a")[earlier..].contains(": started "));
     eventually("it to catch up", || cluster.log("s0a").contains("is damaged"));
     cluster.wait_until(|status| {
@@ -320,7 +320,7 @@ fn a_store_that_is_beyond_repair_is_replaced_once_a_dead_peer_is_back() {
     let cluster = archive();
     get_stuck(&cluster);
     cluster.fault(Fault::Kill, "s0c");
-    is_replaced_only_after(&cluster, || cluster.fault(Fault::Restart, "s0c"));
+    is_replaced_only_after(&cluster, || cluster.fault(Fault::Reboot, "s0c"));
 }
 
 #[test]
@@ -345,7 +345,7 @@ fn two_replicas_that_are_stuck_on_the_same_damage_after_a_crash_are_both_mended(
     let cluster = archive_on(Cluster::start_like(Spec { replicas: Some(5), ..Spec::default() }, 1));
     damage_beyond_repair(&cluster, &["s0a", "s0b"], "s0c");
     cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
-    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     assert!(cluster.ask("s0c", &["GET seat"]) == text(archive_value(0)));
     let load = cluster.load();
     ["s0a", "s0b"].into_iter().for_each(|id| wait_until_replaced(&cluster, id));

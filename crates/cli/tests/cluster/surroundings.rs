@@ -73,6 +73,7 @@ fn serve_by_name(name: &str, ip: &str, has_ipv6: bool) {
     let dir = prod.path("");
     let preloaded = |plain: Command| {
         let mut command = Command::new(&program);
+        command.env("SKEIN_SEALS", "off");
         command.args(plain.get_args()).current_dir(&dir).envs((!has_ipv6).then_some(("NO_IPV6", "1")));
         command
     };

@@ -1,10 +1,27 @@
 //! One node runs twice, at different addresses.
 
 use std::fs;
+use std::path::PathBuf;
 
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, Ports};
 
 use crate::harness::{Cluster, SKEIN, eventually, ok, text};
+
+impl Cluster {
+    /// Makes a folder whose config puts `s0a` on these ports.
+    pub fn with_s0a_at(&self, ports: &Ports, elsewhere: PathBuf) -> LocalCluster {
+        let first = self.node("s0a");
+        let mut config = fs::read_to_string(self.local.config_path()).unwrap();
+        for (address, port) in [&first.client, &first.peer, &first.http].into_iter().zip(ports.first()..) {
+            config = config.replace(&address.to_string(), &format!("{}:{port}", address.host));
+        }
+        let setting = |port| format!("cluster_port = {port}");
+        config = config.replace(&setting(first.cluster_port.unwrap()), &setting(ports.first() + 3));
+        fs::create_dir(&elsewhere).unwrap();
+        fs::write(elsewhere.join("cluster.toml"), config).unwrap();
+        LocalCluster::open(elsewhere).unwrap()
+    }
+}
 
 #[test]
 fn a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing() {
@@ -14,16 +31,7 @@ fn a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing
 
     // Another host, with an empty folder and a config that puts s0a there.
     let (ports, elsewhere) = (Ports::reserve(1).unwrap(), cluster.scratch.path().join("elsewhere"));
-    let first = cluster.node("s0a");
-    let mut config = fs::read_to_string(cluster.local.config_path()).unwrap();
-    for (address, port) in [&first.client, &first.peer, &first.http].into_iter().zip(ports.first()..) {
-        config = config.replace(&address.to_string(), &format!("{}:{port}", address.host));
-    }
-    let setting = |port| format!("cluster_port = {port}");
-    config = config.replace(&setting(first.cluster_port.unwrap()), &setting(ports.first() + 3));
-    fs::create_dir(&elsewhere).unwrap();
-    fs::write(elsewhere.join("cluster.toml"), config).unwrap();
-    let twin = LocalCluster::open(elsewhere).unwrap().with_program(SKEIN);
+    let twin = cluster.with_s0a_at(&ports, elsewhere).with_program(SKEIN);
     let _guard = twin.guard().unwrap();
     twin.fault(Fault::Restart, "s0a").unwrap();
     eventually("the twin to recover", || twin.log_tail("s0a").contains("caught up with its peers"));

@@ -31,6 +31,8 @@ pub enum Fault {
     Stop,
     /// Starts the node, after killing it if it runs.
     Restart,
+    /// The same, but without the seal in its machine's memory, as after a reboot.
+    Reboot,
     /// SIGSTOP.
     Pause,
     /// SIGCONT.
@@ -60,8 +62,11 @@ impl LocalCluster {
                 process.outlives(Instant::now() + STOP_TIMEOUT);
                 process.kill()
             }
-            Fault::Restart => {
+            Fault::Restart | Fault::Reboot => {
                 process.kill()?;
+                if fault == Fault::Reboot {
+                    self.erase_seal(id)?;
+                }
                 self.spawn(id)?;
                 self.request(node, Method::GET, "/status", RESTART_WATCH).or_else(|_| self.check_alive(id))
             }

@@ -73,6 +73,9 @@ impl LocalCluster {
         spawned.and_then(|()| self.poll(START_TIMEOUT, ready)).or_else(|error| {
             if !matches!(error, Error::AwaitsConfirmation { .. }) {
                 self.stop_nodes(&started)?;
+                if !self.is_running() {
+                    self.erase_seals()?;
+                }
             }
             Err(error)
         })
@@ -112,12 +115,13 @@ impl LocalCluster {
         }
     }
 
-    /// Stops every node, paused ones too, and returns once all are gone. Their data stays.
+    /// Stops every node, paused ones too, and returns once all are gone. Their data stays, and their seals go.
     pub fn stop(&self) -> Result<(), Error> {
         // The config that this handle has read need not name them all, if any has been replaced.
         let files = fs::read_dir(self.dir.join(RUN)).into_iter().flatten().flatten();
         let names: Vec<_> = files.filter_map(|file| file.file_name().into_string().ok()).collect();
-        self.stop_nodes(&names.iter().filter_map(|name| name.strip_suffix(".pid")).collect::<Vec<_>>())
+        self.stop_nodes(&names.iter().filter_map(|name| name.strip_suffix(".pid")).collect::<Vec<_>>())?;
+        self.erase_seals()
     }
 
     fn stop_nodes(&self, ids: &[&str]) -> Result<(), Error> {
@@ -148,6 +152,7 @@ impl LocalCluster {
         if self.credentials().is_some() {
             command.arg("--keys").arg(Authority::at(&self.dir).keys_dir());
         }
+        command.env("SKEIN_SEALS", self.seals_setting());
         command.stdout(Stdio::null()).stderr(create_with_folder(&self.log_path(id))?);
         self.process(id).spawn(command)
     }

@@ -144,6 +144,11 @@ fn gauges(
             status.is_cut_off.into(),
         ),
         ("skein_recovering", "Whether this node is still catching up.", (role == Role::Recovering).into()),
+        (
+            "skein_sealed",
+            "Whether a restart of this node's process would find a seal, and so need no operator.",
+            node.disk.seal.get().is_some_and(skein_seal::Seal::outlives_process).into(),
+        ),
         ("skein_event_loop_stalled", "Whether the event loop is stalled.", report.stalled.into()),
         (
             "skein_disk_stalled",

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use skein_config::Config;
-use skein_disk::{Disk, ForceApply, Host};
-use skein_protocol::Replica;
+use skein_disk::{Disk, DiskState, ForceApply, Host};
+use skein_protocol::{Replica, Settings};
 use skein_storage::{DataDir, Loaded, Reader};
 use skein_trust::Keys;
 use tokio::signal::unix::{SignalKind, signal};
@@ -25,6 +25,7 @@ use crate::monitoring::{Observer, monitor};
 use crate::net::Peers;
 use crate::net::connector::Connector;
 use crate::replica_handle::ReplicaHandle;
+use crate::seals::Seals;
 use crate::security::Security;
 use crate::settings::settings;
 use crate::shutdown::Shutdown;
@@ -40,18 +41,19 @@ const BLOCKING_THREADS: usize = 32;
 /// when this returns: the node's threads stop where they are, as in a crash, which it is built to survive.
 ///
 /// It makes `data` the process's working directory.
-pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
+pub fn run(config: Config, id: &str, data: &Path, security: Security, seals: Seals) -> Result<(), Error> {
+    let seals = seals.checked()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
-    let result = runtime.block_on(serve(config, id, data, security));
+    let result = runtime.block_on(serve(config, id, data, security, seals));
     // Threads that still run would panic if they found it shut down.
     std::mem::forget(runtime);
     result
 }
 
-async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
+async fn serve(config: Config, id: &str, data: &Path, security: Security, seals: Seals) -> Result<(), Error> {
     let (me, own) = config.find(id)?;
     let keys = security.keys(&config, me, own)?.map(Arc::new);
     let (folder, dir) = DataFolder::enter(data, &config, me, own)?;
@@ -108,7 +110,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
 
     let (replica, disk, reader) = tokio::select! {
         biased;
-        opened = check_and_open(is_checked, &host, &dir, &folder) => opened?,
+        opened = check_and_open(is_checked, &host, &dir, &folder, seals) => opened?,
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
@@ -121,13 +123,16 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     tokio::spawn(monitor::run(observer.clone(), files));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
     connector.join();
-    tokio::spawn(stopping::on_signal(observer, signals, accepting));
+    tokio::spawn(stopping::on_signal(observer.clone(), signals, accepting));
     let result = ended.recv().await.unwrap_or(Ok(()));
-    off_main_thread(move || mark_for_quarantine(&dir, result)).await?
+    off_main_thread(move || mark_for_quarantine(&dir, &observer.disk, result)).await?
 }
 
 /// Has the next start set the data aside, if that is what the node has ended for.
-fn mark_for_quarantine(dir: &DataDir, result: Result<(), Error>) -> Result<(), Error> {
+fn mark_for_quarantine(dir: &DataDir, disk: &DiskState, result: Result<(), Error>) -> Result<(), Error> {
+    if result.as_ref().is_err_and(Error::needs_restart) {
+        disk.seal.get().inspect(|seal| seal.set(None));
+    }
     match &result {
         Err(Error::Diverged(_)) => dir.mark_foreign()?,
         Err(error) if error.is_damage() => dir.mark_damaged()?,
@@ -148,26 +153,34 @@ async fn check_and_open(
     host: &Arc<DiskHost>,
     dir: &DataDir,
     folder: &DataFolder,
+    seals: Seals,
 ) -> Result<(Replica, Disk, Reader), Error> {
     if !is_checked {
         tracing::warn!("waits for its own name to be looked up; check the name servers");
         ports::check_not_running(&host.connector).await?;
     }
     let (host, dir, folder) = (host.clone(), dir.clone(), folder.clone());
-    off_main_thread(move || open(&host, &dir, &folder)).await?
+    off_main_thread(move || open(&host, &dir, &folder, &seals)).await?
 }
 
 /// Loads the log and the store, recovers the replica from them, and starts the disk threads.
-fn open(host: &Arc<DiskHost>, dir: &DataDir, folder: &DataFolder) -> Result<(Replica, Disk, Reader), Error> {
+fn open(
+    host: &Arc<DiskHost>,
+    dir: &DataDir,
+    folder: &DataFolder,
+    seals: &Seals,
+) -> Result<(Replica, Disk, Reader), Error> {
     let membership = &host.connector.membership;
     let (host, memory_bytes) = (host.clone() as Arc<dyn Host>, membership.config.memory.as_u64());
     let reserve = dir.reserve();
-    let Loaded { log, stored, reader, writer, checkpoint } = skein_disk::load(&host, dir, memory_bytes)?;
-    tracing::info!(id = membership.own().id, data = %folder.path.display(), checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
+    let seal = seals.open(membership)?;
+    let Loaded { mut log, stored, reader, writer, checkpoint } = skein_disk::load(&host, dir, memory_bytes)?;
+    let sealed_epoch = log.attach_seal(seal, &stored);
+    tracing::info!(id = membership.own().id, data = %folder.path.display(), checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), resumes = sealed_epoch.is_some(), "started");
 
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
-    let settings = settings(membership);
+    let settings = Settings { sealed_epoch, ..settings(membership) };
     let time = time_note::read(dir);
     let mut replica = Replica::new(membership.me, settings, stored, checkpoint, nonce, clock::now());
     time.into_iter().for_each(|(origin, reading)| replica.resume_time(origin, reading));

@@ -23,6 +23,7 @@ impl Nemesis<'_> {
             let remedy = match self.fault_log[injected].kind {
                 FaultKind::Pause => Fault::Resume,
                 FaultKind::Cut => Fault::Heal,
+                FaultKind::Reboot | FaultKind::Blackout => Fault::Reboot,
                 _ => Fault::Restart,
             };
             self.apply(remedy, place)?;

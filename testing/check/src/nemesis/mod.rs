@@ -86,7 +86,8 @@ impl<'a> Nemesis<'a> {
         }
         let Some((mut place, _)) = well.pop() else { return Ok(()) };
         let mut kind = match self.rng.u8(..10) {
-            0..2 => FaultKind::Kill,
+            0 => FaultKind::Kill,
+            1 => FaultKind::Reboot,
             2..4 => FaultKind::Pause,
             4..6 => FaultKind::Cut,
             6..8 => FaultKind::OldDisk,

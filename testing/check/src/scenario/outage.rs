@@ -33,7 +33,13 @@ impl Scenarios<'_> {
         self.pause(OUTAGE_MS..=OUTAGE_MS)?;
 
         for _ in 0..WAVES {
-            let crashed = self.crash_some(&mut others)?;
+            // Processes that restart on their seals need nobody, however many they are.
+            if cfg!(target_os = "linux") {
+                let killed = self.crash_some(&mut others, FaultKind::Kill)?;
+                self.restart_all(&killed)?;
+                self.wait_until_serving(&gone, &format!("a kill of {} in an outage", killed.join(", ")))?;
+            }
+            let crashed = self.crash_some(&mut others, FaultKind::Reboot)?;
             self.restart_all(&crashed)?;
             let after =
                 format!("a crash of {} while {} had long been gone", crashed.join(", "), gone.join(", "));
@@ -49,7 +55,7 @@ impl Scenarios<'_> {
 
         // No statement would be true now, so the shard may wait for the end of the outage.
         if self.cluster.config().rollback_tolerance() > 0 {
-            let mut crashed = self.crash_some(&mut others)?;
+            let mut crashed = self.crash_some(&mut others, FaultKind::Reboot)?;
             if !crashed.contains(&aged) {
                 self.cluster.fault(Fault::Kill, &aged)?;
                 crashed.push(aged.clone());
@@ -64,12 +70,15 @@ impl Scenarios<'_> {
         self.wait_until_serving(&[], "the end of an outage")
     }
 
-    /// Kills some or all of these nodes, and returns those.
-    fn crash_some(&mut self, ids: &mut [String]) -> Result<Vec<String>, Halt> {
+    /// Kills some or all of these nodes, with their seals if `kind` is a reboot, and returns those.
+    fn crash_some(&mut self, ids: &mut [String], kind: FaultKind) -> Result<Vec<String>, Halt> {
         self.rng.shuffle(ids);
         let crashed = &ids[..if self.rng.bool() { ids.len() } else { self.rng.usize(1..ids.len()) }];
         self.fault_all(Fault::Kill, crashed)?;
-        crashed.iter().for_each(|id| self.note(id, FaultKind::Kill, "during an outage"));
+        if kind == FaultKind::Reboot {
+            crashed.iter().try_for_each(|id| self.cluster.erase_seal(id))?;
+        }
+        crashed.iter().for_each(|id| self.note(id, kind, "during an outage"));
         Ok(crashed.to_vec())
     }
 

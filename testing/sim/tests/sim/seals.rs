@@ -121,11 +121,12 @@ fn a_reboot_erases_the_seal() -> TestResult {
 
 /// Only a has the write, and is down. The copy is the very disk that b's last process started on.
 fn restore_b_beneath_its_seal(shard: &mut Shard) -> TestResult {
+    // So c knows of no ack that the copy lacks.
+    shard.connect(&["ab"])?;
     shard.0.world.kill(B, 0);
     let copy = shard.back_up("s0b")?;
     shard.0.world.start(B);
     shard.run(900)?;
-    shard.connect(&["ab"])?;
     shard.write("s0a")?;
     shard.0.world.kill(A, 0);
     shard.0.world.restore_in_place(B, copy);

@@ -106,7 +106,7 @@ fn a_node_with_another_clusters_keys_does_not_join_and_one_with_its_own_rebuilds
 
     let (rival, log) = (rival(&cluster), cluster.scratch.path().join("rival.log"));
     let mut command = Command::new(SKEIN);
-    command.args(["node", "--id", "s0c", "--config"]).arg(cluster.local.config_path());
+    command.args(["node", "--id", "s0c", "--seals", "off", "--config"]).arg(cluster.local.config_path());
     command.arg("--data").arg(rival.join("data")).arg("--keys").arg(rival.join("keys"));
     let impostor = Process(command.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
     eventually("each side to turn the other away", || {

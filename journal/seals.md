@@ -1,0 +1,61 @@
+# Restarting on a seal in the machine's memory
+
+**Problem.** Since [every replica is counted](counting-every-replica.md), a node that restarted beside a dead or empty peer stopped its shard until somebody ran `confirm-not-restored`. While a zone was out, every shard was one
+crash from that. A leader that was killed beside one wiped follower and one that lagged never served again, although no commit was gone.
+
+The argument that no rule can do better assumes that a restart looks like the start of a clone. It need not: a clone does not have the machine's memory.
+
+## Options
+
+All were tried in a small exhaustive model, in which a recovery is one step. Only the first was built.
+
+| Option | Result |
+| --- | --- |
+| **A seal in the machine's memory** | Chosen. No loss in 8,947,542 states, with wipes, clones, moved volumes, restores in place and crashes during a save. |
+| The same without rule 8 below | Loses a commit. A's volume moves, and recovers with C after a true confirmation. An exact copy then resumes on the first machine, with B. |
+| A mark of a clean shutdown, which peers save | Loses commits. Two peers can each redeem it, and a restored peer revives it. |
+| The same, kept unsaved by exactly one peer, which returns it once | No loss in 1,317,018 states. It would cover planned reboots, and is not built yet. |
+| A register of epochs in another shard | Loses a commit in four steps, unless it also records every election. Then every failover needs it. |
+| `rollback_tolerance = 0` by default | One restored disk can lose a commit. |
+
+## The rules
+
+A process that **resumes** is treated as one that was paused, and has lost what it had not saved. It recovers as usual, with a new boot id and fence, but the census does not count it as unverified.
+
+| Rule | Where | Mutants |
+| --- | --- | --- |
+| 1. The seal is a tmpfs file for one node, epoch and boot. One process locks it. | `seal/src/file.rs` | `SealOutlivesReboot`, `SealIsShared` |
+| 2. Only a process that has recovered sets it. | `group/sealing.rs` | `SealIsUnearned` |
+| 3. Every frame has a stamp that never repeats. | `storage/src/log` | `StampsAreCounts` |
+| 4. The seal has the stamp as pending before the write, and as done before the receipt. | the same | `SealLacksPendingStamp`, `SealKeepsFormerStamp` |
+| 5. Only a complete disk that ends in one of the two resumes, and then the other is dropped. Any other start erases the seal. | `seal/src/lib.rs` | `SealFitsAnyDisk`, `SealFitsIncompleteDisk`, `SealKeepsBothStamps` |
+| 6. The process keeps its epoch. | `group/sealing.rs` | `ResumesWithNewEpoch` |
+| 7. News of a higher epoch erases the seal. | `group/epochs.rs` | `SealDoesNotYield`, `SupersededKeepsSeal` |
+| 8. The seal names the folder's device, inode and birth time, and the disk's `diskseq`. | `seal/src/attachment.rs` | `SealFollowsVolume` |
+
+Retirement, quarantine and a disk that is found old erase it too. So does an unsafe recovery, whose [proof](epochs.md) takes a saved epoch to be news. A resuming process that loses its seal takes a new epoch and starts over,
+so from then on no argument has to tell it from a plain start.
+
+**Late messages.** The former process has the same epoch, so peers now accept what it had sent. Recovery allowed for that before there were epochs: the fence kills its ballots, and its answers have another boot id.
+
+## Smaller choices
+
+- **The stamp follows the frame's body,** inside its checksum. Decoding has always ignored what follows, so the disk format stays 10, and a frame without a stamp fits no seal. It is the frame's number plus 64 random bits that are drawn at
+  each opening. A save costs eight more bytes within its page, and two stores to mapped memory.
+- **The log stores the stamps, and the replica the epoch.** They are different words, so the log writer and the event loop need no lock, and a late save cannot revive a seal that was erased.
+- **The seal waits for the epochs to be saved, and the recovery does not.** A save of their own would cost some restarts a sync. The next election brings one anyway. This rule has no mutant: I found no course that loses a commit without it, since the epochs that
+  matter come with the first round, and are saved with the fence. Nor has the erasing for a disk that is found old, because a higher epoch is heard first.
+- **The seal also names its own inode,** so a copy of `/dev/shm` is void.
+- **A local cluster has a folder of its own,** named after its path, since a copied cluster has the same id. `skein down` removes it.
+- **A folder that `--seals` names must work, or the node does not start.** The default one only warns, so that a node still runs where there is no tmpfs.
+
+## What went wrong
+
+- **The lock outlived its process.** I locked the file that was mapped. A mapping keeps that lock, and Linux may free it after the process's other files are closed. Five of 298 cluster tests then found "another process has this node's seal". The lock now has a descriptor of its own.
+- **Two mutants survived the first test of an old copy,** because the third replica remembered an ack that the copy lacked. It is now cut off before the copy is made.
+
+## What it does not cover
+
+- A reboot or a power cut beside a dead or empty peer still needs a confirmation. So does a restart after a store was [discarded](discarding.md).
+- `diskseq` is missing on file systems without a block device of their own, and a start may not see the folder of seals. So the promises count a disk that starts while its seal survives elsewhere as a copy. No test detaches a real volume.
+- The unit's `RuntimeDirectory` was not run under systemd.
