@@ -103,6 +103,21 @@ The `TTL`'s shard was seldom stale, so its delay was never learned, and its gues
 
 Two earlier bugs partly return. [Scripts with `PTTL`s of two shards](bugs/scripts-with-ttls-of-two-shards-are-refused.md) get an error, and [`TTL`s on very slow links](bugs/dated-read-is-given-up-when-decided.md) can be refused.
 
+## Why a changing `TTL` takes longer
+
+Two `TTL`s of shards that are *d* apart take 4.1 *d*, and 8.2 *d* if one changes in its span. The test of the holds allowed 7 *d*, but their answer could show two times.
+
+The far shard locks at *d*, and hears of the near one's lock at 3 *d*. The moment lies between, and no clock tells it where. If its `TTL` changed in that span, either value is wrong in some run that looks the same to it.
+Only the new value can still be proven, and only if the near shard's verdict holds until after the change. So that shard must be asked again: a right answer needs another round trip, and 6 *d* at least.
+
+| Option | Why not |
+| --- | --- |
+| Ask only that, and keep the locks (6 *d*) | The near shard's date is logged and its vote is out. This needs a second kind of proof after the vote, which a new leader must repeat. It saves 2 *d* in the few runs that meet a change. |
+| Announce the lock only after a change that is near | A leader does not know *d* beforehand. It would hold keys for a guessed time, and move the other shard's span toward a change of its own. |
+| **Try again (8 *d*)** | Kept. It has no rule of its own. |
+
+`a_ttl_that_changes_costs_distant_shards_one_more_attempt` moves the change through a whole second, and holds every run to 9 *d*. One of its 20 runs needs the second attempt.
+
 ## A model review
 
 It found no wrong answer, and no way to give one transaction two outcomes. On real processes, random blocks and scripts gave and read lifetimes in every way, with and without tokens, while leaders were paused, killed and cut off.

@@ -296,7 +296,7 @@ A model review compared these changes with what they replaced. It only read them
   `guessing_on_three_shards_ends_as_knowing_on_one` makes only first attempts. After a wrong guess it checks only that nothing changed, and it would accept a needless postponement. A directed test of second guesses should bring the mutant back.
   The simulator no longer sends the old steps, and its batches have no `Joint` requests. `GuessedAgain` rightly went with its code. Two checkers lost an exemption, and are stricter.
 - **Late scripts (70117475).** Ten rounds of 300 ms had to give the error. The new cases give it only where the least round trip or long runs explain the time. The test of stalls and the simulator's sessions are stricter.
-- **`ttls_of_distant_shards_are_answered`** is looser than its predecessor at 4ed77cb2: only the quicker of two runs has the limit. The first [takes 8.2 times the distance](multicast-crate.md#a-model-review), against 7.
+- **`ttls_of_distant_shards_are_answered`** is looser than its predecessor at 4ed77cb2: only the quicker of two runs has the limit. The first [takes 8.2 times the distance](multicast-crate.md#a-model-review), against 7. [The old limit cannot return](one-moment.md#why-a-changing-ttl-takes-longer), so a new test bounds that run too.
 
 ### As strict
 

@@ -222,6 +222,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 ## Requests never ended, or took too long
 
 - [One `SCAN` or `RANDOMKEY` took tens of seconds after many deletions](scan-stalls-after-deletes.md)
+- [Keys could be written faster than they expired](expiry-falls-behind.md)
 - [A script was quadratic in strings that differ in a few bytes](script-is-quadratic-in-similar-strings.md)
 - [A timestamp that rose and fell back left a key locked for good](fallen-timestamp-locks-a-key-for-good.md)
 - [About one planned restart in four delayed a request for 70 ms, not 20](restart-pauses-a-shard-for-70-ms.md)

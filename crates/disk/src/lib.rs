@@ -141,7 +141,7 @@ impl Disk {
             Effect::FetchSnapshot { from, origin, beyond, goal, tail, is_complete } => {
                 self.fetch_snapshot(snapshot::Request { from, origin, beyond, goal, tail, is_complete });
             }
-            Effect::FindDue { now_ms, most } => self.find_due(now_ms, most),
+            Effect::FindDue { after, now_ms, most } => self.find_due(Scan::FindDue { after, now_ms, most }),
             Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),
             Effect::KeepKeySnapshots(ids) => self.store.key_snapshots.keep(ids),
             other => return Some(other),
@@ -170,8 +170,8 @@ impl Disk {
         self.store.node.spawn_blocking(Box::new(fetch));
     }
 
-    fn find_due(&self, now_ms: u64, most: usize) {
-        if self.scans.try_send(Scan::FindDue { now_ms, most }).is_err() {
+    fn find_due(&self, search: Scan) {
+        if self.scans.try_send(search).is_err() {
             self.store.node.post(Event::Due { due: Vec::new(), has_deadlines: true });
         }
     }

@@ -1,6 +1,6 @@
 //! The thread that reads the store in order: legs of walks, and the expiry index.
 
-use skein_data::Key;
+use skein_data::{Due, Key};
 use skein_env::mpsc;
 use skein_protocol::ScanChunk;
 
@@ -12,7 +12,7 @@ use crate::store::Store;
 pub(super) const MAX_SCANS: usize = 16;
 
 pub(super) enum Scan {
-    FindDue { now_ms: u64, most: usize },
+    FindDue { after: Option<Due>, now_ms: u64, most: usize },
     Walk(ScanChunk),
 }
 
@@ -20,8 +20,11 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
     let Store { node, reader, .. } = store;
     for scan in scans.iter() {
         node.post(match scan {
-            Scan::FindDue { now_ms, most } => {
-                let due = retry_on_damage(node, || reader.due(now_ms, most, || node.state().begin_read()));
+            Scan::FindDue { after, now_ms, most } => {
+                let due = retry_on_damage(node, || match &after {
+                    Some(last) => reader.due_after(last, now_ms, most, || node.state().begin_read()),
+                    None => reader.due(now_ms, most, || node.state().begin_read()),
+                });
                 // The event loop is about to look them up, and should not wait for the disk.
                 due.iter().for_each(|due| _ = store.warm(&Key::data(due.name.clone()), u64::MAX));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }

@@ -3,6 +3,9 @@
 //! A leader periodically reads the due entries of its store's expiry index, and has its own delegate expire those
 //! keys in small transactions, like any client. What it read may be stale, and it may be deposed at any moment. That
 //! is harmless, because an expiry that is not due, or has already happened, changes nothing.
+//!
+//! If a search finds as many as it may, the next go on behind it while those are expired, until that **pass** has reached the
+//! present. One transaction is in flight, and more only as far as writers have run up a [debt](crate::delivery) meanwhile.
 
 use std::collections::VecDeque;
 
@@ -13,44 +16,61 @@ use crate::delegate::Delegate;
 use crate::delivery::Scheduler;
 use crate::{Effect, Mark};
 
-/// The keys in one transaction. It holds them all for a round, and takes its leader about a millisecond.
-const KEYS_AT_ONCE: usize = 256;
-/// The keys that one search of the expiry index finds at most.
-const KEYS_PER_SEARCH: usize = 32 * KEYS_AT_ONCE;
+/// One search of the expiry index finds at most the keys for this many transactions.
+const TRANSACTIONS_PER_SEARCH: usize = 32;
+/// The most transactions in flight.
+const MAX_IN_FLIGHT: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ActiveExpiry {
     found: VecDeque<Due>,
     has_deadlines: bool,
-    searching: bool,
+    /// The first search of this pass has found as many as it may.
+    is_behind: bool,
+    /// Where the pass goes on.
+    last: Option<Due>,
+    /// The most that the search under way may find.
+    searching: Option<usize>,
     search_us: u64,
 }
 
 impl ActiveExpiry {
     pub fn on_found(&mut self, due: Vec<Due>, has_deadlines: bool) {
-        if due.len() >= KEYS_PER_SEARCH {
-            self.search_us = 0;
-        }
-        (self.found, self.has_deadlines, self.searching) = (due.into(), has_deadlines, false);
+        let is_full = self.searching.take().is_some_and(|most| due.len() >= most);
+        self.is_behind = is_full || self.last.is_some();
+        self.last = due.last().filter(|_| is_full).cloned();
+        self.found.extend(due);
+        self.has_deadlines = has_deadlines;
     }
 
     #[inline]
     pub fn advance(&mut self, scheduler: Option<&mut Scheduler>, delegate: &mut Delegate, cx: &mut Context) {
-        if self.found.is_empty() && cx.now_us < self.search_us {
-            return;
+        if self.found.is_empty() && !self.is_behind && cx.now_us < self.search_us {
+            return scheduler.into_iter().for_each(|scheduler| scheduler.expiry_debt().set_behind(false));
         }
-        let Some(scheduler) = scheduler else { return self.found.clear() };
+        let Some(scheduler) = scheduler else {
+            (self.last, self.is_behind) = (None, false);
+            return self.found.clear();
+        };
         scheduler.set_has_deadlines(self.has_deadlines);
-        if self.searching || delegate.is_reaping() || !delegate.has_room(cx) {
-            return;
-        }
-        if !self.found.is_empty() {
+        let debt = scheduler.expiry_debt();
+        debt.pay(delegate.take_reaped());
+        debt.set_behind(self.is_behind);
+        let at_once = cx.settings.limits.expired_at_once;
+        let (in_flight, most) =
+            (MAX_IN_FLIGHT.min(1 + debt.keys() / at_once), TRANSACTIONS_PER_SEARCH * at_once);
+        while !self.found.is_empty() && delegate.reaping() < in_flight && delegate.has_room(cx) {
             cx.mark(Mark::ActivelyExpired);
-            delegate.reap(self.found.drain(..KEYS_AT_ONCE.min(self.found.len())), cx);
-        } else {
-            (self.searching, self.search_us) = (true, cx.now_us + cx.timing.active_expiry_us);
-            let now_ms = scheduler.time_ms(cx);
-            cx.emit(Effect::FindDue { now_ms, most: KEYS_PER_SEARCH });
+            delegate.reap(self.found.drain(..at_once.min(self.found.len())), cx);
+        }
+        let wants_more = match self.last {
+            Some(_) => self.found.len() < most,
+            None => self.found.is_empty() && delegate.reaping() == 0 && delegate.has_room(cx),
+        };
+        if wants_more && self.searching.is_none() {
+            (self.searching, self.search_us) = (Some(most), cx.now_us + cx.timing.active_expiry_us);
+            let (now_ms, after) = (scheduler.time_ms(cx), self.last.clone());
+            cx.emit(Effect::FindDue { after, now_ms, most });
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use skein_data::{Answer, Key, ShardId, Timestamp, Transaction, Walk};
+use skein_data::{Answer, Due, Key, ShardId, Timestamp, Transaction, Walk};
 
 use crate::{
     Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, NodeId,
@@ -58,8 +58,10 @@ pub enum Effect {
         /// Whether its disk is [complete](crate::HardState::complete). If not, no quorum counts on what it holds.
         is_complete: bool,
     },
-    /// Read the store's expiry index from its beginning, then call [`handle_due`](crate::Replica::handle_due).
+    /// Read the store's expiry index, then call [`handle_due`](crate::Replica::handle_due).
     FindDue {
+        /// The last entry of the search that this one continues. It may leave out a few with the same deadline.
+        after: Option<Due>,
         /// The latest deadline of interest.
         now_ms: u64,
         /// The most entries to return.

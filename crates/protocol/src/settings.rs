@@ -186,6 +186,8 @@ pub struct Limits {
     pub open: usize,
     /// How many ended transactions accumulate before they are forgotten. Forgetting a batch blocks the event loop.
     pub forget_batch: u64,
+    /// The keys in one transaction of active expiry. It holds them all for a round, and takes its leader about a millisecond.
+    pub expired_at_once: usize,
     /// The size at which a block, or a message of blocks, is closed.
     pub block_bytes: u64,
     /// How far the log may run ahead of the disk, the majority or the store before new work is refused.
@@ -233,6 +235,7 @@ impl Default for Limits {
             backlog_bytes: 64 << 20,
             max_cost_bytes: MAX_COST_BYTES,
             cheap_bytes: CHEAP_COST_BYTES,
+            expired_at_once: 256,
             turn_bytes: 2 << 20,
             expensive_bytes_per_us: 512,
             checkpoint_bytes: 32 << 20,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skein_data::{Answer, Due, Part, RetryReason, Transaction, Walk, WalkResult};
+use skein_data::{Answer, Due, Output, Part, RetryReason, Transaction, Walk, WalkResult};
 
 use super::{Delegate, Job};
 use crate::context::Context;
@@ -31,6 +31,14 @@ pub(super) struct Postponed {
     unsent: Vec<Vec<Due>>,
     /// How many shards have been asked, and have yet to answer.
     awaited: usize,
+}
+
+/// The jobs that expire keys in the background.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reaping {
+    in_flight: usize,
+    /// The entries of the expiry index that they have removed, since somebody last asked.
+    removed: usize,
 }
 
 /// A client's walk.
@@ -72,14 +80,19 @@ impl Job {
 }
 
 impl Delegate {
-    /// Whether the last [`Delegate::reap`] is still in flight.
-    pub fn is_reaping(&self) -> bool {
-        self.reaping
+    /// How many calls of [`Delegate::reap`] are still in flight.
+    pub fn reaping(&self) -> usize {
+        self.reaping.in_flight
+    }
+
+    /// How many keys they have dealt with since the last call.
+    pub fn take_reaped(&mut self) -> usize {
+        std::mem::take(&mut self.reaping.removed)
     }
 
     /// Expires keys on nobody's behalf.
     pub fn reap(&mut self, due: impl IntoIterator<Item = Due>, cx: &Context) {
-        self.reaping = true;
+        self.reaping.in_flight += 1;
         self.expire(due, Requester::ActiveExpiry, cx);
     }
 
@@ -174,7 +187,13 @@ impl Delegate {
                 cx.emit(Effect::Reply(walker.ticket, result));
             }
             Requester::Postponed(number) => self.on_expired(number, result, cx),
-            Requester::ActiveExpiry => self.reaping = false,
+            Requester::ActiveExpiry => {
+                self.reaping.in_flight -= 1;
+                if let Ok(Answer::Committed(outputs)) = result {
+                    self.reaping.removed +=
+                        outputs.iter().filter(|(_, output)| *output != Output::Nil).count();
+                }
+            }
         }
     }
 }

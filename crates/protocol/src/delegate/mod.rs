@@ -24,7 +24,7 @@ use skein_data::script::{ScriptRun, has_read_time};
 use skein_data::{Answer, Map, Part, ShardId, Verdict, Walk};
 use smallvec::{SmallVec, smallvec};
 
-use self::continuations::{Postponed, Requester, Walker};
+use self::continuations::{Postponed, Reaping, Requester, Walker};
 use self::hot_keys::{HotKeys, KeyClass};
 use self::quotas::{Footprint, Quotas};
 use self::shard_windows::ShardWindows;
@@ -65,7 +65,7 @@ pub(crate) struct Delegate {
     /// Requests that wait for keys to be expired, and how many there have been, which numbers them.
     postponed: Map<u64, Postponed>,
     postponements: u64,
-    reaping: bool,
+    reaping: Reaping,
     quotas: Quotas,
     /// When the token bucket for immediate refusals will be full again.
     refusals_refilled_us: u64,

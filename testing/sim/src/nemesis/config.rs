@@ -89,6 +89,7 @@ fn limits(rng: &mut Rng) -> Limits {
         least_window: 2,
         open: rng.pick(&[2, 6, 40, 40]),
         forget_batch: 4,
+        expired_at_once: 256,
         block_bytes: rng.pick(&[1, 300, 2_000, 2_000]),
         backlog_bytes: rng.pick(&[400, 2_000, 20_000]),
         max_cost_bytes: if rng.percent(10) { LOW_COST_LIMIT_BYTES } else { MAX_COST_BYTES },

@@ -63,8 +63,8 @@ impl World {
                 self.process(node).snapshot_wanted = Some((from, offered));
                 self.start_device(node, Device::SnapshotCopier);
             }
-            Effect::FindDue { now_ms, most } => {
-                self.input(self.conditions.disk_us, node, Input::FindDue { now_ms, most })
+            Effect::FindDue { after, now_ms, most } => {
+                self.input(self.conditions.disk_us, node, Input::FindDue { after, now_ms, most })
             }
             Effect::Walk(leg) => self.input(self.conditions.disk_us, node, Input::Walk(leg)),
             Effect::KeepKeySnapshots(ids) => {

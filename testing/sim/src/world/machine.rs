@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use skein_data::ShardId;
+use skein_data::{MapStore, ShardId};
 use skein_env::sim::{Fill, Hang};
 use skein_protocol::{
     Admission, Checkpoint, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Replica, Replicas,
@@ -452,6 +452,11 @@ impl World {
     fn operator_command(&mut self, node: NodeId, operator_command: OperatorCommand) {
         self.machine_mut(node).operator_command = Some(operator_command);
         self.input(0, node, Input::OperatorCommand);
+    }
+
+    /// How many entries the expiry index of the node's store has.
+    pub fn stored_deadlines(&self, node: NodeId) -> usize {
+        self.machine(node).process.as_ref().map_or(0, |process| process.store.data.due(u64::MAX).len())
     }
 
     /// Has the node's store save a checkpoint now.

@@ -22,7 +22,7 @@ mod trigger;
 mod turns;
 
 use skein_commands::script::Execution;
-use skein_data::{Answer, Map, ShardId, Transaction, Walk};
+use skein_data::{Answer, Due, Map, ShardId, Transaction, Walk};
 use skein_format::FolderId;
 use skein_protocol::{
     Index, Message, NodeId, Receipt, Refusal, Role, Routing, ScanChunk, Settings, Status, Ticket, TxnId,
@@ -138,6 +138,7 @@ enum Input {
     ConfirmNotRestored,
     RequestCheckpoint,
     FindDue {
+        after: Option<Due>,
         now_ms: u64,
         most: usize,
     },

@@ -273,10 +273,11 @@ impl World {
             Input::Checkpointed(index) => replica.handle_checkpointed(index),
             Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Input::RequestCheckpoint => replica.request_checkpoint(),
-            Input::FindDue { now_ms, most } => {
+            Input::FindDue { after, now_ms, most } => {
                 let (data, has_deadlines) =
                     (&process.store.data, !process.store.data.due(u64::MAX).is_empty());
-                replica.handle_due(data.due(now_ms).into_iter().take(most).collect(), has_deadlines);
+                let later = data.due(now_ms).into_iter().filter(|due| Some(due) > after.as_ref());
+                replica.handle_due(later.take(most).collect(), has_deadlines);
             }
             Input::Walk(ScanChunk { id, walk, end, now_ms, snapshot: None }) => {
                 replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));

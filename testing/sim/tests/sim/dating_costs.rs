@@ -146,6 +146,20 @@ fn ttls_of_distant_shards_are_answered() -> TestResult {
     Ok(())
 }
 
+/// Wherever in the second the `TTL`s change, that costs at most one more attempt.
+#[test]
+fn a_ttl_that_changes_costs_distant_shards_one_more_attempt() -> TestResult {
+    for (far_us, lifetime_ms) in [20, 80]
+        .into_iter()
+        .flat_map(|delays| (0..10).map(move |tenth| (delays * DELAY_US, 90_000 + 100 * tenth)))
+    {
+        let extra_us = |from: NodeId, to: NodeId| if from.shard == to.shard { 0 } else { far_us };
+        let took_us = time_read("ttl seat0, ttl seat1", lifetime_ms, extra_us)?;
+        ensure(took_us < 9 * far_us, (far_us, lifetime_ms, took_us))?;
+    }
+    Ok(())
+}
+
 /// A `PTTL` needs no second attempt, so every run has the limit. From 60 ms on, the distant reply comes over a retry interval after the decision.
 #[test]
 fn a_pttl_of_a_distant_shard_is_answered_at_the_first_attempt() -> TestResult {

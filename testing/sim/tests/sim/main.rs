@@ -13,6 +13,7 @@ mod dating_costs;
 mod delays;
 mod detection;
 mod duplicate_nodes;
+mod expiry;
 mod failover;
 mod fairness;
 mod five;

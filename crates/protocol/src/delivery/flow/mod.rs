@@ -2,9 +2,11 @@
 //! folder logs, sends, runs or ends anything, so it cannot change a verdict or the order of transactions.
 //!
 //! This file advises on whether an arriving part is proposed at all. [`throttle`] keeps expensive requests from delaying
-//! cheap ones, [`shedding`] keeps the wait at each key short, and [`small_disks`] keeps large writes from using up a reserve.
+//! cheap ones, [`shedding`] keeps the wait at each key short, [`small_disks`] keeps large writes from using up a reserve, and
+//! [`lifetimes`] keeps expired keys from piling up.
 
 mod costs;
+mod lifetimes;
 mod shedding;
 mod small_disks;
 mod throttle;
@@ -12,6 +14,7 @@ mod throttle;
 use skein_data::View;
 
 pub(super) use self::costs::{LOGGING_FACTOR, PartCosts};
+use self::lifetimes::ExpiryDebt;
 pub(super) use self::shedding::{Backpressure, StallTimeout};
 pub(super) use self::small_disks::Room;
 pub(super) use self::throttle::Throttle;
@@ -61,7 +64,7 @@ impl Scheduler {
         if let Some(notice) = part.lacks_room(id, disk_bytes, env) {
             return Err(Objection::no_room(notice));
         }
-        if self.is_overloaded(env) {
+        if self.is_overloaded(env) || self.throttle.expiry_debt.objects_to(part, &env.cx.settings.limits) {
             return Err(Mark::AbandonedOverloaded.into());
         }
         if part.takes_snapshot().is_some() && self.key_snapshots.is_full() {
@@ -78,8 +81,15 @@ impl Scheduler {
             Some(backpressure) if backpressure.refuses => {
                 Err(Objection { mark: backpressure.mark(), notice })
             }
-            _ => Ok(Admission::Now { allowance, warning: notice }),
+            _ => {
+                self.throttle.expiry_debt.charge(part);
+                Ok(Admission::Now { allowance, warning: notice })
+            }
         }
+    }
+
+    pub fn expiry_debt(&mut self) -> &mut ExpiryDebt {
+        &mut self.throttle.expiry_debt
     }
 
     fn is_overloaded(&self, env: &Env) -> bool {

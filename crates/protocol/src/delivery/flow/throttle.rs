@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 
 use skein_data::{Cost, Map};
 
-use super::PartCosts;
+use super::{ExpiryDebt, PartCosts};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::delivery::{Env, Open, Scheduler};
 use crate::{Index, Mark, Request, TxnId};
@@ -49,6 +49,7 @@ pub(in crate::delivery) struct Throttle {
     /// The cost of the deliveries in each block that the store has yet to apply, and of all together.
     unapplied: VecDeque<(Index, u64)>,
     unapplied_bytes: u64,
+    pub(super) expiry_debt: ExpiryDebt,
 }
 
 #[derive(Clone, Debug)]

@@ -1,0 +1,54 @@
+//! Expired keys do not pile up, however fast they are written.
+
+use skein_data::{Deadline, ExpiryOp, Key, Step, Transaction};
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+const KEYS: usize = 3_000;
+
+/// Writes [`KEYS`] keys that are due at once, with so many requests of so many keys under way. Returns the most that were stored,
+/// and how long it took.
+fn flood(requests: usize, keys: u32) -> TestResult<(usize, u64)> {
+    let mut settings = settings(1);
+    settings.timing.active_expiry_us = 4 * DELAY_US;
+    settings.limits.expired_at_once = 2;
+    let mut cluster = TestCluster::new(settings)?;
+    cluster.run(600 * DELAY_US)?;
+    let (leader, began_us) = (node("s0a")?, cluster.world.now_us());
+    let (mut tickets, mut names, mut most) = (vec![None; requests], 0..KEYS, 0);
+    while !names.is_empty() {
+        for ticket in &mut tickets {
+            if ticket.is_none_or(|ticket| cluster.world.reply(ticket).is_some()) && !names.is_empty() {
+                let op =
+                    ExpiryOp::Set { value: "1".into(), condition: None, deadline: Some(Deadline::In(1)) };
+                let step = |(position, name): (u32, usize)| Step {
+                    position,
+                    key: Key::data(name.to_string()),
+                    op: op.clone().into(),
+                };
+                let steps = (0..keys).zip(&mut names).map(step).collect();
+                *ticket = cluster.world.submit(leader, Transaction { steps, token: None });
+            }
+        }
+        cluster.run(DELAY_US)?;
+        cluster.lines.clear();
+        most = most.max(cluster.world.stored_deadlines(leader));
+    }
+    let took_us = cluster.world.now_us() - began_us;
+    cluster.call("s0b", "set seat0 ann")?;
+    cluster.run(3_000 * DELAY_US)?;
+    ensure(cluster.world.stored_deadlines(leader) == 0, "keys are left")?;
+    Ok((most, took_us))
+}
+
+#[test]
+fn expiry_goes_as_fast_as_its_writers() -> TestResult {
+    let (most, took_us) = flood(4, 8)?;
+    ensure(most < 1_000 && took_us < 200 * DELAY_US, (most, took_us))
+}
+
+#[test]
+fn writers_that_outrun_expiry_are_slowed() -> TestResult {
+    let (most, took_us) = flood(8, 32)?;
+    ensure(most < 1_000, (most, took_us))
+}
