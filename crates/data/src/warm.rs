@@ -26,7 +26,14 @@ impl Warm {
         self.range(std::ptr::from_ref(value).cast(), size_of_val(value));
     }
 
-    /// The same for any addresses.
+    /// Warms the counts of the `Arc` that `value` is in.
+    #[inline(always)]
+    pub fn counts<T: ?Sized>(self, value: &T) {
+        const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+        self.line(std::ptr::from_ref(value).cast::<u8>().wrapping_sub(COUNTS_BYTES));
+    }
+
+    /// As [`value`](Self::value), for any addresses.
     #[inline(always)]
     pub fn range(self, start: *const u8, bytes: usize) {
         let skew = start.addr() % LINE_BYTES;
@@ -42,7 +49,10 @@ impl Warm {
     #[inline]
     pub fn program(self, program: &Transaction, depth: usize) {
         match depth {
-            0 => self.value(program),
+            0 => {
+                self.counts(program);
+                self.value(program);
+            }
             1 => self.value(&program.steps[..]),
             _ => match (program.steps.first(), depth) {
                 (Some(Step { op: Op::Eval(eval), .. }), 2) => self.value(&**eval),

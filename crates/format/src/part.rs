@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use skein_data::{Blob, Key, Part, Record, ShardId, Transaction};
+use skein_data::{Blob, Key, Part, Record, ShardId, Transaction, Warm};
 
 use crate::{Index, Prefetched};
 
@@ -95,6 +95,19 @@ impl PreparedPart {
     /// applied the log up to `applied` already. If it gives up on a key, so does this, and returns false.
     pub fn fetch(&self, applied: Index, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
         Prefetched::new(&self.part, applied, look).map(|fetched| self.fetched.set(fetched)).is_some()
+    }
+
+    /// Warms what it points to. Of the encoding, a drop needs only the counts.
+    #[inline]
+    pub fn warm_contents(&self, purpose: Warm) {
+        purpose.value(&self.part.steps[..]);
+        self.fetched().into_iter().for_each(|fetched| fetched.warm(purpose));
+        if let Some(packed) = self.packed.get() {
+            purpose.counts(packed.bytes());
+            if purpose == Warm::ToRead {
+                purpose.value(packed.bytes());
+            }
+        }
     }
 
     /// The part as another node would decode it.
