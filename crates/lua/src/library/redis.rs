@@ -101,15 +101,20 @@ fn command(stack: &mut Stack) -> Result<bool> {
     stack.charge(COMMAND_STEPS + 2 * words.len() as u64 + steps_for_bytes(bytes))?;
     reply.clear();
     host.set_site(stack.call_site());
-    let meter = stack.meter();
+    let (meter, is_statement) = (stack.meter(), stack.is_statement());
     meter
-        .untimed(|| match stack.is_statement() {
+        .untimed(|| match is_statement {
             true => host.call_as_statement(&words, run_state.resp3, reply),
             false => host.call(&words, run_state.resp3, reply),
         })
         .map_err(|Stop| meter.abort(Abort::Stopped))?;
     stack.charge(steps_for_bytes(reply.len()))?;
-    push_reply(stack, reply, run_state.resp3)?;
+    if is_statement && reply == b"+OK\r\n" {
+        // Lua drops it unseen, and it would take a table.
+        stack.push_nil();
+    } else {
+        push_reply(stack, reply, run_state.resp3)?;
+    }
     Ok(!reply.starts_with(b"-"))
 }
 
