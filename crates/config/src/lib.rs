@@ -5,7 +5,7 @@
 //! keep_tokens = "1h"             # optional
 //! rollback_tolerance = 1         # optional, how many of a shard's disks may be old copies at once
 //! memory = "1GiB"                # optional, each node's budget for caches
-//! io_threads = 2                 # optional, each node's threads for client connections
+//! io_threads = 4                 # optional, the most threads of a node for client connections
 //!
 //! [[shards]]                     # shard 0; the slots are divided evenly, in this order
 //! origin = "…"                   # from `skein init`, a hash of the next line
@@ -68,7 +68,7 @@ pub struct Config {
     /// Each node's budget for caches.
     #[serde(default = "default_memory")]
     pub memory: ByteSize,
-    /// How many threads each node has for its clients' connections. With 0 the event loop serves them itself, which
+    /// The most threads that a node uses for its clients' connections. With 0 the event loop serves them itself, which
     /// takes fewer wake-ups, but lowers the node's peak throughput and exposes the replica to floods of requests.
     #[serde(default = "default_io_threads")]
     pub io_threads: usize,
@@ -111,7 +111,7 @@ fn default_keep_tokens() -> Duration {
 }
 
 fn default_io_threads() -> usize {
-    2
+    4
 }
 
 fn default_memory() -> ByteSize {

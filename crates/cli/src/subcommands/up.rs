@@ -40,7 +40,7 @@ pub struct Args {
     /// Cache memory per node [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// Each node's threads for client connections [default: 2, or 0 with more shards than cores]
+    /// The most threads of a node for client connections [default: 4, or 0 with more shards than cores]
     #[arg(long, value_name = "N")]
     io_threads: Option<usize>,
     /// Require TLS and passwords, as a real deployment does. The keys and credentials are put in the folder

@@ -244,9 +244,8 @@ fn start_threads(
         frontends.push(Frontend::new(number, handles.clone(), poller.registry()?, inbox));
     }
     let mut frontends = frontends.into_iter();
-    for (number, (poller, frontend)) in pollers.io_threads.into_iter().zip(&mut frontends).enumerate() {
-        spawner.spawn(format!("frontend-{number}"), poller, frontend)?;
-    }
+    let with_pollers = pollers.io_threads.into_iter().zip(&mut frontends).collect();
+    spawner.spawn_sharing("frontend", with_pollers, crate::clock::thread_cpu_us)?;
 
     let handles = event_loop::Handles {
         replica: host.replica.clone(),

@@ -36,14 +36,11 @@ impl Parker {
         Ok(Arc::new(Self { asleep: false.into(), waker }))
     }
 
-    /// Calls `sleep`, and tells it whether there is mail already. Mail that comes later wakes the poller.
-    pub fn sleep<T>(&self, has_mail: impl FnOnce() -> bool, sleep: impl FnOnce(bool) -> T) -> T {
+    /// While it is set, mail wakes the poller. The owner must set it first, then look for mail, and only then sleep.
+    pub fn set_asleep(&self, is_asleep: bool) {
         // A sender sets `notified` and then reads `asleep`, and the owner does the reverse. So at least one of them
         // sees the other's write.
-        self.asleep.store(true, SeqCst);
-        let woken = sleep(has_mail());
-        self.asleep.store(false, SeqCst);
-        woken
+        self.asleep.store(is_asleep, SeqCst);
     }
 }
 

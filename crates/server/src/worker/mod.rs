@@ -3,6 +3,7 @@
 
 mod batching_delay;
 mod mailbox;
+mod sharing;
 mod token;
 
 use std::sync::Arc;
@@ -75,53 +76,126 @@ impl Spawner {
         poller: Poller,
         worker: impl Worker + Send + 'static,
     ) -> io::Result<()> {
-        let spawner = self.clone();
-        thread::Builder::new().name(name.clone()).spawn(move || spawner.run(&name, poller, worker)).map(drop)
-    }
-
-    fn run(&self, name: &str, Poller { mut poll, parker }: Poller, mut worker: impl Worker) {
-        sharpen_timers();
-        let (mut events, mut polled_us) = (mio::Events::with_capacity(1024), 0);
-        let mut began_us = clock::monotonic_us();
-        loop {
-            let wake_us = worker.turn(&events, polled_us);
-            let mut now_us = clock::monotonic_us();
-            let took_us = now_us - began_us;
-            if took_us > SLOW_TURN_US {
-                tracing::debug!(target: "skein::stalls", "a turn of the {name} took {} ms", took_us / 1_000);
+        let (spawner, station) = (self.clone(), Station::new(name.clone(), poller, worker));
+        let run = move || {
+            let mut shift = Shift::new(&spawner, vec![station]);
+            loop {
+                shift.work(|| false);
             }
-            let rested_us = began_us + self.batching_delay.length_us();
-            if now_us + MIN_NAP_US <= rested_us && now_us < wake_us {
-                thread::sleep(Duration::from_micros(rested_us - now_us));
-                now_us = clock::monotonic_us();
-                worker.on_woken(now_us.saturating_sub(rested_us));
-            }
-            let timeout = Duration::from_micros(wake_us.saturating_sub(now_us));
-            let sleep =
-                |has_mail| wait(&mut poll, &mut events, if has_mail { Duration::ZERO } else { timeout });
-            let polled = parker.sleep(|| worker.has_mail(), sleep);
-            polled_us = polled.unwrap_or_else(|error| self.shutdown.halt(error)).unwrap_or(polled_us);
-            began_us = clock::monotonic_us();
-            if now_us < wake_us && wake_us <= began_us && timeout < PRECISE_WAIT {
-                worker.on_woken(began_us - wake_us);
-            }
-        }
+        };
+        thread::Builder::new().name(name).spawn(run).map(drop)
     }
 }
 
-/// Waits for events, for no longer than `timeout` and to within microseconds. Returns a time before which no event is left
-/// unreported, if it knows one.
+/// A worker with its poller, and all that it needs to go on on another thread.
+struct Station<W> {
+    name: String,
+    poller: Poller,
+    worker: W,
+    events: mio::Events,
+    polled_us: u64,
+    /// The latest time for its next turn.
+    wake_us: u64,
+    /// How long its turns have taken.
+    busy_us: u64,
+}
+
+impl<W: Worker> Station<W> {
+    fn new(name: String, poller: Poller, worker: W) -> Self {
+        let events = mio::Events::with_capacity(1024);
+        Self { name, poller, worker, events, polled_us: 0, wake_us: 0, busy_us: 0 }
+    }
+
+    /// Returns the time at which the turn has ended.
+    fn take_turn(&mut self, began_us: u64) -> u64 {
+        self.wake_us = self.worker.turn(&self.events, self.polled_us);
+        let now_us = clock::monotonic_us();
+        let took_us = now_us - began_us;
+        if took_us > SLOW_TURN_US {
+            tracing::debug!(target: "skein::stalls", "a turn of the {} took {} ms", self.name, took_us / 1_000);
+        }
+        self.busy_us += took_us;
+        now_us
+    }
+}
+
+/// The workers that one thread serves.
+struct Shift<'a, W> {
+    spawner: &'a Spawner,
+    stations: Vec<Station<W>>,
+    /// When the thread last read the clock.
+    now_us: u64,
+}
+
+impl<'a, W: Worker> Shift<'a, W> {
+    fn new(spawner: &'a Spawner, stations: Vec<Station<W>>) -> Self {
+        sharpen_timers();
+        Self { spawner, stations, now_us: clock::monotonic_us() }
+    }
+
+    /// Sleeps, gives the workers their turns, and waits out the batching delay. No event is left unhandled. `has_mail` is for any
+    /// further mailbox on their pollers.
+    fn work(&mut self, has_mail: impl FnOnce() -> bool) {
+        self.sleep(has_mail);
+        let (rested_us, is_alone) =
+            (self.now_us + self.spawner.batching_delay.length_us(), self.stations.len() == 1);
+        for station in &mut self.stations {
+            if is_alone
+                || !station.events.is_empty()
+                || station.worker.has_mail()
+                || station.wake_us <= self.now_us
+            {
+                self.now_us = station.take_turn(self.now_us);
+            }
+        }
+        if self.now_us + MIN_NAP_US <= rested_us && self.now_us < self.wake_us() {
+            thread::sleep(Duration::from_micros(rested_us - self.now_us));
+            self.now_us = clock::monotonic_us();
+            self.on_woken(rested_us);
+        }
+    }
+
+    fn sleep(&mut self, has_mail: impl FnOnce() -> bool) {
+        let wake_us = self.wake_us();
+        let due_in = Duration::from_micros(wake_us.saturating_sub(self.now_us));
+        self.stations.iter().for_each(|station| station.poller.parker.set_asleep(true));
+        let has_mail = has_mail() || self.stations.iter().any(|station| station.worker.has_mail());
+        let timeout = if has_mail { Duration::ZERO } else { due_in };
+        self.poll(timeout).unwrap_or_else(|error| self.spawner.shutdown.halt(error));
+        self.stations.iter().for_each(|station| station.poller.parker.set_asleep(false));
+        self.now_us = clock::monotonic_us();
+        if !due_in.is_zero() && wake_us <= self.now_us && due_in < PRECISE_WAIT {
+            self.on_woken(wake_us);
+        }
+    }
+
+    fn poll(&mut self, timeout: Duration) -> io::Result<()> {
+        let rest = finely(self.stations.iter().map(|station| &station.poller.poll), timeout)?;
+        for Station { poller, events, polled_us, .. } in &mut self.stations {
+            *polled_us = wait(&mut poller.poll, events, rest)?.unwrap_or(*polled_us);
+        }
+        Ok(())
+    }
+
+    fn wake_us(&self) -> u64 {
+        self.stations.iter().map(|station| station.wake_us).min().expect("a thread has a worker")
+    }
+
+    fn on_woken(&mut self, due_us: u64) {
+        let late_us = self.now_us.saturating_sub(due_us);
+        self.stations.iter_mut().for_each(|station| station.worker.on_woken(late_us));
+    }
+}
+
+/// Waits for events, for no longer than `timeout`. Returns a time before which no event is left unreported, if it knows one.
 fn wait(poll: &mut mio::Poll, events: &mut mio::Events, timeout: Duration) -> io::Result<Option<u64>> {
     let is_full = |events: &mio::Events| events.iter().count() == events.capacity();
     // A full buffer proves nothing, so it must not be full every time.
     if is_full(events) {
         *events = mio::Events::with_capacity(2 * events.capacity());
     }
-    let polled = finely(poll, timeout).and_then(|rest| {
-        let before_us = clock::monotonic_us();
-        poll.poll(events, Some(rest)).map(|()| before_us)
-    });
-    match polled {
+    let before_us = clock::monotonic_us();
+    match poll.poll(events, Some(timeout)).map(|()| before_us) {
         Err(error) if error.kind() == io::ErrorKind::Interrupted => {
             events.clear();
             Ok(None)
@@ -130,21 +204,25 @@ fn wait(poll: &mut mio::Poll, events: &mut mio::Events, timeout: Duration) -> io
     }
 }
 
-/// `epoll` rounds up to milliseconds, so short waits are done by polling the poller. Returns what is left to wait.
+/// Waits for events of any of the pollers, to within microseconds, whereas `epoll` rounds up to milliseconds. Returns what is
+/// left to wait.
 #[cfg(target_os = "linux")]
-fn finely(poll: &mio::Poll, timeout: Duration) -> io::Result<Duration> {
+fn finely<'a>(polls: impl Iterator<Item = &'a mio::Poll>, timeout: Duration) -> io::Result<Duration> {
     use rustix::event::{PollFd, PollFlags, Timespec};
 
-    if timeout.is_zero() || timeout > Duration::from_secs(1) {
-        return Ok(timeout);
+    if !timeout.is_zero() {
+        let mut polls: Vec<_> = polls.map(|poll| PollFd::new(poll.registry(), PollFlags::IN)).collect();
+        let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+        match rustix::event::poll(&mut polls, Some(&timeout)) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
     }
-    let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
-    rustix::event::poll(&mut [PollFd::new(poll.registry(), PollFlags::IN)], Some(&timeout))?;
     Ok(Duration::ZERO)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn finely(_: &mio::Poll, timeout: Duration) -> io::Result<Duration> {
+fn finely<'a>(_: impl Iterator<Item = &'a mio::Poll>, timeout: Duration) -> io::Result<Duration> {
     Ok(timeout)
 }
 
