@@ -8,6 +8,13 @@
 use skein_env::sync::{Condvar, Mutex};
 use skein_env::time::{Duration, Instant};
 
+use crate::files::BURST_BYTES;
+
+/// A save may queue behind a burst, so bursts are as small as they can be at one in this time. Smaller ones than the least would
+/// cost more syncs, and spare no save a wait worth mentioning.
+const BURST_EVERY: Duration = Duration::from_millis(8);
+const LEAST_BURST_BYTES: usize = 256 << 10;
+
 /// Selects the minimum rate of background writes, which applies however low the rate of foreground writes is.
 #[derive(Clone, Copy)]
 pub(super) enum Urgency {
@@ -62,6 +69,12 @@ impl RateLimiter {
     pub fn set_urgency(&self, urgency: Urgency) {
         self.limit.lock().urgency = urgency;
         self.changed.notify_all();
+    }
+
+    /// How much to write and sync at once.
+    pub fn burst_bytes(&self) -> usize {
+        let bytes = self.limit.lock().bytes_per_s() * BURST_EVERY.as_secs_f64();
+        (bytes as usize).clamp(LEAST_BURST_BYTES, BURST_BYTES)
     }
 
     /// Sleeps until it is time for a writer, who last wrote at `last`, to write `bytes` more.

@@ -11,7 +11,6 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::{Table, TableFile, TableMetadata, block_checksum, footer, hash_index};
 use crate::compression;
 use crate::error::{At, Error};
-use crate::files::BURST_BYTES;
 use crate::store::encoding::{self, SortKey, SortPrefix};
 
 /// A block ends with the row that takes it past this size, or to this many rows: a lookup copies and checks all of it.
@@ -37,6 +36,7 @@ pub(in crate::store) struct Builder {
     buffer: Vec<u8>,
     written_bytes: usize,
     written_at: Instant,
+    burst_bytes: usize,
     hasher: Xxh3Default,
     /// The rows of the current block, and where the last one's name lies among them.
     block: Vec<u8>,
@@ -66,6 +66,7 @@ impl Builder {
                 .open(&file.path)
                 .at(&file.path)?,
             salt: skein_env::random_u64(),
+            burst_bytes: file.file_manager.rate_limiter.burst_bytes(),
             file,
             run_bytes,
             buffer: Vec::new(),
@@ -155,11 +156,12 @@ impl Builder {
     }
 
     fn write_if_due(&mut self) -> Result<(), Error> {
-        if self.buffer.len() < BURST_BYTES {
+        if self.buffer.len() < self.burst_bytes {
             return Ok(());
         }
         self.file.file_manager.rate_limiter.wait(self.written_at, self.buffer.len());
-        self.written_at = Instant::now();
+        (self.written_at, self.burst_bytes) =
+            (Instant::now(), self.file.file_manager.rate_limiter.burst_bytes());
         self.write()
     }
 
