@@ -41,6 +41,18 @@ impl Blob {
         }
     }
 
+    /// Copies `head` and `tail`.
+    #[inline]
+    pub(crate) fn joined(head: &[u8], tail: &[u8]) -> Self {
+        let (mut inline, length) = ([0; INLINE_BYTES], head.len() + tail.len());
+        if length > INLINE_BYTES {
+            return Self(Repr::Shared([head, tail].concat().into()));
+        }
+        inline[..head.len()].copy_from_slice(head);
+        inline[head.len()..length].copy_from_slice(tail);
+        Self(Repr::Inline(length as u8, inline))
+    }
+
     /// Appends `tail`. A run of appends copies the head only once, unless the blob is cloned in between.
     pub(crate) fn append(&mut self, tail: &[u8]) {
         match &mut self.0 {

@@ -1,8 +1,9 @@
 //! Runs a part's steps in order, and dispatches each to the code for its operation.
 
-use crate::executor::{Executor, WriteSet, format_integer};
+use crate::executor::{Executor, format_integer};
 use crate::limits::{MAX_COST_BYTES, MAX_OUTPUT_BYTES};
 use crate::record::{counter, string};
+use crate::write_set::WriteSet;
 use crate::{Condition, ExpiryOp, Key, Op, Output, Part, Rejection, Step, StepError, Value, View};
 
 /// A run of a script has half of the cost limit, and so may see as much as a plain transaction may output.

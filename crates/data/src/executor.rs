@@ -6,9 +6,10 @@ use crate::counter::added;
 use crate::guess::GuessCheck;
 use crate::limits::{CHEAP_COST_BYTES, MAX_VALUE_BYTES};
 use crate::record::string;
+use crate::write_set::WriteSet;
 use crate::{
     Blob, Budget, Cost, Deadline, Due, Key, Output, Record, ShardTime, StepError, Timestamp, Value, Version,
-    View, Write,
+    View,
 };
 
 /// A record larger than this is read from the view, and paid for, only once.
@@ -36,9 +37,8 @@ pub(crate) struct Executor<'a, V> {
     /// See [`TokenWindow::period`](crate::TokenWindow::period).
     pub period: u64,
     pub written: WriteSet,
-    /// Caches the lookups of large keys and records, hits and misses alike. Clients choose the keys, so this is not a
-    /// hash table.
-    read: BTreeMap<Key, Option<Record>>,
+    /// Caches the lookups of large keys and records, hits and misses alike.
+    read: WriteSet,
     /// The cost of the reads, and of any writes that a flush has discarded.
     pub spent: Cost,
     /// A step fails once the cost passes this.
@@ -65,46 +65,6 @@ pub(crate) struct Executor<'a, V> {
     pub voted: Option<&'a [(u32, Output)]>,
 }
 
-/// A part's writes, one for each key. A few are searched linearly, and many get an index.
-#[derive(Default)]
-pub(crate) struct WriteSet {
-    pub writes: Vec<Write>,
-    index: Option<BTreeMap<Key, usize>>,
-    /// The total size of their keys and values.
-    bytes: u64,
-}
-
-impl WriteSet {
-    const FEW: usize = 16;
-
-    fn find(&self, key: &Key) -> Option<usize> {
-        match &self.index {
-            Some(index) => index.get(key).copied(),
-            None => self.writes.iter().position(|(written, _)| written == key),
-        }
-    }
-
-    #[inline]
-    pub fn insert(&mut self, key: &Key, record: Option<Record>) {
-        self.bytes += Cost::of(key, record.as_ref()).bytes;
-        if let Some(at) = self.find(key) {
-            let old = std::mem::replace(&mut self.writes[at].1, record);
-            self.bytes -= Cost::of(key, old.as_ref()).bytes;
-            return;
-        }
-        if self.writes.len() >= Self::FEW {
-            self.index_next(key);
-        }
-        self.writes.push((key.clone(), record));
-    }
-
-    #[cold]
-    fn index_next(&mut self, key: &Key) {
-        let indexed = || self.writes.iter().map(|(key, _)| key.clone()).zip(0..).collect();
-        self.index.get_or_insert_with(indexed).insert(key.clone(), self.writes.len());
-    }
-}
-
 /// Looks up a key. With a small allowance it returns `None` instead of copying a large record.
 #[inline]
 pub(crate) fn look(view: &impl View, key: &Key, allowance_bytes: u64) -> Option<Option<Record>> {
@@ -119,7 +79,7 @@ impl<'a, V: View> Executor<'a, V> {
             time,
             period: 0,
             written: WriteSet::default(),
-            read: BTreeMap::new(),
+            read: WriteSet::default(),
             spent: Cost::default(),
             allowance_bytes: budget.allowance_bytes.min(budget.limit_bytes),
             limit_bytes: budget.limit_bytes,
@@ -169,7 +129,7 @@ impl<'a, V: View> Executor<'a, V> {
         self.spent += cost;
         self.afford(0)?;
         if cost.bytes > REREAD_BYTES {
-            self.read.insert(key.clone(), record.clone());
+            self.read.insert(key, record.clone());
         }
         Ok(record)
     }
@@ -177,10 +137,19 @@ impl<'a, V: View> Executor<'a, V> {
     /// What is stored under `key`, even if it is past its deadline.
     #[inline]
     pub fn stored(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
-        match self.written.find(key) {
-            Some(at) => Ok(self.written.writes[at].1.clone()),
+        match self.written.get(key) {
+            Some(record) => Ok(record.clone()),
             None if self.flushed => Ok(None),
             None => self.read_view(key),
+        }
+    }
+
+    /// Writes a collection's page. No step reads what it held before, so the last copy of that can be changed in place.
+    pub fn write_page(&mut self, key: &Key, record: Option<Record>) {
+        let written = self.written.writes.len();
+        self.written.insert(key, record);
+        if self.written.writes.len() > written && self.read.get(key).is_some() {
+            self.read.insert(key, None);
         }
     }
 

@@ -1,6 +1,6 @@
 //! One operation on one key, and how a sequence of them is encoded.
 //!
-//! A command on a hash has a step for each field. WriteSet out with each, a long key would turn a command of kilobytes into
+//! A command on a hash has a step for each field. Written out with each, a long key would turn a command of kilobytes into
 //! megabytes on the links and in the log. So a run of steps on one long key names it once.
 
 use std::fmt;

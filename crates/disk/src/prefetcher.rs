@@ -4,13 +4,13 @@
 //! disk take a detour through a pool of threads, and the others overtake them. Requests that read many or large records
 //! have threads of their own, so that they hold up neither the caller nor that pool. So have those that wait for a repair.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, RECORD_COST_BYTES};
-use skein_data::{Cost, Key, Record};
+use skein_data::{Cost, Key, Record, Space};
 use skein_env::mpsc;
 use skein_env::sync::Mutex;
 use skein_env::thread;
@@ -213,10 +213,10 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
 /// Loads what the share will read into the page cache, up to the cost limit. Returns false if some of it is still
 /// damaged at `until_us`.
 fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
-    let (mut cost, mut seen, mut is_intact) = (Cost::default(), BTreeMap::<Key, Option<Record>>::new(), true);
+    let (mut cost, mut seen, mut is_intact) = (Cost::default(), HashMap::<Key, Option<Record>>::new(), true);
     let mut look = |key: &Key| {
         cost.records += 1;
-        let record = seen.entry(key.clone()).or_insert_with(|| {
+        let mut read = || {
             let record = store.get_if_intact(key).unwrap_or_else(|_| {
                 let bytes = store.warm(key, until_us);
                 is_intact &= bytes.is_some();
@@ -225,8 +225,13 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
             });
             cost.bytes += Cost::of(key, record.as_ref()).bytes;
             record
-        });
-        (is_intact && cost.total_bytes() <= MAX_COST_BYTES).then(|| record.clone())
+        };
+        // The dry run keeps large pages itself, and must copy one that it changes if it is kept here too.
+        let record = match key.space {
+            Space::Page => read(),
+            _ => seen.entry(key.clone()).or_insert_with(read).clone(),
+        };
+        (is_intact && cost.total_bytes() <= MAX_COST_BYTES).then_some(record)
     };
     if share.lookups().all(|(_, key)| look(key).is_some()) && share.prefetch_deletions(&mut look) {
         share.prefetch_pages(MAX_COST_BYTES, &mut look);

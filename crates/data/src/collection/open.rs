@@ -42,7 +42,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
 
     pub fn store_page(&mut self, number: u32, value: Option<Value>) -> Result<()> {
         self.changed = true;
-        self.executor.written.insert(&page_key(self.key, number), value.map(Value::unversioned));
+        self.executor.write_page(&page_key(self.key, number), value.map(Value::unversioned));
         self.charge_access()
     }
 

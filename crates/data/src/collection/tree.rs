@@ -28,6 +28,9 @@ pub(super) const PREFIX_BYTES: usize = 32;
 const SPLICE_WORK_BYTES: u64 = 384;
 const INSERT_WORK_BYTES: u64 = 64;
 
+/// The slots of the nodes that a splice has merged.
+type Slots = SmallVec<[u32; 4]>;
+
 /// The ranks that Redis's inclusive indexes stand for. Negative indexes count from the end.
 pub(super) fn ranks_between(start: i64, stop: i64, len: u64) -> Range<u64> {
     let absolute = |index: i64| i128::from(index) + if index < 0 { i128::from(len) } else { 0 };
@@ -46,25 +49,26 @@ fn within(ranks: &Range<u64>, offset: u64, len: u64) -> Range<u64> {
 }
 
 /// Splits a node into the fewest nodes of about equal size that fit. An empty node gives none.
-fn split(node: Node) -> Vec<Node> {
+fn split(node: Node) -> SmallVec<[Node; 1]> {
     let (total_bytes, mut passed_bytes) = (node.size_bytes(), 0);
     let count = total_bytes.div_ceil(MAX_NODE_BYTES);
     if count == 1 {
-        return vec![node];
+        return SmallVec::from_buf([node]);
     }
-    let mut pieces = vec![Node { height: node.height, entries: Vec::new() }; count];
-    for entry in node.entries {
+    let mut pieces = vec![Vec::new(); count];
+    let height = node.height;
+    for entry in node.into_entries() {
         let piece = &mut pieces[passed_bytes * count / total_bytes];
         passed_bytes += entry.item.size_bytes();
-        piece.entries.push(entry);
+        piece.push(entry);
     }
-    pieces
+    pieces.into_iter().map(|entries| Node::new(height, entries)).collect()
 }
 
 impl<V: View> OpenCollection<'_, '_, V> {
     /// Reads the child of a branch's entry, and checks that it is the node that the branch describes.
     fn read_child(&mut self, parent: &Node, at: usize) -> Result<(u32, Arc<Node>)> {
-        let Child { slot, len } = parent.entries[at].child.expect("a branch's entries have children");
+        let Child { slot, len } = parent.entries()[at].child.expect("a branch's entries have children");
         match self.load_slot(slot)? {
             Value::Node(node) if node.height + 1 == parent.height && node.len() == len => Ok((slot, node)),
             _ => Err(self.inconsistent("a node does not match its parent")),
@@ -98,10 +102,10 @@ impl<V: View> OpenCollection<'_, '_, V> {
     ) -> Result<u64> {
         let (mut node, mut rank) = (self.header.root.clone(), 0);
         loop {
-            let (mut before, mut end) = (0, node.entries.len());
+            let (mut before, mut end) = (0, node.entries().len());
             while before < end {
                 let middle = before.midpoint(end);
-                match is_before(self, &node.entries[middle].item)? {
+                match is_before(self, &node.entries()[middle].item)? {
                     true => before = middle + 1,
                     false => end = middle,
                 }
@@ -109,7 +113,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
             if node.height == 0 || before == 0 {
                 return Ok(rank + before as u64);
             }
-            rank += node.entries[..before - 1].iter().map(NodeEntry::len).sum::<u64>();
+            rank += node.entries()[..before - 1].iter().map(NodeEntry::len).sum::<u64>();
             node = self.read_child(&node, before - 1)?.1;
         }
     }
@@ -138,7 +142,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
     ) -> Result<ControlFlow<()>> {
         // The entries that overlap `ranks`, each with the rank of its first element.
         let (mut overlapping, mut rank) = (SmallVec::<[(usize, u64); 16]>::new(), first_rank);
-        for (at, entry) in node.entries.iter().enumerate() {
+        for (at, entry) in node.entries().iter().enumerate() {
             if rank >= ranks.end {
                 break;
             }
@@ -151,10 +155,10 @@ impl<V: View> OpenCollection<'_, '_, V> {
             overlapping.reverse();
         }
         self.executor
-            .charge(overlapping.iter().map(|&(at, _)| node.entries[at].item.size_bytes() as u64).sum())?;
+            .charge(overlapping.iter().map(|&(at, _)| node.entries()[at].item.size_bytes() as u64).sum())?;
         for (at, rank) in overlapping {
             let flow = if node.height == 0 {
-                visit(self, rank, &node.entries[at].item)?
+                visit(self, rank, &node.entries()[at].item)?
             } else {
                 let child = self.read_child(node, at)?.1;
                 self.visit_subtree(&child, rank, ranks, reverse, visit)?
@@ -194,14 +198,14 @@ impl<V: View> OpenCollection<'_, '_, V> {
         self.executor.charge(SPLICE_WORK_BYTES + INSERT_WORK_BYTES * entries.len() as u64)?;
         self.splice_subtree(&mut root, ranks, entries)?;
         while root.size_bytes() > MAX_NODE_BYTES {
-            root = Node { height: root.height + 1, entries: self.write_nodes(root, Vec::new())? };
+            root = Node::new(root.height + 1, self.write_nodes(root, Slots::new())?);
         }
-        while root.height > 0 && root.entries.len() == 1 {
+        while root.height > 0 && root.entries().len() == 1 {
             let (slot, child) = self.read_child(&root, 0)?;
             self.free_slot(slot)?;
             root = Arc::unwrap_or_clone(child);
         }
-        self.header.root = Arc::new(if root.entries.is_empty() { Node::default() } else { root });
+        self.header.root = Arc::new(if root.entries().is_empty() { Node::default() } else { root });
         Ok(())
     }
 
@@ -221,46 +225,49 @@ impl<V: View> OpenCollection<'_, '_, V> {
         mut inserted: Vec<NodeEntry>,
     ) -> Result<()> {
         if node.height == 0 {
-            let removed = node.entries.splice(ranks.start as usize..ranks.end as usize, inserted);
-            return removed.filter_map(|entry| entry.item.overflow).try_for_each(|slot| self.free_slot(slot));
+            let places = ranks.start as usize..ranks.end as usize;
+            let mut overflows = node.entries()[places.clone()].iter().filter_map(|entry| entry.item.overflow);
+            overflows.try_for_each(|slot| self.free_slot(slot))?;
+            node.splice(places, inserted);
+            return Ok(());
         }
         let (mut first, mut offset) = (0, 0);
-        while first + 1 < node.entries.len() && offset + node.entries[first].len() <= ranks.start {
-            (first, offset) = (first + 1, offset + node.entries[first].len());
+        while first + 1 < node.entries().len() && offset + node.entries()[first].len() <= ranks.start {
+            (first, offset) = (first + 1, offset + node.entries()[first].len());
         }
         // The affected children become one node, which is then split again as needed.
-        let (mut merged, mut slots) = (Node::default(), Vec::new());
+        let (mut merged, mut slots) = (Node::default(), Slots::new());
         let mut end = first;
         while end == first || offset < ranks.end {
-            let ((slot, child), len) = (self.read_child(node, end)?, node.entries[end].len());
+            let ((slot, child), len) = (self.read_child(node, end)?, node.entries()[end].len());
             // With no other copy left, the child changes in place.
             self.store_page(FIRST_SLOT + slot, None)?;
             let mut child = Arc::unwrap_or_clone(child);
             self.splice_subtree(&mut child, within(&ranks, offset, len), std::mem::take(&mut inserted))?;
             match end == first {
                 true => merged = child,
-                false => merged.entries.append(&mut child.entries),
+                false => merged.splice(merged.entries().len()..merged.entries().len(), child.into_entries()),
             }
             slots.push(slot);
             (end, offset) = (end + 1, offset + len);
         }
-        if (1..MIN_NODE_BYTES).contains(&merged.size_bytes()) && end - first < node.entries.len() {
-            let (neighbour, at) = if first > 0 { (first - 1, 0) } else { (end, merged.entries.len()) };
+        if (1..MIN_NODE_BYTES).contains(&merged.size_bytes()) && end - first < node.entries().len() {
+            let (neighbour, at) = if first > 0 { (first - 1, 0) } else { (end, merged.entries().len()) };
             let (slot, child) = self.read_child(node, neighbour)?;
-            merged.entries.splice(at..at, child.entries.iter().cloned());
+            merged.splice(at..at, child.entries().to_vec());
             slots.push(slot);
             (first, end) = (first.min(neighbour), end.max(neighbour + 1));
         }
         let written = self.write_nodes(merged, slots)?;
-        node.entries.splice(first..end, written);
+        node.splice(first..end, written);
         Ok(())
     }
 
     /// Writes `node`, split if need be, and returns the entries for its parent. It reuses `slots`, and frees those left over.
-    fn write_nodes(&mut self, node: Node, mut slots: Vec<u32>) -> Result<Vec<NodeEntry>> {
+    fn write_nodes(&mut self, node: Node, mut slots: Slots) -> Result<Vec<NodeEntry>> {
         let mut entries = Vec::new();
         for piece in split(node) {
-            let (first, len) = (&piece.entries[0].item, piece.len());
+            let (first, len) = (&piece.entries()[0].item, piece.len());
             let item =
                 if self.header.value_type == ValueType::List { Item::default() } else { first.clone() };
             let value = Value::Node(Arc::new(piece));

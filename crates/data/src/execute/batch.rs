@@ -11,8 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Applied, execute, replay_one, settle_one};
 use crate::answer::{BatchVerdict, MemberVerdict};
-use crate::executor::{WriteSet, look};
+use crate::executor::look;
 use crate::limits::{MAX_BATCH_COST_BYTES, MAX_OUTPUT_BYTES};
+use crate::write_set::WriteSet;
 use crate::{Budget, Cost, Key, Part, Record, Timestamp, TokenWindow, Verdict, View, Write};
 
 /// The members that have run so far, and the view that the next one gets.

@@ -24,7 +24,7 @@ pub use self::page::Page;
 pub(crate) use self::page::{Entry, Field};
 pub(crate) use self::stream::{Block, Size, StreamState, Summary};
 pub use self::stream::{StreamCounters, StreamId};
-use crate::{Key, Space, ValueType};
+use crate::{Blob, Key, Space, ValueType};
 
 /// A slot's record is named like a page, with this added to its number.
 pub(crate) const FIRST_SLOT: u32 = 1 << 31;
@@ -119,5 +119,5 @@ impl Collection {
 }
 
 pub(crate) fn page_key(key: &Key, number: u32) -> Key {
-    Key { space: Space::Page, name: [&key.name[..], &number.to_be_bytes()].concat().into() }
+    Key { space: Space::Page, name: Blob::joined(&key.name, &number.to_be_bytes()) }
 }
