@@ -219,12 +219,12 @@ impl Context {
         self.steps += steps as u64;
     }
 
-    pub fn replicas_of(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + use<> {
+    pub fn replicas_of(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone + use<> {
         (0..self.settings.replicas).map(move |replica| NodeId { shard, replica })
     }
 
     /// The other replicas of this shard.
-    pub fn peers(&self) -> impl Iterator<Item = NodeId> + use<> {
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
         let me = self.me;
         self.replicas_of(me.shard).filter(move |&node| node != me)
     }

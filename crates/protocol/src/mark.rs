@@ -101,6 +101,8 @@ marks! {
     Revoted,
     /// A message was sent alone, after it had waited for another to the same node.
     Lingered,
+    /// A round was not sent to every follower, because the machine that they share is crowded.
+    FollowerSpared,
     /// A transaction or a read waited for one that it conflicts with.
     Waited,
     /// An add passed others because no condition's answer could change.

@@ -79,7 +79,12 @@ impl Pacing {
         if requests >= MIN_REQUESTS && self.delay_us >= MIN_DELAY_US { self.delay_us } else { 0 }
     }
 
-    /// The least time between two rounds of the read index that overlap.
+    /// Whether the machine is so short of cores that work saved is worth more than the quickest answer.
+    pub fn is_crowded(&self) -> bool {
+        self.delay_us > MAX_ROOMY_DELAY_US
+    }
+
+    /// The least time between two rounds of the read index that several reads share.
     pub fn read_rest_us(&self) -> u64 {
         DELAYS_PER_ROUND * self.delay_us
     }

@@ -7,6 +7,8 @@ use crate::rng::Rng;
 #[derive(Clone, Debug, Default)]
 pub struct Conditions {
     pub(crate) cpu: Cpu,
+    /// How late the hosts say that their timers fire, if they do. That only lengthens the rests between rounds.
+    pub(crate) lateness_us: Option<u64>,
     /// The least that a message takes.
     pub(crate) delay_us: u64,
     /// The most that an ordinary message takes beyond that.
@@ -62,6 +64,11 @@ impl Conditions {
     /// The same, with processors that are this many times slower than a real server's.
     pub fn with_slow_processors(self, by: usize) -> Self {
         Self { cpu: Cpu::scaled_down(by), ..self }
+    }
+
+    /// The same, with hosts that report timers this late.
+    pub fn with_lateness(self, lateness_us: u64) -> Self {
+        Self { lateness_us: Some(lateness_us), ..self }
     }
 
     /// The same, with clients that have been seen to time out.

@@ -164,8 +164,10 @@ impl World {
         let (now_us, true_wall_us) = (self.now_us, self.true_wall_us());
         let is_full = self.now_us < self.machine(node).full_until_us;
         let small_margin_bytes = self.machine(node).small_margin_bytes;
+        let lateness_us = self.conditions.lateness_us;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();
+        lateness_us.into_iter().for_each(|late_us| replica.handle_woken(late_us));
         process.admission.take(now_us, is_saturated, |ticket, request| {
             work.requests += 1;
             replica.handle_request(ticket, request)

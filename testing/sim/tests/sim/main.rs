@@ -36,6 +36,7 @@ mod preferred_leader;
 mod readiness;
 mod refusing;
 mod rolling;
+mod rota;
 mod script;
 mod script_time;
 mod seal_memory;

@@ -4,6 +4,7 @@
 mod heartbeats;
 mod quorum;
 mod read_index;
+mod rota;
 mod rounds;
 mod summaries;
 mod transfer;
@@ -71,7 +72,8 @@ struct Progress {
     has_answered: bool,
     fitness: Fitness,
     save_us: u64,
-    /// The end of the log when it was last sent a round.
+    /// The last round that it was sent, and the end of the log at the time.
+    pushed_round: u64,
     sent: Index,
 }
 

@@ -22,6 +22,8 @@ pub(crate) struct ReadIndex {
     needed: u64,
     /// How many reads wait for the next round.
     waiting: u32,
+    /// Several waited for the last round. A single client gets no rest.
+    is_shared: bool,
     /// The last round that each replica has answered, and the last that a majority has.
     answered: [u64; MAX_REPLICAS],
     pub confirmed: u64,
@@ -39,7 +41,9 @@ impl ReadIndex {
         match self.waiting {
             0 if self.is_settled() => u64::MAX,
             0 => self.sent_us + timing.probe_us,
-            waiting if waiting >= FULL_READ_ROUND || self.is_settled() => 0,
+            waiting if waiting >= FULL_READ_ROUND => 0,
+            _ if self.is_settled() && !self.is_shared => 0,
+            _ if self.is_settled() => self.sent_us + cx.pacing.read_rest_us(),
             _ => self.sent_us + timing.pace_us.max(cx.pacing.read_rest_us()),
         }
     }
@@ -49,14 +53,22 @@ impl ReadIndex {
     }
 
     pub fn send_if_due(&mut self, ballot: Ballot, cx: &mut Context) {
-        if cx.now_us < self.due_us(cx) {
-            return;
+        if cx.now_us >= self.due_us(cx) {
+            self.send(ballot, cx.peers(), cx);
         }
-        (self.sent, self.sent_us) = (self.sent + 1, cx.now_us);
+    }
+
+    /// These followers are about to be sent a packet anyway, so no read need wait for another.
+    pub fn send_along(&mut self, ballot: Ballot, to: impl Iterator<Item = NodeId>, cx: &mut Context) {
+        if self.waiting > 0 { self.send(ballot, to, cx) } else { self.send_if_due(ballot, cx) }
+    }
+
+    fn send(&mut self, ballot: Ballot, to: impl Iterator<Item = NodeId>, cx: &mut Context) {
+        (self.sent, self.sent_us, self.is_shared) = (self.sent + 1, cx.now_us, self.waiting > 1);
         if std::mem::take(&mut self.waiting) > 0 {
             self.needed = self.sent;
         }
-        cx.peers().for_each(|peer| cx.send(peer, GroupMessage::ReadIndex { ballot, number: self.sent }));
+        to.for_each(|peer| cx.send(peer, GroupMessage::ReadIndex { ballot, number: self.sent }));
         self.note_answer(cx.me, self.sent, cx);
     }
 

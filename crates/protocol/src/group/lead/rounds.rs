@@ -21,7 +21,7 @@
 //! The **rest** spares the disk and the cores, and is as long as the [pacing](crate::time::pacing) says. A single client gets
 //! none, because waiting would add nothing to its batch.
 //!
-//! Every round goes to every follower, so the fastest ones of the moment form the majority.
+//! The [`rota`](super::rota) says which followers get it. Waiting reads send their [`read_index`](super::read_index) in its packets.
 //!
 //! # Whether it is quiet or busy
 //!
@@ -73,11 +73,14 @@ impl Group {
     /// Sends whatever is due.
     pub(in crate::group) fn replicate(&mut self, cx: &mut Context) {
         let Phase::Leader(leader) = &mut self.phase else { return };
-        leader.read_index.send_if_due(self.hard.promised, cx);
         leader.has_concurrency |= leader.waiting > 0 && leader.confirmed_round(cx) < leader.urgent_round;
         if cx.now_us >= leader.round_due_us(cx) {
-            let listeners = self.begin_round(cx);
-            cx.peers().for_each(|peer| self.push(peer, &listeners, cx));
+            let (ballot, listeners) = (self.hard.promised, self.begin_round(cx));
+            let recipients = self.leader().recipients(cx);
+            self.leader().read_index.send_along(ballot, recipients.clone(), cx);
+            recipients.for_each(|peer| self.push(peer, &listeners, cx));
+        } else {
+            leader.read_index.send_if_due(self.hard.promised, cx);
         }
     }
 
@@ -123,6 +126,7 @@ impl Group {
         let tail = leader.sent;
         let progress = &mut leader.replicas[usize::from(peer.replica)];
         progress.unanswered_since_us.get_or_insert(cx.now_us);
+        progress.pushed_round = leader.round;
         let mut sent = std::mem::replace(&mut progress.sent, tail).max(self.log.base().index);
         loop {
             let append = Append {

@@ -1,0 +1,65 @@
+//! Followers that take rounds in turn, on a crowded machine.
+
+use skein_protocol::Settings;
+use skein_sim::world::{Conditions, Device};
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+/// It makes rounds four delays apart.
+const CROWDED_US: u64 = 300;
+
+/// A busy shard whose hosts report this lateness.
+fn stage(settings: Settings, lateness_us: u64) -> TestResult<TestCluster> {
+    let mut cluster = TestCluster::under(settings, Conditions::exact(DELAY_US).with_lateness(lateness_us))?;
+    bustle(&mut cluster, 400)?;
+    Ok(cluster)
+}
+
+/// Reads and writes in each of so many delays. Returns the longest wait, and keeps the trace of that time.
+fn bustle(cluster: &mut TestCluster, delays: u64) -> TestResult<u64> {
+    cluster.lines.clear();
+    let mut tickets = Vec::new();
+    for at in 0..delays + 20 {
+        for text in ["set a#x0 a", "set b#x0 a", "set c#x0 a", "get d#x0"] {
+            let ticket = cluster.ask("s0a", &text.replace('#', &at.to_string()))?;
+            tickets.extend((at < delays).then_some(ticket));
+        }
+        cluster.run(DELAY_US)?;
+    }
+    tickets.into_iter().try_fold(0, |longest_us, it| Ok(cluster.committed_after_us(it)?.max(longest_us)))
+}
+
+/// How many packets a follower gets from its leader in 200 delays.
+fn packets(settings: Settings, lateness_us: u64) -> TestResult<usize> {
+    let (mut cluster, follower) = (stage(settings, lateness_us)?, node("s0b")?);
+    bustle(&mut cluster, 180)?;
+    let heard =
+        cluster.lines.iter().filter(|line| line.node == follower && line.text.starts_with("from s0a"));
+    let mut times_us: Vec<_> = heard.map(|line| line.at_us).collect();
+    times_us.dedup();
+    Ok(times_us.len())
+}
+
+#[test]
+fn only_followers_that_share_a_crowded_machine_sit_out_rounds() -> TestResult {
+    let apart = Settings { timing: settings(1).timing.avoiding_slow_leaders(), ..settings(1) };
+    let counts = [packets(settings(1), CROWDED_US)?, packets(apart, CROWDED_US)?, packets(settings(1), 0)?];
+    ensure(matches!(counts, [20..=32, 45..=56, (100..)]), counts)
+}
+
+#[test]
+fn a_replica_that_fails_costs_one_round_and_then_nothing() -> TestResult {
+    for replicas in [3, 5] {
+        for (name, is_dead) in [("s0b", true), ("s0c", true), ("s0b", false)] {
+            let mut cluster = stage(Settings::new(settings(1).slots, replicas), CROWDED_US)?;
+            let usual_us = bustle(&mut cluster, 40)?;
+            match is_dead {
+                true => cluster.world.crash(node(name)?, 0),
+                false => cluster.world.stall(node(name)?, Device::Log, 1_000 * DELAY_US),
+            }
+            let waits_us = [usual_us, bustle(&mut cluster, 20)?, bustle(&mut cluster, 100)?];
+            ensure(waits_us[1] <= usual_us + 5 * DELAY_US && waits_us[2] <= usual_us, (name, waits_us))?;
+        }
+    }
+    Ok(())
+}
