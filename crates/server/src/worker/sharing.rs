@@ -1,8 +1,9 @@
 //! Lets several workers share one thread for as long as that has time to spare.
 //!
 //! A thread that wakes has cold caches, so its turn costs as much as a booking however little it does. Workers therefore start
-//! on one **home** thread. Whenever that is busy, it starts a thread for one of them, and that worker returns once both are quiet.
+//! on one thread. A thread that is busy gives half of its workers to a new one, and they return once both are quiet.
 
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
@@ -13,11 +14,11 @@ use crate::clock;
 /// A thread's load is its CPU time in a span of at least this long. Time on the wall would take a crowded machine for load.
 const SPAN_US: u64 = 20_000;
 
-/// With a higher load, in percent, the home thread sends a worker away.
-const BUSY_PERCENT: u64 = 55;
+/// With a higher load, in percent, a thread splits its workers.
+const BUSY_PERCENT: u64 = 60;
 
-/// A worker returns once its load and that of the home thread have stayed below this, together, for [`QUIET_US`].
-const QUIET_PERCENT: u64 = 40;
+/// Workers return once the load of their thread and that of its parent have stayed below this, together, for [`QUIET_US`].
+const QUIET_PERCENT: u64 = 50;
 const QUIET_US: u64 = 1_000_000;
 
 /// Reads the CPU time of the calling thread, in microseconds.
@@ -43,8 +44,8 @@ impl Load {
     }
 }
 
-/// What a worker that is away knows of the home thread.
-struct Home<W> {
+/// What a thread knows of the one that has started it.
+struct Parent<W> {
     mailbox: Mailbox<Station<W>>,
     load_percent: AtomicU64,
 }
@@ -67,50 +68,63 @@ impl Spawner {
         let (Some(first), spawner) = (stations.first(), self.clone()) else { return Ok(()) };
         thread::Builder::new()
             .name(first.name.clone())
-            .spawn(move || spawner.run_home(stations, clock))
+            .spawn(move || spawner.serve(stations, None, clock))
             .map(drop)
     }
 
-    /// The first worker never leaves, so its poller can be woken for those that return.
-    fn run_home<W: Worker + Send + 'static>(&self, stations: Vec<Station<W>>, clock: CpuClock) {
-        let (mailbox, returned) = stations[0].poller.mailbox();
-        let home = Arc::new(Home { mailbox, load_percent: 0.into() });
+    /// Serves the workers until they return to the `parent`. The first stays here, so its poller can be woken for those that
+    /// come back.
+    fn serve<W: Worker + Send + 'static>(
+        &self,
+        stations: Vec<Station<W>>,
+        parent: Option<&Parent<W>>,
+        clock: CpuClock,
+    ) {
+        let (workers, (mailbox, returned)) = (stations.len(), stations[0].poller.mailbox());
+        let own = Arc::new(Parent { mailbox, load_percent: 0.into() });
         let (mut shift, mut load) = (Shift::new(self, stations), Load::new(clock));
+        let mut busy_at_us = shift.now_us;
         loop {
             shift.work(|| returned.has_mail());
             if returned.has_mail() {
                 shift.stations.extend(returned.take());
             }
             let Some(percent) = load.take(shift.now_us) else { continue };
-            home.load_percent.store(percent, Relaxed);
-            let busy_us = shift.stations.iter_mut().map(|station| std::mem::take(&mut station.busy_us));
-            let busiest = busy_us.enumerate().skip(1).max_by_key(|&(_, busy_us)| busy_us);
-            if let Some((at, _)) = busiest.filter(|_| percent > BUSY_PERCENT) {
-                let (sender, receiver) = mpsc::channel();
-                let (spawner, home) = (self.clone(), home.clone());
-                let run =
-                    move || receiver.into_iter().for_each(|station| spawner.run_away(station, &home, clock));
-                // If there can be no further thread, the worker stays.
-                if thread::Builder::new().name(shift.stations[at].name.clone()).spawn(run).is_ok() {
-                    sender.send(shift.stations.remove(at)).expect("the new thread waits for it");
-                }
+            own.load_percent.store(percent, Relaxed);
+            if percent > BUSY_PERCENT && shift.stations.len() > 1 {
+                self.split(&mut shift.stations, own.clone(), clock);
+            }
+            shift.stations.iter_mut().for_each(|station| station.busy_us = 0);
+            let Some(parent) = parent else { continue };
+            if percent + parent.load_percent.load(Relaxed) >= QUIET_PERCENT {
+                busy_at_us = shift.now_us;
+            } else if shift.now_us >= busy_at_us + QUIET_US && shift.stations.len() == workers {
+                // Others must not count on the same room.
+                parent.load_percent.fetch_add(percent, Relaxed);
+                return shift.stations.into_iter().for_each(|station| parent.mailbox.post(station));
             }
         }
     }
 
-    fn run_away<W: Worker>(&self, station: Station<W>, home: &Home<W>, clock: CpuClock) {
-        let (mut shift, mut load) = (Shift::new(self, vec![station]), Load::new(clock));
-        let mut busy_at_us = shift.now_us;
-        loop {
-            shift.work(|| false);
-            let Some(percent) = load.take(shift.now_us) else { continue };
-            if percent + home.load_percent.load(Relaxed) >= QUIET_PERCENT {
-                busy_at_us = shift.now_us;
-            } else if shift.now_us >= busy_at_us + QUIET_US {
-                // Others must not count on the same room.
-                home.load_percent.fetch_add(percent, Relaxed);
-                return shift.stations.into_iter().for_each(|station| home.mailbox.post(station));
-            }
+    /// Gives about half of the work to a new thread, unless there can be none.
+    fn split<W: Worker + Send + 'static>(
+        &self,
+        stations: &mut Vec<Station<W>>,
+        parent: Arc<Parent<W>>,
+        clock: CpuClock,
+    ) {
+        stations[1..].sort_by_key(|station| Reverse(station.busy_us));
+        let (spawner, (sender, receiver)) = (self.clone(), mpsc::channel());
+        let run = move || receiver.into_iter().for_each(|half| spawner.serve(half, Some(&parent), clock));
+        if thread::Builder::new().name(stations[1].name.clone()).spawn(run).is_ok() {
+            // An idle worker counts a little, so that those are divided too.
+            let mut shares_us = [stations[0].busy_us + 1, 0];
+            let leaves = |station: &mut Station<W>| {
+                let leaves = shares_us[1] < shares_us[0];
+                shares_us[usize::from(leaves)] += station.busy_us + 1;
+                leaves
+            };
+            sender.send(stations.extract_if(1.., leaves).collect()).expect("the new thread waits for them");
         }
     }
 }
