@@ -14,6 +14,10 @@ use crate::clock;
 /// A thread's load is its CPU time in a span of at least this long. Time on the wall would take a crowded machine for load.
 const SPAN_US: u64 = 20_000;
 
+/// But a thread that is in turns for this much of so many spans in a row is behind, however little of a core it gets.
+const FULL_PERCENT: u64 = 90;
+const FULL_SPANS: u64 = 3;
+
 /// With a higher load, in percent, a thread splits its workers.
 const BUSY_PERCENT: u64 = 60;
 
@@ -29,18 +33,22 @@ struct Load {
     clock: CpuClock,
     began_us: u64,
     cpu_us: u64,
+    full_spans: u64,
 }
 
 impl Load {
     fn new(clock: CpuClock) -> Self {
-        Self { clock, began_us: clock::monotonic_us(), cpu_us: clock() }
+        Self { clock, began_us: clock::monotonic_us(), cpu_us: clock(), full_spans: 0 }
     }
 
-    /// The load in percent, if a span has ended.
-    fn take(&mut self, now_us: u64) -> Option<u64> {
+    /// The load in percent, if a span has ended. Turns have taken `busy_us` of it.
+    fn take(&mut self, now_us: u64, busy_us: u64) -> Option<u64> {
         let old =
             (now_us >= self.began_us + SPAN_US).then(|| std::mem::replace(self, Self::new(self.clock)))?;
-        Some(100 * self.cpu_us.saturating_sub(old.cpu_us) / (self.began_us - old.began_us))
+        let percent = |us: u64| 100 * us / (self.began_us - old.began_us);
+        let (busy_percent, cpu_percent) = (percent(busy_us), percent(self.cpu_us.saturating_sub(old.cpu_us)));
+        self.full_spans = if busy_percent >= FULL_PERCENT { old.full_spans + 1 } else { 0 };
+        Some(if self.full_spans >= FULL_SPANS { busy_percent } else { cpu_percent })
     }
 }
 
@@ -89,7 +97,8 @@ impl Spawner {
             if returned.has_mail() {
                 shift.stations.extend(returned.take());
             }
-            let Some(percent) = load.take(shift.now_us) else { continue };
+            let busy_us = shift.stations.iter().map(|station| station.busy_us).sum();
+            let Some(percent) = load.take(shift.now_us, busy_us) else { continue };
             own.load_percent.store(percent, Relaxed);
             if percent > BUSY_PERCENT && shift.stations.len() > 1 {
                 self.split(&mut shift.stations, own.clone(), clock);
@@ -182,6 +191,17 @@ mod tests {
         poller.poll.registry().register(&mut socket, mio::Token(7), mio::Interest::READABLE).unwrap();
         let ((mailbox, inbox), (answers, answered)) = (poller.mailbox(), mpsc::channel());
         ((poller, Echo { inbox, socket, answers }), Caller(mailbox, ours, answered))
+    }
+
+    #[test]
+    fn a_thread_without_a_core_is_busy_only_if_it_stays_behind() {
+        let mut load = Load::new(|| 0);
+        let is_busy = [true, false, true, true, true, true, false].map(|is_in_turns| {
+            thread::sleep(Duration::from_micros(2 * SPAN_US));
+            let busy_us = if is_in_turns { u32::MAX.into() } else { 0 };
+            load.take(clock::monotonic_us(), busy_us).unwrap() > BUSY_PERCENT
+        });
+        assert_eq!(is_busy, [false, false, false, false, true, true, false]);
     }
 
     #[test]
