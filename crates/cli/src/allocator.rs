@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: crate::magazines::Allocator = crate::magazines::Allocator;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
@@ -54,6 +54,7 @@ pub fn give_back_in_the_background(memory_bytes: u64) -> io::Result<()> {
 
 #[expect(unsafe_code, reason = "the allocator has no safe interface for this")]
 fn give_back() {
+    crate::magazines::release_shared_blocks();
     // SAFETY: any thread may call this at any time, and it touches only memory that is free.
     unsafe { libmimalloc_sys::mi_collect(true) }
 }

@@ -7,6 +7,7 @@ extern crate skein_terminal;
 
 mod allocator;
 mod log;
+mod magazines;
 mod options;
 mod subcommands;
 mod table;
