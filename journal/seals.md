@@ -53,6 +53,27 @@ so from then on no argument has to tell it from a plain start.
 
 - **The lock outlived its process.** I locked the file that was mapped. A mapping keeps that lock, and Linux may free it after the process's other files are closed. Five of 298 cluster tests then found "another process has this node's seal". The lock now has a descriptor of its own.
 - **Two mutants survived the first test of an old copy,** because the third replica remembered an ack that the copy lacked. It is now cut off before the copy is made.
+- **Seed 56314 ended without a leader,** with no resumption in it. The new fault had restarted a node's first process beside its twin, which had filled another disk. It began to fill its own again, and so outdated the twin's. The nemesis did not count that disk as lost, and
+  replaced a second. The shard was right to wait. The nemesis now counts it, and no checker changed.
+
+## Evidence
+
+The simulator's crashes of one node are now half kills, which leave the seal, and half power cuts. Three faults are new: kills beside an outage, a restore beneath the seal, and a twin beside which the first process restarts. Of 90,000 seeds, with 35,665 resumptions, only
+the one above failed. After that correction, the 16,000 around it passed. 1,000 with real storage passed. `testing/sim/tests/sim/seals.rs` plays the losses that the rules prevent, and delays a killed process's last messages by each of 60 amounts.
+
+`skein-lab check` was clean for 120 s at 3 × 3, with 56 kills and 27 reboots among 231 faults, and for 60 s at 2 × 5. In its long outages a shard must now serve after kills without any command.
+
+These times are from a kill to the next commit through the restarted node, with a third of the replicas dead. The build was the optimized test profile, on 32 cores that other work kept at a load of 45 to 70.
+
+| Case | Kills | Time |
+| --- | --- | --- |
+| 3 × 3 under the fault check's traffic (`cli/tests/cluster/seals.rs`) | 12 | 36 to 96 ms |
+| 8 × 3 at 5,000 bookings a second, with a clean audit | 16 | 271 to 640 ms |
+| A leader beside one wiped follower and one that lags, from its start | 1 | 57 ms |
+
+The second run missed the benchmark's bounds on latency, also before any fault. Larger clusters, long logs and the cost of the two stores were not measured.
+
+I also ran 37 tests of histories, quarantine and old disks with the seals left in place. Five failed, each because it expects a wait after a power cut. They all use reboots now, as before.
 
 ## What it does not cover
 

@@ -40,6 +40,7 @@ impl World {
         match effect {
             Effect::Send(to, message) => {
                 self.checkers.genuineness.on_send(self.replica_on(node), to, &message)?;
+                self.watch_twin(node, &message);
                 self.send(node, to, message);
             }
             Effect::CheckAlive { peer, asked_us } => self.check_alive(node, peer, asked_us),

@@ -41,6 +41,8 @@ pub(crate) struct Machine {
     pub(super) has_duplicate: bool,
     /// That machine has recovered since this one did, so this disk is outdated once the other is gone.
     pub(super) has_lost_to_duplicate: bool,
+    /// That machine has asked to fill its disk since this one recovered. A peer that saves its fence then counts this disk as lost.
+    pub(super) has_filling_duplicate: bool,
     pub wall_offset_us: i64,
     /// The operator repeats this at every start, until the disk has its origin.
     pub(super) operator_command: Option<OperatorCommand>,
@@ -152,6 +154,7 @@ impl Machine {
     pub fn has_bad_disk(&self) -> bool {
         self.suspect
             || self.has_lost_to_duplicate
+            || self.has_filling_duplicate
             || self.disk.volume.as_ref().is_some_and(|volume| volume.is_damaged)
     }
 

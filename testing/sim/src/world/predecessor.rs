@@ -5,7 +5,7 @@
 //! one server or the other at random, for as long as both live.
 
 use skein_data::ShardId;
-use skein_protocol::NodeId;
+use skein_protocol::{GroupMessage, Message, NodeId, Recover};
 
 use super::machine::Predecessor;
 use super::{Local, Machine, Topic, World};
@@ -91,9 +91,20 @@ impl World {
     /// Notes that `machine` has recovered, and so has taken over from a twin, if it has one.
     pub(super) fn prevail(&mut self, machine: NodeId) {
         self.machine_mut(machine).has_lost_to_duplicate = false;
+        self.machine_mut(machine).has_filling_duplicate = false;
         let replica = self.replica_on(machine);
         if self.latest_machine(replica) != replica {
             self.machine_mut(replica).has_lost_to_duplicate = true;
+        }
+    }
+
+    /// Notes whether a twin on the spare machine is about to outdate its replica's other disk.
+    pub(super) fn watch_twin(&mut self, sender: NodeId, message: &Message) {
+        if let Message::Group(_, GroupMessage::Recover(Recover { fills: true, .. })) = message {
+            let replica = self.replica_on(sender);
+            if replica != sender && self.machine(replica).generation == self.machine(sender).generation {
+                self.machine_mut(replica).has_filling_duplicate = true;
+            }
         }
     }
 
