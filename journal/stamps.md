@@ -121,7 +121,39 @@ A model review staged these on real processes, on a busy machine. It fixed [one 
 | 200,000 and 800,000 `SET`s and then a half close, on 15 ms links | 85% and 59% were refused. With probes none was. The break stays: a client that gives up by a half close sends the same packets. |
 | redis-py on asyncio and uvloop gives up on a TLS pipeline of up to 70 MB; a plain socket half closes behind up to 64 MiB | No late write. The machine took all 64 MiB at once, so a close that is hidden behind more input was [staged only later](#a-close-behind-much-input). |
 | A TLS handshake that begins after 2.3 s | One of three had the write behind its `AUTH` refused. The first input can be as old as its connection. |
-| A PROXY header in two pieces, before TLS | The handshake fails. |
+| A PROXY header in two pieces, before TLS | The handshake failed. [That is fixed](bugs/split-proxy-header-fails-before-tls.md). |
 | 30 pipelines of 40 MiB at once | All ended well, and a bystander had no error. |
 
 By reading, a stall of under a second adds to the bound, so the manual now gives three seconds for that.
+
+## A second model review
+
+### The deleted tests
+
+Each of the 15 was read beside its successors. Every case of a late write has one. But those on real processes wait 3.5 s, where the old ones waited 1.2 s, and those of `Stamps` leave out the frontend. So three tests were added to `crates/frontend/src/clients/tests.rs`:
+
+| What had no test as strict | Now |
+| --- | --- |
+| Just over a second after a close, writes are refused, also behind the first refusal, while reads, tokens and open connections go on | `a_second_after_a_close_only_writes_without_a_token_are_refused` |
+| A late reply does not hide a close. An unheard client's write starts if it acknowledges, and only then | `a_write_behind_late_replies_starts_only_if_its_client_has_stayed_to_acknowledge_them` |
+| A script's second round has the limit of its first | `a_later_round_of_a_script_gets_no_new_time_limit` |
+
+Two differences are by design. A client that is silent without a close has 2 s, where a probe began at 1 s; the promise was always 2 s. And three old tests had a live client go on after a longer stall, which is the first cost above.
+
+### A clock that counts a suspension
+
+This was only read, since no machine could be suspended. The replica has one monotonic clock, and it now jumps by the length of a sleep.
+
+| What uses it | Effect |
+| --- | --- |
+| Elections, heartbeats and deadlines | None. `Stopwatch` counts at most 20 ms of any gap, as for a paused process. |
+| The limits of writes, `TIME` and `WATCH` | They now cover a sleep, and can only refuse more. |
+| The shard's time: lifetimes, tokens and records of deletions | It runs on while all replicas sleep, where it used to stand still. That is right if the kernel measures the sleep truly. |
+| The note of the time for the next process | It counts by the raw clock, which leaves out a sleep. So it stays a lower bound. |
+
+**One assumption is new.** Unless its counter runs through the sleep, Linux measures that by the battery clock, in whole seconds, and somebody may set that ahead meanwhile. The woken replica's estimate is then ahead, followers take it from each other,
+and the next leader logs it. Lifetimes and tokens end early by as much. Leaving the sleep out of the shard's time is no cure, since a write's limit is judged by that too, and a woken leader would take an old write. So [the promises](../docs/promises.md#what-they-rest-on) name it.
+
+### A pipeline of `SET` and `DBSIZE`
+
+@@

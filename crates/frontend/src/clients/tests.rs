@@ -11,22 +11,29 @@ const SECOND_US: u64 = 1_000_000;
 const COMMITTED: Reply = Ok(Answer::Committed(Vec::new()));
 
 /// Takes all output, and has no input.
-struct Sink;
+#[derive(Default)]
+struct Sink {
+    is_closed: bool,
+    /// The output, if it is kept. Only then does the kernel tell how much has been acknowledged.
+    output: Option<Vec<u8>>,
+    is_deaf: bool,
+}
 
 impl Socket for Sink {
     fn is_readable(&self) -> bool {
-        false
+        self.is_closed
     }
 
     fn has_hung_up(&self) -> bool {
-        false
+        self.is_closed
     }
 
     fn read_up_to<'a>(&mut self, _: usize, _: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        Ok(Some(&[]))
+        Ok((!self.is_closed).then_some(&[]))
     }
 
-    fn write(&mut self, _: &[u8]) -> io::Result<()> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.output.iter_mut().for_each(|output| output.extend(bytes));
         Ok(())
     }
 
@@ -47,7 +54,13 @@ impl Socket for Sink {
     }
 
     fn progress(&self) -> Option<Progress> {
-        None
+        let written = self.output.as_ref()?.len() as u64;
+        Some(Progress {
+            arrived: 0,
+            written,
+            transmitted: written,
+            acked: if self.is_deaf { 0 } else { written },
+        })
     }
 }
 
@@ -156,7 +169,7 @@ fn connect(frontend: &mut Clients<Node>, input: &str) {
     let (mut session, (permit, counted)) = (Session::new(1), Default::default());
     session.receive(input.as_bytes());
     let serial = frontend.traffic.connections_opened;
-    frontend.adopt(Accepted { socket: Sink, session, serial, opened_us: 0, permit, counted }, 0);
+    frontend.adopt(Accepted { socket: Sink::default(), session, serial, opened_us: 0, permit, counted }, 0);
 }
 
 #[test]
@@ -397,6 +410,59 @@ fn started_late(input: &str) -> usize {
 fn only_a_write_without_a_token_is_refused_for_its_age() {
     let inputs = ["SET k 1\r\nSET k 2\r\n", "GET k\r\n", "MULTI\r\nONCE t SENT 1\r\nSET k v\r\nEXEC\r\n"];
     assert_eq!(inputs.map(started_late), [0, 1, 1]);
+}
+
+#[test]
+fn a_second_after_a_close_only_writes_without_a_token_are_refused() {
+    let once = "MULTI\r\nONCE t SENT 1\r\nSET k v\r\nEXEC\r\n";
+    // The first refusal is acknowledged, which must not let the second write through.
+    let two = "SET k 1\r\nUNWATCH\r\nSET k 2\r\n";
+    for (input, is_closed, expected) in
+        [(two, true, 0), ("SET k 1\r\n", false, 1), ("GET k\r\n", true, 1), (once, true, 1)]
+    {
+        let mut frontend = clients();
+        connect(&mut frontend, input);
+        frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf: false };
+        let started = (0..10).flat_map(|turn| {
+            frontend.on_polled(1_100_000 + turn);
+            take_up(&mut frontend, 1_100_000 + turn)
+        });
+        assert_eq!(started.count(), expected, "{input}");
+    }
+}
+
+/// A read gets a reply at 1.5 s and another at `later_us`, and then the write behind them has its turn.
+#[test]
+fn a_write_behind_late_replies_starts_only_if_its_client_has_stayed_to_acknowledge_them() {
+    for (is_closed, is_deaf, later_us, expected) in [
+        (false, false, 3_000_000, 1),
+        (false, true, 3_000_000, 0),
+        (true, false, 3_000_000, 0),
+        (true, false, 1_600_000, 0),
+    ] {
+        let mut frontend = clients();
+        connect(&mut frontend, "GET k\r\nUNWATCH\r\nGET k\r\nUNWATCH\r\nSET k v\r\n");
+        frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf };
+        let mut started = take_up(&mut frontend, 1);
+        for now_us in [1_500_000, later_us] {
+            frontend.on_polled(now_us);
+            frontend.reply(started[0], Err(Refusal::Blocked), now_us);
+            started = Vec::from_iter((0..5).flat_map(|_| take_up(&mut frontend, now_us)));
+        }
+        assert_eq!(started.len(), expected, "{is_closed} {is_deaf} {later_us}");
+    }
+}
+
+#[test]
+fn a_later_round_of_a_script_gets_no_new_time_limit() {
+    for (later_us, expected) in [(SECOND_US, 1), (3 * SECOND_US, 0)] {
+        let mut frontend = clients();
+        connect(&mut frontend, "EVAL \"redis.call('INCR', 'k')\" 0\r\n");
+        let first = (0..100).find_map(|_| take_up(&mut frontend, 1).pop()).unwrap();
+        frontend.on_polled(later_us);
+        frontend.reply(first, Ok(Answer::Stale(Box::default())), later_us);
+        assert_eq!((0..100).flat_map(|_| take_up(&mut frontend, later_us)).count(), expected);
+    }
 }
 
 #[test]

@@ -172,13 +172,23 @@ async fn accept(listener: &TcpListener) -> TcpStream {
 ///
 /// Anybody may send it. Its addresses are ignored, and it only makes the node stricter.
 pub(crate) async fn skip_proxy_header(tcp: &mut TcpStream) -> io::Result<bool> {
-    // A proxy sends it in one piece. Anything else is left to the handshake.
-    let mut header = [0; PROXY_HEADER_BYTES];
-    timeout(LOGIN_TIMEOUT, tcp.peek(&mut header)).await??;
-    match header.iter().position(|&byte| byte == b'\n').filter(|_| header.starts_with(b"PROXY ")) {
-        Some(end) => tcp.read_exact(&mut header[..=end]).await.map(|_| true),
-        None => Ok(false),
-    }
+    const START: &[u8] = b"PROXY ";
+    let (mut header, mut taken) = ([0; PROXY_HEADER_BYTES], 0);
+    let read = async {
+        loop {
+            // Nothing behind the header may be read, and anything else is left to the handshake.
+            let seen = taken + tcp.peek(&mut header[taken..]).await?;
+            if seen == taken || !START.starts_with(&header[..seen.min(START.len())]) {
+                return Ok(false);
+            }
+            let end = header[..seen].iter().position(|&byte| byte == b'\n');
+            taken += tcp.read_exact(&mut header[taken..end.map_or(seen, |at| at + 1)]).await?;
+            if end.is_some() || taken == PROXY_HEADER_BYTES {
+                return Ok(end.is_some());
+            }
+        }
+    };
+    timeout(LOGIN_TIMEOUT, read).await?
 }
 
 /// Runs the TLS handshake if the node has keys. A client that does not speak TLS is sent `rejection`, an error message
@@ -220,6 +230,24 @@ mod tests {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = socket.local_addr().unwrap();
         (socket.listen(BACKLOG).unwrap(), address)
+    }
+
+    #[tokio::test]
+    async fn a_proxys_header_may_come_in_any_pieces_and_nothing_else_is_read() {
+        let ((listener, address), input) = (listen(), b"PROXY TCP4 10.0.0.1 10.0.0.2 50000 6379\r\n\x16");
+        for (start, split) in (1..input.len()).map(|split| (0, split)).chain([(input.len() - 1, input.len())])
+        {
+            let mut client = tokio::net::TcpStream::connect(address).await.unwrap();
+            let (mut tcp, _) = listener.accept().await.unwrap();
+            client.set_nodelay(true).unwrap();
+            client.write_all(&input[start..split]).await.unwrap();
+            let rest = async {
+                sleep(Duration::from_millis(5)).await;
+                client.write_all(&input[split..]).await.unwrap();
+            };
+            let (is_proxied, ()) = tokio::join!(skip_proxy_header(&mut tcp), rest);
+            assert_eq!((is_proxied.unwrap(), tcp.read_u8().await.unwrap()), (start == 0, TLS_HANDSHAKE));
+        }
     }
 
     #[test]
