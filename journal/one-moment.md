@@ -139,3 +139,5 @@ Pipelines pay for the cure. These are single runs on a busy machine, with three 
 | 10,000 `TTL`s | 0.6 s | 8 s |
 | 2,000 `PTTL`s | 0.2 s | 9 s |
 | 2,000 pairs of `SET` and `TIME` | 0.3 s | 16 s |
+
+A later release build took 3.2 s for the `TTL`s, and 1.1 s for 200 of the pairs. The pairs could share a transaction if `TIME` were read at its start. But another client of that node could then read a later `TIME`, and still miss the `SET` before it. So they do not.

@@ -156,4 +156,5 @@ and the next leader logs it. Lifetimes and tokens end early by as much. Leaving 
 
 ### A pipeline of `SET` and `DBSIZE`
 
-@@
+The refusals in the first review are those of a stall. On an empty store, 5,000 such pairs from redis-py ran for 194 s without one. With three million keys a `DBSIZE` took up to 1.4 s, and nothing was refused.
+With seven million, one took 2.9 s, and all the writes behind it were. A client that has heard nothing for so long may have given up, so that stays.
