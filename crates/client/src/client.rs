@@ -199,8 +199,7 @@ impl Client {
             return Reply::Error("ERR the request is too large".into());
         }
         let writes = token.inspect(|token| token.begin_call()).is_some();
-        let spawn =
-            || Route::spawn(self.map().replicas(shards[0]).clone(), self.map().credentials().cloned());
+        let spawn = || Route::spawn(self.map(), shards[0]);
         let route = self.shard(shards[0]).route.get_or_init(spawn);
         let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
         let deadline = Instant::now() + self.retry_timeout;

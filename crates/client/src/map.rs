@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 
 use skein_data::{SLOTS, ShardId, slot_of};
@@ -11,10 +12,10 @@ use crate::{Command, Connection, Credentials, Error, Reply};
 /// How long one seed gets to give the map before the next is tried.
 const SEED_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The cluster as one node described it. Clones are cheap.
+/// The cluster as one node described it. Clones are cheap. While a client uses one, they all follow the slots that move.
 #[derive(Clone, Debug)]
 pub struct ClusterMap {
-    owners: Arc<[ShardId]>,
+    owners: Arc<[AtomicU16]>,
     shards: Arc<[Arc<[String]>]>,
     credentials: Option<Credentials>,
 }
@@ -61,7 +62,7 @@ impl ClusterMap {
     }
 
     pub(crate) fn owner(&self, slot: u16) -> ShardId {
-        self.owners[usize::from(slot)]
+        self.owners[usize::from(slot)].load(Relaxed)
     }
 
     /// A shard's client ports, the likely leader's first.
@@ -71,37 +72,54 @@ impl ClusterMap {
 
     async fn ask(seed: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
         let mut connection = Connection::open_as(seed, credentials).await?;
-        let reply = connection.call(&[Command::new("CLUSTER").arg("SLOTS").arg("STANDALONE")]).await?;
+        let reply = connection.call(&[Command::new("CLUSTER").arg("SHARDS").arg("STANDALONE")]).await?;
         Self::parse(&reply, credentials.cloned()).ok_or(Error::Unexpected(reply))
     }
 
-    /// Reads `CLUSTER SLOTS`, which must have one range for each shard and leave no slot out.
+    /// Reads `CLUSTER SHARDS`, which must leave no slot out.
     fn parse(reply: &Reply, credentials: Option<Credentials>) -> Option<Self> {
-        let Reply::Array(ranges) = reply else { return None };
-        let mut ranges = ranges.iter().map(parse_range).collect::<Option<Vec<_>>>()?;
-        ranges.sort();
-        let mut owners = Vec::with_capacity(SLOTS.into());
-        for (shard, (first, last, _)) in ranges.iter().enumerate() {
-            if usize::from(*first) != owners.len() {
-                return None;
+        let (mut owners, mut shards) = (vec![None; SLOTS.into()], Vec::new());
+        for (id, shard) in (0..).zip(items(reply)?) {
+            for range in items(field(shard, "slots")?)?.chunks(2) {
+                let &[Reply::Integer(first), Reply::Integer(last)] = range else { return None };
+                owners.get_mut(first.try_into().ok()?..=last.try_into().ok()?)?.fill(Some(id));
             }
-            owners.resize(usize::from(*last) + 1, shard as ShardId);
+            let replicas: Arc<[_]> =
+                items(field(shard, "nodes")?)?.iter().map(parse_address).collect::<Option<_>>()?;
+            shards.push(Some(replicas).filter(|replicas| !replicas.is_empty())?);
         }
-        let shards = ranges.into_iter().map(|(_, _, replicas)| replicas).collect();
-        (owners.len() == usize::from(SLOTS)).then(|| Self { owners: owners.into(), shards, credentials })
+        let owners = owners.into_iter().map(|owner| owner.map(AtomicU16::new)).collect::<Option<_>>()?;
+        Some(Self { owners, shards: shards.into(), credentials })
+    }
+
+    /// Takes in the owners that `INFO` lists, as in `0-99=1,100-16383=0`. A wrong one costs only a hop.
+    pub(crate) fn set_owners(&self, list: &str) {
+        let parse = |run: &str| {
+            let (slots, owner) = run.split_once('=')?;
+            let (first, last) = slots.split_once('-')?;
+            let owner = owner.parse().ok().filter(|&owner| owner < self.shards())?;
+            Some((self.owners.get(first.parse().ok()?..=last.parse().ok()?)?, owner))
+        };
+        for (slots, owner) in list.split(',').filter_map(parse) {
+            slots.iter().for_each(|slot: &AtomicU16| slot.store(owner, Relaxed));
+        }
     }
 }
 
-fn parse_range(range: &Reply) -> Option<(u16, u16, Arc<[String]>)> {
-    let Reply::Array(range) = range else { return None };
-    let [Reply::Integer(first), Reply::Integer(last), nodes @ ..] = &range[..] else { return None };
-    let replicas: Arc<[String]> = nodes.iter().map(parse_address).collect::<Option<_>>()?;
-    (!replicas.is_empty()).then_some((u16::try_from(*first).ok()?, u16::try_from(*last).ok()?, replicas))
+fn items(reply: &Reply) -> Option<&[Reply]> {
+    if let Reply::Array(items) = reply { Some(items) } else { None }
+}
+
+/// The value of `name` in a list of names and values.
+fn field<'a>(pairs: &'a Reply, name: &str) -> Option<&'a Reply> {
+    let is_named = |pair: &&[Reply]| matches!(&pair[0], Reply::String(found) if found == name);
+    items(pairs)?.chunks_exact(2).find(is_named).map(|pair| &pair[1])
 }
 
 fn parse_address(node: &Reply) -> Option<String> {
-    let Reply::Array(node) = node else { return None };
-    let [Reply::String(host), Reply::Integer(port), ..] = &node[..] else { return None };
+    let (Reply::String(host), Reply::Integer(port)) = (field(node, "endpoint")?, field(node, "port")?) else {
+        return None;
+    };
     let host = str::from_utf8(host).ok()?.trim_matches(['[', ']']);
     Some(if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") })
 }

@@ -14,12 +14,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use skein_data::ShardId;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::link::Link;
 use crate::search::{Found, Goal, search};
-use crate::{Credentials, Reply};
+use crate::{ClusterMap, Credentials, Reply};
 
 /// The most requests that a route holds. Beyond it they are refused.
 const MAX_REQUESTS: usize = 1 << 15;
@@ -72,10 +73,14 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    pub fn spawn(replicas: Arc<[String]>, credentials: Option<Credentials>) -> Self {
+    pub fn spawn(map: &ClusterMap, shard: ShardId) -> Self {
+        let (replicas, credentials) = (map.replicas(shard).clone(), map.credentials().cloned());
         let (inbox, arrivals) = mpsc::channel(MAX_REQUESTS);
         let (announce, linked) = watch::channel(replicas[0].clone());
-        tokio::spawn(RouteTask::new(replicas, credentials, announce).run(arrivals));
+        tokio::spawn(
+            RouteTask { map: Some(map.clone()), ..RouteTask::new(replicas, credentials, announce) }
+                .run(arrivals),
+        );
         Self { inbox, linked }
     }
 
@@ -98,6 +103,10 @@ const TOO_MANY: &str = "this client has too many requests in flight to the shard
 type Search = Pin<Box<dyn Future<Output = Found> + Send>>;
 
 struct RouteTask {
+    /// It is told of the slots that move.
+    map: Option<ClusterMap>,
+    /// What it was last told.
+    owners: String,
     replicas: Arc<[String]>,
     credentials: Option<Credentials>,
     linked: watch::Sender<String>,
@@ -123,6 +132,8 @@ struct RouteTask {
 impl RouteTask {
     fn new(replicas: Arc<[String]>, credentials: Option<Credentials>, linked: watch::Sender<String>) -> Self {
         Self {
+            map: None,
+            owners: String::new(),
             replicas,
             credentials,
             linked,
@@ -215,6 +226,10 @@ impl RouteTask {
         }
         if let Some(replicas) = link.status.replicas.take() {
             self.replicas = replicas;
+        }
+        if let Some(owners) = link.status.owners.take().filter(|owners| *owners != self.owners) {
+            self.map.iter().for_each(|map| map.set_owners(&owners));
+            self.owners = owners;
         }
         if !link.status.leads {
             self.start_search();

@@ -31,6 +31,8 @@ pub(crate) struct NodeStatus {
     pub ballot: u64,
     /// The servers of its shard, some of which may have replaced those that the map names.
     pub replicas: Option<Arc<[String]>>,
+    /// The owners of all slots, if any has moved.
+    pub owners: Option<String>,
 }
 
 impl NodeStatus {
@@ -41,7 +43,13 @@ impl NodeStatus {
         let role = field("skein_role:")?;
         let ballot = field("skein_ballot:")?.parse().ok()?;
         let replicas = field("skein_replicas:").map(|list| list.split(',').map(str::to_owned).collect());
-        Some(Self { leads: role == "leader", recovering: role == "recovering", ballot, replicas })
+        Some(Self {
+            leads: role == "leader",
+            recovering: role == "recovering",
+            ballot,
+            replicas,
+            owners: field("skein_slots:").map(str::to_owned),
+        })
     }
 }
 

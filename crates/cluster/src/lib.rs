@@ -27,6 +27,6 @@ pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus,
 pub use replacement::{Start, add_successor, cancel_learner, promote_learner, successors_of};
 pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone};
 pub use skein_monitoring::NodeStatus;
-pub use skein_protocol::{LearnerState, NodeId, Order, Role};
+pub use skein_protocol::{LearnerState, MoveOrder, MoveReport, NodeId, Order, Role};
 pub use skein_trust::{Authority, Credentials};
 pub use target::Target;

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use skein_data::{TokenUse, parse_integer};
+use skein_data::{ShardId, TokenUse, parse_integer};
 
 use crate::block::Block;
 use crate::error::{Error, ProtocolError};
@@ -75,8 +75,8 @@ pub(crate) struct Interpreter {
     /// The id of the `ASYNC` unit that is being read.
     tag: Option<u64>,
     commands_before_login: usize,
-    /// See [`Plan::visible_slots`].
-    pub visible_slots: Option<(u16, u16)>,
+    /// See [`Plan::visible_shard`].
+    pub visible_shard: Option<ShardId>,
     /// The size of the replies that the interpreter has formatted itself. The session resets it, and charges it to its
     /// budget.
     pub written_bytes: usize,
@@ -92,7 +92,7 @@ impl Interpreter {
             database_at_multi: Database::Zero,
             tag: None,
             commands_before_login: 0,
-            visible_slots: None,
+            visible_shard: None,
             written_bytes: 0,
         }
     }
@@ -183,8 +183,8 @@ impl Interpreter {
 
     fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
         Ok(Some(match (command.action, &mut self.block) {
-            (Action::Data(planner), _) => self.plan(command, args, |plan| planner(plan, args))?,
-            (Action::Procedure(parse), _) => self.plan(command, args, |plan| {
+            (Action::Data(planner), _) => self.plan(command, args, node, |plan| planner(plan, args))?,
+            (Action::Procedure(parse), _) => self.plan(command, args, node, |plan| {
                 procedure::plan(plan, (command.name, command.writes), parse, args)
             })?,
             (Action::Script(call), Some(block)) => {
@@ -219,6 +219,7 @@ impl Interpreter {
         &mut self,
         command: &Command,
         args: Args,
+        node: &dyn NodeInfo,
         planner: impl FnOnce(&mut Plan) -> Result<Shape, Error>,
     ) -> Result<Work, Error> {
         if let Some(block) = &mut self.block {
@@ -226,7 +227,7 @@ impl Interpreter {
             return Ok(Work::Reply(QUEUED));
         }
         let mut plan = Box::<Plan>::default();
-        plan.visible_slots = self.visible_slots;
+        plan.visible_shard = self.visible_shard.map(|shard| (shard, node.slot_map().clone()));
         let shape = planner(&mut plan)?;
         Ok(Work::Run(plan, ReplyFormat::Command(shape)))
     }

@@ -47,7 +47,7 @@ impl KeyScan {
     }
 
     pub fn random(walk: Walk) -> Self {
-        let cursor = fastrand::u64(walk.cursor..walk.end);
+        let cursor = walk.visible_from(fastrand::u64(walk.cursor..walk.end.max(walk.cursor + 1)));
         let short = Walk { names_wanted: Some(1), ..walk.clone() };
         let goal =
             Goal::Random { fallbacks: vec![walk.at_one_instant(), Walk { end: cursor, ..short.clone() }] };

@@ -15,7 +15,7 @@ pub struct Member {
     pub host: String,
     /// The port of its client address.
     pub port: u16,
-    /// Its port for cluster-mode clients, if it has one. See [`Session::show_only_slots`](crate::Session::show_only_slots).
+    /// Its port for cluster-mode clients, if it has one. See [`Session::show_only_shard`](crate::Session::show_only_shard).
     pub cluster_port: Option<u16>,
 }
 

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Blob, Key, Op, Step, Token, TokenUse, Transaction, parse_integer};
+use skein_data::{Blob, Key, Op, ShardId, SlotMap, Step, Token, TokenUse, Transaction, parse_integer};
 
 use crate::Args;
 use crate::error::Error;
@@ -17,8 +17,8 @@ pub(crate) struct Plan {
     pub is_block: bool,
     /// A hash of a block's commands and conditions, by which its resend is known.
     pub fingerprint: u128,
-    /// The first and the last slot that `SCAN` and the like cover, unless they cover all.
-    pub visible_slots: Option<(u16, u16)>,
+    /// The shard whose slots `SCAN` and the like cover, by this map, unless they cover all.
+    pub visible_shard: Option<(ShardId, SlotMap)>,
     payload_bytes: usize,
     skipped_positions: usize,
     /// Set for a script's calls, which must draw the same elements when the script is run again.

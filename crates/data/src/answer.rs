@@ -33,6 +33,8 @@ pub enum Verdict {
     /// The token is too old, whatever the other shards say, and has no record that tells so. No step runs. The answer is
     /// saved, because a copy that is ordered later may have been given lower floors.
     TokenTooOld,
+    /// The shard no longer serves all the part's keys and tokens. No step runs, and no token is looked at.
+    Moved,
 }
 
 /// The result of certifying one shard's part of a batch.
@@ -60,7 +62,7 @@ impl Verdict {
     pub fn by_member(verdicts: &[Self]) -> Vec<Vec<Self>> {
         let (mut members, mut end) = (Vec::new(), u32::MAX);
         for verdict in verdicts {
-            // Some keys are due, which postpones the whole batch.
+            // Some keys are due or have moved, which postpones the whole batch.
             let Self::Batch(batch) = verdict else { return Vec::new() };
             members.extend(&batch.members);
             end = end.min(batch.end.unwrap_or(u32::MAX));
@@ -102,7 +104,7 @@ impl Verdict {
             Self::SizesOnly(sizes) => OUTPUT_BYTES * sizes.len(),
             Self::WrongGuess(guesses) => OUTPUT_BYTES * guesses.len(),
             Self::Batch(batch) => batch.members.iter().map(|it| OUTPUT_BYTES + it.verdict.size_bytes()).sum(),
-            Self::No(_) | Self::TokenTooOld => 0,
+            Self::No(_) | Self::TokenTooOld | Self::Moved => 0,
         }
     }
 
@@ -167,7 +169,11 @@ impl Answer {
                 Verdict::Stale(snapshot) => snapshots.push((**snapshot).clone()),
                 Verdict::ScriptFailed(failed) => failure = Some(failed.clone()),
                 Verdict::Batch(_) => is_batch = true,
+                Verdict::Moved => {}
             }
+        }
+        if verdicts.contains(&Verdict::Moved) {
+            return Self::Postponed(Box::new(RetryReason::Moved));
         }
         // Expiry comes first: a part that met a due key might have a rejection that outranks those of the other parts.
         if !due.is_empty() {

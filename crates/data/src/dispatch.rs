@@ -117,6 +117,7 @@ impl<V: View> Executor<'_, V> {
             Op::Expect(_) | Op::Fail(_) | Op::ReadTime => return Ok(None),
             Op::Return(output) => output.clone(),
             Op::Token(_) => unreachable!("a batch is split into its members before they run"),
+            Op::Control(_) => unreachable!("a control is the only step of its part, and needs no executor"),
             Op::Eval(_) => unreachable!("a script is run before its transaction is sent"),
             Op::Get => string(self.get(key)?.as_ref())?.cloned().map_or(Output::Nil, Output::String),
             Op::GetIfString => match self.get(key)?.map(|record| record.value) {

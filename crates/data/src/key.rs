@@ -104,6 +104,16 @@ impl Key {
         }))
     }
 
+    /// The slot with which its record goes to another shard. The expiry index is rebuilt there, and every shard has the last flush.
+    pub fn moves_with(&self) -> Option<u16> {
+        Some(slot_of(match self.space {
+            Space::Data | Space::Token | Space::Page => self.owner(),
+            Space::Element => Self::in_element_name(&self.name).0,
+            Space::Deletion if !self.name.is_empty() => Self::in_deletion_name(&self.name),
+            Space::Deletion | Space::Deadline | Space::All => return None,
+        }))
+    }
+
     /// The key of the steps that concern all keys.
     pub fn all() -> Self {
         Self { space: Space::All, name: Blob::default() }

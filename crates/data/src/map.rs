@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use crate::{Collection, Due, Key, Record, Space, View, Walk, WalkResult, Write, cursor_at, slot_of};
+use crate::{
+    Collection, Due, Export, Exported, Key, Record, Space, View, Walk, WalkResult, Write, cursor_at, slot_of,
+};
 
 /// A shard's records, or a whole database's.
 pub type Records = BTreeMap<Key, Record>;
@@ -27,6 +29,8 @@ pub trait MapStore {
     fn due(&self, now_ms: u64) -> Vec<Due>;
     /// A leg that goes as far as the cursor `end`.
     fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> WalkResult;
+    /// The next rows of some slots.
+    fn export(&self, export: &Export) -> Exported;
 }
 
 impl MapStore for Records {
@@ -63,6 +67,20 @@ impl MapStore for Records {
             self.keys().filter(|key| key.space == Space::Deadline).map(|key| Due::in_entry(&key.name));
         let passed = entries.take_while(|(deadline_ms, _)| *deadline_ms <= now_ms);
         passed.map(|(deadline_ms, name)| Due { deadline_ms, name: name.into() }).collect()
+    }
+
+    fn export(&self, export: &Export) -> Exported {
+        let after = export.after.as_ref().map(|key| (key.moves_with(), key));
+        let mut rows = Vec::from_iter(self.iter().map(|(key, record)| ((key.moves_with(), key), record)));
+        rows.retain(|(place, _)| {
+            place.0.is_some_and(|slot| export.slots.contains(&slot)) && Some(*place) > after
+        });
+        rows.sort_by_key(|(place, _)| *place);
+        let write = |((_, key), record): ((_, &Key), &Record)| {
+            (key.clone(), export.has_records.then(|| record.clone()))
+        };
+        let Ok(exported) = export.collect::<Infallible>(rows.into_iter().map(write).map(Ok));
+        exported
     }
 
     fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> WalkResult {

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::{
-    Blob, CollectionOp, Condition, Contents, ExpiryOp, HashOp, Inspect, ListOp, MsetnxOp, Output, RangeQuery,
-    SetOp, SortedSetOp, StreamOp, StringOp, TokenUse, ValueType, Walk,
+    Blob, CollectionOp, Condition, Contents, Control, ControlOp, ExpiryOp, HashOp, Inspect, ListOp, MsetnxOp,
+    Output, RangeQuery, SetOp, SortedSetOp, StreamOp, StringOp, TokenUse, ValueType, Walk,
 };
 
 /// One operation. This is a stored format: add variants only at the end.
@@ -73,6 +73,8 @@ pub enum Op {
     ReadTime,
     /// Tells how the key's value is stored.
     Inspect(Inspect),
+    /// A step of a move of slots. It is the only step of its transaction; see [`Control::request`].
+    Control(Box<Control>),
 }
 
 impl Op {
@@ -102,6 +104,7 @@ impl Op {
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
+            Self::Control(_) => true,
             Self::Expiry(op) => !op.only_reads(),
             Self::String(op) => op.writes(),
             Self::Collection(op) => op.writes(),
@@ -128,6 +131,8 @@ impl Op {
             Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => true,
             Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
             Self::Inspect(_) => true,
+            // A full shard must still be able to give slots away.
+            Self::Control(control) => !matches!(control.action, ControlOp::Load { .. }),
             Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
             _ => false,
         }
@@ -143,6 +148,7 @@ impl Op {
             Self::Set(value) | Self::Append(value) | Self::Fail(value) => value.len(),
             Self::Return(output) => output.payload_bytes(),
             Self::Eval(eval) => eval.size_bytes(),
+            Self::Control(control) => control.rows().map_or(0, |rows| rows.cost().bytes as usize),
             Self::Expiry(op) => match &**op {
                 ExpiryOp::Set { value, condition, .. } => {
                     value.len() + condition.as_ref().map_or(0, Condition::payload_bytes)

@@ -13,4 +13,6 @@ pub enum RetryReason {
     OutputQuotas(Vec<u32>),
     /// Some guesses were wrong, in a transaction of version 0.1.0 whose delegate is gone.
     Guesses(Vec<Guess>),
+    /// A shard does not serve some of its keys or tokens.
+    Moved,
 }

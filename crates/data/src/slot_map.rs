@@ -70,6 +70,12 @@ impl SlotMap {
         Self(Arc::new(Table { shards, ranges, groups }))
     }
 
+    /// A copy that shares nothing, for a thread that clones it often.
+    #[must_use]
+    pub fn unshared(&self) -> Self {
+        Self::new(self.0.shards, self.0.ranges.clone())
+    }
+
     /// How many shard numbers there are. Every owner's is below this.
     pub fn shards(&self) -> u16 {
         self.0.shards
@@ -113,14 +119,6 @@ impl SlotMap {
         self.0.ranges.get(first..=last).unwrap_or_default()
     }
 
-    /// The shards that own any of `slots`, in order.
-    pub fn owners_in(&self, slots: RangeInclusive<u16>) -> Vec<ShardId> {
-        let mut owners: Vec<_> = self.ranges_in(slots).iter().map(|range| range.owner).collect();
-        owners.sort_unstable();
-        owners.dedup();
-        owners
-    }
-
     /// The longest runs of slots that have one owner each, in order.
     pub fn runs(&self) -> impl Iterator<Item = (RangeInclusive<u16>, ShardId)> {
         let runs = self.0.ranges.chunk_by(|one, next| one.owner == next.owner);
@@ -132,9 +130,26 @@ impl SlotMap {
         self.runs().filter(move |(_, owner)| *owner == shard).map(|(slots, _)| slots)
     }
 
-    /// The map in which the slots of `news` are as it says, except for those that have a later epoch here.
+    /// Whether `slots` are any slots at all, and `shard` is a shard.
+    pub fn has(&self, slots: &RangeInclusive<u16>, shard: ShardId) -> bool {
+        !slots.is_empty() && *slots.end() < SLOTS && shard < self.shards()
+    }
+
+    /// The ranges that have ever moved. The founding map [with](Self::with_all) these is this one.
+    pub fn moved(&self) -> Vec<SlotRange> {
+        self.0.ranges.iter().filter(|range| range.epoch > Timestamp::default()).copied().collect()
+    }
+
+    /// The map in which each slot has the owner with the latest epoch, here or in `news`. It is a clone if there is nothing new.
     #[must_use]
-    pub fn with(&self, news: SlotRange) -> Self {
+    pub fn with_all(&self, news: &[SlotRange]) -> Self {
+        news.iter().filter(|news| self.has(&news.slots(), news.owner)).fold(self.clone(), |map, &news| {
+            let is_new = map.ranges_in(news.slots()).iter().any(|old| old.epoch < news.epoch);
+            if is_new { map.with(news) } else { map }
+        })
+    }
+
+    fn with(&self, news: SlotRange) -> Self {
         let mut ranges = Vec::with_capacity(self.0.ranges.len() + 2);
         for &old in &self.0.ranges {
             let (first, last) = (old.first.max(news.first), old.last.min(news.last));
@@ -183,7 +198,8 @@ mod tests {
                 SlotRange { first: a.min(b), last: a.max(b), owner, epoch: Timestamp { counter, shard: 0 } }
             });
             let (news, founding) = (news.collect::<Vec<_>>(), SlotMap::even(4));
-            let map = news.iter().fold(founding.clone(), |map, &range| map.with(range));
+            let map = founding.with_all(&news);
+            prop_assert_eq!(&founding.with_all(&map.moved()), &map);
             for slot in 0..SLOTS {
                 let said = founding.ranges().iter().chain(&news).filter(|range| range.slots().contains(&slot));
                 prop_assert_eq!(Some(map.owner(slot)), said.max_by_key(|range| range.epoch).map(|range| range.owner));

@@ -45,10 +45,22 @@ impl Part {
     /// The keys that running the part reads, each with its index for [`Part::key`]. A plain overwrite reads nothing.
     pub fn lookups(&self) -> impl Iterator<Item = (usize, &Key)> {
         let looks = |(_, step): &(usize, &Step)| {
-            step.op.uses_key() && !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_))
+            step.op.uses_key() && !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_) | Op::Control(_))
         };
         let steps = self.steps.iter().enumerate().filter(looks).map(|(at, step)| (at, &step.key));
         steps.chain(self.token.iter().map(|token| (self.steps.len(), &token.key)))
+    }
+
+    /// The keys and tokens that it locks, some perhaps more than once.
+    pub fn claimed_keys(&self) -> impl Iterator<Item = &Key> {
+        let steps = self.steps.iter().filter(|step| step.op.uses_key() && step.key.space != Space::All);
+        steps.map(|step| &step.key).chain(self.token.iter().map(|token| &token.key))
+    }
+
+    /// Whether all its steps and its token go to `shard` under this map.
+    pub fn is_for(&self, shard: ShardId, slots: &SlotMap) -> bool {
+        self.steps.iter().all(|step| step.shards(slots).contains(&shard))
+            && self.token.iter().all(|token| slots.shard_of(&token.key.name) == shard)
     }
 
     /// The key of the step at this index. The index after the last step stands for the token.
@@ -118,8 +130,9 @@ impl Step {
 
     fn shards(&self, slots: &SlotMap) -> Vec<ShardId> {
         match &self.op {
+            Op::Control(control) => control.shards(),
             Op::Flush => (0..slots.shards()).collect(),
-            Op::Walk(walk) if walk.source == KeySource::NewSnapshot => slots.owners_in(walk.slots()),
+            Op::Walk(walk) if walk.source == KeySource::NewSnapshot => walk.shards(slots),
             Op::Walk(walk) => vec![slots.owner(walk.slot())],
             _ => vec![slots.shard_of(&self.key.name)],
         }
@@ -141,6 +154,21 @@ impl Transaction {
     pub fn size_bytes(&self) -> usize {
         let payloads = self.steps.iter().map(Step::payload_bytes);
         size_of::<Self>() + size_of_val(&self.steps[..]) + payloads.sum::<usize>()
+    }
+
+    /// The transaction that has been [split](Self::split) into these parts. If there are several, its positions must never fall from
+    /// one step to the next, but for guards and tokens.
+    pub fn join(parts: impl ExactSizeIterator<Item = Part>) -> Self {
+        let (mut whole, has_several) = (Self::default(), parts.len() > 1);
+        for (at, Part { steps, token, .. }) in parts.enumerate() {
+            // Every part has each flush.
+            whole.steps.extend(steps.into_iter().filter(|step| at == 0 || step.op != Op::Flush));
+            whole.token = whole.token.or(token);
+        }
+        if has_several {
+            whole.steps.sort_by_key(|step| step.position);
+        }
+        whole
     }
 
     /// Splits the transaction into one part for each shard that it touches, in shard order.

@@ -7,10 +7,11 @@
 //! deadline, but reports it as due. It is then read like any other key, which has it expired.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Glob, KeySource, Output, SLOTS, WalkResult};
+use crate::{Blob, Glob, KeySource, Output, SLOTS, ShardId, SlotMap, WalkResult};
 
 /// A cursor's bits below its slot, whose meaning is up to the store. With these, a cursor fits in the 53 bits that
 /// survive in clients whose numbers are floats.
@@ -38,12 +39,22 @@ pub struct Walk {
     /// Its client is shown only the names that match this. It is not sent to the shards.
     #[serde(skip)]
     pub pattern: Option<Blob>,
+    /// It skips the slots that are in none of these ranges, which are in order. They are not sent to the shards either.
+    #[serde(skip)]
+    pub visible: Option<Arc<[RangeInclusive<u16>]>>,
 }
 
 impl Walk {
     /// A walk over all keys.
     pub const fn all(names_wanted: Option<u32>) -> Self {
-        Self { cursor: 0, end: cursor_at(SLOTS), names_wanted, source: KeySource::Store, pattern: None }
+        Self {
+            cursor: 0,
+            end: cursor_at(SLOTS),
+            names_wanted,
+            source: KeySource::Store,
+            pattern: None,
+            visible: None,
+        }
     }
 
     /// The same walk over the keys of one instant.
@@ -54,6 +65,25 @@ impl Walk {
     /// The slots that it has yet to cover.
     pub fn slots(&self) -> RangeInclusive<u16> {
         self.slot()..=Self { cursor: self.end.saturating_sub(1), ..self.clone() }.slot()
+    }
+
+    /// The first cursor from `cursor` on that it does not skip, or its end.
+    pub fn visible_from(&self, cursor: u64) -> u64 {
+        let Some(visible) = &self.visible else { return cursor };
+        let next = visible.iter().find(|slots| cursor < cursor_at(slots.end() + 1));
+        next.map_or(self.end, |slots| cursor_at(*slots.start()).max(cursor).min(self.end))
+    }
+
+    /// The shards that it has yet to visit, in order.
+    pub fn shards(&self, slots: &SlotMap) -> Vec<ShardId> {
+        let ranges = slots.ranges_in(self.slots()).iter();
+        let visited = ranges.filter(|range| {
+            self.visible_from(cursor_at(range.first)) < cursor_at(range.last + 1).min(self.end)
+        });
+        let mut shards = Vec::from_iter(visited.map(|range| range.owner).chain([slots.owner(self.slot())]));
+        shards.sort_unstable();
+        shards.dedup();
+        shards
     }
 
     /// The slot in which the next leg begins.

@@ -4,10 +4,11 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use skein_data::{Due, WalkResult};
+use skein_data::{Due, Exported, WalkResult};
 use skein_env::thread;
 use skein_protocol::{
-    Checkpoint, Index, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica, Status, Ticket, TxnId,
+    Checkpoint, Index, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica, ScanChunk, Status,
+    Ticket,
 };
 use skein_storage::Error;
 
@@ -123,7 +124,9 @@ pub enum Event {
         has_deadlines: bool,
     },
     /// A leg of a walk is done.
-    Walked(TxnId, WalkResult),
+    Walked(Box<ScanChunk>, WalkResult),
+    /// The export with this number is done.
+    Exported(u64, Exported),
 }
 
 impl Event {
@@ -140,7 +143,8 @@ impl Event {
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Self::Prefetched(from, message) => replica.handle_message(from, message),
             Self::Due { due, has_deadlines } => replica.handle_due(due, has_deadlines),
-            Self::Walked(id, walked) => replica.handle_walked(id, walked),
+            Self::Walked(chunk, walked) => replica.handle_walked(&chunk, walked),
+            Self::Exported(number, exported) => replica.handle_exported(number, exported),
         }
     }
 }

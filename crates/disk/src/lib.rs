@@ -143,6 +143,7 @@ impl Disk {
             }
             Effect::FindDue { after, now_ms, most } => self.find_due(Scan::FindDue { after, now_ms, most }),
             Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),
+            Effect::Export(number, export) => drop(self.scans.try_send(Scan::Export(number, export))),
             Effect::KeepKeySnapshots(ids) => self.store.key_snapshots.keep(ids),
             other => return Some(other),
         }

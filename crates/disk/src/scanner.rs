@@ -1,6 +1,6 @@
-//! The thread that reads the store in order: legs of walks, and the expiry index.
+//! The thread that reads the store in order: legs of walks, slots that move, and the expiry index.
 
-use skein_data::{Due, Key};
+use skein_data::{Due, Export, Key};
 use skein_env::mpsc;
 use skein_protocol::ScanChunk;
 
@@ -14,6 +14,7 @@ pub(super) const MAX_SCANS: usize = 16;
 pub(super) enum Scan {
     FindDue { after: Option<Due>, now_ms: u64, most: usize },
     Walk(ScanChunk),
+    Export(u64, Export),
 }
 
 pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
@@ -29,16 +30,24 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
                 due.iter().for_each(|due| _ = store.warm(&Key::data(due.name.clone()), u64::MAX));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
-            Scan::Walk(ScanChunk { id, walk, end, now_ms, snapshot: None }) => {
-                let read = || node.state().count_read(|| reader.walk(&walk, end, now_ms));
-                Event::Walked(id, retry_on_damage(node, read))
+            Scan::Walk(chunk @ ScanChunk { end, now_ms, snapshot: None, .. }) => {
+                let read = || node.state().count_read(|| reader.walk(&chunk.walk, end, now_ms));
+                let walked = retry_on_damage(node, read);
+                Event::Walked(Box::new(chunk), walked)
             }
             // No repair mends a snapshot's files, so the leg is dropped if they are damaged.
-            Scan::Walk(ScanChunk { id, walk, end, now_ms, snapshot: Some((taker, gone_ms)) }) => {
+            Scan::Walk(chunk @ ScanChunk { end, now_ms, snapshot: Some((taker, gone_ms)), .. }) => {
                 let Some(keys) = store.key_snapshots.get(taker) else { continue };
-                let read = || node.state().count_read(|| keys.walk(&walk, end, now_ms, Some(gone_ms)));
+                let read = || node.state().count_read(|| keys.walk(&chunk.walk, end, now_ms, Some(gone_ms)));
                 let Some(walked) = retry_on_damage_until(node, 0, read) else { continue };
-                Event::Walked(id, walked)
+                Event::Walked(Box::new(chunk), walked)
+            }
+            // The mover asks again.
+            Scan::Export(number, export) => {
+                let Some(exported) = retry_on_damage_until(node, 0, || reader.pin().export(&export)) else {
+                    continue;
+                };
+                Event::Exported(number, exported)
             }
         });
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Timestamp, TokenWindow, Verdict};
+use skein_data::{ShardState, Timestamp, TokenWindow, Verdict};
 
 use crate::{Block, Decision, Destinations, Horizon, OriginTag, Packed, TxnId};
 
@@ -41,6 +41,8 @@ pub enum Entry {
     Skip(TxnId, Arc<Decision>),
     /// A transaction that has had no vote which can count gets this time of the shard, in milliseconds; see `dating`.
     Date(TxnId, u64),
+    /// Which slots the shard has from here on. A delivery that changes them follows in the same block.
+    Slots(Arc<ShardState>),
 }
 
 impl Entry {

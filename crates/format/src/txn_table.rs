@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
-use skein_data::{Map, ShardId, TokenWindow, deletion_floor};
+use skein_data::{Map, ShardId, ShardState, TokenWindow, deletion_floor};
 
 use crate::{
     Ballot, Checkpoint, Decision, Delivery, Destinations, Ended, EndedTxns, Entry, History, Horizon, Issuer,
@@ -33,6 +33,9 @@ pub struct TxnTable {
     pub token_history: TokenHistory,
     /// The largest counter of any timestamp in the log.
     pub highest: u64,
+    /// Which slots the shard has. In a checkpoint it follows the rest, unless it is the default.
+    #[serde(skip)]
+    pub shard_state: Arc<ShardState>,
 }
 
 fn in_order(open: &Map<TxnId, Proposed>) -> BTreeMap<TxnId, &Proposed> {
@@ -51,7 +54,11 @@ impl TxnTable {
 
     /// The table that `checkpoint` holds.
     pub fn from_checkpoint(checkpoint: &Checkpoint) -> Self {
-        postcard::from_bytes(&checkpoint.txn_table).expect("a checksummed checkpoint holds a txn_table")
+        let decoded = postcard::take_from_bytes(&checkpoint.txn_table).and_then(|(table, rest)| match rest {
+            [] => Ok(table),
+            _ => Ok(Self { shard_state: postcard::from_bytes(rest)?, ..table }),
+        });
+        decoded.expect("a checksummed checkpoint holds a txn_table")
     }
 
     /// A checkpoint at the table's position in `log`.
@@ -61,6 +68,9 @@ impl TxnTable {
         let open_bytes: usize = self.open.values().map(|proposed| proposed.part.len() + ENTRY_BYTES).sum();
         let mut buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
         encode(self, &mut buffer);
+        if *self.shard_state != ShardState::default() {
+            encode(&self.shard_state, &mut buffer);
+        }
         Checkpoint {
             position: self.position,
             history: log.up_to(self.position.index),
@@ -134,6 +144,7 @@ impl TxnTable {
                     self.end_decided(id, &proposed, decision);
                     skipped.push((id, proposed.destinations));
                 }
+                Entry::Slots(state) => self.shard_state = state,
                 Entry::Abandon(id) => {
                     self.open.remove(&id);
                     self.end(id, &Outcome::Refused, &[], 0);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use skein_config::{ClusterId, Origin};
-use skein_data::ShardId;
+use skein_data::{Leftovers, Move, ShardId, SlotRange};
 use skein_protocol::{DiskLoss, LearnerState, LogRegression, Role};
 
 use crate::latency::LatencyHistogram;
@@ -81,6 +81,12 @@ pub struct NodeStatus {
     pub damaged_tables: u64,
     /// Those that it has repaired since it started.
     pub repaired_tables: u64,
+    /// The ranges of slots that it knows to have moved.
+    pub moved_slots: Vec<SlotRange>,
+    /// The move that its shard takes part in.
+    pub moving: Option<Move>,
+    /// The slots whose rows its shard has yet to delete.
+    pub leftovers: Vec<Leftovers>,
     /// Its work in the last half second.
     pub recent: Recent,
     /// Its followers' progress, if it leads.

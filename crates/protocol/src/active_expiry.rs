@@ -35,10 +35,12 @@ pub(crate) struct ActiveExpiry {
 }
 
 impl ActiveExpiry {
-    pub fn on_found(&mut self, due: Vec<Due>, has_deadlines: bool) {
+    /// `screen` takes out the keys that the shard does not serve.
+    pub fn on_found(&mut self, mut due: Vec<Due>, has_deadlines: bool, screen: impl FnOnce(&mut Vec<Due>)) {
         let is_full = self.searching.take().is_some_and(|most| due.len() >= most);
         self.is_behind = is_full || self.last.is_some();
         self.last = due.last().filter(|_| is_full).cloned();
+        screen(&mut due);
         self.found.extend(due);
         self.has_deadlines = has_deadlines;
     }

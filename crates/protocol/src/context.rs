@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Map, ShardId};
+use skein_data::{Map, ShardId, SlotMap, SlotRange};
 
 use crate::effect_queue::EffectQueue;
 use crate::outbox::Outbox;
@@ -25,7 +25,9 @@ const LARGE_BYTES: usize = 2 << 20;
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
     pub me: NodeId,
+    /// Its map of slots is the latest that this node has heard of. That is only a hint.
     pub settings: Settings,
+    pub founding_slots: SlotMap,
     /// The timers in force, which follow the measurements. Every rule reads them here, and not from the settings.
     pub timing: Timing,
     pub measurements: Measurements,
@@ -72,6 +74,7 @@ impl Context {
             peers_keep_tokens_ms: std::array::from_fn(|replica| {
                 if replica < settings.replicas.into() { settings.keep_tokens_ms } else { 0 }
             }),
+            founding_slots: settings.slots.clone(),
             settings,
             now_us: 0,
             monotonic_us: now.monotonic_us,
@@ -89,6 +92,11 @@ impl Context {
             marks: [0; _],
             steps: 0,
         }
+    }
+
+    /// Takes in word of flips that have been decided.
+    pub fn learn_slots(&mut self, news: &[SlotRange]) {
+        self.settings.slots = self.settings.slots.with_all(news);
     }
 
     /// The longest of the replicas' settings, so that one stale configuration cannot make the shard forget tokens early.

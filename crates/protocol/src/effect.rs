@@ -2,11 +2,11 @@
 
 use std::fmt;
 
-use skein_data::{Answer, Due, Key, ShardId, Timestamp, Transaction, Walk};
+use skein_data::{Answer, Control, Due, Export, Key, ShardId, Timestamp, Transaction, Walk};
 
 use crate::{
-    Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, NodeId,
-    Origin, Outcome, Position, Save, TxnId,
+    Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, MoveError,
+    MoveReport, NodeId, Origin, Outcome, Position, Save, TxnId,
 };
 
 /// The host's name for a client's request.
@@ -15,7 +15,6 @@ pub type Ticket = u64;
 /// One thing for the host to do. `Apply`, `Checkpoint` and the installing of a snapshot must happen in the
 /// order asked; everything else may take its time.
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "the large ones are queued in boxes")]
 pub enum Effect {
     /// Send a message to another node. One to the replica's own id is for its predecessor or its successor.
     Send(NodeId, Message),
@@ -72,6 +71,9 @@ pub enum Effect {
     Walk(ScanChunk),
     /// Take a snapshot of the store's keys when applying any of these transactions, and drop the snapshots of all others.
     KeepKeySnapshots(Vec<TxnId>),
+    /// Read rows of the last durable checkpoint, then call [`handle_exported`](crate::Replica::handle_exported) with this number.
+    /// A host that is too busy may drop the request.
+    Export(u64, Export),
     /// Answer a client.
     Reply(Ticket, Result<Answer, Refusal>),
     /// Something to log or to check.
@@ -85,8 +87,10 @@ pub struct ScanChunk {
     pub id: TxnId,
     /// Where to begin, and what to find.
     pub walk: Walk,
-    /// The cursor at which this shard's keys end.
+    /// The cursor at which this range of the shard's keys ends.
     pub end: u64,
+    /// The range's epoch.
+    pub epoch: Timestamp,
     /// Keys whose deadlines are not after this are reported as due.
     pub now_ms: u64,
     /// The snapshot to read instead of the store, and a time. Keys whose deadlines are not after that are left out.
@@ -183,6 +187,10 @@ pub enum Event {
     Multicast(TxnId, Ticket),
     /// As delegate, it has sent out this expiry of keys, which no client has asked for.
     Expiring(TxnId, Transaction),
+    /// As delegate, it has sent out a step of a move.
+    Controlling(TxnId, Box<Control>),
+    /// Its [order](crate::Replica::move_slots) has ended. This is always reported.
+    Moved(Result<MoveReport, MoveError>),
     /// It has learned a final timestamp.
     Final(TxnId, Timestamp),
     /// It has learned an outcome.

@@ -157,6 +157,20 @@ marks! {
     PostponedForExpiry,
     /// A leader expired keys that it found in its expiry index.
     ActivelyExpired,
+    /// A leader abandoned a transaction on arrival, because it does not serve all its keys.
+    AbandonedMoved,
+    /// A leader abandoned a step of a move, because that had to wait for long.
+    AbandonedControl,
+    /// A request went to a shard that does not serve all its keys.
+    Rerouted,
+    /// A leader began to copy slots to another shard.
+    MoveBegan,
+    /// A leader stopped serving slots, to give them away.
+    SlotsSealed,
+    /// A leader began to serve slots that another shard has given it.
+    SlotsArrived,
+    /// A leader cancelled a move.
+    MoveCancelled,
     /// A delegate narrowed its window at a slow shard.
     Narrowed,
     /// A delegate narrowed its window for a key of which a leader had complained.

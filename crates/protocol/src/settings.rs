@@ -27,7 +27,7 @@ pub enum Order {
 /// A replica's configuration.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The shards and their slots.
+    /// The shards, and the slots with which they were founded. A replica keeps its own copy up to date as slots move.
     pub slots: SlotMap,
     /// The number of replicas in each shard.
     pub replicas: u8,

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use skein_data::SlotMap;
 use skein_disk::{Disk, DiskState, Prefetcher};
-use skein_protocol::{Effect, Event, NodeId, Origin, Prepared, Refusal, Replica, Status, Ticket, Waiting};
+use skein_protocol::{
+    Effect, Event, MoveError, MoveReport, NodeId, Origin, Prepared, Refusal, Replica, Status, Ticket, Waiting,
+};
 use tokio::sync::oneshot;
 
 use crate::clock::{self, thread_cpu_us};
@@ -64,6 +67,10 @@ pub(crate) struct EventLoop {
     requests: Vec<(Ticket, Prepared)>,
     /// The answers to [`Mail::Initialize`] whose origin is not saved yet.
     initializations: Vec<(Origin, oneshot::Sender<Option<Origin>>)>,
+    /// Who waits for the end of the replica's order to move slots.
+    moved: Option<oneshot::Sender<Result<MoveReport, MoveError>>>,
+    /// The map that the frontends have.
+    slots: SlotMap,
     /// When the replica will know who leads each shard, if clients are waiting for that.
     leaders_found_us: u64,
     publish_us: u64,
@@ -105,6 +112,8 @@ impl EventLoop {
     ) -> Self {
         let (requests, leaders_found_us, publish_us, cpu_read) = (Vec::new(), u64::MAX, 0, (0, 0));
         Self {
+            moved: None,
+            slots: handles.connector.membership.config.slot_map(),
             handles,
             replica,
             disk,
@@ -138,6 +147,10 @@ impl EventLoop {
 
         self.report_busy_time();
         let replica_us = self.replica.advance(clock::now(), &self.disk);
+        if std::mem::replace(&mut self.slots, self.replica.slot_map().clone()) != self.slots {
+            self.handles.frontends.set_slots(&self.slots);
+            self.publish_us = 0;
+        }
         self.carry_out_effects(now_us);
         self.answer_initializations();
 
@@ -196,11 +209,7 @@ impl EventLoop {
             self.handles.disk_state.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
             self.replica.time().into_iter().for_each(|time| self.handles.time_note.update(time));
             self.handles.frontends.set_failed(self.replica.failed_shards().collect());
-            let readings = LoopStats::take(
-                &self.replica,
-                self.handles.connector.membership.config.slot_map().shards(),
-                self.peers.traffic(),
-            );
+            let readings = LoopStats::take(&self.replica, self.peers.traffic());
             readings.status.iter().for_each(|status| self.act_on(status, now_us));
             *self.handles.stats.loop_stats.lock() = readings;
         }
@@ -251,6 +260,10 @@ impl EventLoop {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
             Mail::Promote => self.replica.promote(),
+            Mail::Move(order, reply) => match self.replica.move_slots(order) {
+                Ok(()) => self.moved = Some(reply),
+                Err(error) => _ = reply.send(Err(error)),
+            },
             Mail::Leave => self.replica.leave(),
         }
     }
@@ -309,6 +322,15 @@ impl EventLoop {
                 }
                 Effect::Report(Event::SteppedDown(ballot)) => {
                     tracing::info!(ballot = ballot.number(), "stepped down")
+                }
+                Effect::Report(Event::Moved(result)) => {
+                    match result {
+                        Ok(MoveReport { last, rows, bytes, pause_us }) => {
+                            tracing::info!(last, rows, bytes, pause_us, "moved slots")
+                        }
+                        Err(error) => tracing::info!("moved no slots: {error}"),
+                    }
+                    self.moved.take().into_iter().for_each(|reply| _ = reply.send(result));
                 }
                 Effect::Report(Event::DiskLoss(loss)) => tracing::warn!("{loss}"),
                 Effect::Report(Event::OtherDiskFilled) => tracing::warn!(

@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use skein_data::{ShardId, Walk};
-use skein_protocol::{Admission, Inspection, Origin, Replicas, TURN_REQUESTS};
+use skein_protocol::{
+    Admission, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS,
+};
 use tokio::sync::oneshot;
 
 use crate::worker::Mailbox;
@@ -62,6 +64,8 @@ pub(crate) enum Mail {
         patience_us: u64,
         reply: oneshot::Sender<Inspection>,
     },
+    /// An operator has this leader give slots away.
+    Move(MoveOrder, oneshot::Sender<Result<MoveReport, MoveError>>),
     /// The node is about to stop.
     Leave,
 }

@@ -20,7 +20,7 @@
 //! | Read a key | [`Reader::get`], or a form of it that never waits |
 //! | Read in order | [`Reader::elements`] of a collection, [`Reader::walk`] over all keys, [`Reader::due`] for deadlines |
 //! | Write | [`Writer::write`], [`Writer::checkpoint`] |
-//! | Copy or move slots, or back up | [`Reader::pin`], then [`Pinned::export_slots`] or [`Pinned::link_into`] |
+//! | Copy or move slots, or back up | [`Reader::pin`], then [`Pinned::export`] or [`Pinned::link_into`] |
 //! | Copy it all to a peer | [`Reader::export`], [`Reader::stage`], [`Writer::install`] |
 //! | Find and mend damage | [`Reader::scrub`], [`Reader::repair`], [`Reader::answer_repair`] |
 

@@ -35,6 +35,9 @@ pub struct Args {
     /// Have clients speak RESP to real frontends, and give up on their connections, while nodes fail
     #[arg(long, conflicts_with_all = ["load", "reach_all", "storage", "lifetimes"])]
     sessions: bool,
+    /// Play only the runs that also move slots. The seeds then count those
+    #[arg(long, conflicts_with_all = ["load", "sessions"])]
+    moves: bool,
     /// Print all that happens under --seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
@@ -71,7 +74,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
+impl Args {
+    fn true_seed(&self, seed: u64) -> u64 {
+        if self.moves { skein_sim::seed_with_moves(seed) } else { seed }
+    }
+}
+
 fn play(seed: u64, args: &Args) -> skein_sim::Run {
+    let seed = args.true_seed(seed);
     match (args.lifetimes, args.storage) {
         _ if args.sessions => skein_sim::run_sessions(seed),
         (true, storage) => skein_sim::run_lifetimes(seed, storage),
@@ -85,9 +95,9 @@ fn play_one(seed: u64, args: &Args) -> anyhow::Result<()> {
     let run = match (args.lifetimes, args.storage) {
         _ if !trace => Ok(play(seed, args)),
         _ if args.sessions => skein_sim::trace_sessions(seed, &mut out),
-        (true, storage) => skein_sim::trace_lifetimes(seed, storage, &mut out),
-        (false, true) => skein_sim::trace_storage(seed, &mut out),
-        (false, false) => skein_sim::trace(seed, &mut out),
+        (true, storage) => skein_sim::trace_lifetimes(args.true_seed(seed), storage, &mut out),
+        (false, true) => skein_sim::trace_storage(args.true_seed(seed), &mut out),
+        (false, false) => skein_sim::trace(args.true_seed(seed), &mut out),
     };
     let run = match run.and_then(|run| out.flush().map(|()| run)) {
         // The reader has seen enough of the trace. The verdict is still owed, as the exit code.
@@ -134,6 +144,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
         Some((name, _)) => format!("--load {name}"),
         None => [
             (args.lifetimes, "--lifetimes "),
+            (args.moves, "--moves "),
             (storage, "--storage "),
             (args.sessions, "--sessions "),
             (true, "--trace"),

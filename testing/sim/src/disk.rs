@@ -1,6 +1,6 @@
 //! A model of a node's disk.
 
-use skein_data::{MapStore, Records, Space, Write};
+use skein_data::{MapStore, Records, ShardState, Space, Write};
 use skein_format::FolderId;
 use skein_protocol::{Checkpoint, Position, Save, Stored};
 
@@ -25,6 +25,8 @@ pub(crate) struct StoreImage {
     pub data: Records,
     /// How many deliveries it reflects.
     pub deliveries: usize,
+    /// What those say about slots. The checkers work that out, and do not take it from the log.
+    pub shard_state: ShardState,
 }
 
 impl Disk {

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use skein_cluster::{ClusterStatus, NodeReport, ShardStatus, Target};
+use skein_cluster::{ClusterStatus, NodeReport, Role, ShardStatus, Target};
+use skein_data::{Handover, Move};
 
 use crate::options::QueryArgs;
 use crate::output::print;
@@ -11,6 +12,9 @@ use crate::table::table;
 
 /// With `--connect`, finding the cluster and asking its nodes share one second, unless the named node is slow.
 const REMOTE_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// `--json` has all of a shard's ranges.
+const SHOWN_RANGES: usize = 3;
 
 const HEADINGS: [&str; 13] = [
     "SHARD", "SLOTS", "NODE", "ROLE", "CLIENT", "REQ/S", "P99", "LAG", "OPEN", "SYNC", "MEMORY", "STORE",
@@ -36,7 +40,10 @@ pub fn run(args: QueryArgs) -> anyhow::Result<()> {
 }
 
 fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
-    let slots: Vec<_> = shard.slots.iter().map(|[first, last]| format!("{first}-{last}")).collect();
+    let mut slots: Vec<_> =
+        shard.slots.iter().take(SHOWN_RANGES).map(|[first, last]| format!("{first}-{last}")).collect();
+    slots
+        .extend((shard.slots.len() > SHOWN_RANGES).then(|| format!("+{}", shard.slots.len() - SHOWN_RANGES)));
     let [id, slots] = if node.id == shard.nodes[0].id {
         [shard.id.to_string(), slots.join(",")]
     } else {
@@ -80,7 +87,19 @@ fn note(node: &NodeReport) -> String {
     let disk_loss = node.status.as_ref().and_then(|status| status.disk_loss).map(|loss| loss.to_string());
     let has_successor = node.status.as_ref().is_some_and(|status| status.has_successor);
     let successor = has_successor.then(|| "a learner copies from it".to_owned());
-    node.problem.iter().chain(&disk_loss).chain(&successor).cloned().collect::<Vec<_>>().join("; ")
+    let moving =
+        node.status.as_ref().filter(|_| node.role == Some(Role::Leader)).and_then(|status| status.moving);
+    let moving = moving.map(|Move { handover: Handover { first, last, from, to }, .. }| {
+        format!("slots {first}-{last} move from shard {from} to {to}")
+    });
+    node.problem
+        .iter()
+        .chain(&disk_loss)
+        .chain(&successor)
+        .chain(&moving)
+        .cloned()
+        .collect::<Vec<_>>()
+        .join("; ")
 }
 
 /// The nodes' own warnings, causes before symptoms, except those that the table already shows.

@@ -5,6 +5,7 @@
 
 mod diagnostics;
 mod http;
+mod moves;
 pub mod resp;
 mod status;
 mod turn;

@@ -131,12 +131,10 @@ impl ClusterStatus {
         config: &Config,
         mut answers: impl Iterator<Item = Result<NodeStatus, NoStatus>>,
     ) -> Self {
-        let map = config.slot_map();
         let shards = (0..).zip(&config.shards).map(|(id, shard)| {
-            let slots = map.slots(id).map(|slots| [*slots.start(), *slots.end()]).collect();
             let nodes = shard.nodes.iter().zip(&mut answers);
             let nodes = nodes.map(|(node, answer)| NodeReport::new(config.cluster, node, answer)).collect();
-            let mut shard = ShardStatus { id, slots, nodes, learners: Vec::new() };
+            let mut shard = ShardStatus { id, slots: Vec::new(), nodes, learners: Vec::new() };
             shard.demote_deposed_leaders();
             shard.demote_foreign_followers();
             shard
@@ -144,6 +142,11 @@ impl ClusterStatus {
         let mut shards: Vec<_> = shards.collect();
         for ((place, learner), answer) in config.servers().skip(config.nodes().count()).zip(answers) {
             shards[usize::from(place.shard)].learners.push(NodeReport::new(config.cluster, learner, answer));
+        }
+        let heard = shards.iter().flat_map(|shard| &shard.nodes).flat_map(|node| &node.status);
+        let map = heard.fold(config.slot_map(), |map, status| map.with_all(&status.moved_slots));
+        for (slots, owner) in map.runs() {
+            shards[usize::from(owner)].slots.push([*slots.start(), *slots.end()]);
         }
         Self { cluster: config.cluster, shards, warnings: zone_warnings(config) }
     }

@@ -18,7 +18,7 @@ const CLUSTER: Subcommands = Subcommands {
     parent: "CLUSTER",
     usages: &[
         ("cluster|slots", "[STANDALONE]"),
-        ("cluster|shards", ""),
+        ("cluster|shards", "[STANDALONE]"),
         ("cluster|nodes", ""),
         ("cluster|info", ""),
         ("cluster|myid", ""),
@@ -33,6 +33,8 @@ pub(crate) enum Topology {
     /// With the ordinary client ports, at which `SCAN` and the like cover all keys.
     StandaloneSlots,
     Shards,
+    /// Likewise.
+    StandaloneShards,
     Nodes,
 }
 
@@ -57,6 +59,9 @@ impl Topology {
             ("cluster", [word, option]) if is(word, "slots") && is(option, "standalone") => {
                 return Some(Self::StandaloneSlots);
             }
+            ("cluster", [word, option]) if is(word, "shards") && is(option, "standalone") => {
+                return Some(Self::StandaloneShards);
+            }
             _ => return None,
         };
         let queries = [("slots", Self::Slots), ("shards", Self::Shards), ("nodes", Self::Nodes)];
@@ -77,7 +82,7 @@ impl Topology {
                 out.array(map.runs().count());
                 map.runs().for_each(|(slots, shard)| write_slots(slots, &members[usize::from(shard)], out));
             }
-            Self::Shards => {
+            Self::Shards | Self::StandaloneShards => {
                 out.array(members.len());
                 shards.for_each(|(shard, members)| write_shard(map.slots(shard).collect(), members, out));
             }
@@ -87,7 +92,7 @@ impl Topology {
     /// A shard's nodes, each with the `port` that this reply gives.
     fn members(self, node: &dyn NodeInfo, shard: ShardId) -> Vec<Member> {
         let mut members = node.members(shard);
-        if !matches!(self, Self::StandaloneSlots) {
+        if !matches!(self, Self::StandaloneSlots | Self::StandaloneShards) {
             members.iter_mut().for_each(|member| member.port = member.cluster_port.unwrap_or(member.port));
         }
         members
@@ -136,11 +141,12 @@ fn node_lines(node: &dyn NodeInfo, shard: ShardId, members: &[Member]) -> String
 
 fn info(node: &dyn NodeInfo) -> String {
     let shards = node.slot_map().shards();
+    let size = (0..shards).filter(|&shard| node.slot_map().slots(shard).next().is_some()).count();
     let nodes: usize = (0..shards).map(|shard| node.members(shard).len()).sum();
     format!(
         "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{nodes}\r\n\
-         cluster_size:{shards}\r\ncluster_current_epoch:{shards}\r\n"
+         cluster_size:{size}\r\ncluster_current_epoch:{shards}\r\n"
     )
 }
 

@@ -1,5 +1,7 @@
 //! `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE`, which walk over all keys.
 
+use std::sync::Arc;
+
 use skein_data::{Blob, Key, KeySource, MAX_PATTERN_BYTES, Op, SLOTS, ValueType, Walk, cursor_at};
 
 use crate::Args;
@@ -54,7 +56,13 @@ pub fn scan(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
     let ScanOptions { cursor, count, filter } = ScanOptions::parse(args, true)?;
     let least_keys = if cursor == 0 { 0 } else { LATER_PAGE_KEYS };
     let walk = narrow(plan, &filter, Some(least_keys.max(KEYS_PER_COUNT * count)));
-    start(plan, KeyScan::page(Walk { cursor: cursor.clamp(walk.cursor, walk.end), ..walk }, filter))
+    start(
+        plan,
+        KeyScan::page(
+            Walk { cursor: walk.visible_from(cursor.clamp(walk.cursor, walk.end)), ..walk },
+            filter,
+        ),
+    )
 }
 
 pub fn keys(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
@@ -77,14 +85,24 @@ fn start(plan: &mut Plan, scan: KeyScan) -> Result<Shape, Error> {
 
 /// The walk over the slots that the connection sees and in which `filter` can match a key. There may be none.
 fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Walk {
-    let (first, last) = plan.visible_slots.unwrap_or((0, SLOTS - 1));
+    let visible: Option<Arc<[_]>> =
+        plan.visible_shard.as_ref().map(|(shard, slots)| slots.slots(*shard).collect());
+    let ranges = visible.as_deref().unwrap_or(std::slice::from_ref(&(0..=SLOTS - 1)));
+    let first = ranges.first().map_or(0, |slots| *slots.start());
     let (start, end) = match filter.only_slot() {
-        None => (first, last + 1),
-        Some(slot) if (first..=last).contains(&slot) => (slot, slot + 1),
+        None => (first, ranges.last().map_or(0, |slots| slots.end() + 1)),
+        Some(slot) if ranges.iter().any(|slots| slots.contains(&slot)) => (slot, slot + 1),
         Some(_) => (first, first),
     };
     let pattern = filter.pattern.clone();
-    Walk { cursor: cursor_at(start), end: cursor_at(end), names_wanted, source: KeySource::Store, pattern }
+    Walk {
+        cursor: cursor_at(start),
+        end: cursor_at(end),
+        names_wanted,
+        source: KeySource::Store,
+        pattern,
+        visible,
+    }
 }
 
 fn pattern(word: &[u8]) -> Result<Blob, Error> {

@@ -35,6 +35,11 @@ fn sections(node: &dyn NodeInfo) -> [(&'static str, Fields); 5] {
         ("skein_ballot", node.ballot().to_string()),
         ("skein_http", node.http_address()),
     ];
+    if !node.slot_map().moved().is_empty() {
+        let runs =
+            node.slot_map().runs().map(|(slots, shard)| format!("{}-{}={shard}", slots.start(), slots.end()));
+        skein.push(("skein_slots", runs.collect::<Vec<_>>().join(",")));
+    }
     skein.extend(node.extra_info());
     [
         ("Server", vec![("redis_version", REDIS_VERSION.into()), ("redis_mode", "standalone".into())]),

@@ -11,9 +11,8 @@ mod watches;
 mod window;
 
 use std::fmt::Display;
-use std::ops::RangeInclusive;
 
-use skein_data::{Answer, Map, Output};
+use skein_data::{Answer, Map, Output, ShardId};
 
 use self::pages::Pages;
 use self::pipeline::Pipeline;
@@ -137,10 +136,10 @@ impl Session {
         Self { interpreter: Interpreter::new(client_id, Login::Awaited), ..Self::new(client_id) }
     }
 
-    /// Has `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE` cover only these slots. A Redis Cluster client sends those to every
+    /// Has `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE` cover only the slots that this shard has at the time. A Redis Cluster client sends those to every
     /// shard, and combines the replies.
-    pub fn show_only_slots(&mut self, slots: RangeInclusive<u16>) {
-        self.interpreter.visible_slots = Some(slots.into_inner());
+    pub fn show_only_shard(&mut self, shard: ShardId) {
+        self.interpreter.visible_shard = Some(shard);
     }
 
     /// Whether the client has yet to log in.

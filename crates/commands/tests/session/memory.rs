@@ -66,6 +66,7 @@ impl Memory {
             Answer::Postponed(retry_reason) => match *retry_reason {
                 RetryReason::Due(due) => self.run(Due::expire(due)).and_then(|_| self.run(transaction)),
                 RetryReason::Guesses(_) => panic!("no request has steps that guess"),
+                RetryReason::Moved => panic!("no slot moves"),
                 RetryReason::OutputQuotas(quotas) => self.run_with(transaction, &quotas),
             },
             answer => Ok(answer),

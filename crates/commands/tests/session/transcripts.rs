@@ -51,9 +51,9 @@ impl Runner for Stage {
                     ..TokenWindow::default()
                 }
             }
-            "slots" => {
-                let slots = number()?.try_into()?..=number()?.try_into()?;
-                self.sessions.entry(name).or_insert_with(|| Session::new(1)).show_only_slots(slots);
+            "shard" => {
+                let shard = number()?.try_into()?;
+                self.sessions.entry(name).or_insert_with(|| Session::new(1)).show_only_shard(shard);
             }
             "lock" => self.locked = true,
             "trace" => self.tracing = true,

@@ -8,7 +8,8 @@ use crate::deletion;
 use crate::executor::{Executor, look};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{
-    Answer, Budget, Cost, Op, Output, Part, Rejection, Step, Timestamp, TokenWindow, Verdict, View, Write,
+    Answer, Budget, Control, Cost, Op, Output, Part, Rejection, Step, Timestamp, TokenWindow, Verdict, View,
+    Write,
 };
 
 /// The result of running a part.
@@ -56,6 +57,17 @@ pub fn apply_alone(part: &Part, window: TokenWindow, timestamp: Timestamp, view:
 }
 
 impl Applied {
+    /// The result of a part that gets this verdict without running.
+    pub fn of(verdict: Verdict) -> Self {
+        Self::without_writes(verdict, Cost::default(), 0)
+    }
+
+    /// A control that fits its shard's state. Only a leader tests that.
+    #[cold]
+    fn of_control(control: &Control, window: TokenWindow, timestamp: Timestamp) -> Self {
+        Self { writes: control.writes(window), ..Self::of(Verdict::Yes(control.outputs(window, timestamp))) }
+    }
+
     #[inline]
     fn without_writes(verdict: Verdict, cost: Cost, output_bytes: u64) -> Self {
         Self {
@@ -192,7 +204,7 @@ fn replay_one(
     view: &impl View,
 ) -> Option<Applied> {
     let Verdict::Yes(outputs) = voted else {
-        return Some(Applied::without_writes(voted.clone(), Cost::default(), 0));
+        return Some(Applied::of(voted.clone()));
     };
     let budget = Budget { limit_bytes: u64::MAX, allowance_bytes };
     let mut applied = execute(budget, Some(outputs), part, window, timestamp, view)?;
@@ -219,6 +231,9 @@ fn execute(
     timestamp: Timestamp,
     view: &impl View,
 ) -> Option<Applied> {
+    if let Some(control) = part.control() {
+        return Some(Applied::of_control(control, window, timestamp));
+    }
     let Budget { limit_bytes, allowance_bytes } = budget;
     // A store may or may not still have a forgotten token, so this must not count toward the limit.
     let mut token_cost = Cost::default();

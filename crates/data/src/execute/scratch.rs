@@ -93,9 +93,9 @@ impl Scratch {
         base: &impl View,
     ) -> Option<()> {
         let Verdict::Batch(voted) = voted else {
-            // A batch whose keys are due has no effect.
+            // A batch whose keys are due, or have moved, has no effect.
             return match part.is_batch() {
-                true => matches!(voted, Verdict::Due(_)).then_some(()),
+                true => matches!(voted, Verdict::Due(_) | Verdict::Moved).then_some(()),
                 false => self.replay_member(voted, verdicts, part, window, timestamp, base),
             };
         };

@@ -15,7 +15,7 @@ use crate::{Deadline, Due, ExpiryOp, ShardTime, Step, View};
 impl Part {
     /// Whether it holds only if some results are those that a script saw.
     #[inline]
-    pub(crate) fn has_expectations(&self) -> bool {
+    pub fn has_expectations(&self) -> bool {
         self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
     }
 

@@ -105,7 +105,9 @@ impl Message {
             Self::Evidence(Evidence::Proposal(_)) => "proposal",
             Self::Evidence(Evidence::Vote(_) | Evidence::Locked(..)) => "vote",
             Self::Evidence(Evidence::QuorumAck(_)) => "held",
-            Self::Evidence(Evidence::Outcome(..)) | Self::Notice(Notice::Outdated(_)) => "outcome",
+            Self::Evidence(Evidence::Outcome(..)) | Self::Notice(Notice::Outdated(_) | Notice::Moved(..)) => {
+                "outcome"
+            }
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
             Self::Notice(Notice::Contended(..)) => "contention",

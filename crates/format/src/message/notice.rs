@@ -1,6 +1,7 @@
 //! What a leader tells a delegate besides outcomes.
 
 use serde::{Deserialize, Serialize};
+use skein_data::SlotRange;
 
 use crate::TxnId;
 
@@ -19,6 +20,8 @@ pub enum Notice {
     LargeReply(TxnId, u32),
     /// The leader abandons this transaction, because one of its keys ended or a `TTL` changed while it was being dated.
     Outdated(TxnId),
+    /// The leader does not serve all the keys of this request, and knows this of their owners.
+    Moved(TxnId, Vec<SlotRange>),
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

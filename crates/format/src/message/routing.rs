@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use skein_data::SlotRange;
 
 use crate::{Ballot, Index, NodeId, OriginTag, Position, TimeReading};
 
@@ -45,11 +46,13 @@ pub struct Complaint {
     pub since_us: u64,
 }
 
-/// The gossiped state: who leads each shard.
+/// The gossiped state: who leads each shard, and who owns which slots.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LeaderMap {
     /// The wave of gossip that it belongs to.
     pub wave: u64,
     /// For each shard, the highest ballot that is known to have had a leader.
     pub ballots: Vec<Ballot>,
+    /// The ranges of slots that are known to have moved.
+    pub moved: Vec<SlotRange>,
 }

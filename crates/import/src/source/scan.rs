@@ -55,7 +55,9 @@ pub(super) fn read(connector: &Connector, address: &Address, intake: &mut Intake
         let keys;
         (cursor, keys) =
             page(scan.server.call(Command::new("SCAN").arg(from).arg("COUNT").integer(KEYS_PER_PAGE))?)?;
-        share = share.filter(|(slots, _)| keys.iter().all(|key| slots.contains(&slot_of(key).into())));
+        share = share.filter(|(slots, _)| {
+            keys.iter().all(|key| slots.iter().any(|range| range.contains(&slot_of(key).into())))
+        });
         keys.chunks(KEYS_PER_PAGE as usize).try_for_each(|keys| scan.keys(keys))?;
     }
     let Some((_, port)) = share else { return Ok(()) };
@@ -70,25 +72,30 @@ fn database_size(line: &str) -> Option<(u64, u64)> {
     Some((number.parse().ok()?, rest.split(',').next()?.parse().ok()?))
 }
 
+type Share = (Vec<RangeInclusive<i64>>, i64);
+
 /// The slots and the client port of a Skein node, if `address` may lead to its other port, where `SCAN` covers only those slots.
-fn possible_share(server: &mut Requests, address: &Address) -> Result<Option<(RangeInclusive<i64>, i64)>> {
+fn possible_share(server: &mut Requests, address: &Address) -> Result<Option<Share>> {
     let id = server.call(Command::new("CLUSTER").arg("MYID"))?;
     let ranges = items(server.call(Command::new("CLUSTER").arg("SLOTS").arg("STANDALONE"))?)?;
     let own_port = |node: &Reply| match node {
         Reply::Array(node) if node.get(2) == Some(&id) => integer(node[1].clone()).ok(),
         _ => None,
     };
+    let (mut slots, mut client_port) = (Vec::new(), None);
     for range in &ranges {
         if let Reply::Array(range) = range
             && let [Reply::Integer(first), Reply::Integer(last), nodes @ ..] = &range[..]
             && let Some(port) = nodes.iter().find_map(own_port)
         {
-            return Ok(
-                (ranges.len() > 1 && port != i64::from(address.port)).then_some((*first..=*last, port))
-            );
+            slots.push(*first..=*last);
+            client_port = Some(port);
         }
     }
-    bail!("it is not among the nodes that serve its cluster; give another node")
+    let Some(port) = client_port else {
+        bail!("it is not among the nodes that serve its cluster; give another node")
+    };
+    Ok((ranges.len() > slots.len() && port != i64::from(address.port)).then_some((slots, port)))
 }
 
 struct Scan<'s, 'i> {

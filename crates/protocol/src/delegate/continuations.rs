@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skein_data::{Answer, Due, Output, Part, RetryReason, Transaction, Walk, WalkResult};
+use skein_data::{Answer, Control, Due, Output, Part, RetryReason, Transaction, Walk, WalkResult};
 
 use super::{Delegate, Job};
 use crate::context::Context;
@@ -21,6 +21,8 @@ pub(super) enum Requester {
     Postponed(u64),
     /// The job deletes expired keys in the background.
     ActiveExpiry,
+    /// The job is a step of a move, which the mover knows by this number.
+    Mover(u64),
 }
 
 /// A job that waits for its keys to be expired.
@@ -66,6 +68,10 @@ impl Job {
         match self.requester {
             Requester::Client(ticket) => Event::Multicast(id, ticket),
             Requester::Walker(ref walker) => Event::Multicast(id, walker.ticket),
+            Requester::Mover(_) => Event::Controlling(
+                id,
+                Box::new(self.parts[0].1.control().expect("the mover sends only controls").clone()),
+            ),
             Requester::Postponed(_) | Requester::ActiveExpiry => {
                 let steps = self.parts.iter().flat_map(|(_, part)| &part.steps);
                 Event::Expiring(id, Transaction { steps: steps.cloned().collect(), token: None })
@@ -73,9 +79,13 @@ impl Job {
         }
     }
 
-    /// Whether an attempt may be given up without knowing its outcome: it only reads, or deletes expired keys.
+    /// Whether an attempt may be given up without knowing its outcome: it only reads, deletes expired keys, or is a control.
     pub(super) fn is_harmless(&self) -> bool {
-        !self.writes || matches!(self.requester, Requester::Postponed(_) | Requester::ActiveExpiry)
+        !self.writes
+            || matches!(
+                self.requester,
+                Requester::Postponed(_) | Requester::ActiveExpiry | Requester::Mover(_)
+            )
     }
 }
 
@@ -97,7 +107,21 @@ impl Delegate {
     }
 
     fn expire(&mut self, due: impl IntoIterator<Item = Due>, requester: Requester, cx: &Context) {
-        let job = Job::new(requester, Prepared::new(Due::expire(due), &cx.settings.slots), cx);
+        self.submit_own(Due::expire(due), requester, cx);
+    }
+
+    /// Sends a step of a move. Its answer or refusal comes under `number`, and says nothing of an attempt that was given up.
+    pub fn control(&mut self, number: u64, control: Control, cx: &Context) {
+        self.submit_own(control.request(), Requester::Mover(number), cx);
+    }
+
+    #[inline]
+    pub fn take_control_answers(&mut self) -> Vec<(u64, Result<Answer, Refusal>)> {
+        std::mem::take(&mut self.control_answers)
+    }
+
+    fn submit_own(&mut self, transaction: Transaction, requester: Requester, cx: &Context) {
+        let job = Job::new(requester, Prepared::new(transaction, &cx.settings.slots), cx);
         self.quotas.enter(job.footprint);
         self.resume(job);
     }
@@ -166,6 +190,7 @@ impl Delegate {
                 cx.mark(Mark::PostponedForExpiry);
                 self.postpone(job, due, cx);
             }
+            RetryReason::Moved => self.reroute(job, cx),
             RetryReason::Guesses(_) => unreachable!("no request has steps that guess"),
             RetryReason::OutputQuotas(quotas) => {
                 for ((_, part), output_quota_bytes) in job.parts.iter_mut().zip(quotas) {
@@ -186,6 +211,7 @@ impl Delegate {
                 self.leave_snapshots(&walker.walk, walker.walk.end, cx);
                 cx.emit(Effect::Reply(walker.ticket, result));
             }
+            Requester::Mover(number) => self.control_answers.push((number, result)),
             Requester::Postponed(number) => self.on_expired(number, result, cx),
             Requester::ActiveExpiry => {
                 self.reaping.in_flight -= 1;

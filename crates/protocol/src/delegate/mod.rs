@@ -11,6 +11,7 @@ mod continuations;
 mod hot_keys;
 mod outcomes;
 mod quotas;
+mod rerouting;
 mod shard_windows;
 #[cfg(test)]
 mod tests;
@@ -66,6 +67,8 @@ pub(crate) struct Delegate {
     postponed: Map<u64, Postponed>,
     postponements: u64,
     reaping: Reaping,
+    /// How the mover's requests have ended, by their numbers.
+    control_answers: Vec<(u64, Result<Answer, Refusal>)>,
     quotas: Quotas,
     /// When the token bucket for immediate refusals will be full again.
     refusals_refilled_us: u64,
@@ -102,6 +105,8 @@ struct Job {
     /// It is not sent before then.
     not_before_us: u64,
     refusals: u32,
+    /// How often in a row it has found its slots sealed.
+    misses: u8,
     /// It has waited for a failover.
     was_held: bool,
     /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
@@ -125,6 +130,8 @@ struct Attempt {
     hot_keys: Vec<KeyClass>,
     /// A leader has warned that one of its keys is congested.
     contended: bool,
+    /// A leader has said that it does not serve its keys.
+    is_misrouted: bool,
     /// This shard has said that its disks are too small for it, so another attempt would be refused too.
     too_large_for: Option<ShardId>,
     /// The sizes of verdicts that another attempt must announce, by shard.
@@ -168,6 +175,7 @@ impl Job {
             deadline_us,
             not_before_us: 0,
             refusals: 0,
+            misses: 0,
             was_held: false,
             is_outdated: false,
             script_run,
@@ -370,6 +378,7 @@ impl Delegate {
             stranded: false,
             hot_keys,
             contended: false,
+            is_misrouted: false,
             too_large_for: None,
             large_replies: Vec::new(),
             replies: Vec::new(),

@@ -21,7 +21,7 @@ pub(super) struct Footprint {
     pub is_sparse: bool,
     /// How many shards it touches.
     pub width: usize,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl Footprint {

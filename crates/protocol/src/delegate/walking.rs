@@ -31,7 +31,7 @@ fn snapshots(walk: &Walk, cx: &Context) -> Vec<(ShardId, u64)> {
     let (KeySource::Snapshot(sequence), true) = (walk.source, walk.cursor < walk.end) else {
         return Vec::new();
     };
-    cx.settings.slots.owners_in(walk.slots()).into_iter().map(|shard| (shard, sequence)).collect()
+    walk.shards(&cx.settings.slots).into_iter().map(|shard| (shard, sequence)).collect()
 }
 
 impl Delegate {
@@ -45,6 +45,7 @@ impl Delegate {
                 {
                     return self.restart_walk(Job { requester: Requester::Walker(walker), ..job }, cx);
                 }
+                chunk.next = walker.walk.visible_from(chunk.next);
                 self.leave_snapshots(&walker.walk, chunk.next, cx);
                 walker.walk.cursor = chunk.next;
                 walker.walked.extend(*chunk);

@@ -22,6 +22,7 @@ impl Open {
     pub(super) fn can_do_without_vote(&self) -> bool {
         self.proposed.destinations.len() == 1
             && !self.part.is_cross_shard_read
+            && self.part.control().is_none()
             && self.progress.is_undecided()
     }
 }
@@ -37,7 +38,7 @@ impl Scheduler {
         store: &impl View,
         cx: &mut Context,
     ) -> bool {
-        if self.conflicts.has_slot_reader() || part.takes_snapshot().is_some() {
+        if self.conflicts.has_slot_lock() || part.takes_snapshot().is_some() || part.control().is_some() {
             return false;
         }
         let contested = part
@@ -96,6 +97,7 @@ impl Scheduler {
         let open @ &Open { lock, .. } = &self.open[&id];
         let Some(Owner::Transaction(ahead)) = self.conflicts.delivered_blocker(lock) else { return };
         if open.can_do_without_vote()
+            && !self.slots.has_lost(open)
             && open.program.is_none()
             && (self.open[&ahead].program.is_none() || self.open[&ahead].others().next().is_some())
             && !self.throttle.holds(id)

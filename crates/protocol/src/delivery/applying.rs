@@ -21,6 +21,12 @@ impl Env<'_> {
         self.logged.0.push_back((Position { ballot: self.group.promised(), index }, entry));
         index
     }
+
+    /// Appends an entry that must be in one block with the next.
+    pub(super) fn log_with_next(&mut self, entry: Entry) {
+        let index = self.group.append_to_draft(&entry);
+        self.logged.0.push_back((Position { ballot: self.group.promised(), index }, entry));
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -36,6 +42,8 @@ pub(crate) struct ApplyQueue {
     checkpoint: Index,
     unsaved_bytes: u64,
     checkpoint_wanted: bool,
+    /// A checkpoint is wanted as soon as the table has come this far.
+    pub checkpoint_wanted_at: Index,
     /// The store is to be given more, although it has not finished what it has.
     more_wanted: bool,
     /// The last logged time that the shard's clock has been given.
@@ -54,6 +62,7 @@ impl ApplyQueue {
             checkpoint: index,
             unsaved_bytes: 0,
             checkpoint_wanted: false,
+            checkpoint_wanted_at: 0,
             more_wanted: false,
             time: None,
         }
@@ -137,6 +146,7 @@ impl ApplyQueue {
         let index = self.txn_table.position.index;
         self.unsaved_bytes += cost_bytes;
         let due = self.checkpoint_wanted
+            || (self.checkpoint + 1..=index).contains(&self.checkpoint_wanted_at)
             || self.unsaved_bytes >= 3 * limits.checkpoint_bytes
             || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes
             || group.retention.owes_checkpoint(self.checkpoint, index)

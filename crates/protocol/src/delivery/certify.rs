@@ -33,6 +33,9 @@ impl Scheduler {
         if self.throttle.holds(id) {
             return None;
         }
+        if let Some(applied) = self.run_by_slots(id, run) {
+            return Some(applied);
+        }
         let decision = if let Run::Delivery(decision) = run { Some(decision) } else { None };
         let kept = decision.and_then(|decision| self.take_kept_run(id, decision, store));
         let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));

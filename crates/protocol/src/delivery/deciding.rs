@@ -90,7 +90,7 @@ impl Scheduler {
     }
 
     /// Makes it a transaction like any other.
-    fn leave_to_vote(&mut self, id: TxnId) {
+    pub(super) fn leave_to_vote(&mut self, id: TxnId) {
         self.drop_script(id);
         self.conflicts.wake(self.open[&id].lock);
     }

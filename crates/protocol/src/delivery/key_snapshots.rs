@@ -17,6 +17,8 @@
 
 use std::collections::BTreeMap;
 
+use skein_data::Ownership;
+
 use super::{Env, Scheduler};
 use crate::context::Context;
 use crate::{Effect, Index, Mark, TxnId};
@@ -41,7 +43,7 @@ pub(super) struct KeySnapshot {
     latest_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Taken {
     /// The block of the delivery.
     pub index: Index,
@@ -49,6 +51,8 @@ pub(super) struct Taken {
     pub earliest_ms: u64,
     /// A key that is alive at this time is listed.
     pub latest_ms: u64,
+    /// It has only the slots that were served then. A flip is ordered before or after the transaction on both its shards.
+    pub ownership: Ownership,
 }
 
 impl KeySnapshots {
@@ -77,11 +81,11 @@ impl KeySnapshots {
     }
 
     /// Notes that the transaction `id` is delivered in the block `index`.
-    pub(super) fn on_delivered(&mut self, id: TxnId, index: Index) {
+    pub(super) fn on_delivered(&mut self, id: TxnId, index: Index, ownership: &Ownership) {
         if let Some(snapshot) = self.0.get_mut(&id)
             && let (Some(earliest_ms), Some(latest_ms)) = (snapshot.locked_ms, snapshot.latest_ms)
         {
-            snapshot.taken = Some(Taken { index, earliest_ms, latest_ms });
+            snapshot.taken = Some(Taken { index, earliest_ms, latest_ms, ownership: ownership.clone() });
         }
     }
 

@@ -16,6 +16,7 @@
 use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hasher};
+use std::ops::RangeInclusive;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -208,6 +209,17 @@ impl Overlay {
         }
     }
 
+    /// Forgets what it knows of these slots. Their rows have been written straight to the store, which has applied the last in `index`.
+    pub fn reload(&mut self, slots: RangeInclusive<u16>, index: Index) {
+        self.complete_after = self.complete_after.max(index);
+        self.flushed.take_if(|flushed| *flushed <= index);
+        for row in
+            self.rows.iter_mut().filter(|row| row.key.moves_with().is_some_and(|slot| slots.contains(&slot)))
+        {
+            row.record = OnceCell::new();
+        }
+    }
+
     /// The store shows all that was delivered once it has applied this block.
     pub fn last_written(&self) -> Index {
         self.written.back().map_or(0, |(index, _)| *index)
@@ -222,7 +234,7 @@ impl Overlay {
         let needless = std::mem::replace(&mut self.oldest_fetch, Index::MAX).min(applied);
         self.flushed.take_if(|index| *index <= needless);
         while let Some((index, row)) = self.written.pop_front_if(|(index, _)| *index <= needless) {
-            self.complete_after = index;
+            self.complete_after = self.complete_after.max(index);
             self.unpin(row);
         }
     }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within};
 
-use super::flow::{Backpressure, PartCosts};
+use super::flow::{Backpressure, Objection, PartCosts};
 use super::overlay::Located;
 use super::{Env, LockId, Owner, Scheduler};
 use crate::context::Context;
@@ -225,6 +225,10 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) {
+        if let Err(Objection { notice, .. }) = self.slots.screen(id, part, env.cx) {
+            notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
+            return self.reads.answer_once_committed(id, Verdict::Moved, 0, env);
+        }
         let window = self.timekeeper.window(env.cx);
         let budget = env.cx.settings.limits.budget(self.allowance(env));
         let store = self.overlay.shortcut(part, store);

@@ -42,12 +42,24 @@ pub(super) struct Timekeeper {
     uncommitted: VecDeque<(Index, u64)>,
     /// When the period is due to end.
     period_end_ms: u64,
+    /// The former owners of the shard's slots may have forgotten the tokens that were sent before this.
+    inherited_floor_ms: u64,
 }
 
 impl Timekeeper {
     pub fn new(logged: TokenWindow, history: TokenHistory) -> Self {
         let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..logged };
-        Self { window, history, uncommitted: VecDeque::new(), period_end_ms: end_of_period(logged.now_ms) }
+        Self {
+            window,
+            history,
+            uncommitted: VecDeque::new(),
+            period_end_ms: end_of_period(logged.now_ms),
+            inherited_floor_ms: 0,
+        }
+    }
+
+    pub fn raise_floor(&mut self, floor_ms: u64) {
+        self.inherited_floor_ms = self.inherited_floor_ms.max(floor_ms);
     }
 
     /// The times for the next entry.
@@ -64,7 +76,7 @@ impl Timekeeper {
         let sample_ms = uncommitted.front().map_or(window.token_clock_ms, |&(_, date_ms)| date_ms);
         window.floor_ms =
             window.floor_ms.max(history.record(window.now_ms, sample_ms, keep_ms).min(wall_floor_ms));
-        window.wall_floor_ms = wall_floor_ms;
+        window.wall_floor_ms = wall_floor_ms.max(self.inherited_floor_ms);
         *window
     }
 

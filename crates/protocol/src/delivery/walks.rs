@@ -4,9 +4,10 @@
 //! inherited each such transaction. So a chunk waits until those that write in its slots are delivered and applied, and until
 //! a majority has confirmed the leadership. A chunk of a [snapshot](super::key_snapshots) waits only until that has been taken.
 
-use skein_data::{KeySource, Rejection, Verdict, Walk, cursor_at};
+use skein_data::{KeySource, Rejection, SlotRange, Verdict, Walk, cursor_at};
 
 use super::key_snapshots::Taken;
+use super::slots::moved;
 use super::{Env, Scheduler};
 use crate::{Effect, Index, Message, ScanChunk, TxnId};
 
@@ -66,7 +67,7 @@ impl Scheduler {
                     let is_applied = undelivered.is_empty()
                         && *index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
                     (is_applied && *read_round <= confirmed)
-                        .then(|| (self.timekeeper.window(cx).now_ms, None))
+                        .then(|| (self.timekeeper.window(cx).now_ms, None, &self.slots.ownership))
                 }
                 Awaited::Snapshot(taker) => {
                     let Some(snapshot) = self.key_snapshots.get(*taker) else {
@@ -77,14 +78,20 @@ impl Scheduler {
                         );
                         return false;
                     };
-                    let taken = snapshot.taken.filter(|taken| taken.index <= applied);
-                    taken.map(|Taken { earliest_ms, latest_ms, .. }| (latest_ms, Some((*taker, earliest_ms))))
+                    let taken = snapshot.taken.as_ref().filter(|taken| taken.index <= applied);
+                    taken.map(|Taken { earliest_ms, latest_ms, ownership, .. }| {
+                        (*latest_ms, Some((*taker, *earliest_ms)), ownership)
+                    })
                 }
             };
-            if let Some((now_ms, snapshot)) = ready {
-                let end = cursor_at(cx.settings.slots.range_of(walk.slot()).last + 1);
-                let (id, walk, end) = (*id, walk.clone(), end.min(walk.end));
-                cx.emit(Effect::Walk(ScanChunk { id, walk, end, now_ms, snapshot }));
+            if let Some((now_ms, snapshot, ownership)) = ready {
+                let Some(SlotRange { last, epoch, .. }) = ownership.served_from(walk.slot()) else {
+                    cx.send(id.delegate, moved(*id, [walk.slot()].into_iter(), cx));
+                    env.group.send_as_leader(id.delegate, Message::ReadReply(*id, Verdict::Moved), cx);
+                    return false;
+                };
+                let (id, walk, end) = (*id, walk.clone(), cursor_at(last + 1).min(walk.end));
+                cx.emit(Effect::Walk(ScanChunk { id, walk, end, epoch, now_ms, snapshot }));
             }
             ready.is_none() && cx.now_us - *arrived_us < cx.timing.refuse_us
         });

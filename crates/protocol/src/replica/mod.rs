@@ -1,10 +1,12 @@
 //! One node's whole protocol state, and the interface through which its host drives it.
 
+mod slots;
 mod wiring;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use skein_data::{Due, Output, ShardId, Verdict, View, Walk, WalkResult};
+use skein_data::{Due, Output, ShardId, ShardState, Verdict, View, Walk, WalkResult};
 
 use crate::active_expiry::ActiveExpiry;
 use crate::context::Context;
@@ -13,13 +15,15 @@ use crate::delivery::{ApplyQueue, LoggedEntries, Scheduler};
 use crate::group::Group;
 use crate::lanes::Lanes;
 use crate::learner::Learner;
+use crate::mover::Mover;
 use crate::routing::{Directory, Gossip};
 use crate::time::Stopwatch;
 use crate::{
     Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
 };
 use crate::{
-    Inspection, Origin, Pending, Replicas, Status, Stored, Stuck, Ticket, TimeReading, TxnId, Waiting,
+    Inspection, Origin, Pending, Replicas, ScanChunk, Status, Stored, Stuck, Ticket, TimeReading, TxnId,
+    Waiting,
 };
 
 /// One replica of one shard, which is also the delegate of its own clients.
@@ -39,6 +43,9 @@ pub struct Replica {
     gossip: Gossip,
     delegate: Delegate,
     active_expiry: ActiveExpiry,
+    mover: Mover,
+    /// The last committed state of slots that the hints have been given.
+    shard_state: Arc<ShardState>,
     /// Present only while the replica leads and has applied the log that it inherited.
     scheduler: Option<Scheduler>,
     /// Requests for the leader that this replica is, or may be about to become.
@@ -93,6 +100,8 @@ impl Replica {
             gossip: Gossip::new(shards),
             delegate: Delegate::default(),
             active_expiry: ActiveExpiry::default(),
+            mover: Mover::default(),
+            shard_state: Arc::default(),
             scheduler: None,
             leader_queue: Lanes::new(),
             leader_queries: Vec::new(),
@@ -198,16 +207,24 @@ impl Replica {
         self.group.on_snapshot(installed.map(|checkpoint| &checkpoint.history), &mut self.cx);
         if installed.is_some() {
             self.apply_queue = ApplyQueue::new(installed);
+            self.learn_committed_slots();
         }
     }
 
     /// An [`Effect::FindDue`] has found these. `has_deadlines` is false only if the expiry index is empty.
     pub fn handle_due(&mut self, due: Vec<Due>, has_deadlines: bool) {
-        self.active_expiry.on_found(due, has_deadlines);
+        let Self { scheduler, mover, .. } = self;
+        self.active_expiry.on_found(due, has_deadlines, |due| {
+            scheduler.iter().for_each(|scheduler| mover.keep_unserved(due, scheduler))
+        });
     }
 
     /// An [`Effect::Walk`] has found this.
-    pub fn handle_walked(&mut self, id: TxnId, walked: WalkResult) {
+    pub fn handle_walked(&mut self, chunk: &ScanChunk, walked: WalkResult) {
+        if self.may_have_dropped(chunk) {
+            return;
+        }
+        let id = chunk.id;
         let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
         self.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), &mut self.cx);
     }
@@ -318,6 +335,7 @@ impl Replica {
 
         let gossip_us = self.gossip.flush(&mut self.cx);
         let needs_sweeping = self.delegate.needs_sweeping()
+            || self.mover.is_busy()
             || self.directory.is_watching()
             || !self.cx.outbox.is_empty()
             || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping);
@@ -342,7 +360,10 @@ impl Replica {
         let taking_over =
             self.scheduler.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
         taking_over
-            || self.scheduler.as_ref().is_some_and(Scheduler::has_waiting_chunks)
+            || self
+                .scheduler
+                .as_ref()
+                .is_some_and(|leader| leader.has_waiting_chunks() || leader.slots.awaits_store())
             || (self.apply_queue.txn_table().position.index < self.group.commit()
                 && !self.group.awaits_snapshot())
     }

@@ -127,6 +127,7 @@ impl Replica {
             Notice::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
             Notice::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
             Notice::Outdated(id) => self.delegate.on_outdated(id, cx),
+            Notice::Moved(id, hints) => self.delegate.on_moved(id, &hints, cx),
             Notice::Contended(id, contention) => {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);
@@ -247,7 +248,9 @@ impl Replica {
             while let Some(message) = self.cx.loopback.pop_front() {
                 self.receive(self.cx.me, message);
             }
+            self.apply_queue.checkpoint_wanted_at = self.mover.wanted_checkpoint;
             self.apply_queue.advance(&self.group, &mut self.logged, &mut self.cx);
+            self.learn_committed_slots();
             self.follow_group();
             self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
@@ -278,6 +281,7 @@ impl Replica {
                 }
             }
             self.active_expiry.advance(scheduler.as_mut(), delegate, env.cx);
+            self.mover.advance(scheduler.as_mut(), delegate, &mut env);
             delegate.advance(env.directory, env.cx);
             if self.cx.loopback.is_empty() {
                 return;
@@ -295,6 +299,7 @@ impl Replica {
         {
             *logged = Default::default();
             old.key_snapshots.drop_all(cx);
+            self.mover.stop(cx);
             cx.shard_clock.step_down(cx.monotonic_us);
             // These would otherwise notice the change only by a timeout. Once they find a leader, they ask it again.
             for delegate in old.unanswered_delegates(cx.me) {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use skein_commands::SlowScript;
-use skein_data::ShardId;
+use skein_data::{ShardId, SlotMap};
 use skein_frontend::{ClientMemory, Closing, Completion, Reply};
 use skein_protocol::{Refusal, Ticket};
 use tokio::sync::watch;
@@ -146,6 +146,11 @@ impl Frontends {
             self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Failed(shards.clone())));
             *told = shards;
         }
+    }
+
+    /// Says who owns the slots now. Replies that are passed on later find the new map in place.
+    pub fn set_slots(&self, slots: &SlotMap) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Slots(slots.clone())));
     }
 
     /// Says whether the node is cut off, and so should take no cluster-mode clients.

@@ -1,6 +1,6 @@
 //! What a frontend can be told.
 
-use skein_data::ShardId;
+use skein_data::{ShardId, SlotMap};
 use skein_frontend::{Closing, Completion, Permit, Reply};
 use skein_protocol::Ticket;
 
@@ -18,6 +18,8 @@ pub(crate) enum FrontendMail {
     OverBudget,
     /// These are now the shards that have failed.
     Failed(Vec<ShardId>),
+    /// Slots have moved.
+    Slots(SlotMap),
     /// The node is stopping.
     Close(Closing),
     /// The node is not ready for clients. This is repeated for as long as that lasts.

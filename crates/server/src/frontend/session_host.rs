@@ -15,8 +15,10 @@ use crate::membership::Membership;
 use crate::replica_handle::ReplicaHandle;
 use crate::stats::Stats;
 
+#[derive(Clone)]
 pub(crate) struct SessionHost {
     pub membership: Arc<Membership>,
+    /// When slots move, each frontend makes itself another host.
     pub slots: SlotMap,
     /// `None` if clients need not log in.
     pub keys: Option<Arc<Keys>>,
@@ -24,17 +26,22 @@ pub(crate) struct SessionHost {
     pub replica: Arc<ReplicaHandle>,
     /// A script's first run guesses the data from this.
     pub store: Reader,
-    pub scripts: ScriptCache,
+    pub scripts: Arc<ScriptCache>,
     pub wide_pipelines: Arc<()>,
 }
 
 impl SessionHost {
+    /// The same with this map, for one thread.
+    pub fn with_slots(&self, slots: &SlotMap) -> Arc<Self> {
+        Arc::new(Self { slots: slots.unshared(), ..self.clone() })
+    }
+
     /// The session for a connection that has come in at `local`.
     pub fn open_session(&self, client_id: u64, local: Option<SocketAddr>) -> Session {
         let mut session =
             if self.keys.is_some() { Session::locked(client_id) } else { Session::new(client_id) };
         if local.is_some_and(|local| Some(local.port()) == self.membership.own().cluster_port) {
-            session.show_only_slots(self.slots.ranges()[usize::from(self.membership.me.shard)].slots());
+            session.show_only_shard(self.membership.me.shard);
         }
         session
     }

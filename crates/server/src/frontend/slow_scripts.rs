@@ -33,10 +33,13 @@ const MAX_LONG_WAIT_US: u64 = 100_000;
 /// Receives the script after its run, or `None` if it was refused.
 type Done = Box<dyn FnOnce(Option<Box<SlowScript>>) + Send>;
 
+/// The node as the script's frontend knew it. An older map of slots would not do.
+type Host = Arc<dyn ScriptHost + Send + Sync>;
+
 pub(super) struct SlowScripts(Arc<Mutex<Pool>>);
 
 struct Pool {
-    queues: Queues<(Box<SlowScript>, Done)>,
+    queues: Queues<(Box<SlowScript>, Host, Done)>,
     /// Each large result holds a clone until its connection has taken it.
     permits: Arc<()>,
 }
@@ -100,16 +103,11 @@ impl SlowScripts {
         Self(Arc::new(Mutex::new(pool)))
     }
 
-    pub fn run(
-        &self,
-        script: Box<SlowScript>,
-        host: Arc<impl ScriptHost + Send + Sync + 'static>,
-        done: Done,
-    ) {
+    pub fn run(&self, script: Box<SlowScript>, host: Host, done: Done) {
         let mut pool = self.0.lock();
         if pool.queues.threads < pool.queues.most_threads() {
             let shared = self.0.clone();
-            let spawned = thread::Builder::new().name("script".into()).spawn(move || work(&shared, &*host));
+            let spawned = thread::Builder::new().name("script".into()).spawn(move || work(&shared));
             pool.queues.threads += usize::from(spawned.is_ok());
         }
         if pool.queues.threads == 0 {
@@ -118,15 +116,15 @@ impl SlowScripts {
         }
         let Queues { brief, after_long, .. } = &mut pool.queues;
         let queue = if script.follows_long_run() { after_long } else { brief };
-        queue.push_back((monotonic_us(), (script, done)));
+        queue.push_back((monotonic_us(), (script, host, done)));
     }
 }
 
-fn work(shared: &Mutex<Pool>, host: &dyn ScriptHost) {
+fn work(shared: &Mutex<Pool>) {
     lower_priority();
     loop {
         let mut pool = shared.lock();
-        let Some((turn, (mut script, done))) = pool.queues.next(monotonic_us()) else {
+        let Some((turn, (mut script, host, done))) = pool.queues.next(monotonic_us()) else {
             return pool.queues.threads -= 1;
         };
         let permits = pool.permits.clone();
@@ -135,11 +133,11 @@ fn work(shared: &Mutex<Pool>, host: &dyn ScriptHost) {
         let is_refused = turn == Turn::Refuse || !has_room;
         if turn == Turn::Long {
             if !is_refused {
-                script.run(host);
+                script.run(&*host);
             }
             shared.lock().queues.long_runs -= 1;
-        } else if !is_refused && !script.run_briefly(host) {
-            shared.lock().queues.long.push_back((monotonic_us(), (script, done)));
+        } else if !is_refused && !script.run_briefly(&*host) {
+            shared.lock().queues.long.push_back((monotonic_us(), (script, host, done)));
             continue;
         }
         script.take_permit(&permits);

@@ -135,7 +135,10 @@ impl Frontend {
             max_unauthenticated: open_files::shares().unauthenticated.div_ceil(frontends.count()),
             memory: frontends.memory.clone(),
         };
-        let clients = Clients::new(FrontendHost::new(number, host, frontends, registry), settings);
+        let clients = Clients::new(
+            FrontendHost::new(number, host.with_slots(&host.slots), frontends, registry),
+            settings,
+        );
         Self { number, handles, clients, inbox }
     }
 
@@ -181,6 +184,7 @@ impl Frontend {
             FrontendMail::Close(closing) => clients.close(closing),
             FrontendMail::NotReady { is_draining } => clients.on_not_ready(is_draining, now_us),
             FrontendMail::Failed(shards) => clients.on_failed(shards),
+            FrontendMail::Slots(slots) => clients.host().sessions = self.handles.host.with_slots(&slots),
             FrontendMail::OverBudget => clients.evict_largest(),
             FrontendMail::LeadersFound => clients.on_leaders_found(),
         }

@@ -3,6 +3,7 @@
 mod auth;
 mod dashboard;
 mod metrics;
+mod moves;
 mod origin;
 mod probes;
 mod turn;
@@ -43,6 +44,7 @@ pub(crate) async fn serve(
         .route("/confirm-not-restored", post(origin::confirm_not_restored))
         .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))
         .route("/turn/{action}/{command}", post(turn::serve))
+        .route("/move/{first}/{last}/{to}/{bytes_per_s}", post(moves::serve))
         .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<turn::Turn>::default()))

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use skein_config::Origin;
+use skein_data::SlotMap;
 use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
 use skein_protocol::{Mark, Stall, Waiting};
@@ -77,6 +78,9 @@ impl Observer {
         let confirmable = replica.waiting.iter().flat_map(Waiting::confirmable);
         NodeStatus {
             role: replica.role,
+            moved_slots: loop_stats.slots.as_ref().map(SlotMap::moved).unwrap_or_default(),
+            moving: loop_stats.shard_state.moving,
+            leftovers: loop_stats.shard_state.leftovers.clone(),
             waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),
             learner: if let Some(Waiting::Learner(state)) = replica.waiting { Some(state) } else { None },
             has_successor: replica.has_successor,

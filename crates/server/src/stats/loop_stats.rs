@@ -1,5 +1,8 @@
 //! What the event loop publishes about itself.
 
+use std::sync::Arc;
+
+use skein_data::{ShardState, SlotMap};
 use skein_protocol::{Mark, Replica, Role, Status};
 
 use super::traffic::PeerTraffic;
@@ -12,13 +15,23 @@ pub(crate) struct LoopStats {
     pub marks: Vec<(Mark, u64)>,
     /// The replica that is believed to lead each shard.
     pub leaders: Vec<u8>,
+    pub slots: Option<SlotMap>,
+    pub shard_state: Arc<ShardState>,
     pub peers: PeerTraffic,
 }
 
 impl LoopStats {
-    pub fn take(replica: &Replica, shards: u16, peers: PeerTraffic) -> Self {
-        let leaders = (0..shards).map(|shard| replica.leader_of(shard).replica).collect();
-        Self { status: Some(replica.status()), marks: replica.marks().collect(), leaders, peers }
+    pub fn take(replica: &Replica, peers: PeerTraffic) -> Self {
+        let leaders =
+            (0..replica.slot_map().shards()).map(|shard| replica.leader_of(shard).replica).collect();
+        Self {
+            status: Some(replica.status()),
+            marks: replica.marks().collect(),
+            leaders,
+            slots: Some(replica.slot_map().clone()),
+            shard_state: replica.shard_state().clone(),
+            peers,
+        }
     }
 
     pub fn role(&self) -> Role {

@@ -1,14 +1,14 @@
 //! A pinned checkpoint: a consistent read-only view, for copying data out of a live store.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::cmp::Ordering;
 use std::path::Path;
 use std::sync::Arc;
 
-use skein_data::{Due, Key, Record, Space, slot_of};
+use skein_data::{Export, Exported, Key, Space, Write};
 use skein_env::fs;
 use skein_format::Checkpoint;
 
-use super::encoding::{self, SPACES, SortPrefix};
+use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};
 use super::manifest::Manifest;
 use super::merging_cursor::MergingCursor;
 use super::reader::Reader;
@@ -44,34 +44,63 @@ impl Pinned {
         self.manifest.save_first(folder, self.store.file_manager.label.get())
     }
 
-    /// Calls `visit` with all that belongs to these slots, until it breaks: keys, tokens, pages, elements, deadlines and deletions. Keys come
-    /// before what they own.
-    ///
-    /// To import the slots is to [write](super::Writer::write) these records to another store, and to remove them is to
-    /// write `None` under these keys. Both must go through the log, as every write must.
-    pub fn export_slots(
-        &self,
-        slots: RangeInclusive<u16>,
-        mut visit: impl FnMut(Key, Record) -> ControlFlow<()>,
-    ) -> Result<ControlFlow<()>, Error> {
-        let in_slots = [u64::from(*slots.start()), u64::from(*slots.end()) + 1]
-            .map(|slot| SortPrefix(slot << SortPrefix::BITS_IN_SLOT));
-        for space in SPACES {
-            // The expiry index is in the order of time, so all of it is read.
-            let [from, end] =
-                if space == Space::Deadline { [SortPrefix::default(), SortPrefix::END] } else { in_slots };
+    /// The next rows of some slots. A later checkpoint can go on where this one has stopped.
+    pub fn export(&self, export: &Export) -> Result<Exported, Error> {
+        let (first, end) = (start_of(*export.slots.start()), start_of(*export.slots.end() + 1));
+        let after = export.after.as_ref().map(|key| (key, SortPrefix::of(key.space, &key.name)));
+        let mut cursors = Vec::new();
+        for space in SPACES.into_iter().filter(|&space| space != Space::Deadline) {
+            let from = after.map_or(first, |(key, prefix)| match space.cmp(&key.space) {
+                Ordering::Less => start_of(slot_in(prefix) + 1),
+                Ordering::Equal => prefix,
+                Ordering::Greater => start_of(slot_in(prefix)),
+            });
             let mut cursor = MergingCursor::new(self.manifest.runs(space).to_vec(), space, from)?;
-            while let Some(row) = cursor.row().filter(|row| row.prefix < end) {
-                if (space != Space::Deadline || slots.contains(&slot_of(Due::in_entry(row.name()).1)))
-                    && let Some(record) =
-                        encoding::decode_record(row.value(), self.store.file_manager.folder())?
-                    && visit(Key { space, name: row.name().into() }, record).is_break()
-                {
-                    return Ok(ControlFlow::Break(()));
-                }
+            while let Some(((key, prefix), row)) = after.zip(cursor.row())
+                && (space, row.prefix) == (key.space, prefix)
+                && *row.name() <= *key.name
+            {
                 cursor.advance()?;
             }
+            cursors.push((space, cursor));
         }
-        Ok(ControlFlow::Continue(()))
+        export
+            .collect(std::iter::from_fn(|| self.next_row(&mut cursors, end, export.has_records).transpose()))
     }
+
+    /// The first row that counts in the lowest slot of any cursor.
+    fn next_row(
+        &self,
+        cursors: &mut [(Space, MergingCursor)],
+        end: SortPrefix,
+        has_record: bool,
+    ) -> Result<Option<Write>, Error> {
+        loop {
+            let slot_of = |cursor: &MergingCursor| cursor.row().map_or(u16::MAX, |row| slot_in(row.prefix));
+            let Some((space, cursor)) = cursors.iter_mut().min_by_key(|(_, cursor)| slot_of(cursor)) else {
+                return Ok(None);
+            };
+            let Some(row) = cursor.row().filter(|row| row.prefix < end) else { return Ok(None) };
+            let is_last_flush = *space == Space::Deletion && row.name().is_empty();
+            let is_forgotten = encoding::deadline_ms(row.value()) < self.checkpoint().floor(*space);
+            let mut write = None;
+            if row.value() != TOMBSTONE && !is_forgotten && !is_last_flush {
+                let value = if has_record { row.value() } else { TOMBSTONE };
+                let record = encoding::decode_record(value, self.store.file_manager.folder())?;
+                write = Some((Key { space: *space, name: row.name().into() }, record));
+            }
+            cursor.advance()?;
+            if write.is_some() {
+                return Ok(write);
+            }
+        }
+    }
+}
+
+fn start_of(slot: u16) -> SortPrefix {
+    SortPrefix(u64::from(slot) << SortPrefix::BITS_IN_SLOT)
+}
+
+fn slot_in(prefix: SortPrefix) -> u16 {
+    (prefix.0 >> SortPrefix::BITS_IN_SLOT) as u16
 }

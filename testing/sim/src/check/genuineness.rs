@@ -3,8 +3,10 @@
 //! A message that names a transaction is held to exactly that. One that names none, such as an ack, may pass
 //! between two shards only if some request has involved both its sender and its receiver. The search for a leader
 //! may also reach the peers of such a request's delegate.
+//!
+//! Once slots move, this checker cannot tell where a request has gone, and every node hears of the new owners.
 
-use skein_data::{Key, Map, ShardId, SlotMap, Space, Transaction};
+use skein_data::{Control, Key, Map, ShardId, SlotMap, Space, Transaction};
 use skein_protocol::{Evidence, Message, NodeId, Notice, Request, Routing, Ticket, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
@@ -13,7 +15,9 @@ pub(crate) struct Genuineness {
     slots: SlotMap,
     /// By ticket.
     requests: Vec<Participants>,
+    /// Those that were sent before any slot was to move, and controls.
     attempts: Map<TxnId, Participants>,
+    has_moves: bool,
 }
 
 /// The nodes that may hear of a request.
@@ -37,11 +41,24 @@ impl Participants {
 
 impl Genuineness {
     pub fn new(slots: SlotMap) -> Self {
-        Self { slots, requests: Vec::new(), attempts: Map::default() }
+        Self { slots, requests: Vec::new(), attempts: Map::default(), has_moves: false }
+    }
+
+    pub fn on_move_ordered(&mut self) {
+        self.has_moves = true;
+    }
+
+    pub fn has_moves(&self) -> bool {
+        self.has_moves
+    }
+
+    pub fn on_controlling(&mut self, id: TxnId, control: &Control) {
+        let shards = control.shards().into_iter().fold(0, |shards, shard| shards | 1 << shard);
+        self.attempts.insert(id, Participants { delegate: id.delegate, shards });
     }
 
     pub fn destinations(&self, id: TxnId) -> impl Iterator<Item = ShardId> {
-        let shards = self.attempts[&id].shards;
+        let shards = self.attempts.get(&id).map_or(0, |participants| participants.shards);
         (0..self.slots.shards()).filter(move |shard| shards >> shard & 1 == 1)
     }
 
@@ -61,16 +78,21 @@ impl Genuineness {
     }
 
     pub fn on_expiring(&mut self, id: TxnId, transaction: &Transaction) {
-        self.attempts.insert(id, self.participants(id.delegate, transaction));
+        if !self.has_moves {
+            self.attempts.insert(id, self.participants(id.delegate, transaction));
+        }
     }
 
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) {
-        self.attempts.insert(id, self.requests[ticket as usize]);
+        if !self.has_moves {
+            self.attempts.insert(id, self.requests[ticket as usize]);
+        }
     }
 
     pub fn on_send(&self, from: NodeId, to: NodeId, message: &Message) -> CheckResult {
         let named = named_in(message);
         let allowed = match named {
+            _ if self.has_moves => true,
             [] if from.shard == to.shard => true,
             [] if is_search(message) => {
                 self.requests.iter().any(|participants| participants.widened().holds([from, to]))
@@ -108,7 +130,7 @@ fn named_in(message: &Message) -> &[TxnId] {
         Message::Evidence(Evidence::Outcome(id, _) | Evidence::Locked(id, ..))
         | Message::ReadReply(id, _)
         | Message::Notice(Notice::AskRelease(id) | Notice::ExceedsMargin(id) | Notice::Outdated(id))
-        | Message::Notice(Notice::LargeReply(id, _) | Notice::Contended(id, _)) => id,
+        | Message::Notice(Notice::LargeReply(id, _) | Notice::Contended(id, _) | Notice::Moved(id, _)) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::QueryStatus(id) | Request::TooOld(id) | Request::Arriving(id)) => id,
         Message::Request(Request::KeepKeys(id, _)) => id,

@@ -20,6 +20,8 @@ pub(crate) struct History {
     /// The expiries that were sent out, and what those that were decided did.
     expiring: Map<TxnId, Call>,
     pub expiries: Vec<Call>,
+    /// The steps of moves, which no client may notice.
+    controls: std::collections::BTreeSet<TxnId>,
     /// The keys that have ever had a deadline.
     pub mortal: std::collections::BTreeSet<skein_data::Key>,
     /// For each request with scripts that has committed: how many shards have yet to apply it, and the writing steps of the rest.
@@ -27,6 +29,7 @@ pub(crate) struct History {
     /// A logical clock, which orders records that have the same simulated time.
     instant: u64,
     now_us: u64,
+    has_moves: bool,
 }
 
 /// One request.
@@ -48,6 +51,8 @@ pub(crate) struct Call {
     pub batch_answers: Vec<Answer>,
     /// Under how many ids it has been multicast.
     pub multicasts: usize,
+    /// Slots may have moved before its answer, so keys of different slots may have shared a shard.
+    pub may_meet_move: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -136,6 +141,7 @@ impl History {
             decided: None,
             batch_answers: Vec::new(),
             multicasts: 0,
+            may_meet_move: self.has_moves,
         }
     }
 
@@ -160,6 +166,12 @@ impl History {
     pub fn on_expiring(&mut self, id: TxnId, transaction: Transaction) {
         let call = self.call(id.delegate, transaction);
         self.expiring.insert(id, call);
+    }
+
+    pub fn on_controlling(&mut self, id: TxnId) {
+        self.has_moves = true;
+        self.calls.iter_mut().for_each(|call| call.may_meet_move |= call.reply.is_none());
+        self.controls.insert(id);
     }
 
     /// The request that `id` is an attempt at, unless it is an expiry.
@@ -223,7 +235,7 @@ impl History {
             self.expiries.push(Call { answered: now, decided: Some(decided), ..call }.as_deletion(outputs));
             return Ok(());
         }
-        if matches!(answer, Answer::Postponed(_)) {
+        if matches!(answer, Answer::Postponed(_)) || self.controls.contains(&id) {
             return Ok(());
         }
         let ticket = self.attempts[&id];

@@ -11,20 +11,20 @@ use skein_protocol::{Delivery, Ticket};
 use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Lifetimes {
-    slots: SlotMap,
     /// The latest time that each shard has delivered anything at.
     logged_ms: Vec<u64>,
     /// By ticket: the true time at which it was asked, and `logged_ms` as it was then.
     asked: Vec<(u64, Vec<u64>)>,
     /// The true time before which each key's latest lifetime cannot be over.
     earliest_end_us: Map<Key, u64>,
-    deadlines_ms: Map<(Key, Version), u64>,
+    /// The latest deadline that each version was stored with, on each shard that has had it.
+    deadlines_ms: Map<(Key, Version), Map<ShardId, u64>>,
 }
 
 impl Lifetimes {
-    pub fn new(slots: SlotMap) -> Self {
+    pub fn new(slots: &SlotMap) -> Self {
         let (asked, earliest_end_us, deadlines_ms) = Default::default();
-        Self { logged_ms: vec![0; slots.shards().into()], slots, asked, earliest_end_us, deadlines_ms }
+        Self { logged_ms: vec![0; slots.shards().into()], asked, earliest_end_us, deadlines_ms }
     }
 
     pub fn on_request(&mut self, true_us: u64) {
@@ -96,10 +96,14 @@ impl Lifetimes {
         Ok(())
     }
 
-    pub fn on_stored(&mut self, writes: &[Write]) {
+    pub fn on_stored(&mut self, shard: ShardId, writes: &[Write]) {
         for (key, record) in writes.iter().filter(|(key, _)| key.space == Space::Data) {
             let Some(record) = record else { continue };
-            self.deadlines_ms.extend(record.deadline_ms.map(|at_ms| ((key.clone(), record.version), at_ms)));
+            let Some(at_ms) = record.deadline_ms else { continue };
+            // A replica that lags may store the copy of an earlier move again.
+            let latest_ms =
+                self.deadlines_ms.entry((key.clone(), record.version)).or_default().entry(shard).or_default();
+            *latest_ms = at_ms.max(*latest_ms);
         }
     }
 
@@ -122,9 +126,11 @@ impl Lifetimes {
             _ => {}
         }
         for (key, version) in seen {
-            let time_ms = self.asked[ticket as usize].1[usize::from(self.slots.shard_of(&key.name))];
+            let is_after = |(&shard, &at_ms): (&ShardId, &u64)| {
+                at_ms > self.asked[ticket as usize].1[usize::from(shard)]
+            };
             let is_alive =
-                self.deadlines_ms.get(&(key.clone(), *version)).is_none_or(|&at_ms| at_ms > time_ms);
+                self.deadlines_ms.get(&(key.clone(), *version)).is_none_or(|all| all.iter().any(is_after));
             ensure!(is_alive, Invariant::Lifetimes, "#{ticket} sees {key:?} after its deadline");
         }
         Ok(())

@@ -137,7 +137,7 @@ impl Checkers {
             finality: Finality::default(),
             genuineness: Genuineness::new(settings.slots.clone()),
             history: History::default(),
-            lifetimes: Lifetimes::new(settings.slots.clone()),
+            lifetimes: Lifetimes::new(&settings.slots),
             order: Order::new(settings),
             replication: Replication::new(settings.slots.shards()),
             tokens: Tokens::new(settings.keep_tokens_ms),
@@ -195,7 +195,11 @@ impl Checkers {
             if !(may_have_rerun && matches!(answer, Answer::Committed(_))) {
                 self.lifetimes.on_answer(ticket, asked, answer)?;
             }
-            if let Some(id) = self.history.last_attempt(ticket).filter(|&id| self.is_read(id)) {
+            // A script whose keys have moved is told nothing but to run again.
+            let is_told_nothing = matches!(answer, Answer::Stale(snapshots) if snapshots.is_empty());
+            if let Some(id) =
+                self.history.last_attempt(ticket).filter(|&id| self.is_read(id) && !is_told_nothing)
+            {
                 self.agreement.on_read_answered(id)?;
             }
         }
@@ -213,6 +217,11 @@ impl Checkers {
             Event::Multicast(id, ticket) => {
                 self.genuineness.on_multicast(*id, *ticket);
                 self.history.on_multicast(*id, *ticket)
+            }
+            Event::Controlling(id, control) => {
+                self.genuineness.on_controlling(*id, control);
+                self.history.on_controlling(*id);
+                Ok(())
             }
             Event::Expiring(id, transaction) => {
                 self.genuineness.on_expiring(*id, transaction);
@@ -248,6 +257,7 @@ impl Checkers {
             | Event::DiskLoss(_)
             | Event::OtherDiskFilled
             | Event::LogRegression(_)
+            | Event::Moved(_)
             | Event::Superseded
             | Event::Diverged(_)
             | Event::Promoted

@@ -43,8 +43,8 @@ impl Order {
             );
         }
         let part = delivery.proposed.part.unpack();
-        // A flush writes what all others read.
-        let unflushed = (!part.flushes()).then(|| (Key::all(), Claim::Read));
+        // A flush writes what all others read. A control claims the same key as a flush, so another must stand for that.
+        let unflushed = [(Key::all().deletion(), if part.flushes() { Claim::Write } else { Claim::Read })];
         for (key, claim) in part.claims().into_iter().chain(unflushed) {
             let Latest { read, count, write } = self.keys.entry((shard, key.clone())).or_default();
             let (rival, own) = match claim {

@@ -21,6 +21,9 @@ use super::history::Call;
 use super::procedures;
 use super::stream_ids::without_timed_ids;
 
+const TWO_CLOCKS: &str = "ERR PTTL can read only one shard in a block or script; use TTL or PEXPIRETIME, or put the keys on one \
+    shard with hash tags";
+
 /// What a request writes in `state`, if it gets its client's answer there. If all its shards have applied it, `applied` has
 /// the steps from their logs, and those must leave the same data.
 pub(super) fn writes(
@@ -46,7 +49,8 @@ pub(super) fn writes(
         Verdict::No(rejection) => (Answer::Rejected(rejection), state.clone()),
         _ => match steps.iter().find(|step| matches!(&step.op, Op::Eval(eval) if eval.source.is_none())) {
             Some(step) => return is_told(&failure(step.position, Cause::NoSuchScript)).then(Vec::new),
-            None => Model::new(state, timestamp).run(steps),
+            None => Model { has_one_clock: had_one_clock(call, applied), ..Model::new(state, timestamp) }
+                .run(steps),
         },
     };
     let is_as_logged = applied.is_none_or(|steps| {
@@ -67,6 +71,16 @@ pub(super) fn writes(
     });
     (is_as_logged && is_told(&answer))
         .then(|| changed.map(|key| (key.clone(), after.get(key).cloned())).chain(saved).collect())
+}
+
+/// Whether keys of different slots may have been on one shard, and the request has not failed because they were not.
+fn had_one_clock(call: &Call, applied: Option<&[Step]>) -> bool {
+    call.may_meet_move
+        && match &call.reply {
+            Some(Ok(Answer::ScriptFailed(failure))) => failure.cause != Cause::Error(TWO_CLOCKS.into()),
+            Some(_) => true,
+            None => applied.is_some(),
+        }
 }
 
 /// Whether `answer` names the first requirement that is false if the steps run one at a time, or rightly names none.
@@ -98,6 +112,7 @@ struct Model<'a> {
     rejections: Vec<(Rejection, Option<u32>)>,
     /// The slots of the keys whose `PTTL`s were asked for. All simulated keys of a shard are in one slot.
     pttl_slots: BTreeSet<u16>,
+    has_one_clock: bool,
 }
 
 impl<'a> Model<'a> {
@@ -110,6 +125,7 @@ impl<'a> Model<'a> {
             call: None,
             rejections: Vec::new(),
             pttl_slots: BTreeSet::new(),
+            has_one_clock: false,
         }
     }
 
@@ -172,10 +188,7 @@ impl<'a> Model<'a> {
             Err(Failure::OutOfMemory) => Err(Blob::from(format!(
                 "ERR script used too much memory: the limit is {MAX_SCRIPT_MEMORY_BYTES} bytes; nothing was applied"
             ))),
-            Err(Failure::Stopped) if self.pttl_slots.len() > 1 => Err(Blob::from(
-                "ERR PTTL can read only one shard in a block or script; use TTL or PEXPIRETIME, or put the keys on one \
-                 shard with hash tags",
-            )),
+            Err(Failure::Stopped) if self.pttl_slots.len() > 1 => Err(Blob::from(TWO_CLOCKS)),
             Err(Failure::Stopped) => Err(Blob::from(format!(
                 "ERR script is too expensive: the limit is {} bytes of keys and values read and written; split it",
                 Recorder::MAX_COST_BYTES
@@ -215,6 +228,7 @@ impl Host for Model<'_> {
         let words: Vec<_> =
             words.iter().map(|word| str::from_utf8(word).expect("scripts use text")).collect();
         if let ["PTTL", name] = words[..]
+            && !self.has_one_clock
             && self.pttl_slots.insert(skein_data::slot_of(name.as_bytes()))
             && self.pttl_slots.len() > 1
         {

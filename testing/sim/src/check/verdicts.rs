@@ -5,11 +5,13 @@
 
 use skein_data::limits::MAX_COST_BYTES;
 use skein_data::{
-    Applied, Budget, Part, Rejection, SlotMap, StepError, Timestamp, TokenWindow, Transaction, View, Write,
+    Answer, Applied, Budget, Ownership, Part, Rejection, SlotMap, Space, StepError, Timestamp, TokenWindow,
+    Transaction, View, Write,
 };
 use skein_protocol::{Delivery, NodeId, Settings};
 
 use super::{CheckResult, Invariant, Violation, deletions, ensure};
+use crate::disk::StoreImage;
 
 pub(crate) struct Verdicts {
     slots: SlotMap,
@@ -27,11 +29,24 @@ impl Verdicts {
         applied.expect("a part with the full allowance has a verdict")
     }
 
-    /// The writes that `node` makes for a delivery.
-    pub fn apply(&self, node: NodeId, delivery: &Delivery, store: &impl View) -> CheckResult<Vec<Write>> {
+    /// The writes that `node` makes for a delivery. What it changes of the shard's slots goes into `image`.
+    pub fn apply(
+        &self,
+        node: NodeId,
+        delivery: &Delivery,
+        image: &mut StoreImage,
+    ) -> CheckResult<Vec<Write>> {
         let Delivery { id, proposed, decision, .. } = delivery;
         let (part, voted) = (proposed.part.unpack(), proposed.own_verdict(decision));
-        let run = self.certify(&part, proposed.window, decision.timestamp, store);
+        let (store, shard) = (&image.data, proposed.timestamp.shard);
+        let mut ownership = Ownership::new(shard, &self.slots, image.shard_state.clone());
+        let run = match part.control() {
+            Some(control) => Applied::of(ownership.certify(control, proposed.window, decision.timestamp)),
+            None if ownership.unserved(&part, proposed.timestamp.counter).next().is_some() => {
+                Applied::of(skein_data::Verdict::Moved)
+            }
+            None => self.certify(&part, proposed.window, decision.timestamp, store),
+        };
         let (depends_on_time, found) = (run.depends_on_time(), run.verdict);
         // A vote on a read of several shards may give only the sizes of its outputs.
         let withheld = match &found {
@@ -50,10 +65,19 @@ impl Verdicts {
             Invariant::StableVerdicts,
             "{id:?} depends on the time, but has no date"
         );
-        delivery.apply(store).map_err(|mismatch| Violation {
+        let writes = delivery.apply(store).map_err(|mismatch| Violation {
             invariant: Invariant::StableVerdicts,
             evidence: format!("{node:?} stops at {id:?}, which it replays as {:?}", mismatch.found),
-        })
+        })?;
+        if let Some(control) =
+            part.control().filter(|_| matches!(Answer::of(&decision.verdicts), Answer::Committed(_)))
+        {
+            ownership.apply(control, decision.timestamp);
+        } else if writes.first().is_some_and(|(key, _)| key.space == Space::All) {
+            ownership.end_move();
+        }
+        image.shard_state = ownership.state().clone();
+        Ok(writes)
     }
 
     /// The verdicts on a transaction's parts, if one of them is too expensive for a lowered limit.

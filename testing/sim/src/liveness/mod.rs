@@ -2,6 +2,7 @@
 //!
 //! It gets one kind of help. Where a replica waits for a confirmation beside a disk that really is lost, an operator makes a true one.
 
+mod moves;
 pub(crate) mod settled;
 mod stores;
 
@@ -39,12 +40,14 @@ pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
         settled::check_answered(world)?;
         settled::check_settled(world)?;
         settled::check_reaped(world)?;
+        moves::check_moves_ended(world)?;
         stores::check_stores(world)
     })?;
     settled::check_converged(liveness.world)?;
     if let Some(request) = liveness.left_in_doubt() {
         liveness.submit_until_done(auditor, &request, |_| true)?;
     }
+    liveness.move_slots_home(patience_us)?;
     liveness.submit_until_done(auditor, &nemesis.workload.audit(), |answer| {
         matches!(answer, Answer::Committed(_))
     })?;

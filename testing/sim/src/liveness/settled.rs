@@ -61,7 +61,7 @@ pub(crate) fn check_converged(world: &World) -> CheckResult {
     Ok(())
 }
 
-fn store(world: &World, node: NodeId) -> Option<&StoreImage> {
+pub(super) fn store(world: &World, node: NodeId) -> Option<&StoreImage> {
     Some(&world.machine(node).process.as_ref()?.store)
 }
 

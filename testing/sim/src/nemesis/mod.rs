@@ -9,6 +9,7 @@ mod collections;
 mod config;
 mod disks;
 mod faults;
+mod moves;
 mod operator;
 mod returns;
 mod scripts;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 use skein_data::ShardId;
 use skein_protocol::NodeId;
 
+pub use self::moves::seed_with_moves;
 pub use self::scripts::eval;
 use self::sequences::{Clocks, FaultSequence, Reaction};
 use self::workload::Kind;
@@ -89,6 +91,9 @@ pub(crate) struct Nemesis {
     victim: Option<NodeId>,
     backups: BTreeMap<NodeId, Disk>,
     operated_shards: Vec<ShardId>,
+    /// How many more moves may follow on others, and how many more steps of moves may be met with requests and faults.
+    moves_left: u32,
+    reactions_to_moves: u32,
 }
 
 /// The chance that each trigger fires, and how many more times any may.
@@ -119,6 +124,8 @@ enum Action {
     RestoreDisk(NodeId, Box<Disk>),
     SetDiskAside(NodeId),
     Confirm(ShardId),
+    /// An order to move slots, perhaps those of this node's shard.
+    Move(Option<NodeId>),
 }
 
 impl TriggerRate {
@@ -167,6 +174,7 @@ impl Nemesis {
             Theme::Contention => FaultSequence::draw_around_deciders(&mut rng),
         };
         (sequence.configure)(&mut settings, &mut conditions, tick_us);
+        moves::configure(seed, &mut settings);
         settings.rollback_tolerance = settings.rollback_tolerance.min(settings.replicas / 2);
         let sequence_shard = rng.index(settings.slots.shards().into()) as ShardId;
         let (mut world, boot_ticks) = match disks {
@@ -208,6 +216,8 @@ impl Nemesis {
             victim: None,
             backups: BTreeMap::new(),
             operated_shards: Vec::new(),
+            moves_left: 0,
+            reactions_to_moves: 0,
             rng,
         };
         match theme {
@@ -215,6 +225,7 @@ impl Nemesis {
             Theme::Lifetimes => nemesis.favor_lifetimes(),
             Theme::Contention => nemesis.favor_contention(),
         }
+        nemesis.plan_moves(seed, theme);
         nemesis.plan_at_random(scale, &world);
         (world, nemesis)
     }
@@ -308,6 +319,7 @@ impl Nemesis {
                 self.over_us = self.over_us.max(self.ends_us);
                 self.react(next, node, world);
             }
+            self.react_to_move(trigger, node, world);
             if world.now_us() > self.ends_us {
                 continue;
             }
@@ -371,6 +383,7 @@ impl Nemesis {
             Action::ReturnPredecessor(shard, for_us) => self.return_predecessor(shard, for_us, world),
             Action::Mount(node) => self.mount(node, world),
             Action::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
+            Action::Move(source) => self.order_move(source, world),
             Action::Confirm(shard) => self.confirm(shard, world),
             Action::SetDiskAside(node) => self.set_disk_aside(node, world),
             Action::RestoreDisk(node, disk) => self.restore_disk(node, *disk, world),

@@ -67,43 +67,59 @@ impl World {
             Effect::FindDue { after, now_ms, most } => {
                 self.input(self.conditions.disk_us, node, Input::FindDue { after, now_ms, most })
             }
-            Effect::Walk(leg) => self.input(self.conditions.disk_us, node, Input::Walk(leg)),
+            Effect::Walk(leg) => {
+                // A move can overtake a slow one.
+                let is_slow = self.checkers.genuineness.has_moves()
+                    && self.rng.percent(self.conditions.straggling_stores_percent);
+                self.input(
+                    if is_slow { 2 * self.conditions.straggle_us } else { self.conditions.disk_us },
+                    node,
+                    Input::Walk(leg),
+                )
+            }
+            Effect::Export(number, export) => {
+                self.input(self.conditions.disk_us, node, Input::Export(number, export))
+            }
             Effect::KeepKeySnapshots(ids) => {
                 let snapshots = &mut self.process(node).key_snapshots;
                 *snapshots = ids.into_iter().map(|id| (id, snapshots.remove(&id).flatten())).collect();
             }
             Effect::Reply(ticket, reply) => self.answer(node, ticket, reply)?,
-            Effect::Report(event) => {
-                self.trace(node, Topic::of_event(&event), || trace::event(&event));
-                if event == Event::Recovered {
-                    self.process(node).recovered = true;
-                    let (now_us, machine) = (self.now_us, self.machine_mut(node));
-                    (machine.last_recovered_us, machine.suspect, machine.is_copy) = (now_us, false, false);
-                    self.prevail(node);
-                } else if event == Event::Promoted {
-                    self.reroute(node.shard, self.machine(node).percents_after_promotion);
-                } else if event == Event::Superseded {
-                    self.schedule(self.conditions.delay_us, node, Local::Superseded);
-                } else if let Event::DiskLoss(loss) = event {
-                    ensure!(
-                        self.machine(node).suspect || self.machine(node).has_duplicate,
-                        Invariant::Durability,
-                        "{node:?} has a sound disk, yet {loss}"
-                    );
-                } else if let Event::Diverged(index) = event {
-                    ensure!(
-                        false,
-                        Invariant::Durability,
-                        "{node:?} has committed block {index}, which its shard lacks"
-                    );
-                } else if let Event::LogRegression(regression) = event {
-                    let was_emptied = self.reinitialized.contains(&regression.shard);
-                    ensure!(was_emptied, Invariant::Durability, "{node:?} {regression}");
-                }
-                self.checkers.on_event(self.replica_on(node), &event)?;
-            }
+            Effect::Report(event) => self.on_report(node, event)?,
         }
         Ok(())
+    }
+
+    fn on_report(&mut self, node: NodeId, event: Event) -> CheckResult {
+        self.trace(node, Topic::of_event(&event), || trace::event(&event));
+        if event == Event::Recovered {
+            self.process(node).recovered = true;
+            let (now_us, machine) = (self.now_us, self.machine_mut(node));
+            (machine.last_recovered_us, machine.suspect, machine.is_copy) = (now_us, false, false);
+            self.prevail(node);
+        } else if event == Event::Promoted {
+            self.reroute(node.shard, self.machine(node).percents_after_promotion);
+        } else if let Event::Moved(result) = event {
+            self.move_results.push(result);
+        } else if event == Event::Superseded {
+            self.schedule(self.conditions.delay_us, node, Local::Superseded);
+        } else if let Event::DiskLoss(loss) = event {
+            ensure!(
+                self.machine(node).suspect || self.machine(node).has_duplicate,
+                Invariant::Durability,
+                "{node:?} has a sound disk, yet {loss}"
+            );
+        } else if let Event::Diverged(index) = event {
+            ensure!(
+                false,
+                Invariant::Durability,
+                "{node:?} has committed block {index}, which its shard lacks"
+            );
+        } else if let Event::LogRegression(regression) = event {
+            let was_emptied = self.reinitialized.contains(&regression.shard);
+            ensure!(was_emptied, Invariant::Durability, "{node:?} {regression}");
+        }
+        self.checkers.on_event(self.replica_on(node), &event)
     }
 
     pub(super) fn begin_save(&mut self, node: NodeId, save: Save) -> CheckResult {
@@ -178,8 +194,8 @@ impl World {
         for delivery in deliveries {
             let is_first =
                 self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
-            let writes = self.checkers.verdicts.apply(node, delivery, &process.store.data)?;
-            self.checkers.lifetimes.on_stored(&writes);
+            let writes = self.checkers.verdicts.apply(node, delivery, &mut process.store)?;
+            self.checkers.lifetimes.on_stored(node.shard, &writes);
             if is_first && self.storage.is_some() {
                 crate::check::scratch::check(delivery, &process.store.data, &writes, index as usize)?;
             }

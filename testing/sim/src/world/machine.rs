@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use skein_data::{MapStore, ShardId};
+use skein_data::{MapStore, ShardId, SlotMap};
 use skein_env::sim::{Fill, Hang};
 use skein_protocol::{
     Admission, Checkpoint, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Replica, Replicas,
@@ -106,6 +106,8 @@ pub(crate) struct Process {
     /// In a storage run a thread has it while it works.
     pub(super) replica: Rc<RefCell<Replica>>,
     pub store: StoreImage,
+    /// The replica's map after its last turn.
+    pub(super) slots: SlotMap,
     /// Clients' requests that wait for a turn of the event loop.
     pub(super) admission: Admission,
     pub(super) impatient_until_us: u64,
@@ -213,6 +215,7 @@ impl World {
             Replica::new(me, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now);
         machine.operator_command.into_iter().for_each(|operator_command| operator_command.give(&mut replica));
         machine.process = Some(Box::new(Process {
+            slots: replica.slot_map().clone(),
             replica: Rc::new(RefCell::new(replica)),
             store: store.unwrap_or_default(),
             admission,

@@ -11,6 +11,7 @@ mod frontends;
 mod host;
 mod learner;
 mod machine;
+mod moves;
 mod network;
 mod predecessor;
 mod revert;
@@ -22,10 +23,11 @@ mod trigger;
 mod turns;
 
 use skein_commands::script::Execution;
-use skein_data::{Answer, Due, Map, ShardId, Transaction, Walk};
+use skein_data::{Answer, Due, Export, Map, ShardId, Transaction, Walk};
 use skein_format::FolderId;
 use skein_protocol::{
-    Index, Message, NodeId, Receipt, Refusal, Role, Routing, ScanChunk, Settings, Status, Ticket, TxnId,
+    Index, Message, MoveError, MoveOrder, MoveReport, NodeId, Receipt, Refusal, Role, Routing, ScanChunk,
+    Settings, Status, Ticket, TxnId,
 };
 
 pub use self::conditions::Conditions;
@@ -74,6 +76,7 @@ pub struct World {
     event_queue: EventQueue<Event>,
     /// The requests with scripts, between their runs.
     executions: Map<Ticket, Execution>,
+    move_results: Vec<Result<MoveReport, MoveError>>,
     links: Vec<Link>,
     lines: Option<Vec<TraceLine>>,
     /// Only in a storage run. It comes last, because the machines' processes belong to it.
@@ -143,6 +146,8 @@ enum Input {
         most: usize,
     },
     Walk(ScanChunk),
+    Move(MoveOrder),
+    Export(u64, Export),
     /// From real disk threads.
     Disk(skein_disk::Event),
     /// The disk threads have queued requests for admission.
@@ -191,6 +196,7 @@ impl World {
             epoch_us,
             event_queue: EventQueue::new(),
             executions: Map::default(),
+            move_results: Vec::new(),
             links: vec![Link::default(); count * count],
             lines: None,
             storage,

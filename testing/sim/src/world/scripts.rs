@@ -23,7 +23,7 @@ struct Host<'a> {
 
 impl ScriptHost for Host<'_> {
     fn slot_map(&self) -> &SlotMap {
-        &self.world.settings.slots
+        self.world.slot_map(self.node)
     }
 
     fn monotonic_us(&self) -> u64 {

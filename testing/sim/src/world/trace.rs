@@ -173,7 +173,9 @@ fn verdict(verdict: &Verdict) -> String {
         Verdict::Yes(found) => format!("yes{}", outputs(found)),
         Verdict::No(rejection) => format!("no ({rejection:?})"),
         Verdict::DecidedByToken(_) | Verdict::TokenTooOld => "overruled by the token".into(),
-        Verdict::Due(_) | Verdict::SizesOnly(_) | Verdict::WrongGuess(_) => format!("{verdict:?}"),
+        Verdict::Due(_) | Verdict::SizesOnly(_) | Verdict::WrongGuess(_) | Verdict::Moved => {
+            format!("{verdict:?}")
+        }
         Verdict::Batch(batch) => {
             let members = list(&batch.members, |member| {
                 format!("{}: {}", member.index, self::verdict(&member.verdict))
@@ -209,6 +211,8 @@ pub(super) fn event(event: &Event) -> String {
         Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),
         Event::Multicast(id, ticket) => format!("multicasts #{ticket} as {id:?}"),
         Event::Expiring(id, expiry) => format!("multicasts {id:?}: {}", list(&expiry.steps, step)),
+        Event::Controlling(id, control) => format!("multicasts {id:?}: {control:?}"),
+        Event::Moved(result) => format!("ends its order: {result:?}"),
         Event::Final(id, timestamp) => format!("knows the final timestamp of {id:?}: {timestamp:?}"),
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
         Event::RanAhead(id, timestamp) => format!("runs {id:?} at once, at {timestamp:?}"),
@@ -236,6 +240,7 @@ fn blocks(blocks: &[Block]) -> String {
             Entry::Date(id, _) => format!("date {id:?}"),
             Entry::Abandon(id) => format!("abandon {id:?}"),
             Entry::Skip(id, _) => format!("skip {id:?}"),
+            Entry::Slots(_) => "slots".into(),
             _ => "forget".into(),
         })
     };

@@ -83,7 +83,11 @@ impl World {
 
     /// Admits a request that has come through no frontend.
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
-        let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
+        // A script's attempt is never split by an older map than it ran under. Any other request may be.
+        let is_plain = self.checkers.history.calls[ticket as usize].role == CallRole::Plain;
+        let is_outdated = is_plain && *self.slot_map(node) != self.settings.slots && self.rng.percent(30);
+        let slots = if is_outdated { &self.settings.slots } else { self.slot_map(node) };
+        let (mut request, now_us) = (Prepared::new(transaction, slots), self.now_us);
         self.program_of(ticket).into_iter().for_each(|program| request.attach_program(program.into()));
         if let CallRole::Attempt { script_run, lapse_us, .. } =
             self.checkers.history.calls[ticket as usize].role
@@ -192,6 +196,7 @@ impl World {
         let (mut work, earlier_steps, began_us) = process.work.take().expect("only work that has begun ends");
         let mut replica = process.replica.borrow_mut();
         (process.alarm_us, work.steps) = (alarm_us, replica.steps() - earlier_steps);
+        process.slots = replica.slot_map().clone();
         let effects: Vec<_> = std::iter::from_fn(|| replica.poll_effect()).collect();
         drop(replica);
         effects.iter().filter(|effect| !is_report(effect)).for_each(|effect| work.add_effect(effect));
@@ -250,6 +255,8 @@ impl World {
             self.trace(node, Topic::of(message), || format!("from {from:?}: {}", trace::message(message)));
         }
         let operator_command = self.machine(node).operator_command;
+        let saved = self.machine(node).disk.store.as_ref().filter(|_| matches!(input, Input::Export(..)));
+        let saved = saved.map(|(_, image)| image.data.clone());
         let now_us = self.now_us;
         let process = self.process(node);
         let replica = &mut *process.replica.borrow_mut();
@@ -281,16 +288,20 @@ impl World {
                 let later = data.due(now_ms).into_iter().filter(|due| Some(due) > after.as_ref());
                 replica.handle_due(later.take(most).collect(), has_deadlines);
             }
-            Input::Walk(ScanChunk { id, walk, end, now_ms, snapshot: None }) => {
-                replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));
+            Input::Walk(chunk @ ScanChunk { end, now_ms, snapshot: None, .. }) => {
+                replica.handle_walked(&chunk, process.store.data.walk(&chunk.walk, end, now_ms));
             }
-            Input::Walk(ScanChunk { id, walk, end, now_ms, snapshot: Some((taker, gone_ms)) }) => {
+            Input::Walk(chunk @ ScanChunk { end, now_ms, snapshot: Some((taker, gone_ms)), .. }) => {
                 if let Some(Some(data)) = process.key_snapshots.get_mut(&taker) {
                     data.retain(|_, record| {
                         record.deadline_ms.is_none_or(|deadline_ms| deadline_ms > gone_ms)
                     });
-                    replica.handle_walked(id, data.walk(&walk, end, now_ms));
+                    replica.handle_walked(&chunk, data.walk(&chunk.walk, end, now_ms));
                 }
+            }
+            Input::Move(order) => _ = replica.move_slots(order),
+            Input::Export(number, export) => {
+                replica.handle_exported(number, saved.unwrap_or_default().export(&export))
             }
             Input::HandOver => _ = replica.transfer_leadership(),
             Input::ConfirmNotRestored => {}

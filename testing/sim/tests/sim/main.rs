@@ -29,6 +29,7 @@ mod instants;
 mod lagging_replicas;
 mod late_writes;
 mod load;
+mod moves;
 mod mutants;
 mod outdated_disks;
 mod packets;

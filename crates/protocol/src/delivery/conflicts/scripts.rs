@@ -58,7 +58,7 @@ impl Conflicts {
             other.is_delivered || (other.floor > self.locks[id].floor && other.voted_up_to.is_none())
         };
         !self.has_flush()
-            && !self.has_slot_reader()
+            && !self.has_slot_lock()
             && others.inspect(|_| cx.count_steps(1)).all(|other| yields(&self.locks[other]))
     }
 

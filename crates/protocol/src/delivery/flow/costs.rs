@@ -20,6 +20,10 @@ pub(in crate::delivery) trait PartCosts: Deref<Target = PreparedPart> {
     /// The fixed cost of handling the part, before any record is read.
     #[inline]
     fn handling_bytes(&self) -> u64 {
+        // A control's rows are only copied here. The mover limits their rate, and waits for the store.
+        if self.control().is_some() {
+            return self.packed().len() as u64;
+        }
         let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
         let logged_bytes = self.packed().len() as u64 + u64::from(self.announced.others_bytes);
         LOGGING_FACTOR * logged_bytes + self.memory_bytes() + flush_bytes

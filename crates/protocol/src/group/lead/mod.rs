@@ -176,14 +176,20 @@ impl Group {
 
     /// Adds an entry to the log, and returns its block. Without [`Group::hurry`], the block waits for a heartbeat.
     pub fn append(&mut self, entry: &impl Serialize, cx: &Context) -> Index {
-        let index = self.log.tail().index + 1;
+        let index = self.append_to_draft(entry);
         let leader = self.leader();
-        crate::encode(entry, &mut leader.draft);
         if leader.draft.len() as u64 >= cx.settings.limits.block_bytes {
             leader.waiting += FULL_ROUND;
             self.seal();
         }
         index
+    }
+
+    /// The same, but the block is not closed, however full it is.
+    #[inline]
+    pub fn append_to_draft(&mut self, entry: &impl Serialize) -> Index {
+        crate::encode(entry, &mut self.leader().draft);
+        self.log.tail().index + 1
     }
 
     fn seal(&mut self) {

@@ -9,7 +9,9 @@
 //! wave floods the cluster, repairs whatever was lost, and has every node announce a change of its own leader at once for
 //! the next three seconds. So the cost depends neither on how many nodes are asked, nor on how often.
 //!
-//! This is only a hint for clients. Transactions find leaders through the [`Directory`](crate::routing::Directory).
+//! The state also has the ranges of slots that have moved, which merge by their epochs. News of those goes out at once.
+//!
+//! The leaders are only a hint for clients. Transactions find leaders through the [`Directory`](crate::routing::Directory).
 
 #[cfg(test)]
 mod tests;
@@ -17,7 +19,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skein_data::ShardId;
+use skein_data::{ShardId, SlotMap};
 
 use crate::context::Context;
 use crate::{Ballot, LeaderMap, NodeId, Now, Routing};
@@ -30,6 +32,8 @@ const ACTIVE_US: u64 = 3 * WAVE_US;
 #[derive(Clone, Debug)]
 pub(crate) struct Gossip {
     map: Arc<LeaderMap>,
+    /// The map of slots that `map` shows.
+    slots: Option<SlotMap>,
     /// When the latest wave came, on the host's monotonic clock.
     wave_us: Option<u64>,
     /// Since when waves have come without a gap, on that clock.
@@ -42,8 +46,12 @@ pub(crate) struct Gossip {
 
 impl Gossip {
     pub fn new(shards: u16) -> Self {
-        let map = Arc::new(LeaderMap { wave: 0, ballots: vec![Ballot::default(); shards.into()] });
-        Self { map, wave_us: None, active_since_us: 0, has_news: false, quiet_until_us: 0 }
+        let map = Arc::new(LeaderMap {
+            wave: 0,
+            ballots: vec![Ballot::default(); shards.into()],
+            moved: Vec::new(),
+        });
+        Self { map, slots: None, wave_us: None, active_since_us: 0, has_news: false, quiet_until_us: 0 }
     }
 
     pub fn ballot(&self, shard: ShardId) -> Ballot {
@@ -80,12 +88,13 @@ impl Gossip {
         }
     }
 
-    pub fn receive(&mut self, theirs: &LeaderMap, cx: &Context) {
+    pub fn receive(&mut self, theirs: &LeaderMap, cx: &mut Context) {
         if *theirs == *self.map || theirs.ballots.len() != self.map.ballots.len() {
             return;
         }
         // Either the sender is behind this node, or this node's other neighbours may be.
         self.has_news = true;
+        cx.learn_slots(&theirs.moved);
         if theirs.wave > self.map.wave {
             self.join(theirs.wave, cx.monotonic_us);
         }
@@ -98,6 +107,11 @@ impl Gossip {
 
     /// Tells the neighbours of any news, and returns when to be called again.
     pub fn flush(&mut self, cx: &mut Context) -> u64 {
+        if self.slots.as_ref() != Some(&cx.settings.slots) {
+            let moved = self.slots.insert(cx.settings.slots.clone()).moved();
+            self.has_news |= !moved.is_empty();
+            Arc::make_mut(&mut self.map).moved = moved;
+        }
         if self.has_news && cx.now_us >= self.quiet_until_us {
             (self.has_news, self.quiet_until_us) = (false, cx.now_us + cx.timing.sweep_us);
             for node in neighbours(cx.me, cx.settings.slots.shards(), cx.settings.replicas) {

@@ -1,8 +1,8 @@
 //! Ranges of a collection's elements, and of slots.
 
-use std::ops::{Bound, ControlFlow, RangeBounds};
+use std::ops::{Bound, RangeBounds};
 
-use skein_data::{Blob, slot_of};
+use skein_data::{Blob, Export, Exported, slot_of};
 
 use super::*;
 
@@ -64,28 +64,43 @@ fn slots_move_to_another_store_with_all_that_they_own() {
         source.write(Due { deadline_ms: 7, name: name.into() }.entry(), Some(record(0, 0)));
     }
     source.fill(1);
-    let (pinned, slots) = (source.reader.pin(), 4_000..=12_000);
-    let is_moved = |key: &Key| {
-        let name = match key.space {
-            Space::Deadline => Due::in_entry(&key.name).1,
-            Space::Element => Key::in_element_name(&key.name).0,
-            Space::Deletion => Key::in_deletion_name(&key.name),
-            _ => &key.name,
-        };
-        slots.contains(&slot_of(name))
-    };
+    let slots = 4_000..=12_000;
+    let is_moved = |key: &Key| key.moves_with().is_some_and(|slot| slots.contains(&slot));
+    source.write(Key::token("{0}token"), Some(record(1, 9)));
+    source.write(Key::all().deletion(), Some(record(1, 0)));
+    source.checkpoint(0);
     let expected: Model = source.model.clone().into_iter().filter(|(key, _)| is_moved(key)).collect();
-    assert!(encoding::SPACES.iter().all(|&space| expected.keys().any(|key| key.space == space)));
-    (2..20).for_each(|timestamp| source.fill(timestamp));
+    let has = |space| expected.keys().any(|key| key.space == space);
+    assert!(encoding::SPACES.into_iter().all(|space| has(space) == (space != Space::Deadline)));
+    source.settle();
 
-    let exported = pinned.export_slots(slots.clone(), |key, record| {
-        source.write(key.clone(), None);
-        target.write(key, Some(record));
-        ControlFlow::Continue(())
-    });
+    // Each row comes once, whatever the size of the answers, although the checkpoints change meanwhile.
+    let mut export = Export { slots: slots.clone(), after: None, enough_bytes: 1, has_records: true };
+    let mut places = Vec::new();
+    for turn in 0.. {
+        export.enough_bytes = [1, 100, 3_000][turn % 3];
+        let Exported { rows, last } = source.reader.pin().export(&export).unwrap();
+        for (key, record) in rows.unpack() {
+            places.push((key.moves_with(), key.space));
+            target.write(key, record);
+        }
+        if turn % 16 == 0 {
+            source.write(key(KEYS + 1), None);
+            source.checkpoint(0);
+        }
+        export.after = last;
+        if export.after.is_none() {
+            break;
+        }
+    }
+    assert!(target.model == expected && places.len() == expected.len() && places.is_sorted());
+    let all = Export { slots: 0..=slot_of(b""), enough_bytes: usize::MAX, has_records: false, ..export };
     assert!(
-        exported.unwrap().is_continue() && target.model == expected && !source.model.keys().any(is_moved)
+        !source.reader.pin().export(&all).unwrap().rows.unpack().contains(&(Key::all().deletion(), None))
     );
+    let names = source.reader.pin().export(&Export { slots: slots.clone(), ..all }).unwrap().rows.unpack();
+    names.into_iter().for_each(|(key, record)| source.write(key, record));
+    assert!(!source.model.keys().any(is_moved));
     [source, target].iter().for_each(Rig::check);
 }
 

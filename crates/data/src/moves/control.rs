@@ -1,0 +1,163 @@
+//! The steps of a move, and what they write.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::Rows;
+use crate::executor::END_OF_TIME_MS;
+use crate::{Due, Key, Op, Output, Part, ShardId, Space, Step, Timestamp, TokenWindow, Transaction, Write};
+
+/// The counter of the final timestamp of a move's [`ControlOp::Begin`]. A repeated request therefore begins another move.
+pub type MoveId = u64;
+
+/// Which slots go where.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Handover {
+    /// The first slot.
+    pub first: u16,
+    /// The last slot.
+    pub last: u16,
+    /// The source.
+    pub from: ShardId,
+    /// The target.
+    pub to: ShardId,
+}
+
+impl Handover {
+    /// Its slots.
+    pub fn slots(&self) -> RangeInclusive<u16> {
+        self.first..=self.last
+    }
+}
+
+/// A step that changes which slots a shard has. It is the only step of its transaction. Its key is [`Key::all`], so it conflicts
+/// with other controls, with flushes and with the taking of snapshots.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Control {
+    /// The slots and the shards that it concerns.
+    pub handover: Handover,
+    /// What it does.
+    pub action: ControlOp,
+}
+
+/// What a [`Control`] does. This is a stored format: add variants only at the end.
+///
+/// One that does not fit the shard's state ends in a conflict, unless it says otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ControlOp {
+    /// At both shards: starts a move, and outputs its id.
+    Begin,
+    /// At the target: stores rows, which it does not serve yet, and outputs its time. If another chunk is due, it is declined, and the
+    /// position is that chunk's number.
+    Load {
+        /// The move.
+        id: MoveId,
+        /// How many chunks have come before.
+        number: u32,
+        /// What to add to a deadline, to get one in the target's time.
+        shift_ms: i64,
+        /// Keys come no later than their pages.
+        rows: Rows,
+    },
+    /// At the source: stops serving the slots. They may end sooner than those of the `Begin`, and the others then stay.
+    Seal(MoveId),
+    /// At both shards: gives the sealed slots to the target. It is declined if it comes too early.
+    Flip {
+        /// The move.
+        id: MoveId,
+        /// How many chunks the target must have.
+        chunks: u32,
+        /// The time that the target must have reached, so that no key has more of its lifetime left than at the seal.
+        not_before_ms: u64,
+        /// The source may have forgotten the tokens that were sent before this.
+        token_floor_ms: u64,
+    },
+    /// At this one of the two shards: ends the move. The source serves again, and the target's rows become leftovers.
+    Cancel(MoveId, ShardId),
+    /// At `handover.from`: deletes rows of slots that the shard neither owns nor loads.
+    Drop {
+        /// Their names.
+        rows: Rows,
+        /// They are the last of these leftovers.
+        ends: Option<MoveId>,
+    },
+    /// At `handover.from`: takes it that the slots went to `handover.to` at this epoch. Only a shard that has lost commits needs that.
+    Adopt(Timestamp),
+}
+
+impl Control {
+    /// The transaction that consists of it.
+    pub fn request(self) -> Transaction {
+        let step = Step { position: 0, key: Key::all(), op: Op::Control(Box::new(self)) };
+        Transaction { steps: vec![step], token: None }
+    }
+
+    /// Its destinations.
+    pub fn shards(&self) -> Vec<ShardId> {
+        let Handover { from, to, .. } = self.handover;
+        match self.action {
+            ControlOp::Begin | ControlOp::Flip { .. } => vec![from, to],
+            ControlOp::Load { .. } => vec![to],
+            ControlOp::Cancel(_, shard) => vec![shard],
+            ControlOp::Seal(_) | ControlOp::Drop { .. } | ControlOp::Adopt(_) => vec![from],
+        }
+    }
+
+    /// The slots that it locks against every claim, because it changes whether they are served.
+    ///
+    /// A flip needs no such lock. The source has stopped serving already, and a part that the target has proposed before it is never served.
+    pub fn locked_slots(&self) -> Option<RangeInclusive<u16>> {
+        match self.action {
+            ControlOp::Seal(_) | ControlOp::Adopt(_) => Some(self.handover.slots()),
+            ControlOp::Cancel(_, shard) if shard == self.handover.from => Some(self.handover.slots()),
+            _ => None,
+        }
+    }
+
+    /// The rows that it writes or deletes.
+    pub fn rows(&self) -> Option<&Rows> {
+        match &self.action {
+            ControlOp::Load { rows, .. } | ControlOp::Drop { rows, .. } => Some(rows),
+            _ => None,
+        }
+    }
+
+    /// What it outputs if it fits.
+    pub fn outputs(&self, window: TokenWindow, timestamp: Timestamp) -> Vec<(u32, Output)> {
+        match self.action {
+            ControlOp::Begin => vec![(0, Output::Integer(timestamp.counter as i64))],
+            ControlOp::Load { .. } => vec![(0, Output::Integer(window.now_ms as i64))],
+            _ => Vec::new(),
+        }
+    }
+
+    /// What it writes if it commits. The dates of loaded rows become those of this shard.
+    pub(crate) fn writes(&self, window: TokenWindow) -> Vec<Write> {
+        let mut writes = self.rows().map(Rows::unpack).unwrap_or_default();
+        let ControlOp::Load { shift_ms, .. } = self.action else { return writes };
+        let mut entries = Vec::new();
+        for (key, record) in &mut writes {
+            let Some(date) = record.as_mut().and_then(|record| record.deadline_ms.as_mut()) else { continue };
+            match key.space {
+                Space::Token => *date = window.token_clock_ms.max(*date),
+                Space::Deletion => *date = window.period,
+                _ => {
+                    *date = date.saturating_add_signed(shift_ms).min(END_OF_TIME_MS);
+                    let entry = Due { deadline_ms: *date, name: key.name.clone() }.entry();
+                    entries.push((entry, Some(Due::entry_record())));
+                }
+            }
+        }
+        writes.append(&mut entries);
+        writes
+    }
+}
+
+impl Part {
+    /// The control, if the part is one.
+    #[inline]
+    pub fn control(&self) -> Option<&Control> {
+        if let [Step { op: Op::Control(control), .. }] = &self.steps[..] { Some(control) } else { None }
+    }
+}

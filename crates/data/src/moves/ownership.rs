@@ -1,0 +1,241 @@
+//! Which slots a shard serves, and how controls change that.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Control, ControlOp, Handover, MoveId};
+use crate::{Key, Part, Rejection, ShardId, SlotMap, SlotRange, Timestamp, TokenWindow, Verdict, slot_of};
+
+/// What a shard's log says about slots. The default is that of a cluster in which none has ever moved. This is a stored format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardState {
+    /// The ranges that have moved. This shard's own are exact, and the others may be out of date.
+    pub moved: Vec<SlotRange>,
+    /// The move that it takes part in.
+    pub moving: Option<Move>,
+    /// The oldest first.
+    pub leftovers: Vec<Leftovers>,
+    /// The former owners of its slots may have forgotten the tokens that were sent before this.
+    pub token_floor_ms: u64,
+}
+
+/// A move, as one of its two shards knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Move {
+    /// Its id.
+    pub id: MoveId,
+    /// Which slots go where.
+    pub handover: Handover,
+    /// At the target, how many chunks have been loaded.
+    pub chunks: u32,
+    /// At the source, whether the slots are sealed.
+    pub is_sealed: bool,
+}
+
+/// Slots of which a shard may have rows that it must delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Leftovers {
+    /// The move that has left them.
+    pub id: MoveId,
+    /// The first slot.
+    pub first: u16,
+    /// The last slot.
+    pub last: u16,
+}
+
+/// A shard's state, together with the map that it makes.
+#[derive(Clone, Debug)]
+pub struct Ownership {
+    shard: ShardId,
+    map: SlotMap,
+    state: ShardState,
+    /// The shard has never taken part in a move, so no delegate can have sent it a key of another.
+    is_as_founded: bool,
+}
+
+fn overlap(a: &RangeInclusive<u16>, b: RangeInclusive<u16>) -> bool {
+    a.start() <= b.end() && b.start() <= a.end()
+}
+
+impl Ownership {
+    /// For `shard` of a cluster that was founded with the map `founding`.
+    pub fn new(shard: ShardId, founding: &SlotMap, state: ShardState) -> Self {
+        let is_as_founded = state == ShardState::default();
+        Self { shard, map: founding.with_all(&state.moved), state, is_as_founded }
+    }
+
+    /// The state.
+    pub fn state(&self) -> &ShardState {
+        &self.state
+    }
+
+    /// The owners, as far as the shard's log knows them.
+    pub fn map(&self) -> &SlotMap {
+        &self.map
+    }
+
+    fn sealed(&self) -> Option<RangeInclusive<u16>> {
+        self.state.moving.filter(|moving| moving.is_sealed).map(|moving| moving.handover.slots())
+    }
+
+    /// The slots from `slot` on that are served and have its epoch, unless it is not served.
+    pub fn served_from(&self, slot: u16) -> Option<SlotRange> {
+        let range = Some(*self.map.range_of(slot)).filter(|range| range.owner == self.shard)?;
+        let last = match self.sealed() {
+            Some(sealed) if sealed.contains(&slot) => return None,
+            Some(sealed) if *sealed.start() > slot => range.last.min(sealed.start() - 1),
+            _ => range.last,
+        };
+        Some(SlotRange { first: slot, last, ..range })
+    }
+
+    /// The slots of the part's keys and tokens that are not served, or were not yet when the shard's clock stood at `clock`.
+    pub fn unserved<'a>(&'a self, part: &'a Part, clock: u64) -> impl Iterator<Item = u16> + 'a {
+        // Thousands of steps can share one long key.
+        let mut last = None;
+        let keys = part.claimed_keys().filter(move |&key: &&Key| last.replace(key) != Some(key));
+        let is_unserved =
+            move |&slot: &u16| self.served_from(slot).is_none_or(|it| it.epoch.counter >= clock);
+        keys.map(|key| slot_of(&key.name)).filter(is_unserved)
+    }
+
+    /// Whether a part that arrives now may run here.
+    #[inline]
+    pub fn serves(&self, part: &Part) -> bool {
+        self.is_as_founded || self.unserved(part, u64::MAX).next().is_none()
+    }
+
+    /// Whether one that was proposed at `proposal` may. The times of its proposal do not hold for slots that have come since.
+    pub fn still_serves(&self, part: &Part, proposal: Timestamp) -> bool {
+        self.is_as_founded || self.unserved(part, proposal.counter).next().is_none()
+    }
+
+    /// Whether the shard neither owns nor loads any of these slots.
+    pub fn is_foreign(&self, slots: RangeInclusive<u16>) -> bool {
+        !self.is_moving(&slots) && self.map.ranges_in(slots).iter().all(|range| range.owner != self.shard)
+    }
+
+    /// Whether the shard owns all these slots.
+    pub fn owns(&self, slots: RangeInclusive<u16>) -> bool {
+        self.map.ranges_in(slots).iter().all(|range| range.owner == self.shard)
+    }
+
+    /// Whether its move concerns any of these slots.
+    pub fn is_moving(&self, slots: &RangeInclusive<u16>) -> bool {
+        self.state.moving.is_some_and(|moving| overlap(slots, moving.handover.slots()))
+    }
+
+    fn has_leftovers(&self, slots: &RangeInclusive<u16>) -> bool {
+        self.state.leftovers.iter().any(|left| overlap(slots, left.first..=left.last))
+    }
+
+    /// The verdict on a control.
+    pub fn certify(&self, control: &Control, window: TokenWindow, timestamp: Timestamp) -> Verdict {
+        match self.objection(control, window) {
+            Some(rejection) => Verdict::No(rejection),
+            None => Verdict::Yes(control.outputs(window, timestamp)),
+        }
+    }
+
+    fn objection(&self, Control { handover, action }: &Control, window: TokenWindow) -> Option<Rejection> {
+        let (slots, is_source) = (handover.slots(), handover.from == self.shard);
+        let named = |id: &MoveId| self.state.moving.filter(|moving| moving.id == *id);
+        let fits = match action {
+            _ if !self.map.has(&slots, handover.to) => false,
+            ControlOp::Begin if self.state.moving.is_some() || handover.from == handover.to => false,
+            ControlOp::Begin if is_source => self.owns(slots),
+            ControlOp::Begin => !self.has_leftovers(&slots) && self.is_foreign(slots),
+            ControlOp::Load { id, number, .. } => match named(id) {
+                Some(Move { chunks, .. }) if chunks != *number => {
+                    return Some(Rejection::Declined { position: chunks });
+                }
+                moving => moving.is_some(),
+            },
+            ControlOp::Seal(id) => named(id).is_some(),
+            ControlOp::Flip { id, .. } if is_source => named(id).is_some_and(|moving| moving.is_sealed),
+            ControlOp::Flip { id, chunks, not_before_ms, .. } => match named(id) {
+                Some(_) if window.now_ms < *not_before_ms => {
+                    return Some(Rejection::Declined { position: 0 });
+                }
+                moving => moving.is_some_and(|moving| moving.chunks == *chunks),
+            },
+            ControlOp::Cancel(id, _) => named(id).is_some(),
+            ControlOp::Drop { .. } => self.is_foreign(slots),
+            ControlOp::Adopt(epoch) => {
+                let is_news = self.map.ranges_in(slots.clone()).iter().all(|range| range.epoch < *epoch);
+                is_news && !self.is_moving(&slots) && !self.has_leftovers(&slots)
+            }
+        };
+        (!fits).then_some(Rejection::Conflict)
+    }
+
+    /// Takes in a control that has committed at `timestamp`.
+    pub fn apply(&mut self, &Control { handover, ref action }: &Control, timestamp: Timestamp) {
+        let (state, Handover { first, last, to, .. }) = (&mut self.state, handover);
+        self.is_as_founded = false;
+        match *action {
+            ControlOp::Begin => {
+                state.moving = Some(Move { id: timestamp.counter, handover, chunks: 0, is_sealed: false })
+            }
+            ControlOp::Load { .. } => state.moving.iter_mut().for_each(|moving| moving.chunks += 1),
+            ControlOp::Seal(id) => state.moving = Some(Move { id, handover, chunks: 0, is_sealed: true }),
+            ControlOp::Flip { id, token_floor_ms, .. } => {
+                state.moving = None;
+                if to == self.shard {
+                    state.token_floor_ms = state.token_floor_ms.max(token_floor_ms);
+                } else {
+                    state.leftovers.push(Leftovers { id, first, last });
+                }
+                self.learn(&[SlotRange { first, last, owner: to, epoch: timestamp }]);
+            }
+            ControlOp::Cancel(..) => self.end_move(),
+            ControlOp::Drop { ends, .. } => {
+                state.leftovers.retain(|left| Some(*left) != ends.map(|id| Leftovers { id, first, last }))
+            }
+            ControlOp::Adopt(epoch) => {
+                state.leftovers.extend((to != self.shard).then_some(Leftovers {
+                    id: epoch.counter,
+                    first,
+                    last,
+                }));
+                self.learn(&[SlotRange { first, last, owner: to, epoch }]);
+            }
+        }
+    }
+
+    /// Ends the move without a flip. A flush does that too, since it removes what has been loaded, and not what is on its way.
+    pub fn end_move(&mut self) {
+        if let Some(Move { id, handover: Handover { first, last, to, .. }, .. }) = self.state.moving.take()
+            && to == self.shard
+        {
+            self.state.leftovers.push(Leftovers { id, first, last });
+        }
+    }
+
+    /// Notes new owners. Only a control may do that for slots which the shard gains or loses.
+    pub fn learn(&mut self, news: &[SlotRange]) {
+        self.map = self.map.with_all(news);
+        (self.state.moved, self.is_as_founded) = (self.map.moved(), false);
+    }
+
+    /// What `hints` has that is newer: the ranges that this shard gains or loses by it, and the others.
+    pub fn news_in(&self, hints: &SlotMap) -> (Vec<SlotRange>, Vec<SlotRange>) {
+        let (mut own, mut others) = (Vec::new(), Vec::new());
+        for hint in hints.ranges() {
+            for known in self.map.ranges_in(hint.slots()).iter().filter(|known| known.epoch < hint.epoch) {
+                let news = SlotRange {
+                    first: known.first.max(hint.first),
+                    last: known.last.min(hint.last),
+                    ..*hint
+                };
+                if [known.owner, hint.owner].contains(&self.shard) {
+                    own.push(news)
+                } else {
+                    others.push(news)
+                }
+            }
+        }
+        (own, others)
+    }
+}

@@ -1,0 +1,113 @@
+//! Rows on their way from one store to another.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Cost, Key, Record, Space, Write};
+
+/// Writes, encoded. Only the thread that reads them from a store, and those that write them to one, look inside.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rows {
+    count: u32,
+    /// Whether any is a key with a deadline.
+    pub has_deadlines: bool,
+    packed: Blob,
+}
+
+impl Rows {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// What writing them costs.
+    pub fn cost(&self) -> Cost {
+        Cost { records: self.count.into(), bytes: self.packed.len() as u64 }
+    }
+
+    /// The writes.
+    pub fn unpack(&self) -> Vec<Write> {
+        let mut rest = &self.packed[..];
+        let next = |_| {
+            let write;
+            (write, rest) = postcard::take_from_bytes(rest).expect("a checksummed block holds whole rows");
+            write
+        };
+        (0..self.count).map(next).collect()
+    }
+}
+
+impl fmt::Debug for Rows {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} rows", self.count)
+    }
+}
+
+/// Collects [`Rows`].
+#[derive(Default)]
+pub struct RowsBuilder {
+    rows: Rows,
+    packed: Vec<u8>,
+}
+
+impl RowsBuilder {
+    /// Adds a write.
+    pub fn push(&mut self, key: &Key, record: Option<&Record>) {
+        postcard::to_io(&(key, record), &mut self.packed).expect("a row can be encoded");
+        self.rows.count += 1;
+        self.rows.has_deadlines |=
+            key.space == Space::Data && record.is_some_and(|it| it.deadline_ms.is_some());
+    }
+
+    /// The size so far.
+    pub fn bytes(&self) -> usize {
+        self.packed.len()
+    }
+
+    /// The rows.
+    pub fn finish(self) -> Rows {
+        Rows { packed: self.packed.into(), ..self.rows }
+    }
+}
+
+/// A request for the next rows of some slots, from a store's last durable checkpoint.
+///
+/// They come slot by slot, and in each slot keys come before their pages. The expiry index, the record of the last flush, and what the
+/// checkpoint counts as forgotten are left out.
+#[derive(Clone, Debug)]
+pub struct Export {
+    /// The slots.
+    pub slots: RangeInclusive<u16>,
+    /// The last row of the previous answer.
+    pub after: Option<Key>,
+    /// The answer ends with the row that takes it to this size.
+    pub enough_bytes: usize,
+    /// If not, the rows are deletions.
+    pub has_records: bool,
+}
+
+/// The answer to an [`Export`].
+#[derive(Clone, Debug)]
+pub struct Exported {
+    /// The rows.
+    pub rows: Rows,
+    /// The last of them, unless no more follow.
+    pub last: Option<Key>,
+}
+
+impl Export {
+    /// The answer, given a store's rows from [`after`](Self::after) on. Each has its record only if that is wanted.
+    pub fn collect<E>(&self, rows: impl Iterator<Item = Result<Write, E>>) -> Result<Exported, E> {
+        let mut builder = RowsBuilder::default();
+        for row in rows {
+            let (key, record) = row?;
+            builder.push(&key, record.as_ref());
+            if builder.bytes() >= self.enough_bytes {
+                return Ok(Exported { rows: builder.finish(), last: Some(key) });
+            }
+        }
+        Ok(Exported { rows: builder.finish(), last: None })
+    }
+}

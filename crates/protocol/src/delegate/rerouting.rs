@@ -1,0 +1,65 @@
+//! Requests that have gone to a shard which does not serve their keys.
+//!
+//! The leader's notice names the new owners, and the request is split again. If there are none yet, its slots are sealed for a moment, and
+//! it is sent again after a pause. A script is run again instead, since what it saw of lifetimes was in the former owner's time.
+
+use std::sync::Arc;
+
+use skein_data::{Answer, KeySource, Part, SlotRange, Transaction};
+
+use super::continuations::Requester;
+use super::quotas::Footprint;
+use super::{Delegate, Job};
+use crate::context::Context;
+use crate::{Mark, PreparedPart, TxnId};
+
+impl Delegate {
+    /// The attempt is refused only by its outcome, since the leader that abandons it may yet be deposed.
+    pub fn on_moved(&mut self, id: TxnId, hints: &[SlotRange], cx: &mut Context) {
+        cx.learn_slots(hints);
+        if let Some(attempt) = self.attempt_mut(id, cx) {
+            attempt.is_misrouted = true;
+        }
+    }
+
+    /// Continues a request whose attempt has changed nothing, because some shard did not serve its part.
+    #[cold]
+    pub(super) fn reroute(&mut self, mut job: Job, cx: &mut Context) {
+        cx.mark(Mark::Rerouted);
+        match &job.requester {
+            // The new owner sees to its own keys, and a postponed request finds out by itself.
+            Requester::Postponed(_) | Requester::ActiveExpiry => {
+                return self.reply(job, Ok(Answer::Committed(Vec::new())), cx);
+            }
+            Requester::Walker(walker) if walker.walk.source != KeySource::Store => {
+                return self.restart_walk(job, cx);
+            }
+            _ => {}
+        }
+        if job.parts.iter().all(|(shard, part)| part.is_for(*shard, &cx.settings.slots)) {
+            job.misses = job.misses.saturating_add(1);
+            job.not_before_us =
+                cx.now_us + (u64::from(job.misses) * cx.timing.sweep_us / 2).min(cx.timing.patience_us);
+            return self.held.push(job);
+        }
+        let is_script = |part: &PreparedPart| part.program().is_some() || part.has_expectations();
+        if job.script_run.is_some() || job.parts.iter().any(|(_, part)| is_script(part)) {
+            return self.reply(job, Ok(Answer::Stale(Box::default())), cx);
+        }
+        let parts =
+            Transaction::join(job.parts.iter().map(|(_, part)| Part::clone(part))).split(&cx.settings.slots);
+        let (is_sparse, is_urgent) = (job.footprint.is_sparse, job.is_urgent());
+        let prepare = |part| {
+            let mut part = PreparedPart::from(part);
+            (part.is_sparse, part.is_urgent) = (is_sparse, is_urgent);
+            Arc::new(part)
+        };
+        job.parts = parts.into_iter().map(|(shard, part)| (shard, prepare(part))).collect();
+        self.quotas.leave(job.footprint);
+        job.footprint =
+            Footprint::new(job.parts.iter().map(|(shard, _)| *shard), job.footprint.bytes, is_sparse);
+        self.quotas.enter(job.footprint);
+        job.misses = 0;
+        self.resume(job);
+    }
+}

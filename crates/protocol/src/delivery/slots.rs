@@ -1,0 +1,252 @@
+//! Keeping a leader to the slots that its shard serves, and running the [controls](skein_data::Control) that change them.
+//!
+//! A part is checked twice. On arrival it is rejected, with word of the new owners, unless all its keys and tokens are served. In its turn
+//! it gets [`Verdict::Moved`] unless they still are. That verdict carries no news, because every leader must vote alike. A read is checked
+//! when it is evaluated.
+//!
+//! A control's rows bypass the overlay, since nobody may read them yet. So a flip waits until the store has them all.
+
+use std::sync::Arc;
+
+use skein_data::{
+    Applied, Control, ControlOp, MoveId, Ownership, Part, SlotRange, Timestamp, Verdict, Write,
+};
+
+use super::certify::Run;
+use super::changes::Changes;
+use super::flow::Objection;
+use super::{Entry, Env, Open, Scheduler};
+use crate::context::Context;
+use crate::{Decision, Index, Mark, Notice, TxnId};
+
+/// A rejection names the owners of no more ranges than this. The next attempt hears of the others.
+const MAX_HINTS: usize = 64;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Slots {
+    /// As of the last delivery, which may not have committed yet.
+    pub ownership: Ownership,
+    /// The log up to this block has that state.
+    pub index: Index,
+    /// The same for its leftovers.
+    pub left_index: Index,
+    /// The last move out of this shard that this leader has seen begin.
+    pub last_begun: MoveId,
+    /// What has been written in that move's slots, while it lasts.
+    pub changes: Option<Changes>,
+    /// A part with a later proposal was admitted under the present state.
+    changed_at: u64,
+    /// The last block whose rows have bypassed the overlay.
+    bypassed: Index,
+    applied: Index,
+    /// The controls that wait for the store to apply that block.
+    awaiting_store: Vec<TxnId>,
+    /// The controls that may be open.
+    controls: Vec<TxnId>,
+    /// No control is open, no move is under way, and every open part was admitted under the present state. Only a sweep sets it.
+    pub(super) is_quiet: bool,
+}
+
+impl Slots {
+    pub(super) fn new(start: Index, clock: u64, env: &Env) -> Self {
+        let state = skein_data::ShardState::clone(&env.txn_table.shard_state);
+        Self {
+            ownership: Ownership::new(env.cx.me.shard, &env.cx.founding_slots, state),
+            index: start,
+            left_index: start,
+            last_begun: 0,
+            changes: None,
+            changed_at: clock,
+            bypassed: 0,
+            applied: start,
+            awaiting_store: Vec::new(),
+            controls: Vec::new(),
+            is_quiet: false,
+        }
+    }
+
+    pub fn awaits_store(&self) -> bool {
+        !self.awaiting_store.is_empty()
+    }
+
+    pub(super) fn on_control_opened(&mut self, id: TxnId) {
+        self.controls.push(id);
+        self.is_quiet = false;
+    }
+
+    /// Whether an open transaction has keys that are no longer served. Once it has its lock, that cannot change.
+    #[inline]
+    pub(super) fn has_lost(&self, open: &Open) -> bool {
+        let proposal = open.proposed.timestamp;
+        proposal.counter <= self.changed_at && !self.ownership.still_serves(&open.part, proposal)
+    }
+
+    /// Objects to a part or a read that has just arrived, or is being evaluated, unless it is served.
+    #[inline]
+    pub(super) fn screen(&self, id: TxnId, part: &Part, cx: &Context) -> Result<(), Objection> {
+        if self.ownership.serves(part) {
+            return Ok(());
+        }
+        let notice = moved(id, self.ownership.unserved(part, u64::MAX), cx);
+        Err(Objection { mark: Mark::AbandonedMoved, notice: Some(notice) })
+    }
+}
+
+/// Tells a delegate what this node knows of these slots.
+#[cold]
+pub(super) fn moved(id: TxnId, slots: impl Iterator<Item = u16>, cx: &Context) -> Notice {
+    let mut hints = Vec::<SlotRange>::new();
+    for range in slots.map(|slot| cx.settings.slots.range_of(slot)) {
+        if hints.len() < MAX_HINTS && !hints.contains(range) {
+            hints.push(*range);
+        }
+    }
+    Notice::Moved(id, hints)
+}
+
+impl Scheduler {
+    /// The run of a part that no executor need look at: a control, or one whose keys have moved.
+    #[inline]
+    pub(super) fn run_by_slots(&self, id: TxnId, run: Run) -> Option<Applied> {
+        if self.slots.is_quiet {
+            return None;
+        }
+        let open = &self.open[&id];
+        let (timestamp, voted) = match run {
+            Run::Vote(timestamp) | Run::VoteAt(timestamp, _) => (timestamp, None),
+            Run::Delivery(decision) => (decision.timestamp, Some(open.proposed.own_verdict(decision))),
+        };
+        let Some(control) = open.part.control() else {
+            return (voted.is_none() && self.slots.has_lost(open)).then(|| Applied::of(Verdict::Moved));
+        };
+        let verdict = match voted {
+            Some(no @ Verdict::No(_)) => no.clone(),
+            _ => self.slots.ownership.certify(control, open.proposed.window, timestamp),
+        };
+        Some(Applied::of(verdict))
+    }
+
+    /// Whether a transaction whose turn has come must not go on yet. It is woken when it may.
+    pub(super) fn is_held_by_slots(&mut self, id: TxnId, cx: &Context) -> bool {
+        let open = &self.open[&id];
+        // A script whose keys have gone is not run again, and so votes like any other part.
+        if open.program.is_some() && self.slots.has_lost(open) {
+            self.leave_to_vote(id);
+            return true;
+        }
+        self.awaits_rows(id, cx)
+    }
+
+    /// Whether a control must first wait for the store. A flip must, and so does a load without rows, by which the mover finds out that
+    /// the target has caught up.
+    fn awaits_rows(&mut self, id: TxnId, cx: &Context) -> bool {
+        let Slots { bypassed, applied, awaiting_store, .. } = &mut self.slots;
+        let needs_rows = |control: &Control| match &control.action {
+            ControlOp::Load { rows, .. } => rows.is_empty(),
+            ControlOp::Flip { .. } | ControlOp::Adopt(_) => control.handover.to == cx.me.shard,
+            _ => false,
+        };
+        let waits = bypassed > applied && self.open[&id].part.control().is_some_and(needs_rows);
+        awaiting_store.extend(waits.then_some(id));
+        waits
+    }
+
+    pub(super) fn wake_controls(&mut self, applied: Index) {
+        self.slots.applied = applied;
+        if self.slots.bypassed <= applied {
+            let woken = self.slots.awaiting_store.drain(..).filter_map(|id| self.open.get(&id));
+            woken.for_each(|open| self.conflicts.wake(open.lock));
+        }
+    }
+
+    /// Changes the state by a delivery that is about to be logged, if that is a control, or a flush during a move. The new state goes into
+    /// the same block. Returns the cost of the control's rows.
+    #[inline]
+    pub(super) fn change_slots(
+        &mut self,
+        id: TxnId,
+        decision: &Decision,
+        writes: &[Write],
+        env: &mut Env,
+    ) -> u64 {
+        if self.slots.is_quiet {
+            return 0;
+        }
+        let (index, part) =
+            (env.group.log().tail().index + 1, self.open.get(&id).map(|open| open.part.clone()));
+        let leftovers = self.slots.ownership.state().leftovers.len();
+        let has_committed = || decision.verdicts.iter().all(|verdict| matches!(verdict, Verdict::Yes(_)));
+        let control = part.as_ref().and_then(|part| part.control()).filter(|_| has_committed());
+        if let Some(control) = control {
+            self.deliver_control(control, decision.timestamp, index, env.cx);
+        } else if self.slots.ownership.state().moving.is_some()
+            && writes.first().is_some_and(|(key, _)| key.space == skein_data::Space::All)
+        {
+            self.slots.ownership.end_move();
+        } else {
+            self.slots.changes.iter_mut().for_each(|changes| changes.add(index, writes));
+            return 0;
+        }
+        let Slots { ownership, changes, left_index, .. } = &mut self.slots;
+        if ownership.state().leftovers.len() > leftovers {
+            *left_index = index;
+        }
+        changes.take_if(|_| ownership.state().moving.is_none());
+        env.cx.learn_slots(&ownership.state().moved);
+        env.log_with_next(Entry::Slots(Arc::new(ownership.state().clone())));
+        (self.slots.index, self.slots.changed_at) = (index, self.leader.clock());
+        control.and_then(Control::rows).map_or(0, |rows| rows.cost().bytes)
+    }
+
+    fn deliver_control(&mut self, control: &Control, timestamp: Timestamp, index: Index, cx: &mut Context) {
+        let (slots, is_target) = (&mut self.slots, control.handover.to == cx.me.shard);
+        slots.ownership.apply(control, timestamp);
+        match control.action {
+            ControlOp::Begin if !is_target => {
+                cx.mark(Mark::MoveBegan);
+                slots.last_begun = timestamp.counter;
+                slots.changes = Some(Changes::new(control.handover.slots(), index));
+            }
+            ControlOp::Seal(_) => cx.mark(Mark::SlotsSealed),
+            ControlOp::Cancel(..) => cx.mark(Mark::MoveCancelled),
+            ControlOp::Flip { token_floor_ms, .. } if is_target => {
+                cx.mark(Mark::SlotsArrived);
+                self.timekeeper.raise_floor(token_floor_ms);
+                self.overlay.reload(control.handover.slots(), slots.bypassed);
+            }
+            ControlOp::Adopt(_) if is_target => self.overlay.reload(control.handover.slots(), slots.bypassed),
+            _ if control.rows().is_some_and(|rows| !rows.is_empty()) => slots.bypassed = index,
+            _ => {}
+        }
+    }
+
+    /// Logs who owns slots that this shard neither gains nor loses, so that its nodes still know after a restart.
+    pub(crate) fn log_owners(&mut self, news: &[SlotRange], env: &mut Env) {
+        self.slots.ownership.learn(news);
+        env.log(Entry::Slots(Arc::new(self.slots.ownership.state().clone())));
+    }
+
+    /// The time of the shard, and the time before which it may have forgotten a token's `SENT`.
+    pub(crate) fn time_and_token_floor_ms(&mut self, cx: &Context) -> (u64, u64) {
+        let window = self.timekeeper.window(cx);
+        (window.now_ms, window.floor_ms.max(self.slots.ownership.state().token_floor_ms))
+    }
+
+    /// Abandons the controls that wait for long, since others wait behind them. Their senders try again.
+    pub(super) fn sweep_controls(&mut self, env: &mut Env) {
+        self.slots.controls.retain(|id| self.open.contains_key(id));
+        let Slots { controls, ownership, changed_at, is_quiet, .. } = &mut self.slots;
+        *is_quiet = *is_quiet
+            || (controls.is_empty()
+                && ownership.state().moving.is_none()
+                && self.open.values().all(|open| open.proposed.timestamp.counter > *changed_at));
+        for id in self.slots.controls.clone() {
+            let open = &self.open[&id];
+            let is_slow = env.cx.now_us - open.timers.opened_us > env.cx.timing.failover_us()
+                && self.conflicts.waits_for(open.lock).is_some();
+            if open.may_be_abandoned() && (is_slow || self.conflicts.waits_for_doubt(open.lock)) {
+                self.abandon(id, Mark::AbandonedControl, env);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The chunks of rows on their way to the target, which takes them only in order.
+
+use std::collections::VecDeque;
+
+use skein_data::{Answer, Control, ControlOp, Handover, MoveId, Output, Rejection, Rows};
+
+use super::{Errand, MoveError, Tools};
+
+/// How many chunks may be under way.
+const WINDOW: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Loads {
+    /// How many the target is known to have.
+    pub confirmed: u32,
+    /// The later ones.
+    unconfirmed: VecDeque<Control>,
+    /// Those that are in flight, each with its number and the source's time before it was sent.
+    sent: Vec<(Errand, u32, u64)>,
+    /// One has overtaken another, so they are sent again once none is in flight.
+    is_out_of_order: bool,
+    /// The least by which the target's time at a load has been ahead of the source's before it. The true difference is no larger.
+    pub least_lead_ms: Option<i64>,
+    pub last_sent_us: u64,
+}
+
+impl Loads {
+    pub fn is_idle(&self) -> bool {
+        self.unconfirmed.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.unconfirmed.len() < WINDOW && !self.is_out_of_order
+    }
+
+    pub fn push(&mut self, handover: Handover, id: MoveId, shift_ms: i64, rows: Rows, tools: &mut Tools) {
+        let number = self.confirmed + self.unconfirmed.len() as u32;
+        self.unconfirmed
+            .push_back(Control { handover, action: ControlOp::Load { id, number, shift_ms, rows } });
+        self.send(number, tools);
+    }
+
+    fn send(&mut self, number: u32, tools: &mut Tools) {
+        let errand = tools.send(self.unconfirmed[(number - self.confirmed) as usize].clone());
+        self.sent.push((errand, number, tools.scheduler.time_ms(tools.env.cx)));
+        self.last_sent_us = tools.env.cx.now_us;
+    }
+
+    /// Takes in the target's answers.
+    pub fn advance(&mut self, tools: &mut Tools) -> Result<(), MoveError> {
+        for (errand, number, sent_ms) in std::mem::take(&mut self.sent) {
+            let loaded = match tools.answer(errand).transpose().map_err(MoveError::Refused)? {
+                None => {
+                    self.sent.push((errand, number, sent_ms));
+                    continue;
+                }
+                Some(Answer::Committed(outputs)) => {
+                    if let [(_, Output::Integer(time_ms))] = outputs[..] {
+                        let lead_ms = time_ms - sent_ms as i64;
+                        self.least_lead_ms =
+                            Some(self.least_lead_ms.map_or(lead_ms, |least| least.min(lead_ms)));
+                    }
+                    number + 1
+                }
+                Some(Answer::Rejected(Rejection::Declined { position })) => position,
+                Some(_) => return Err(MoveError::Cancelled),
+            };
+            self.is_out_of_order |= loaded <= number;
+            while self.confirmed < loaded && self.unconfirmed.pop_front().is_some() {
+                self.confirmed += 1;
+            }
+        }
+        // One at a time, since whatever has reordered them may do so again.
+        if self.is_out_of_order && self.sent.is_empty() {
+            self.is_out_of_order = !self.is_idle();
+            if self.is_out_of_order {
+                self.send(self.confirmed, tools);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+//! What an operator asks of the mover, and is told.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use skein_data::ShardId;
+
+use crate::Refusal;
+
+/// Asks a leader to give some of its slots to another shard. It moves the first of them, and as many more as it can copy in a few seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveOrder {
+    /// The first slot.
+    pub first: u16,
+    /// The last slot.
+    pub last: u16,
+    /// The target.
+    pub to: ShardId,
+    /// How fast the stored rows may be copied. Those that are written meanwhile do not count.
+    pub bytes_per_s: u64,
+}
+
+/// What an order has achieved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveReport {
+    /// The last slot that has moved.
+    pub last: u16,
+    /// The rows that were copied.
+    pub rows: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// The time from asking for the seal until the source knew of the flip.
+    pub pause_us: u64,
+}
+
+/// Why an order has failed. Its slots stay where they are, unless its flip was on its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MoveError {
+    /// It names no slots, or no other shard.
+    Invalid,
+    /// This replica does not lead, or no longer.
+    NotLeader,
+    /// This shard does not own all the slots.
+    NotOwner,
+    /// One of the shards takes part in another move, or the target still deletes what an earlier one has left.
+    Busy,
+    /// A flush or the target has ended the move.
+    Cancelled,
+    /// A step has taken too long, or the slots are written faster than they can be copied.
+    TooSlow,
+    /// A step was refused.
+    Refused(Refusal),
+}
+
+impl MoveError {
+    /// Whether the same order may succeed soon, without an operator's help.
+    pub fn is_passing(self) -> bool {
+        !matches!(self, Self::Invalid | Self::Refused(Refusal::DiskFull(_) | Refusal::DiskTooSmall(_)))
+    }
+}
+
+impl fmt::Display for MoveError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Invalid => "the order names no slots, or no other shard",
+            Self::NotLeader => "the source's leader has changed",
+            Self::NotOwner => "the source no longer owns these slots",
+            Self::Busy => "one of the two shards takes part in another move, or still clears up after one",
+            Self::Cancelled => "a FLUSHALL or the target has cancelled the move",
+            Self::TooSlow => "a shard is too slow, or the slots are written faster than they can be copied",
+            Self::Refused(refusal) => return refusal.fmt(f),
+        })
+    }
+}

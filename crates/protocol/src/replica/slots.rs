@@ -1,0 +1,45 @@
+//! What a replica's host has to do with moving slots.
+
+use std::sync::Arc;
+
+use skein_data::{Exported, ShardState, SlotMap, Walk};
+
+use super::Replica;
+use crate::{MoveError, MoveOrder, ScanChunk};
+
+impl Replica {
+    /// The owners of the slots, as far as it has heard. It is a clone of the same map for as long as there is no news.
+    pub fn slot_map(&self) -> &SlotMap {
+        &self.cx.settings.slots
+    }
+
+    /// What its shard's committed log says about slots.
+    pub fn shard_state(&self) -> &Arc<ShardState> {
+        &self.apply_queue.txn_table().shard_state
+    }
+
+    /// Starts to give slots to another shard. Unless that fails at once, one [`Event::Moved`](crate::Event::Moved) follows.
+    pub fn move_slots(&mut self, order: MoveOrder) -> Result<(), MoveError> {
+        self.mover.start(order, self.scheduler.as_ref(), &self.cx)
+    }
+
+    /// The [`Effect::Export`](crate::Effect::Export) with this number has found these rows.
+    pub fn handle_exported(&mut self, number: u64, exported: Exported) {
+        self.mover.on_exported(number, exported);
+    }
+
+    #[inline]
+    pub(super) fn learn_committed_slots(&mut self) {
+        if !Arc::ptr_eq(&self.shard_state, self.shard_state()) {
+            self.shard_state = self.shard_state().clone();
+            self.cx.learn_slots(&self.shard_state.moved);
+        }
+    }
+
+    /// Whether the chunk's slots may have left since it began, and their rows been deleted. Its delegate then asks again.
+    pub(super) fn may_have_dropped(&self, chunk: &ScanChunk) -> bool {
+        let ranges = self.slot_map().ranges_in(Walk { end: chunk.end, ..chunk.walk.clone() }.slots());
+        chunk.snapshot.is_none()
+            && (self.group.awaits_snapshot() || ranges.iter().any(|range| range.epoch > chunk.epoch))
+    }
+}

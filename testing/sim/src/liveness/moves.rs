@@ -1,0 +1,73 @@
+//! What must hold of slots once the faults have stopped.
+
+use skein_data::{Ownership, SlotMap, Space};
+use skein_protocol::{MoveOrder, NodeId};
+
+use super::{LivenessPhase, settled};
+use crate::check::{CheckResult, Invariant, ensure};
+use crate::world::World;
+
+/// The owners by the latest epochs in any store.
+fn true_map(world: &World) -> SlotMap {
+    let stores = world.nodes().filter_map(|node| settled::store(world, node));
+    stores.fold(world.settings.slots.clone(), |map, store| map.with_all(&store.shard_state.moved))
+}
+
+/// Every move has ended without an operator, each slot has one owner, and no other shard has its keys.
+pub(super) fn check_moves_ended(world: &World) -> CheckResult {
+    let map = true_map(world);
+    for (node, store) in world.nodes().filter_map(|node| Some((node, settled::store(world, node)?))) {
+        let state = &store.shard_state;
+        ensure!(
+            state.moving.is_none() && state.leftovers.is_empty(),
+            Invariant::Liveness,
+            "{node:?} stays at {state:?}"
+        );
+        let own = Ownership::new(node.shard, &world.settings.slots, state.clone());
+        ensure!(
+            own.map().slots(node.shard).eq(map.slots(node.shard)),
+            Invariant::Agreement,
+            "{node:?} has the slots of {:?}, not those of {map:?}",
+            own.map()
+        );
+        for key in store.data.keys().filter(|key| key.space == Space::Data) {
+            ensure!(
+                map.shard_of(&key.name) == node.shard,
+                Invariant::BoundedMemory,
+                "{node:?} keeps {key:?} for good"
+            );
+        }
+    }
+    Ok(())
+}
+
+impl LivenessPhase<'_> {
+    /// Moves all slots back to where they began, which must succeed now.
+    pub(super) fn move_slots_home(&mut self, patience_us: u64) -> CheckResult {
+        let mut left = usize::MAX;
+        loop {
+            let (map, founding) = (true_map(self.world), self.world.settings.slots.clone());
+            let away = map.runs().flat_map(|(run, from)| {
+                founding.ranges_in(run.clone()).iter().filter(move |home| home.owner != from).map(
+                    move |home| {
+                        let (first, last) = (home.first.max(*run.start()), home.last.min(*run.end()));
+                        (from, MoveOrder { first, last, to: home.owner, bytes_per_s: u64::MAX })
+                    },
+                )
+            });
+            let away = Vec::from_iter(away);
+            let Some(&(from, order)) = away.first() else { return Ok(()) };
+            let slots = away.iter().map(|(_, order)| (order.first..=order.last).len()).sum();
+            if std::mem::replace(&mut left, slots) > slots {
+                self.deadline_us = self.world.now_us() + patience_us;
+            }
+            let (is_in_time, last) =
+                (self.world.now_us() < self.deadline_us, self.world.move_results().last());
+            ensure!(is_in_time, Invariant::Liveness, "{order:?} keeps failing, last with {last:?}");
+            let leader = self.world.leader(from).unwrap_or(NodeId { shard: from, replica: 0 });
+            self.world.move_slots(leader, order);
+            self.world.run_until(self.world.now_us() + 10 * self.nemesis.tick_us)?;
+            self.wait_for(|world| check_moves_ended(world).and_then(|()| settled::check_settled(world)))?;
+        }
+    }
+}

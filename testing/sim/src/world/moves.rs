@@ -1,0 +1,30 @@
+//! Orders to move slots, and what nodes know of the owners.
+
+use skein_data::{Key, SlotMap};
+use skein_protocol::{MoveError, MoveOrder, MoveReport, NodeId};
+
+use super::{Input, Topic, World};
+
+impl World {
+    /// Has an operator give the node an order.
+    pub fn move_slots(&mut self, node: NodeId, order: MoveOrder) {
+        self.trace(node, Topic::Fault, || format!("gets {order:?}"));
+        self.checkers.genuineness.on_move_ordered();
+        self.input(0, node, Input::Move(order));
+    }
+
+    /// How the orders have ended that were not turned down at once.
+    pub fn move_results(&self) -> &[Result<MoveReport, MoveError>] {
+        &self.move_results
+    }
+
+    /// Whether the node's store has the key, served or not.
+    pub fn has_stored(&self, node: NodeId, key: &Key) -> bool {
+        self.machine(node).process.as_ref().is_some_and(|process| process.store.data.contains_key(key))
+    }
+
+    /// The owners of the slots, as far as the node had heard at its last turn.
+    pub fn slot_map(&self, node: NodeId) -> &SlotMap {
+        self.machine(node).process.as_ref().map_or(&self.settings.slots, |process| &process.slots)
+    }
+}

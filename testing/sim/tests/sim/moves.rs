@@ -1,0 +1,228 @@
+//! Moving slots: what clients see of it, and the cases that random seeds seldom reach.
+
+use skein_data::{Answer, Key, Output, Token, TokenUse, slot_of};
+use skein_protocol::{MoveError, MoveOrder, MoveReport, Refusal};
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+/// Has `leader` give the slot of `key` to the shard `to`.
+fn order(cluster: &mut TestCluster, leader: &str, key: &str, to: u16) -> TestResult {
+    let slot = slot_of(&cluster.key(key)?.name);
+    cluster.world.move_slots(node(leader)?, MoveOrder { first: slot, last: slot, to, bytes_per_s: u64::MAX });
+    Ok(())
+}
+
+fn move_slot(
+    cluster: &mut TestCluster,
+    leader: &str,
+    key: &str,
+    to: u16,
+) -> TestResult<Result<MoveReport, MoveError>> {
+    order(cluster, leader, key, to)?;
+    cluster.run_until(leader, "ends its order")?;
+    Ok(*cluster.world.move_results().last().ok_or("no order has ended")?)
+}
+
+fn owner(cluster: &TestCluster, at: &str, key: &str) -> TestResult<u16> {
+    Ok(cluster.world.slot_map(node(at)?).shard_of(&cluster.key(key)?.name))
+}
+
+fn text(value: &str) -> Vec<Output> {
+    vec![Output::String(value.to_owned().into())]
+}
+
+/// A shard's time stands still while all its replicas are down.
+fn stop_shard(cluster: &mut TestCluster, shard: u16, for_us: u64) -> TestResult {
+    let nodes = Vec::from_iter(cluster.world.nodes().filter(|node| node.shard == shard));
+    nodes.iter().for_each(|&node| cluster.world.crash(node, 0));
+    cluster.run(for_us)?;
+    nodes.iter().for_each(|&node| cluster.world.start(node));
+    cluster.run(500 * DELAY_US)
+}
+
+#[test]
+fn only_the_moving_slot_pauses_and_briefly() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    order(&mut cluster, "s0a", "n0", 1)?;
+    let stays = cluster.key("n0")?;
+    let mut names = (0..).map(|number| Key::data(format!("k{number}")));
+    let neighbour = names
+        .find(|key| {
+            cluster.world.slot_map(node("s0a").unwrap()).shard_of(&key.name) == 0
+                && slot_of(&key.name) != slot_of(&stays.name)
+        })
+        .ok_or("no key")?;
+    let (mut moving, mut others) = (Vec::new(), Vec::new());
+    for _ in 0..100 {
+        moving.push(cluster.ask("s2b", "add n0 1, add n2 1")?);
+        let mut other = cluster.transaction(None, "add n0 1, add m1 1")?;
+        other.steps[0].key = neighbour.clone();
+        others.extend(cluster.world.submit(node("s2b")?, other));
+        cluster.run(DELAY_US)?;
+    }
+    cluster.run(100 * DELAY_US)?;
+    let slowest = |tickets: &[u64]| {
+        tickets.iter().map(|&ticket| cluster.committed_after_us(ticket)).collect::<TestResult<Vec<_>>>()
+    };
+    let (moving_us, others_us) =
+        (slowest(&moving)?.into_iter().max(), slowest(&others[10..])?.into_iter().max());
+    ensure(moving_us < Some(35 * DELAY_US) && others_us <= Some(4 * DELAY_US), (moving_us, others_us))?;
+    ensure(owner(&cluster, "s2c", "n0")? == 1 && cluster.call("s2c", "get n0")? == text("100"), "the sum")?;
+    Ok(cluster.world.check_history()?)
+}
+
+#[test]
+fn a_lifetime_neither_grows_nor_ends_early_whichever_shard_is_behind() -> TestResult {
+    for behind in [0, 1] {
+        // A longer deadline makes a wider margin for drift.
+        let mut settings = settings(2);
+        settings.timing.refuse_us *= 10;
+        let mut cluster = TestCluster::new(settings)?;
+        stop_shard(&mut cluster, behind, 5_000_000)?;
+        let began_us = cluster.world.now_us();
+        cluster.call("s0a", "set x0 a for 9000")?;
+        let source = cluster.world.leader(0).ok_or("no leader")?;
+        order(&mut cluster, &format!("{source:?}"), "x0", 1)?;
+        let mut last_ms = i64::MAX;
+        for _ in 0..100 {
+            let left_ms = cluster.left_ms("s1b", "x0")?;
+            let true_ms = 9_000 - (cluster.world.now_us() - began_us) as i64 / 1_000;
+            ensure(
+                left_ms <= last_ms && (true_ms..true_ms + 60).contains(&left_ms),
+                (last_ms, left_ms, true_ms),
+            )?;
+            last_ms = left_ms;
+        }
+        ensure(owner(&cluster, "s1b", "x0")? == 1, cluster.world.move_results())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_target_whose_time_has_stood_still_does_not_take_over() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set x0 a for 90000")?;
+    // The copy is slow enough for the target to be down meanwhile.
+    cluster.call("s0a", &format!("set y0 {}", "v".repeat(1 << 20)))?;
+    let slot = slot_of(&cluster.key("x0")?.name);
+    cluster
+        .world
+        .move_slots(node("s0a")?, MoveOrder { first: slot, last: slot, to: 1, bytes_per_s: 1 << 20 });
+    cluster.run(100 * DELAY_US)?;
+    stop_shard(&mut cluster, 1, 200 * DELAY_US)?;
+    let mut last_ms = i64::MAX;
+    while cluster.world.move_results().is_empty() || cluster.world.now_us() < 3_000_000 {
+        let left_ms = cluster.left_ms("s0b", "x0")?;
+        ensure(left_ms <= last_ms, (last_ms, left_ms))?;
+        last_ms = left_ms;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_token_that_the_source_has_forgotten_does_not_run_again_at_a_target_whose_clock_is_behind() -> TestResult
+{
+    let mut settings = settings(2);
+    settings.keep_tokens_ms = 500;
+    let mut cluster = TestCluster::new(settings)?;
+    for name in ["s1a", "s1b", "s1c"] {
+        cluster.world.set_clock(node(name)?, -60_000_000);
+    }
+    cluster.run(1_000_000)?;
+    let key = Key::token(cluster.key("t0")?.name);
+    let token = Token { key, sent_ms: Some(1_000), purpose: TokenUse::Once { fingerprint: 0 } };
+    let first = cluster.ask_under(Some(token.clone()), "s0a", "add n0 1")?;
+    cluster.wait_for(first)?;
+    cluster.run(4_000_000)?;
+    move_slot(&mut cluster, "s0a", "n0", 1)?.map_err(|error| error.to_string())?;
+    // The floor must also outlast the target's leader.
+    for victim in [None, Some("s1a")] {
+        victim.into_iter().try_for_each(|name| node(name).map(|node| cluster.world.crash(node, 0)))?;
+        cluster.run(300 * DELAY_US)?;
+        let sent_ms = token.sent_ms.map(|ms| ms + u64::from(victim.is_some()));
+        let again = cluster.ask_under(Some(Token { sent_ms, ..token.clone() }), "s0b", "add n0 1")?;
+        cluster.run(300 * DELAY_US)?;
+        ensure(cluster.world.reply(again) == Some(&Ok(Answer::TokenExpired)), cluster.world.reply(again))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_flush_at_any_moment_of_a_move_leaves_no_key() -> TestResult {
+    for after in 0..50 {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set x0 a")?;
+        order(&mut cluster, "s0a", "x0", 1)?;
+        cluster.run(after * DELAY_US)?;
+        let write = cluster.ask("s0b", "set y0 b")?;
+        cluster.run(DELAY_US)?;
+        let flush = cluster.ask("s1b", "flush")?;
+        cluster.wait_for(write)?;
+        cluster.wait_for(flush)?;
+        cluster.run(100 * DELAY_US)?;
+        ensure(cluster.call("s1c", "get x0, get y0")?[0] == Output::Nil, after)?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_death_of_either_leader_at_any_moment_ends_the_move_and_loses_no_write() -> TestResult {
+    for (victim, after) in
+        ["s0a", "s1a"].into_iter().flat_map(|victim| (0..45).map(move |after| (victim, after)))
+    {
+        let mut cluster = TestCluster::new(settings(3))?;
+        order(&mut cluster, "s0a", "n0", 1)?;
+        let mut adds = Vec::new();
+        for _ in 0..after {
+            adds.push(cluster.ask("s2a", "add n0 1")?);
+            cluster.run(DELAY_US)?;
+        }
+        cluster.world.crash(node(victim)?, 0);
+        cluster.run(4_000 * DELAY_US)?;
+        let committed = adds.iter().filter(|&&add| cluster.outputs(add).is_some()).count();
+        cluster.call("s2b", "add n0 0")?;
+        ensure(cluster.call("s2b", "get n0")? == text(&committed.to_string()), (victim, after))?;
+        // Neither shard is left busy.
+        let from = owner(&cluster, "s2b", "n0")?;
+        let leader = format!("{:?}", cluster.world.leader(from).ok_or("no leader")?);
+        let moved = move_slot(&mut cluster, &leader, "n0", 1 - from)?;
+        ensure(moved.is_ok(), (victim, after, moved))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_full_shard_can_give_slots_away_but_takes_none() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set x0 a, set x1 b")?;
+    for name in ["s0a", "s0b", "s0c"] {
+        cluster.world.fill_disk(node(name)?, 60_000_000);
+    }
+    cluster.run(200 * DELAY_US)?;
+    let refused = move_slot(&mut cluster, "s1a", "x1", 0)?;
+    ensure(refused == Err(MoveError::Refused(Refusal::DiskFull(0))), refused)?;
+    cluster.run(200 * DELAY_US)?;
+    let moved = move_slot(&mut cluster, "s0a", "x0", 1)?;
+    cluster.run(200 * DELAY_US)?;
+    let left = cluster.world.has_stored(node("s0b")?, &cluster.key("x0")?);
+    ensure(
+        moved.is_ok() && !left && cluster.call("s0b", "append x0 c, get x0")?[1..] == text("ac"),
+        (moved, left),
+    )
+}
+
+#[test]
+fn a_node_that_was_down_finds_moved_slots_without_their_former_owner() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s0a", "set x0 a")?;
+    cluster.world.crash(node("s2c")?, 0);
+    move_slot(&mut cluster, "s0a", "x0", 1)?.map_err(|error| error.to_string())?;
+    cluster.run(50 * DELAY_US)?;
+    for name in ["s0a", "s0b", "s0c"] {
+        cluster.world.crash(node(name)?, 0);
+    }
+    cluster.world.start(node("s2c")?);
+    cluster.run(500 * DELAY_US)?;
+    ensure(owner(&cluster, "s2c", "x0")? == 1, cluster.world.slot_map(node("s2c")?))
+}
