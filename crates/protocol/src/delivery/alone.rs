@@ -30,7 +30,7 @@ impl Open {
 impl Scheduler {
     /// Whether a part would get its lock at once at `timestamp`. Only keys that others have claimed are examined.
     pub(super) fn is_uncontended(
-        &mut self,
+        &self,
         id: TxnId,
         (part, located): (&PreparedPart, &Located),
         timestamp: Timestamp,
@@ -43,11 +43,7 @@ impl Scheduler {
         }
         let contested = part
             .claims_by(|key| located.row(key, &self.overlay).filter(|&row| self.conflicts.is_claimed(row)));
-        let lock = self.enter(id, part, contested, timestamp);
-        self.conflicts.set_script(lock, is_script);
-        let passes = self.conflicts.may_pass(lock, timestamp, &self.overlay.over(store), cx);
-        self.conflicts.leave(lock, &mut self.overlay);
-        passes
+        self.conflicts.would_pass((id, part), contested, timestamp, is_script, &self.overlay.over(store), cx)
     }
 
     /// Logs the delivery of a part that has [run alone](Self::run_alone).

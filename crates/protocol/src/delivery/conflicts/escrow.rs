@@ -83,11 +83,20 @@ impl EscrowTotals {
 
     /// Whether the whole range holds no threshold, starting from `record`.
     pub fn is_clear(&self, record: Option<&Record>) -> bool {
+        self.is_clear_with(None, record)
+    }
+
+    /// The same, if `more` were added.
+    pub fn is_clear_with(&self, more: Option<&EscrowBounds>, record: Option<&Record>) -> bool {
         let Escrow { value, least, most, .. } = Escrow::new(record);
         let Some(value) = value else { return true };
-        let (low, high) = (value + self.down, value + self.up);
+        let (down, up, tests) = more.map_or((0, 0, &[][..]), |more| (more.down, more.up, &more.thresholds));
+        let (low, high) = (value + self.down + down, value + self.up + up);
         let next = self.thresholds.range(low + 1..).next();
-        least <= low && high <= most && next.is_none_or(|(&threshold, _)| high < threshold)
+        least <= low
+            && high <= most
+            && tests.iter().all(|&test| test <= low || high < test)
+            && next.is_none_or(|(&threshold, _)| high < threshold)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The locks on one key.
 
-use skein_data::{Claim, Record};
+use skein_data::Claim;
 
 use super::escrow::EscrowTotals;
 use super::lock_list::LockList;
@@ -45,11 +45,6 @@ impl KeyLocks {
             || (counters > 0
                 && writers + counters > times * LONGEST_CHAIN
                 && self.totals.as_deref().is_some_and(near_a_bound))
-    }
-
-    /// Whether its adds are so far from any bound that they all pass each other.
-    pub fn is_clear(&self, record: Option<&Record>) -> bool {
-        self.totals.as_ref().is_some_and(|totals| totals.is_clear(record))
     }
 
     pub fn is_claimed(&self) -> bool {
