@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Map, ShardId, Timestamp};
+use skein_data::{Map, ShardId, Timestamp, Warm};
 use skein_format::{Ballot, Index, NodeId, QuorumAck, TxnId};
 use smallvec::SmallVec;
 
@@ -160,7 +160,9 @@ impl<V, N: Copy + Ord> Learner<V, N> {
         let ShardAcks { quorum, waiting } = &mut self.shards[usize::from(shard)];
         let (held, count) = (quorum.raise(held)?, waiting.len());
         let over = |(_, needed): &mut (TxnId, QuorumAck)| held.covers(*needed) || needed.ballot < held.ballot;
-        for (id, _) in waiting.extract_if(.., over).collect::<Vec<_>>() {
+        let due: Vec<_> = waiting.extract_if(.., over).map(|(id, _)| id).collect();
+        due.iter().for_each(|&id| self.warm(id));
+        for id in due {
             if let Some(txn) = self.transactions.get_mut(&id) {
                 if txn.acks == Acks::Awaited {
                     txn.acks = Acks::Unchecked;
@@ -169,6 +171,11 @@ impl<V, N: Copy + Ord> Learner<V, N> {
             }
         }
         Some(count)
+    }
+
+    /// [Warms](Warm) what has been heard of a transaction.
+    pub fn warm(&self, id: TxnId) {
+        self.transactions.get(&id).into_iter().for_each(|txn| Warm::ToWrite.value(&txn.sides[..]));
     }
 
     /// The log position and clock that a majority of `shard` is known to have saved.

@@ -55,6 +55,18 @@ impl Learner {
         self.learned.pop_front()
     }
 
+    /// What [`poll`](Self::poll) will return.
+    pub fn unpolled(&self) -> impl ExactSizeIterator<Item = &(TxnId, Learned)> {
+        self.learned.iter()
+    }
+
+    /// [Warms](skein_data::Warm) what hearing `evidence` will touch.
+    pub fn warm(&self, evidence: &Evidence) {
+        if let &Evidence::Proposal(Proposal { id, .. }) | &Evidence::Vote(Vote { id, .. }) = evidence {
+            self.multicast.warm(id);
+        }
+    }
+
     /// The log position and clock that a majority of `shard` is known to have saved.
     pub fn held(&self, shard: ShardId) -> QuorumAck {
         self.multicast.held(shard)

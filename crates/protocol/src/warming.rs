@@ -1,11 +1,33 @@
 //! [Warming](Warm) a request.
 
-use skein_data::{Op, Warm};
+use std::sync::Arc;
+
+use skein_data::{Op, Part, Warm};
 
 use crate::Prepared;
 
 /// No more of a part's steps have been warmed.
-const MAX_STEPS: usize = 10;
+pub(crate) const MAX_STEPS: usize = 10;
+
+/// How many items of a queue are warmed together.
+pub(crate) const BATCH: usize = 16;
+
+/// Warms a shared value for reading, and its counts for a clone or a drop.
+#[inline(always)]
+pub(crate) fn warm_shared<T>(shared: &Arc<T>) {
+    Warm::ToWrite.counts(&**shared);
+    Warm::ToRead.value(&**shared);
+}
+
+/// Warms the counts of the values that a warm part sets.
+#[inline]
+pub(crate) fn warm_values(part: &Part) {
+    for step in part.steps.iter().take(MAX_STEPS) {
+        if let Op::Set(value) = &step.op {
+            Warm::ToWrite.counts(&value[..]);
+        }
+    }
+}
 
 impl Prepared {
     /// How many passes [`warm`](Self::warm) takes.
@@ -22,13 +44,7 @@ impl Prepared {
                     purpose.value(&**part);
                 }
                 1 => part.warm_contents(purpose),
-                2 if purpose == Warm::ToWrite => {
-                    for step in part.steps.iter().take(MAX_STEPS) {
-                        if let Op::Set(value) = &step.op {
-                            purpose.counts(&value[..]);
-                        }
-                    }
-                }
+                2 if purpose == Warm::ToWrite => warm_values(part),
                 _ => {}
             }
         }

@@ -17,6 +17,7 @@ mod shard_windows;
 mod tests;
 mod waiting;
 mod walking;
+mod warming;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -8,11 +8,23 @@ use std::collections::VecDeque;
 use super::{Entry, Env, TxnTable};
 use crate::context::Context;
 use crate::group::Group;
+use crate::warming::{BATCH, warm_shared};
 use crate::{Checkpoint, Effect, Event, Index, Position, TimeReading};
 
 /// The entries that this leader has logged and the transaction table has not applied yet, already decoded.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LoggedEntries(VecDeque<(Position, Entry)>);
+
+impl LoggedEntries {
+    /// The next entry, if it is in the block at `position`.
+    #[inline]
+    fn pop_at(&mut self, position: Position) -> Option<Entry> {
+        if let Some((_, Entry::Deliver { decision, .. })) = self.0.get(BATCH / 2) {
+            warm_shared(decision);
+        }
+        self.0.pop_front_if(|(at, _)| *at == position).map(|(_, entry)| entry)
+    }
+}
 
 impl Env<'_> {
     /// Appends an entry to the log, and returns its block.
@@ -119,8 +131,7 @@ impl ApplyQueue {
             let first = deliveries.len();
             let position = log.position(self.txn_table.position.index + 1);
             if logged.0.front().is_some_and(|(first, _)| *first == position) {
-                let entries = std::iter::from_fn(|| logged.0.pop_front_if(|(at, _)| *at == position));
-                let entries = entries.map(|(_, entry)| entry);
+                let entries = std::iter::from_fn(|| logged.pop_at(position));
                 self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped);
             } else {
                 let entries = Entry::all_in(log.block(position.index));

@@ -5,7 +5,11 @@
 
 use std::ops::{Index, IndexMut};
 
+use skein_data::Warm;
+
 const GROUP: usize = u64::BITS as usize;
+
+const WARMED_AHEAD: usize = 6;
 
 #[derive(Clone, Debug)]
 pub(super) struct DenseSlab<T> {
@@ -32,8 +36,15 @@ impl<T> DenseSlab<T> {
         let bits = &mut self.taken[self.first_with_room];
         let slot = self.first_with_room * GROUP + bits.trailing_ones() as usize;
         *bits |= 1 << (slot % GROUP);
+        // Vacant slots come in runs, so this is likely to be filled soon.
+        self.warm(slot + WARMED_AHEAD);
         self.slots[slot] = Some(item);
         slot
+    }
+
+    #[inline]
+    pub fn warm(&self, slot: usize) {
+        self.slots.get(slot).into_iter().for_each(|item| Warm::ToWrite.value(item));
     }
 
     pub fn remove(&mut self, slot: usize) {

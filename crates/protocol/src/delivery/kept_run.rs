@@ -5,7 +5,7 @@
 //!
 //! This affects only the leader's overlay. Every replica still replays the part into its store, and checks the verdict.
 
-use skein_data::{Applied, Claim, Timestamp, Verdict, View};
+use skein_data::{Applied, Claim, Timestamp, Verdict, View, Write};
 
 use super::{Open, Scheduler};
 use crate::{Decision, TxnId};
@@ -22,6 +22,12 @@ pub(super) struct KeptRun {
     timestamp: Timestamp,
     now_ms: u64,
     run: Applied,
+}
+
+impl KeptRun {
+    pub fn writes(&self) -> &[Write] {
+        &self.run.writes
+    }
 }
 
 impl Open {

@@ -21,10 +21,11 @@ use std::ops::RangeInclusive;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use skein_data::{Key, Part, Record, Space, View, Write};
+use skein_data::{Key, Part, Record, Space, Value, View, Warm, Write};
 use smallvec::SmallVec;
 
 use super::dense_slab::DenseSlab;
+use crate::warming::BATCH;
 use crate::{Index, PrefetchedView, PreparedPart};
 
 /// Identifies a row. It is reused after the row is removed.
@@ -147,6 +148,23 @@ impl Overlay {
         &self.rows[row].key
     }
 
+    #[inline]
+    pub fn warm(&self, row: RowId) {
+        self.rows.warm(row);
+    }
+
+    /// Warms the rows of the next writes to be pruned, and then their records.
+    fn warm_written(&self) {
+        if let Some(&(_, row)) = self.written.get(BATCH) {
+            self.warm(row);
+        }
+        match self.written.get(BATCH / 2).and_then(|&(_, row)| self.rows[row].record.get()?.as_ref()) {
+            Some(Record { value: Value::String(value), .. }) => Warm::ToWrite.counts(&value[..]),
+            Some(Record { value: Value::Token(token), .. }) => Warm::ToWrite.value(&**token),
+            _ => {}
+        }
+    }
+
     pub fn pin(&mut self, row: RowId) {
         self.rows[row].pins += 1;
     }
@@ -233,7 +251,9 @@ impl Overlay {
         self.applied = applied;
         let needless = std::mem::replace(&mut self.oldest_fetch, Index::MAX).min(applied);
         self.flushed.take_if(|index| *index <= needless);
+        self.written.iter().take(BATCH).for_each(|&(_, row)| self.warm(row));
         while let Some((index, row)) = self.written.pop_front_if(|(index, _)| *index <= needless) {
+            self.warm_written();
             self.complete_after = self.complete_after.max(index);
             self.unpin(row);
         }

@@ -1,6 +1,7 @@
 //! One node's whole protocol state, and the interface through which its host drives it.
 
 mod slots;
+mod warming;
 mod wiring;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -316,8 +317,11 @@ impl Replica {
         let tail = self.group.log().tail().index;
         self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(tail, &self.cx));
         self.apply_queue.report_progress(&mut self.group, &self.cx);
-        while let Some(input) = self.inbox.pop_front() {
-            self.take_in(input, store);
+        while !self.inbox.is_empty() {
+            for _ in 0..self.warm_inbox() {
+                let input = self.inbox.pop_front().expect("it was just warmed");
+                self.take_in(input, store);
+            }
         }
         self.group.full_disks.announce(&mut self.cx);
         self.group.tick(&mut self.cx);

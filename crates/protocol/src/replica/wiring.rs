@@ -2,6 +2,7 @@
 
 use skein_data::View;
 
+use super::warming::warm_learned;
 use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
@@ -245,8 +246,11 @@ impl Replica {
     /// Passes work between the components until none has any left.
     pub(super) fn work(&mut self, store: &impl View) {
         loop {
-            while let Some(message) = self.cx.loopback.pop_front() {
-                self.receive(self.cx.me, message);
+            while !self.cx.loopback.is_empty() {
+                for _ in 0..self.warm_loopback() {
+                    let message = self.cx.loopback.pop_front().expect("it was just warmed");
+                    self.receive(self.cx.me, message);
+                }
             }
             self.apply_queue.checkpoint_wanted_at = self.mover.wanted_checkpoint;
             self.apply_queue.advance(&self.group, &mut self.logged, &mut self.cx);
@@ -270,7 +274,13 @@ impl Replica {
                 }
             }
             loop {
-                while let Some((id, learned)) = env.learner.poll() {
+                let mut warmed = 0;
+                while env.learner.unpolled().len() > 0 {
+                    if warmed == 0 {
+                        warmed = warm_learned(env.learner, scheduler.as_ref(), delegate, env.cx.me);
+                    }
+                    warmed -= 1;
+                    let (id, learned) = env.learner.poll().expect("it was just warmed");
                     scheduler.iter_mut().for_each(|scheduler| scheduler.on_learned(id, &learned, &mut env));
                     if let Learned::Outcome(outcome) = learned {
                         delegate.on_outcome(id, &outcome, env.cx);

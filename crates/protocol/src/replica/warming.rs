@@ -1,0 +1,60 @@
+//! [Warming](Warm) what the next items of each queue will touch.
+//!
+//! A transaction comes by the event loop half a dozen times, milliseconds apart, and by then its records have left the cache. Each
+//! function here makes a few passes over the head of a queue, each one pointer deeper, and returns how many items it has covered.
+
+use skein_data::Warm;
+use smallvec::SmallVec;
+
+use super::{Input, Replica};
+use crate::delegate::Delegate;
+use crate::delivery::Scheduler;
+use crate::learner::{Learned, Learner};
+use crate::warming::{BATCH, warm_shared, warm_values};
+use crate::{Message, NodeId, TxnId};
+
+impl Replica {
+    pub(super) fn warm_inbox(&self) -> usize {
+        let inputs = || self.inbox.iter().take(BATCH);
+        let requests =
+            || inputs().filter_map(|input| if let Input::Submit(_, it) = input { Some(it) } else { None });
+        let parts = || requests().flat_map(|request| &request.parts);
+        parts().for_each(|(_, part)| warm_shared(part));
+        self.warm_messages(
+            inputs().filter_map(|input| if let Input::Message(_, it) = input { Some(it) } else { None }),
+        );
+        parts().for_each(|(_, part)| part.warm_contents(Warm::ToRead));
+        parts().filter(|(shard, _)| *shard == self.cx.me.shard).for_each(|(_, part)| warm_values(part));
+        inputs().len()
+    }
+
+    pub(super) fn warm_loopback(&self) -> usize {
+        self.warm_messages(self.cx.loopback.iter().take(BATCH));
+        self.cx.loopback.len().min(BATCH)
+    }
+
+    fn warm_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
+        let mut answered = SmallVec::<[TxnId; BATCH]>::new();
+        for message in messages {
+            match message {
+                Message::ReadReply(id, _) => answered.push(*id),
+                Message::Evidence(evidence) => self.learner.warm(evidence),
+                _ => {}
+            }
+        }
+        self.delegate.warm(answered.into_iter());
+    }
+}
+
+pub(super) fn warm_learned(
+    learner: &Learner,
+    scheduler: Option<&Scheduler>,
+    delegate: &Delegate,
+    me: NodeId,
+) -> usize {
+    let learned = || learner.unpolled().take(BATCH);
+    let ended = learned().filter(|(id, it)| id.delegate == me && matches!(it, Learned::Outcome(_)));
+    delegate.warm(ended.map(|(id, _)| *id));
+    scheduler.into_iter().for_each(|scheduler| scheduler.warm_open(learned()));
+    learned().len()
+}
