@@ -84,6 +84,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 ## Wrong answers
 
 - [Unused founders replaced a shard that an operator had forced to start](unused-founders-replace-a-forced-shard.md)
+- [A deposed leader that had decided a script could give another transaction a wrong answer](deposed-decider-votes-on-a-lost-write.md)
 - [Two bookings in one block overdrew a wallet](basket-overdraws-a-wallet.md)
 - [Commands after a failed `SELECT` changed database 0](failed-select-overwrites-database-0.md)
 - [Two imports at once mixed their values of a key](two-imports-mix-a-key.md)

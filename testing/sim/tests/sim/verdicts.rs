@@ -55,3 +55,61 @@ fn a_script_is_run_again_if_only_the_elements_of_an_array_differ() -> TestResult
     run(&mut cluster, "s0b", "return redis.call('APPEND', KEYS[2], redis.call('ZRANGE', KEYS[1], 0, 0)[1])")?;
     Ok(cluster.world.check_history()?)
 }
+
+/// A leader decides a script last, and is deposed before that commits. Its successor finds that script stale, and commits a second.
+/// If the old leader delivered the second behind its own run of the first, the add would fail, and its vote on the append would miss a write.
+#[test]
+fn a_script_that_a_successor_has_decided_does_not_pass_a_lost_delivery() -> TestResult {
+    // The failover ends before the old leader abandons anything.
+    const HOP_US: u64 = 200;
+    const LONG_US: u64 = 2_000 * DELAY_US;
+    let closes = "redis.call('ADD', KEYS[3], 1) local n = redis.call('GET', KEYS[1])
+                  redis.call('SET', KEYS[2], 'closed') return 0";
+    let counts = "redis.call('ADD', KEYS[3], 1) redis.call('GET', KEYS[1]) redis.call('ADD', KEYS[2], 1)
+                  redis.call('SET', KEYS[4], 'bb') return 0";
+    let mut cluster = TestCluster::with_delay(settings(4), HOP_US)?;
+    let [old, b, c] = [node("s0a")?, node("s0b")?, node("s0c")?];
+    // Each script first fetches what it reads, and that takes four hops.
+    cluster.eval("s1a", closes, &["n0", "c0", "w1"].map(String::from))?;
+    cluster.run(HOP_US / 10)?;
+    let script = cluster.eval("s2b", counts, &["z0", "c0", "w2", "y0"].map(String::from))?;
+    cluster.run(2 * HOP_US)?;
+    cluster.ask("s0a", "set n0 5")?;
+    cluster.run(2 * HOP_US + HOP_US / 10)?;
+    let append = cluster.ask("s3a", "append y0 a, append y3 a")?;
+    // The old leader's proposal and its status query reach shard 2 only after the outcome.
+    cluster.world.hold(old, node("s2a")?, 30 * HOP_US);
+    cluster.run(3 * HOP_US + HOP_US / 10)?;
+    for follower in [b, c] {
+        cluster.world.cut(old, follower, LONG_US);
+        for other in ["s0a", "s3a", "s3b", "s3c"] {
+            cluster.world.cut(follower, node(other)?, LONG_US);
+        }
+        cluster.world.hint_lost(follower, old, 0);
+    }
+    cluster.run(300 * DELAY_US)?;
+    let has_done = |text: &str| cluster.lines.iter().any(|line| line.node == old && line.text.contains(text));
+    ensure(has_done("(DecidedLast)") && has_done("from s2a: outcome of"), "another course of events")?;
+    cluster.world.heal();
+    [script, append].into_iter().try_for_each(|ticket| cluster.wait_for(ticket).map(drop))?;
+    ensure(cluster.number(append) == Some(3), cluster.number(append))?;
+    Ok(cluster.world.check_history()?)
+}
+
+/// The second key is absent, as the run has guessed. But the script was shown the first one's value for it.
+#[test]
+fn a_run_with_an_imitated_call_does_not_commit() -> TestResult {
+    let source =
+        "local sum = 0 for i = 1, 2 do sum = sum + redis.call('GET', KEYS[1] .. string.rep('y', i - 1)) end
+                  redis.call('SET', KEYS[2], sum)";
+    for sum in ["sum0", "sum1"] {
+        let mut cluster = TestCluster::new(settings(3))?;
+        cluster.call("s0a", "set x0 7")?;
+        let script = cluster.eval("s2a", source, &["x0", sum].map(String::from))?;
+        cluster.run(50 * DELAY_US)?;
+        let reply = cluster.world.reply(script);
+        ensure(matches!(reply, Some(Ok(Answer::ScriptFailed(_)))), reply)?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
