@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 
+use crate::hot_keys::HotKeys;
 use crate::script_cache::ScriptCache;
 
 /// One node, as clients reach it.
@@ -41,6 +42,10 @@ pub trait ScriptHost {
     }
     /// What the node's own store has under `key`, if that is its shard's and can be had at once. It may be out of date.
     fn stored(&self, _key: &Key) -> Option<Option<Record>> {
+        None
+    }
+    /// The keys that have lately changed under its scripts. A host without them fetches more, and its scripts take no turns.
+    fn hot_keys(&self) -> Option<&HotKeys> {
         None
     }
 }

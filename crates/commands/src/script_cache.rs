@@ -6,6 +6,7 @@ use parking_lot::RwLock;
 use skein_data::Blob;
 
 use crate::error::Error;
+use crate::hot_keys::HotKeys;
 use crate::limits::MAX_CACHED_SCRIPT_BYTES;
 
 /// What an entry takes besides its source.
@@ -13,7 +14,11 @@ const ENTRY_BYTES: usize = 128;
 
 /// One node's scripts, which all its connections share.
 #[derive(Debug, Default)]
-pub struct ScriptCache(RwLock<Scripts>);
+pub struct ScriptCache {
+    scripts: RwLock<Scripts>,
+    /// The keys that have lately changed under them.
+    pub hot_keys: HotKeys,
+}
 
 #[derive(Debug, Default)]
 struct Scripts {
@@ -32,7 +37,7 @@ pub(crate) struct Cached {
 
 impl ScriptCache {
     pub(crate) fn get(&self, sha1: &[u8; 20]) -> Option<Cached> {
-        self.0.read().by_sha1.get(sha1).cloned()
+        self.scripts.read().by_sha1.get(sha1).cloned()
     }
 
     /// Fails if another script has this SHA-1. Such pairs can be made, and the one must not run in place of the other, nor
@@ -46,7 +51,7 @@ impl ScriptCache {
 
     fn add(&self, sha1: [u8; 20], source: &[u8], is_loaded: bool) -> Cached {
         let cached = Cached { source: Blob::new(source), has_written: false };
-        let scripts = &mut *self.0.write();
+        let scripts = &mut *self.scripts.write();
         if scripts.by_sha1.insert(sha1, cached.clone()).is_none() {
             scripts.bytes += source.len() + ENTRY_BYTES;
             while scripts.bytes > MAX_CACHED_SCRIPT_BYTES
@@ -61,13 +66,13 @@ impl ScriptCache {
     }
 
     pub(crate) fn note_written(&self, sha1: &[u8; 20]) {
-        if let Some(cached) = self.0.write().by_sha1.get_mut(sha1) {
+        if let Some(cached) = self.scripts.write().by_sha1.get_mut(sha1) {
             cached.has_written = true;
         }
     }
 
     pub(crate) fn clear(&self) {
-        *self.0.write() = Scripts::default();
+        *self.scripts.write() = Scripts::default();
     }
 }
 

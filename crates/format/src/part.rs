@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use skein_data::{Blob, Key, Part, Record, ShardId, Transaction, Warm};
+use skein_data::{Blob, Cost, Key, Part, Record, ShardId, Transaction, Warm, Write};
 
 use crate::{Index, Prefetched};
 
@@ -19,7 +19,7 @@ pub struct PreparedPart {
     /// Its request is the only one of a client that has no more to send. This field and the next four are sent to the
     /// leader, but not logged.
     pub is_sparse: bool,
-    /// Its request has waited for a hot key for so long that it has bypassed the key's window.
+    /// Its request has waited for a hot key for so long that it has bypassed the key's window, or it has its turn there.
     pub is_urgent: bool,
     /// The request whose scripts produced it, which a leader may run again.
     pub program: Option<Arc<Transaction>>,
@@ -36,6 +36,8 @@ pub struct PreparedPart {
 pub struct OtherParts {
     /// In the order of their shards.
     pub parts: Vec<(ShardId, Packed)>,
+    /// What the run has used of those shards' data. Their parts check that.
+    pub records: Box<[Write]>,
 }
 
 impl OtherParts {
@@ -47,7 +49,8 @@ impl OtherParts {
 
     /// Roughly the memory that they take.
     pub fn size_bytes(&self) -> usize {
-        self.parts.iter().map(|(_, part)| part.len()).sum()
+        let records = self.records.iter().map(|(key, record)| Cost::of(key, record.as_ref()).bytes as usize);
+        self.parts.iter().map(|(_, part)| part.len()).chain(records).sum()
     }
 }
 

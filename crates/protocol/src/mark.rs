@@ -81,6 +81,12 @@ marks! {
     ScriptTookKeys,
     /// A leader delivered a script of several shards in place of its vote.
     DecidedLast,
+    /// A delegate made a script wait for its turn at a key.
+    AwaitedTurn,
+    /// A leader granted such a turn.
+    TurnGranted,
+    /// A leader put off a write until the end of one.
+    AwaitedTurnsEnd,
     /// A leader put off its vote until the transaction would hold its locks on all shards.
     AwaitedLocks,
     /// A leader logged a later time for a transaction than that of its proposal.

@@ -165,6 +165,11 @@ impl Timing {
         self.refuse_us / 2
     }
 
+    /// How often a script that waits for its turn asks again.
+    pub(crate) fn ask_turn_us(&self) -> u64 {
+        2 * self.retry_us
+    }
+
     /// The same timers, with a leader that transfers its leadership if its machine is slow.
     pub fn avoiding_slow_leaders(self) -> Self {
         Self { starved_us: Some(MS), ..self }

@@ -7,6 +7,7 @@
 mod access;
 mod bench;
 mod commands;
+mod contention;
 mod deployment;
 mod disks;
 mod failover;

@@ -19,7 +19,7 @@ pub(super) struct Forecast {
     /// When the last run ended, on the monotonic clock.
     pub sent_us: u64,
     /// How long it took.
-    run_us: u64,
+    pub run_us: u64,
     /// The times in the last answer, each with the name of a key of its shard, until the next run takes them in.
     unread: Vec<(Blob, u64)>,
     /// The last run was stale only for its times.

@@ -19,11 +19,6 @@ impl Part {
         self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
     }
 
-    /// The keys of the steps whose results a script has seen.
-    pub fn seen_keys(&self) -> impl Iterator<Item = &Key> {
-        self.steps.iter().filter(|step| matches!(step.op, Op::Expect(_))).map(|step| &step.key)
-    }
-
     /// Whether it copies what was left of a lifetime. No expectation checks that, but only the deadline.
     pub fn has_seen_lifetime(&self) -> bool {
         self.steps.windows(2).any(|pair| match (&pair[0].op, &pair[1].op) {

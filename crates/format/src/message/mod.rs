@@ -16,7 +16,7 @@ pub use self::group::{
     Ack, Append, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
 };
 pub use self::notice::{Contention, Notice};
-pub use self::request::{Horizon, Request};
+pub use self::request::{Horizon, Request, TurnStep};
 pub use self::routing::{Complaint, LeaderMap, Routing};
 use crate::{Epochs, Origin, TimeReading, TxnId};
 
@@ -110,7 +110,9 @@ impl Message {
             }
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
-            Self::Notice(Notice::Contended(..)) => "contention",
+            Self::Notice(Notice::Contended(..) | Notice::Turn(..)) | Self::Request(Request::Turn(..)) => {
+                "contention"
+            }
             Self::Request(Request::QueryStatus(_) | Request::TooOld(_) | Request::Arriving(_)) => "status",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::Notice(Notice::AskRelease(_)) => "forget",

@@ -1,7 +1,7 @@
 //! What a leader tells a delegate besides outcomes.
 
 use serde::{Deserialize, Serialize};
-use skein_data::SlotRange;
+use skein_data::{Key, SlotRange};
 
 use crate::TxnId;
 
@@ -22,6 +22,8 @@ pub enum Notice {
     Outdated(TxnId),
     /// The leader does not serve all the keys of this request, and knows this of their owners.
     Moved(TxnId, Vec<SlotRange>),
+    /// The delegate's script with this number has its turn at the key.
+    Turn(Key, u64),
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

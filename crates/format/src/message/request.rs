@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use skein_data::Key;
 
 use crate::{Destinations, OriginTag, PreparedPart, TimeLimit, TxnId};
 
@@ -38,6 +39,24 @@ pub enum Request {
     AskEnded(Vec<TxnId>),
     /// The answer to `AskEnded`.
     Ended(Vec<TxnId>),
+    /// From a delegate: about the turn at this key of its script with this number.
+    Turn(Key, u64, TurnStep),
+}
+
+/// What a delegate says about a script's [turn](skein_data::script::Turn).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TurnStep {
+    /// It waits for the turn.
+    Ask {
+        /// Its age.
+        waited_us: u32,
+        /// How long one of its runs takes.
+        running_us: u32,
+    },
+    /// It is using the turn.
+    Keep,
+    /// It needs the turn no longer.
+    End,
 }
 
 impl Request {

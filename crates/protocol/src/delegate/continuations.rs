@@ -169,7 +169,10 @@ impl Delegate {
 
     /// Replies to a decided attempt's requester, or continues its request.
     #[inline]
-    pub(super) fn conclude(&mut self, job: Job, answer: Answer, cx: &mut Context) {
+    pub(super) fn conclude(&mut self, mut job: Job, answer: Answer, cx: &mut Context) {
+        if job.turn.is_some() && answer.is_final() {
+            self.lines.end(&mut job);
+        }
         match (answer, &job.requester) {
             (Answer::Postponed(retry_reason), _) => self.prepare_retry(job, *retry_reason, cx),
             (Answer::Committed(outputs), Requester::Walker(_)) => self.walk_on(job, outputs, cx),
@@ -203,7 +206,8 @@ impl Delegate {
         }
     }
 
-    pub(super) fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
+    pub(super) fn reply(&mut self, mut job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
+        self.lines.end(&mut job);
         self.quotas.leave(job.footprint);
         match job.requester {
             Requester::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),

@@ -15,6 +15,7 @@ mod rerouting;
 mod shard_windows;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod waiting;
 mod walking;
 mod warming;
@@ -22,7 +23,7 @@ mod warming;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::script::{ScriptRun, has_read_time};
+use skein_data::script::{Turn, has_read_time};
 use skein_data::{Answer, Map, Part, ShardId, Verdict, Walk};
 use smallvec::{SmallVec, smallvec};
 
@@ -30,6 +31,7 @@ use self::continuations::{Postponed, Reaping, Requester, Walker};
 use self::hot_keys::{HotKeys, KeyClass};
 use self::quotas::{Footprint, Quotas};
 use self::shard_windows::ShardWindows;
+use self::turns::Lines;
 use self::waiting::{HOLD_US, Queues, Wait};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::routing::Directory;
@@ -60,6 +62,7 @@ pub(crate) struct Delegate {
     windows: ShardWindows,
     hot_keys: HotKeys,
     queues: Queues,
+    lines: Lines,
     /// Requests that wait for anything but a window. Each sweep looks at them again.
     held: Vec<Job>,
     /// Some held request may be ready, so they are looked at before the next sweep.
@@ -112,8 +115,9 @@ struct Job {
     was_held: bool,
     /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
     is_outdated: bool,
-    /// Only set for a script of several shards.
-    script_run: Option<ScriptRun>,
+    /// It is a script of several shards that writes.
+    is_script: bool,
+    turn: Option<Box<Turn>>,
     /// This shard's disks are too small for it, so it has become a read of its token.
     too_large_for: Option<ShardId>,
 }
@@ -159,7 +163,7 @@ impl Job {
         let is_limited = request.writes_without_token() && matches!(requester, Requester::Client(_));
         let Prepared { parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
         let footprint = Footprint::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
-        let script_run = request.script_run.filter(|_| parts.len() > 1 && writes);
+        let is_script = request.script_run.is_some() && parts.len() > 1 && writes;
         let arrived_us = cx.now_us.saturating_sub(request.waited_us);
         // A timeout costs a client with one request its connection, which is worse for everybody than a refusal.
         let allowed_us = if is_impatient && is_sparse { HOLD_US } else { u64::MAX };
@@ -179,7 +183,8 @@ impl Job {
             misses: 0,
             was_held: false,
             is_outdated: false,
-            script_run,
+            is_script,
+            turn: request.script_run.and_then(|run| run.turn),
             too_large_for: None,
         }
     }
@@ -220,10 +225,6 @@ impl Job {
 
     fn is_urgent(&self) -> bool {
         self.parts[0].1.is_urgent
-    }
-
-    fn is_rerun(&self) -> bool {
-        self.script_run.is_some_and(|run| run != ScriptRun::First)
     }
 
     fn shards(&self) -> impl Iterator<Item = ShardId> {
@@ -302,7 +303,7 @@ impl Attempt {
 
 impl Delegate {
     pub fn requests(&self) -> usize {
-        self.sent.len() + self.held.len() + self.queues.len
+        self.sent.len() + self.held.len() + self.queues.len + self.lines.len()
     }
 
     /// The attempts in flight for requests that came before `before_us`.
@@ -342,9 +343,14 @@ impl Delegate {
     pub fn submit(&mut self, ticket: Ticket, request: Prepared, directory: &mut Directory, cx: &mut Context) {
         let mut job = Job::new(Requester::Client(ticket), request, cx);
         if !self.quotas.admits(job.footprint, &cx.settings.limits) {
+            self.lines.end(&mut job);
             return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
         }
+        if job.turn.is_some() && !job.needs_turn() {
+            job.begin_turn();
+        }
         let Some((_, first)) = job.parts.first() else {
+            job.turn.into_iter().for_each(|turn| self.give_turn_back(*turn, cx));
             return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new()))));
         };
         if let Some(walk) = first.walk().cloned() {
@@ -352,7 +358,6 @@ impl Delegate {
             job.requester = Requester::Walker(Box::new(walker));
         }
         self.quotas.enter(job.footprint);
-        self.hot_keys.on_submitted(&job, cx);
         self.dispatch(job, directory, cx);
     }
 
@@ -369,7 +374,7 @@ impl Delegate {
         let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
         let mut copies = SmallVec::new();
         job.shards().for_each(|shard| copies.push(Copies { count: 0, origin: directory.origin(shard, cx) }));
-        self.hot_keys.on_sent(&job, &hot_keys);
+        self.hot_keys.on_sent(&hot_keys);
         self.queues.on_sent(job.windows(&hot_keys), cx);
         let mut attempt = Box::new(Attempt {
             copies,
@@ -386,6 +391,7 @@ impl Delegate {
             is_decided: false,
         });
         attempt.send(id, None, directory, cx);
+        attempt.job.report_turn(directory, cx);
         self.sent.insert(id.sequence, attempt);
     }
 
@@ -456,6 +462,7 @@ impl Delegate {
         self.hot_keys.sweep(|id| self.queues.has_any_for(id), cx);
         self.windows.review(|shard| self.queues.len_of(&Wait::Shard(shard)) > 0, directory, cx);
         self.sweep_queues(directory, cx);
+        self.sweep_lines(directory, cx);
         self.dispatch_held(directory, cx);
         if cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch {
             (self.release_us, self.unreleased) = (cx.now_us + cx.timing.forget_us, 0);

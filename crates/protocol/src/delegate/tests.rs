@@ -1,5 +1,6 @@
 //! A delegate alone. The tests play its leaders, and set its clock.
 
+use skein_data::script::ScriptRun;
 use skein_data::{Due, Key, Op, RetryReason, SlotMap, Step, Transaction};
 
 use super::*;
@@ -278,26 +279,6 @@ fn nothing_bypasses_the_window_of_an_overloaded_key() {
 }
 
 #[test]
-fn starved_scripts_share_a_window_and_a_stale_one_keeps_its_slot() {
-    let script = |name, run| Prepared { script_run: Some(run), ..request(name, Op::Delete, &[0, 1]) };
-    let mut rig = Rig::new();
-    let first = rig.submit(script("a", ScriptRun::Starved));
-    rig.submit(script("b", ScriptRun::Starved));
-    let cold = rig.submit(script("c", ScriptRun::First));
-    assert_eq!(rig.in_flight(), [first, cold]);
-
-    rig.end(first, Answer::Stale(Box::new([])));
-    let again = rig.submit(script("a", ScriptRun::Repeated));
-    assert_eq!(rig.in_flight(), [cold, again]);
-
-    // Its client has gone, so no further run comes.
-    rig.end(again, Answer::Stale(Box::new([])));
-    assert_eq!(rig.in_flight(), [cold]);
-    rig.pass(20);
-    assert_eq!(rig.in_flight().len(), 2);
-}
-
-#[test]
 fn what_a_failover_has_held_goes_out_gradually_and_behind_new_requests() {
     let (mut rig, old) = (Rig::new(), NodeId { shard: 1, replica: 0 });
     rig.directory.lose(old, &mut rig.cx);
@@ -384,9 +365,9 @@ fn slow_answers_narrow_a_shards_window_unless_they_met_a_hot_key() {
 
 #[test]
 fn a_read_that_meets_a_key_in_doubt_does_not_stop_the_adds_to_it() {
-    for script_run in [None, Some(ScriptRun::First)] {
+    for script_run in [None, Some(ScriptRun::default())] {
         let (mut rig, mut read) = (Rig::new(), request("hot", Op::Get, &[0, 1, 2]));
-        (read.writes, read.script_run) = (script_run.is_some(), script_run);
+        (read.writes, read.script_run) = (script_run.is_some(), script_run.clone());
         let first = rig.submit(read.clone());
         rig.complain(first, Some(400 * MS));
         rig.send_back(first);

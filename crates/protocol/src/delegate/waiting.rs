@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use skein_data::{Map, ShardId};
 
-use super::hot_keys::{Class, KeyClass};
+use super::hot_keys::KeyClass;
 use super::{Delegate, Job};
 use crate::context::Context;
 use crate::routing::Directory;
@@ -47,6 +47,8 @@ pub(super) enum Wait {
     Failover(ShardId),
     /// The end of its pause after a refused attempt, word from a silent shard, or spare capacity after a failover.
     Backoff,
+    /// Its script's [turn](super::turns).
+    Turn,
     /// Fewer bytes of bulky requests to be in flight.
     Bytes,
     /// Room in a [hot key's window](super::hot_keys).
@@ -65,7 +67,7 @@ impl Wait {
         match *self {
             Self::Recovery => Refusal::Recovering,
             Self::Failover(shard) => Refusal::Unreachable(shard),
-            Self::Backoff | Self::Key(_) => Refusal::Blocked,
+            Self::Backoff | Self::Turn | Self::Key(_) => Refusal::Blocked,
             Self::Bytes | Self::Shard(_) | Self::Refusal => Refusal::Overloaded,
             Self::Disk(shard) => Refusal::DiskFull(shard),
         }
@@ -89,6 +91,7 @@ impl Delegate {
                 self.refuse(job, wait.refusal(), cx)
             }
             Err(wait @ (Wait::Key(_) | Wait::Shard(_))) => self.queues.push(wait, job, cx),
+            Err(Wait::Turn) => self.join_line(job, directory, cx),
             Err(Wait::Failover(_)) => self.held.push(Job { was_held: true, ..job }),
             Err(_) => self.held.push(job),
         }
@@ -128,6 +131,9 @@ impl Delegate {
         if must_pause || !job.may_be_sent(directory, cx) {
             return Err(Wait::Backoff);
         }
+        if job.needs_turn() {
+            return Err(Wait::Turn);
+        }
         // What a failover has held is late anyway. Sent all at once, it would make everybody else late too.
         let is_deferrable = job.was_held && cx.now_us - job.arrived_us < cx.timing.failover_us();
         if is_deferrable && job.shards().any(|shard| self.windows.is_above_usual(shard)) {
@@ -155,7 +161,7 @@ impl Delegate {
         match wait {
             Wait::Recovery => cx.now_us > cx.timing.refuse_us,
             Wait::Failover(shard) => directory.has_failed(*shard, cx),
-            Wait::Backoff | Wait::Refusal => false,
+            Wait::Backoff | Wait::Turn | Wait::Refusal => false,
             Wait::Disk(_) => true,
             Wait::Bytes => self.held.len() >= most,
             Wait::Shard(shard) => self.windows.is_narrowest(*shard, cx) && self.queues.len_of(wait) >= most,
@@ -166,6 +172,7 @@ impl Delegate {
     /// Sends what has become ready since the last call.
     pub fn advance(&mut self, directory: &mut Directory, cx: &mut Context) {
         self.drop_snapshots(directory, cx);
+        self.lines.tell_leaders(directory, cx);
         if self.resumed {
             self.dispatch_held(directory, cx);
         }
@@ -199,7 +206,7 @@ impl Delegate {
         let is_calm = at_keys().count() <= MAX_URGENT_KEYS && !at_keys().any(|(_, it)| it.is_overloaded(cx));
         by_wait.retain(|wait, queue| {
             let (has_failed, promotes) = match wait {
-                Wait::Key(id) => (self.hot_keys.is_lost(id, cx), is_calm && id.1 != Class::AllScripts),
+                Wait::Key(id) => (self.hot_keys.is_lost(id, cx), is_calm),
                 Wait::Shard(shard) => (directory.suspected_us(*shard, cx).is_some(), false),
                 _ => (false, false),
             };

@@ -16,11 +16,12 @@
 
 use std::sync::Arc;
 
+use skein_data::script::seen_keys;
 use skein_data::{Applied, Claim, Key, Map, Timestamp, TokenWindow, Verdict, View, run_within};
 
 use super::certify::Run;
 use super::flow::PartCosts;
-use super::scripts::NoRerun;
+use super::scripts::{NoRerun, Rerunning};
 use super::{Env, Open, Scheduler};
 use crate::context::Context;
 use crate::learner::Others;
@@ -28,21 +29,25 @@ use crate::{Mark, PreparedPart, TxnId};
 
 /// The keys at which scripts have lately had rivals, and until when that counts. A vote there could leave the key in doubt.
 #[derive(Clone, Debug, Default)]
-pub(super) struct ContendedKeys(Map<Key, u64>);
+pub(super) struct ContendedKeys {
+    until_us: Map<Key, u64>,
+    /// The last contended script got new steps. Then the next is not even checked before it is run again.
+    was_amended: bool,
+}
 
 impl ContendedKeys {
     /// Whether a script has read one of them.
     pub fn are_read_by(&self, part: &PreparedPart, cx: &Context) -> bool {
-        !self.0.is_empty() && part.seen_keys().any(|key| self.contains(key, cx))
+        !self.until_us.is_empty() && seen_keys(&part.steps).any(|key| self.contains(key, cx))
     }
 
     fn contains(&self, key: &Key, cx: &Context) -> bool {
-        self.0.get(key).is_some_and(|&until_us| cx.now_us < until_us)
+        self.until_us.get(key).is_some_and(|&until_us| cx.now_us < until_us)
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
-        cx.count_steps(self.0.len());
-        self.0.retain(|_, until_us| cx.now_us < *until_us);
+        cx.count_steps(self.until_us.len());
+        self.until_us.retain(|_, until_us| cx.now_us < *until_us);
     }
 }
 
@@ -54,7 +59,9 @@ impl Scheduler {
         }
         let is_contended = self.note_rivals(id, env.cx);
         match env.learner.others(id, timestamp).filter(|_| self.open[&id].progress.is_final()) {
-            Some(Others::Voted(verdicts)) => self.run_last(id, timestamp, &verdicts, store, env),
+            Some(Others::Voted(verdicts)) => {
+                self.run_last(id, timestamp, &verdicts, is_contended, store, env)
+            }
             Some(Others::NeedVote) => self.leave_to_vote(id),
             None if is_contended || self.open[&id].awaits_others => {}
             None => self.vote_unless_stale(id, timestamp, store, env),
@@ -67,9 +74,9 @@ impl Scheduler {
         for &(row, _) in self.conflicts.claims(lock).iter().filter(|(_, claim)| *claim == Claim::Write) {
             let key = self.overlay.key(row);
             if self.conflicts.has_rival(lock, row) {
-                self.contended.0.insert(key.clone(), cx.now_us + cx.timing.failover_us());
+                self.contended.until_us.insert(key.clone(), cx.now_us + cx.timing.failover_us());
             }
-            is_contended |= !self.contended.0.is_empty() && self.contended.contains(key, cx);
+            is_contended |= !self.contended.until_us.is_empty() && self.contended.contains(key, cx);
         }
         is_contended
     }
@@ -101,6 +108,7 @@ impl Scheduler {
         id: TxnId,
         timestamp: Timestamp,
         others: &[Verdict],
+        is_contended: bool,
         store: &impl View,
         env: &mut Env,
     ) {
@@ -108,13 +116,20 @@ impl Scheduler {
         let (old, is_timed) = (part.clone(), part.has_seen_lifetime() || open.has_read_time());
         let window = self.present_window(id, env.cx);
         let budget = env.cx.settings.limits.budget(self.allowance(env));
-        let is_stale = old.is_stale(window.time(), budget, &self.overlay.over(store));
-        let rerun = (is_stale || is_timed).then(|| self.rerun_own(id, window, store, env));
+        let is_stale = (is_contended && self.contended.was_amended)
+            || old.is_stale(window.time(), budget, &self.overlay.over(store));
+        let may_commit = !others.iter().any(|verdict| matches!(verdict, Verdict::Stale(_)));
+        let rerun = ((is_stale || is_timed) && may_commit).then(|| self.rerun_own(id, window, store, env));
         let amended = match rerun {
             Some(Err(NoRerun::Throttled)) => return self.throttle.defer(id, None, false, env.cx),
-            Some(Ok(fresh)) => self.keys_to_take(id, &fresh, env.cx).map(|keys| (fresh, keys)),
-            Some(Err(NoRerun::Impossible)) | None => None,
+            Some(Ok(fresh)) if is_timed || fresh != old => {
+                self.keys_to_take(id, &fresh, env.cx).map(|keys| (fresh, keys))
+            }
+            Some(Ok(_) | Err(NoRerun::Impossible)) | None => None,
         };
+        if is_contended {
+            self.contended.was_amended = amended.is_some();
+        }
         // A vote is quicker and releases its keys sooner. And only with one can a script wait for the time that it expects.
         if amended.is_none()
             && (old.expected_time_ms().is_some()
@@ -131,7 +146,6 @@ impl Scheduler {
         if let Some(objection) = objection.or_else(|| self.objection_to_vote(id, &run, env)) {
             return self.abandon_after_run(id, objection, &run, env);
         }
-        self.conflicts.note_delivered(lock, env.cx);
         match amended {
             Some((fresh, keys)) => self.amend(id, fresh, keys, env),
             None if self.open[&id].has_lapsed(env.cx) => {
@@ -154,7 +168,7 @@ impl Scheduler {
         let Open { part, program, .. } = &self.open[&id];
         let (old, program) = (part.clone(), program.clone().expect("only a script is run again"));
         let others = old.others.as_ref().expect("a decider is told the other parts");
-        let mut parts = self.rerun(&program, Some(window.time()), false, store, env)?;
+        let mut parts = self.rerun(&program, Rerunning::Last(window.time(), &others.records), store, env)?;
         let own = parts.iter().position(|(shard, _)| *shard == env.cx.me.shard).ok_or(NoRerun::Impossible)?;
         let (_, fresh) = parts.remove(own);
         let is_same = others.are(parts) && !fresh.is_cross_shard_read;

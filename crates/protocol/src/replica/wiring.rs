@@ -127,6 +127,7 @@ impl Replica {
             Notice::ShardFull => self.directory.hear_full(from.shard, cx),
             Notice::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
             Notice::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
+            Notice::Turn(key, request) => self.delegate.on_turn(from, key, request, &mut self.directory, cx),
             Notice::Outdated(id) => self.delegate.on_outdated(id, cx),
             Notice::Moved(id, hints) => self.delegate.on_moved(id, &hints, cx),
             Notice::Contended(id, contention) => {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_commands::script::{ScriptCache, ScriptHost};
+use skein_commands::script::{HotKeys, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Session};
 use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 use skein_storage::Reader;
@@ -54,6 +54,10 @@ impl ScriptHost for SessionHost {
 
     fn monotonic_us(&self) -> u64 {
         monotonic_us()
+    }
+
+    fn hot_keys(&self) -> Option<&HotKeys> {
+        Some(&self.scripts.hot_keys)
     }
 
     fn unix_us(&self) -> u64 {

@@ -1,7 +1,6 @@
 //! The history of requests and replies. It checks that a request is answered once, takes effect at most once, and has no
 //! effect if it was refused. For a request with scripts, that holds of each attempt and of all attempts together.
 
-use skein_data::script::ScriptRun;
 use skein_data::{Answer, Map, Op, Part, Step, Timestamp, Transaction};
 use skein_protocol::{Decision, Delivery, NodeId, Refusal, Ticket, TxnId};
 
@@ -63,7 +62,7 @@ pub(crate) enum CallRole {
     Script,
     /// The transaction that one run of such a request produced. It may carry the request, so that the leader can run it
     /// again.
-    Attempt { request: Ticket, has_program: bool, script_run: Option<ScriptRun>, lapse_us: Option<u64> },
+    Attempt { request: Ticket, has_program: bool, lapse_us: Option<u64> },
 }
 
 /// What the replicas know of a request, and no client sees.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
+use skein_commands::script::{Attempt, HotKeys, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Session, SlowScript};
 use skein_data::{Map, ShardId, SlotMap, Walk};
 use skein_frontend::{Accepted, ClientMemory, Clients, Completion, Host, Permit, Settings};
@@ -160,6 +160,10 @@ fn members(world: &World, shard: ShardId) -> Vec<Member> {
 impl ScriptHost for Node {
     fn slot_map(&self) -> &SlotMap {
         &self.slots
+    }
+
+    fn hot_keys(&self) -> Option<&HotKeys> {
+        Some(&self.scripts.hot_keys)
     }
 
     fn unix_us(&self) -> u64 {

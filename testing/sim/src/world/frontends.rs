@@ -33,12 +33,7 @@ impl World {
             let script =
                 self.record_request(node, program.as_deref().unwrap_or(transaction), CallRole::Script);
             self.checkers.history.calls[script as usize].hung_up = true;
-            role = CallRole::Attempt {
-                request: script,
-                has_program: program.is_some(),
-                script_run: *script_run,
-                lapse_us: *lapse_us,
-            };
+            role = CallRole::Attempt { request: script, has_program: program.is_some(), lapse_us: *lapse_us };
         }
         let ticket = self.record_request(node, transaction, role);
         self.trace(node, Topic::Transaction, || trace::request(ticket, transaction));

@@ -111,6 +111,7 @@ pub(crate) struct Process {
     /// Clients' requests that wait for a turn of the event loop.
     pub(super) admission: Admission,
     pub(super) impatient_until_us: u64,
+    pub(super) hot_keys: skein_commands::script::HotKeys,
     /// All else that does.
     pub(super) inputs: VecDeque<Input>,
     /// What the replica has been given in the turn that it works on, its steps before, and the true time at which that began.
@@ -220,6 +221,7 @@ impl World {
             store: store.unwrap_or_default(),
             admission,
             impatient_until_us: 0,
+            hot_keys: Default::default(),
             inputs: VecDeque::new(),
             work: None,
             turn: None,

@@ -77,6 +77,8 @@ pub struct World {
     /// The requests with scripts, between their runs.
     executions: Map<Ticket, Execution>,
     move_results: Vec<Result<MoveReport, MoveError>>,
+    /// Those of the attempts that are on their way to their replicas.
+    script_runs: Map<Ticket, skein_data::script::ScriptRun>,
     links: Vec<Link>,
     lines: Option<Vec<TraceLine>>,
     /// Only in a storage run. It comes last, because the machines' processes belong to it.
@@ -197,6 +199,7 @@ impl World {
             event_queue: EventQueue::new(),
             executions: Map::default(),
             move_results: Vec::new(),
+            script_runs: Map::default(),
             links: vec![Link::default(); count * count],
             lines: None,
             storage,

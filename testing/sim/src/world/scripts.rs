@@ -3,7 +3,7 @@
 //! The request has a ticket, and so has each of its attempts. The replica sees only the attempts, and the client only the
 //! request.
 
-use skein_commands::script::{Attempt, Execution, Next, ScriptHost};
+use skein_commands::script::{Attempt, Execution, HotKeys, Next, ScriptHost};
 use skein_data::{Answer, Key, Record, Records, SlotMap, Transaction};
 use skein_protocol::{NodeId, Now, Refusal, Ticket};
 
@@ -28,6 +28,10 @@ impl ScriptHost for Host<'_> {
 
     fn monotonic_us(&self) -> u64 {
         self.now.monotonic_us
+    }
+
+    fn hot_keys(&self) -> Option<&HotKeys> {
+        self.world.machine(self.node).process.as_ref().map(|process| &process.hot_keys)
     }
 
     fn unix_us(&self) -> u64 {
@@ -75,8 +79,9 @@ impl World {
 
     fn submit_attempt(&mut self, node: NodeId, request: Ticket, attempt: Attempt) {
         let Attempt { transaction, program, script_run, lapse_us } = attempt;
-        let role = CallRole::Attempt { request, has_program: program.is_some(), script_run, lapse_us };
+        let role = CallRole::Attempt { request, has_program: program.is_some(), lapse_us };
         let ticket = self.record_request(node, &transaction, role);
+        self.script_runs.extend(script_run.map(|run| (ticket, run)));
         self.trace(node, Topic::Transaction, || trace::attempt(request, ticket, &transaction));
         self.input(0, node, Input::Request(ticket, transaction));
     }

@@ -89,10 +89,8 @@ impl World {
         let slots = if is_outdated { &self.settings.slots } else { self.slot_map(node) };
         let (mut request, now_us) = (Prepared::new(transaction, slots), self.now_us);
         self.program_of(ticket).into_iter().for_each(|program| request.attach_program(program.into()));
-        if let CallRole::Attempt { script_run, lapse_us, .. } =
-            self.checkers.history.calls[ticket as usize].role
-        {
-            request.set_script_run(script_run);
+        if let CallRole::Attempt { lapse_us, .. } = self.checkers.history.calls[ticket as usize].role {
+            request.set_script_run(self.script_runs.remove(&ticket));
             request.set_guards_lapse(lapse_us);
         }
         request.set_taken_up(now_us);

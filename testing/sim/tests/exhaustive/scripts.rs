@@ -1,6 +1,6 @@
 //! The requests with scripts, and their runs at a delegate.
 
-use skein_data::script::{Snapshot, Source};
+use skein_data::script::{ScriptRun, Snapshot, Source};
 use skein_data::{Key, Record, ShardTime, SlotMap, Transaction, Value, Version};
 use skein_protocol::Prepared;
 
@@ -36,5 +36,6 @@ pub fn attempt(request: &Transaction, snapshots: &[Snapshot], slots: &SlotMap) -
     let steps = run.steps.expect("the script is short");
     let mut attempt = Prepared::new(Transaction { steps, token: None }, slots);
     attempt.attach_program(request.clone().into());
+    attempt.set_script_run(Some(ScriptRun { for_decider: Some(Box::default()), turn: None }));
     attempt
 }

@@ -7,6 +7,7 @@ mod batches;
 mod clock_skew;
 mod cluster;
 mod complaints;
+mod contention;
 mod damage;
 mod dating;
 mod dating_costs;

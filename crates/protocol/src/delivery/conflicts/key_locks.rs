@@ -20,6 +20,8 @@ pub(super) struct KeyLocks {
     /// The combined escrow bounds of the pending adds. `None` until two overlap.
     pub totals: Option<Box<EscrowTotals>>,
     pub voted_writers: u32,
+    /// The cross-shard writers that this shard [decides](crate::delivery::deciding) last. They do not wait for each other's messages.
+    pub deciding: u32,
     /// How many of the readers are reads of this shard alone.
     pub waiting_reads: u32,
     /// Until this time the key's writers vote only on final timestamps, because reads have had to wait for them.
@@ -41,6 +43,7 @@ impl KeyLocks {
     ) -> bool {
         let [readers, counters, writers] =
             [&self.readers, &self.counters, &self.writers].map(|it| it.cross_shard);
+        let writers = writers - self.deciding;
         u64::from(writers + readers.min(counters)) > u64::from(times) * delivered.max(LONGEST_CHAIN.into())
             || (counters > 0
                 && writers + counters > times * LONGEST_CHAIN

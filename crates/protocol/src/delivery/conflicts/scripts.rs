@@ -10,7 +10,13 @@ use crate::delivery::overlay::{Layered, Overlay, RowId};
 impl Conflicts {
     /// Says whether a lock is a script's, which lets it pass delivered scripts.
     pub fn set_script(&mut self, id: LockId, is_script: bool) {
-        self.locks[id].is_script = is_script;
+        let lock = &mut self.locks[id];
+        if std::mem::replace(&mut lock.is_script, is_script) != is_script && lock.is_cross_shard {
+            for (row, _) in lock.claims.iter().filter(|(_, claim)| *claim == Claim::Write) {
+                let deciding = &mut self.queues[*row].deciding;
+                *deciding = if is_script { *deciding + 1 } else { *deciding - 1 };
+            }
+        }
     }
 
     /// Whether a script that has its turn at `timestamp` would have to wait if its lock were an ordinary one.

@@ -1,0 +1,84 @@
+//! A popular event on real processes. Its rate depends on the machine, so only its audit and its progress are asserted.
+
+use std::thread;
+use std::time::Duration;
+
+use skein_cluster::resp::Reply;
+use skein_cluster::{ClusterStatus, Fault, Target};
+use skein_kestrel::event::{self, Draw, Mortal, Plan, Report};
+
+use crate::harness::{Cluster, skein, succeeds};
+
+fn plan(draw: Draw, seconds: u64) -> Plan {
+    Plan {
+        draw,
+        reads_wallet: false,
+        lifetimes: Vec::new(),
+        buyers: 32,
+        duration: Duration::from_secs(seconds),
+    }
+}
+
+/// Runs `faults` once the sale has begun. The audit must find every total exact.
+fn sell(cluster: &Cluster, plan: &Plan, faults: impl FnOnce()) -> Report {
+    let (target, (tell, told)) = (Target::Local(cluster.local.clone()), std::sync::mpsc::channel());
+    let report = thread::scope(|scope| {
+        let sale = scope.spawn(move || event::run(&target, plan, &|_| _ = tell.send(())));
+        if told.recv().is_ok() {
+            thread::sleep(Duration::from_millis(1_500));
+            faults();
+        }
+        sale.join().unwrap().unwrap()
+    });
+    assert_eq!(report.findings.summary(), "clean", "{report}");
+    assert!(report.sold > 0, "{report}");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    report
+}
+
+#[test]
+fn each_way_to_draw_a_ticket_passes_its_audit() {
+    let cluster = Cluster::start(3);
+    for options in ["ticket-number --lifetimes event", "best-seat", "outbox --read-wallets", "two-counters"] {
+        let command = format!("bench --duration 1s --buyers 32 --event {options}");
+        assert!(succeeds(&mut skein(cluster.local.dir(), &command)).contains("Audit     clean"));
+    }
+}
+
+#[test]
+fn totals_stay_exact_while_leaders_on_either_side_are_killed_and_paused() {
+    let cluster = Cluster::start(3);
+    let with_turns = Plan { lifetimes: vec![Mortal::Wallets], ..plan(Draw::TwoCounters, 5) };
+    for plan in [plan(Draw::TicketNumber, 5), plan(Draw::BestSeat, 5), plan(Draw::Outbox, 5), with_turns] {
+        sell(&cluster, &plan, || {
+            for (fault, cure) in [(Fault::Pause, Fault::Resume), (Fault::Kill, Fault::Restart)] {
+                for shard in [0, 2] {
+                    let [leader, ..] = cluster.replicas(shard);
+                    cluster.fault(fault, &leader);
+                    thread::sleep(Duration::from_millis(500));
+                    cluster.fault(cure, &leader);
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn scripts_that_race_for_a_stock_on_two_shards_sell_exactly_that() {
+    // Spaces separate the words of a command.
+    const SOURCE: &str = "if\tredis.call('GET',KEYS[1])=='0'\tthen\treturn\t0\tend\t\
+                          redis.call('DECR',KEYS[1])\treturn\tredis.call('INCR',KEYS[2])";
+    let cluster = Cluster::start(2);
+    let ([stock, sold], ids) = ([cluster.key(0, "stock"), cluster.key(1, "sold")], cluster.ids());
+    cluster.ask("s0a", &[format!("SET {stock} 10")]);
+    let race = |racer: usize| {
+        let mut connection = cluster.connect(ids[racer % ids.len()]);
+        connection.pipeline(&[format!("EVAL {SOURCE} 2 {stock} {sold}")]).unwrap().remove(0)
+    };
+    let replies: Vec<Reply> = thread::scope(|scope| {
+        let racers: Vec<_> = (0..36).map(|racer| scope.spawn(move || race(racer))).collect();
+        racers.into_iter().map(|racer| racer.join().unwrap()).collect()
+    });
+    let numbers = |number| replies.iter().filter(|reply| **reply == Reply::Integer(number)).count();
+    assert!(numbers(0) == 26 && (1..=10).all(|number| numbers(number) == 1), "{replies:?}");
+}

@@ -1,0 +1,108 @@
+//! What a request does about keys that change between its runs and their commits.
+//!
+//! If they are all on one shard, that is its **decider**: its leader runs the script again once the others have voted. This fails if
+//! the other shards' steps change too, or if the script is too slow for a leader. The request then waits for a [`Turn`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use skein_data::script::{Turn, seen_keys};
+use skein_data::{Key, SlotMap, Transaction};
+
+use super::run::Run;
+use crate::hot_keys::KeyRecords;
+use crate::node::ScriptHost;
+
+/// A request takes a turn once it has lost this many conflicts, or one on several shards. Before, it may only have needed a decider.
+const CONFLICTS_BEFORE_TURN: u32 = 2;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Contention {
+    /// The keys that have changed under this request.
+    changed: BTreeSet<Key>,
+    /// Those that the last run has taken from the node's [hot keys](crate::hot_keys).
+    pub recalled: BTreeMap<Key, Arc<KeyRecords>>,
+    /// As for the last attempt.
+    turn: Option<Turn>,
+    /// That attempt came in a turn, and should commit.
+    should_commit: bool,
+    /// Such an attempt has been stale.
+    has_failed_in_turn: bool,
+    has_had_turn: bool,
+}
+
+impl Contention {
+    fn is_hot(&self, key: &Key) -> bool {
+        self.changed.contains(key) || self.recalled.contains_key(key)
+    }
+
+    /// A key of the only shard on which `run` has seen hot keys. A turn protects its own shard, and mostly the others too.
+    pub fn decider<'a>(&self, run: &'a Run, slots: &SlotMap) -> Option<&'a Key> {
+        let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key.name));
+        let mut hot =
+            seen_keys(&run.steps).filter(|key| self.is_hot(key)).map(|key| (key, slots.shard_of(&key.name)));
+        let is_protected = |shard| self.has_failed_in_turn && Some(shard) == turn_shard;
+        let (key, shard) = hot.find(|(_, shard)| !is_protected(*shard))?;
+        hot.all(|(_, other)| other == shard || is_protected(other)).then_some(key)
+    }
+
+    /// The turn that an attempt of `run` needs or has. It `is_whole` if it writes, and rests on no guess.
+    pub fn turn(
+        &mut self,
+        run: &Run,
+        is_whole: bool,
+        (program, conflicts): (&Transaction, u32),
+        [began_us, running_us]: [u64; 2],
+        host: &dyn ScriptHost,
+    ) -> Option<Turn> {
+        let mut shards = self.changed.iter().map(|key| host.slot_map().shard_of(&key.name));
+        let is_starved = shards
+            .next()
+            .is_some_and(|first| conflicts >= CONFLICTS_BEFORE_TURN || shards.any(|it| it != first));
+        if self.turn.is_none() && (is_starved || !self.recalled.is_empty()) && run.writes() {
+            let (eval, hot, now_us) = (program.scripts().next()?, host.hot_keys()?, host.monotonic_us());
+            let key = if is_starved {
+                let key = seen_keys(&run.steps).find(|key| self.changed.contains(key))?;
+                hot.note_turn(key, eval.sha1, now_us);
+                key
+            } else {
+                seen_keys(&run.steps)
+                    .find(|key| self.is_hot(key) && hot.needs_turn(key, eval.sha1, now_us))?
+            };
+            let (key, request) = (key.clone(), hot.next_turn());
+            self.turn = Some(Turn { key, request, began_us, running_us, is_held: false, is_ending: false });
+        }
+        let turn = self.turn.as_mut()?;
+        self.should_commit = turn.is_held && is_whole;
+        (turn.running_us, turn.is_ending) = (running_us, self.should_commit && !self.has_failed_in_turn);
+        Some(turn.clone())
+    }
+
+    /// Takes a stale answer, in which these keys have changed. Returns whether the request has now had its first turn.
+    pub fn on_stale(&mut self, changed: Vec<Key>) -> bool {
+        self.changed.extend(changed);
+        let Some(turn) = &mut self.turn else { return false };
+        self.has_failed_in_turn |= self.should_commit;
+        // It may have lost its turn, and must then ask again.
+        turn.is_held = !self.should_commit;
+        !std::mem::replace(&mut self.has_had_turn, true)
+    }
+
+    /// Takes a stale answer without records. Returns whether that has sent the request back from a line.
+    pub fn on_sent_back(&mut self) -> bool {
+        self.turn.take().is_some()
+    }
+
+    /// A refusal ends a turn.
+    pub fn on_refused(&mut self) {
+        self.turn.iter_mut().for_each(|turn| turn.is_held = false);
+    }
+
+    /// The turn that must be given back, because the request ends without another attempt.
+    pub fn give_back(&mut self) -> Option<Turn> {
+        self.turn
+            .take()
+            .filter(|turn| turn.is_held || !turn.is_ending)
+            .map(|turn| Turn { is_held: true, ..turn })
+    }
+}

@@ -1,0 +1,201 @@
+//! Scripts of several shards that contend for a few keys: deciders, and turns.
+
+use skein_protocol::{Mark, Ticket};
+use skein_sim::world::Topic;
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+const NODES: [&str; 9] = ["s0a", "s1b", "s2c", "s0b", "s1c", "s2a", "s0c", "s1a", "s2b"];
+
+/// Each script gets the tickets of shard 0, the buyer's own wallet, and a counter of shard 1.
+const TICKET: &str = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('ADD', KEYS[2], -3) return n";
+const TWO_COUNTERS: &str = "redis.call('INCRBY', KEYS[3], 1) return redis.call('INCRBY', KEYS[1], 1)";
+
+/// Buyers who each send their next order as soon as the last is answered.
+struct Crowd {
+    cluster: TestCluster,
+    source: &'static str,
+    /// Each buyer's open order, and when it was sent.
+    open: Vec<(Ticket, u64)>,
+    /// Each answered order's buyer, number and wait.
+    answers: Vec<(usize, Option<i64>, u64)>,
+}
+
+impl Crowd {
+    fn new(source: &'static str, buyers: usize, preparation: &str) -> TestResult<Self> {
+        let mut cluster = TestCluster::new(settings(3))?;
+        for buyer in 0..buyers {
+            cluster.ask("s0a", &preparation.replace("wallet", &wallet(buyer)))?;
+        }
+        cluster.run(20 * DELAY_US + buyers as u64 * DELAY_US)?;
+        let mut crowd = Self { cluster, source, open: Vec::new(), answers: Vec::new() };
+        crowd.open = (0..buyers).map(|buyer| crowd.order(buyer)).collect::<TestResult<_>>()?;
+        Ok(crowd)
+    }
+
+    fn order(&mut self, buyer: usize) -> TestResult<(Ticket, u64)> {
+        let keys = ["n0".to_owned(), wallet(buyer), "n1".to_owned()];
+        let is_up = |name: &&str| node(name).is_ok_and(|id| self.cluster.world.status(id).is_some());
+        let delegate = NODES.into_iter().cycle().skip(buyer).find(is_up).ok_or("no node is up")?;
+        Ok((self.cluster.eval(delegate, self.source, &keys)?, self.cluster.world.now_us()))
+    }
+
+    fn run(&mut self, delays: u64, orders_again: bool) -> TestResult {
+        for _ in 0..delays {
+            self.cluster.run(DELAY_US)?;
+            self.cluster.lines.retain(|line| line.topic == Topic::Mark);
+            for buyer in 0..self.open.len() {
+                let (ticket, sent_us) = self.open[buyer];
+                if sent_us != u64::MAX && self.cluster.world.reply(ticket).is_some() {
+                    self.answers.push((
+                        buyer,
+                        self.cluster.number(ticket),
+                        self.cluster.world.now_us() - sent_us,
+                    ));
+                    self.open[buyer] = if orders_again { self.order(buyer)? } else { (ticket, u64::MAX) };
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets them buy for so many delays. Every order must commit within `longest` delays with a number of its own, and the
+    /// slowest buyer must get half as many as the mean.
+    fn sell(mut self, delays: u64, longest: u64) -> TestResult<Self> {
+        self.run(delays, true)?;
+        self.run(longest, false)?;
+        ensure(self.open.iter().all(|(_, sent_us)| *sent_us == u64::MAX), "an order without an answer")?;
+        let mut numbers = Vec::from_iter(self.answers.iter().map(|(_, number, _)| *number));
+        numbers.sort_unstable();
+        ensure(numbers[0].is_some() && numbers.windows(2).all(|pair| pair[0] < pair[1]), &numbers)?;
+        let longest_us = self.answers.iter().map(|(.., waited_us)| *waited_us).max();
+        ensure(longest_us <= Some(longest * DELAY_US), longest_us)?;
+        let counts = (0..self.open.len()).map(|buyer| self.answers.iter().filter(|it| it.0 == buyer).count());
+        let fewest = counts.min().unwrap_or(0);
+        ensure(2 * fewest * self.open.len() >= self.answers.len(), (fewest, self.answers.len()))?;
+        Ok(self)
+    }
+
+    fn times(&self, mark: Mark) -> u64 {
+        let text = format!("({mark:?})");
+        self.cluster.lines.iter().filter(|line| line.text == text).count() as u64
+    }
+}
+
+fn wallet(buyer: usize) -> String {
+    format!("w{buyer}_{}", 1 + buyer % 2)
+}
+
+#[test]
+fn a_hot_shard_serves_any_number_of_buyers_in_a_few_delays() -> TestResult {
+    let own_key = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('SET', KEYS[1] .. n, 'sold')
+                   redis.call('ADD', KEYS[2], -3) return n";
+    for source in [TICKET, own_key] {
+        for preparation in ["set wallet 900", "set wallet 900, set n0 0 for 60000"] {
+            let crowd = Crowd::new(source, 100, preparation)?.sell(30, 16)?;
+            ensure(crowd.times(Mark::AwaitedTurn) == 0, "a turn")?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_script_that_also_reads_its_wallet_needs_no_turns() -> TestResult {
+    let source = "local left = redis.call('GET', KEYS[2]) redis.call('SET', KEYS[2], left - 3)
+                  return redis.call('INCRBY', KEYS[1], 1)";
+    // Until the nodes know which key is hot, each script takes a delay there.
+    let crowd = Crowd::new(source, 27, "set wallet 900")?.sell(100, 60)?;
+    ensure(crowd.times(Mark::AwaitedTurn) == 0 && crowd.answers.len() > 200, crowd.answers.len())
+}
+
+#[test]
+fn a_script_without_rivals_takes_three_delays() -> TestResult {
+    let mut crowd = Crowd::new(TICKET, 1, "set wallet 900")?.sell(30, 3)?;
+    ensure(crowd.times(Mark::DecidedLast) == 0, "a decider")?;
+    crowd.cluster.call("s0a", "get n0").map(drop)
+}
+
+#[test]
+fn scripts_that_no_decider_can_help_take_turns() -> TestResult {
+    let priced = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('ADD', KEYS[2], -n) return n";
+    let jobs = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('APPEND', 'job' .. n, 'x') return n";
+    let slow = "for i = 1, 160000 do end return redis.call('INCRBY', KEYS[1], 1)";
+    for (source, preparation, delays_each) in [
+        (TWO_COUNTERS, "set wallet 900", 9),
+        (TWO_COUNTERS, "set n0 0 for 60000, set n1 0 for 60000", 24),
+        (TICKET, "set wallet 900 for 60000", 24),
+        (priced, "set wallet 900", 10),
+        (jobs, "set wallet 900", 18),
+        (slow, "set wallet 900", 8),
+    ] {
+        let crowd = Crowd::new(source, 27, preparation)?.sell(600, 27 * delays_each);
+        let crowd = crowd.map_err(|error| format!("`{source}` after `{preparation}`: {error}"))?;
+        ensure(crowd.times(Mark::TurnGranted) > 0, "no turn")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn scripts_that_race_for_a_stock_on_two_shards_sell_all_of_it() -> TestResult {
+    let source = "if redis.call('GET', KEYS[1]) == '0' then return 0 end
+                  redis.call('INCRBY', KEYS[1], -1) return redis.call('INCRBY', KEYS[3], 1)";
+    let mut crowd = Crowd::new(source, 180, "set n0 50")?;
+    crowd.run(1_200, false)?;
+    let mut numbers = Vec::from_iter(crowd.answers.iter().map(|(_, number, _)| *number));
+    numbers.sort_unstable();
+    ensure(numbers.iter().copied().eq([0; 130].into_iter().chain(1..=50).map(Some)), &numbers)?;
+    Ok(crowd.cluster.world.check_history()?)
+}
+
+#[test]
+fn a_script_commits_although_plain_writes_keep_changing_both_its_keys() -> TestResult {
+    let mut crowd = Crowd::new(TWO_COUNTERS, 1, "set wallet 900")?;
+    let mut writes = Vec::new();
+    for _ in 0..60 {
+        writes.extend([crowd.cluster.ask("s0a", "add n0 1")?, crowd.cluster.ask("s1a", "add n1 1")?]);
+        crowd.run(1, false)?;
+    }
+    ensure(matches!(crowd.answers[..], [(_, Some(_), _)]), &crowd.answers)?;
+    writes.into_iter().try_for_each(|write| crowd.cluster.wait_for(write).map(drop))
+}
+
+#[test]
+fn a_dead_wallet_shard_stops_no_other_buyer() -> TestResult {
+    // Whichever instant it dies at, the hot shard has no vote out.
+    for delays in 20..28 {
+        let mut crowd = Crowd::new(TICKET, 18, "set wallet 900")?;
+        crowd.run(delays, true)?;
+        ["s2a", "s2b", "s2c"]
+            .into_iter()
+            .try_for_each(|name| node(name).map(|id| crowd.cluster.world.crash(id, 0)))?;
+        crowd.answers.clear();
+        crowd.run(300, true)?;
+        // Their wallets are on shard 1, and their nodes are up.
+        for buyer in [0, 4, 6] {
+            let own = Vec::from_iter(crowd.answers.iter().filter(|it| it.0 == buyer));
+            let is_prompt =
+                own.iter().all(|(_, number, waited_us)| number.is_some() && *waited_us <= 50 * DELAY_US);
+            ensure(is_prompt && own.len() >= 25, own)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_line_outlives_its_leader_and_a_node_that_waits_in_it() -> TestResult {
+    for victim in ["s1a", "s0a", "s2b"] {
+        let mut crowd = Crowd::new(TWO_COUNTERS, 27, "set wallet 900")?;
+        crowd.run(100, true)?;
+        crowd.cluster.world.crash(node(victim)?, 0);
+        crowd.answers.clear();
+        crowd.run(900, true)?;
+        for buyer in (0..27).filter(|buyer| NODES[buyer % NODES.len()] != victim) {
+            let own = Vec::from_iter(crowd.answers.iter().filter(|it| it.0 == buyer));
+            ensure(
+                own.len() >= 2 && own.iter().all(|(_, number, _)| number.is_some()),
+                (victim, buyer, own),
+            )?;
+        }
+    }
+    Ok(())
+}
