@@ -199,3 +199,64 @@ fn a_line_outlives_its_leader_and_a_node_that_waits_in_it() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_key_that_was_hot_a_moment_ago_is_not_left_in_doubt() -> TestResult {
+    let mut crowd = Crowd::new(TICKET, 4, "set wallet 900")?;
+    crowd.run(30, false)?;
+    // Its run is fresh, and its wallet's leader proposes, but no more.
+    let cluster = &mut crowd.cluster;
+    cluster.eval("s0a", TICKET, &["n0".into(), wallet(1)])?;
+    cluster.run(DELAY_US + DELAY_US / 2)?;
+    ["s2a", "s2b", "s2c"]
+        .into_iter()
+        .try_for_each(|name| node(name).map(|id| cluster.world.pause(id, 5_000 * DELAY_US)))?;
+    cluster.run(10 * DELAY_US)?;
+    let other = cluster.eval("s0a", TICKET, &["n0".into(), wallet(0)])?;
+    cluster.wait_for(other)?;
+    ensure(cluster.number(other) == Some(5), cluster.number(other))
+}
+
+/// A script whose first run at `s0b` is stale, and whose run in its turn, at 6 delays, also appends to `y0`.
+fn script_that_takes_a_key(cluster: &mut TestCluster) -> TestResult<Ticket> {
+    let source = "redis.call('ADD', KEYS[3], 1) return redis.call('GET', KEYS[1]) and redis.call('APPEND', KEYS[2], 'bb') or 0";
+    cluster.world.hold(node("s1a")?, node("s0a")?, 6 * DELAY_US);
+    cluster.ask("s0a", "append x0 a, append x1 a")?;
+    cluster.eval("s0b", source, &["x0", "y0", "w1"].map(String::from))
+}
+
+#[test]
+fn a_script_takes_no_key_on_which_a_vote_is_out() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let script = script_that_takes_a_key(&mut cluster)?;
+    cluster.run(2 * DELAY_US)?;
+    // Shard 0 votes on it, but does not hear of shard 2's majority for a while.
+    let append = cluster.ask("s2a", "append y0 a, append y2 a")?;
+    cluster.run(DELAY_US + DELAY_US / 2)?;
+    for name in ["s2a", "s2b", "s2c"] {
+        cluster.world.hold(node(name)?, node("s0a")?, 10 * DELAY_US);
+    }
+    cluster.wait_for(script)?;
+    ensure([script, append].map(|it| cluster.number(it)) == [Some(3), Some(1)], cluster.number(script))?;
+    Ok(cluster.world.check_history()?)
+}
+
+#[test]
+fn a_key_that_a_script_has_taken_is_locked_until_that_has_committed() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let script = script_that_takes_a_key(&mut cluster)?;
+    cluster.run(2 * DELAY_US)?;
+    // Its proposals commit, but shard 0 hears of the other only after the script has run. No majority ever holds that run.
+    cluster.world.hold(node("s2a")?, node("s0a")?, 7 * DELAY_US);
+    let append = cluster.ask("s2b", "append y0 a, append y2 a")?;
+    cluster.run(3 * DELAY_US + DELAY_US / 2)?;
+    for name in ["s0b", "s0c"] {
+        cluster.world.cut(node("s0a")?, node(name)?, 1_000 * DELAY_US);
+    }
+    cluster.run_until("s0a", "(ScriptTookKeys)")?;
+    cluster.run(10 * DELAY_US)?;
+    cluster.world.crash(node("s0a")?, 0);
+    [script, append].into_iter().try_for_each(|ticket| cluster.wait_for(ticket).map(drop))?;
+    ensure([script, append].map(|it| cluster.number(it)) == [Some(3), Some(1)], cluster.number(append))?;
+    Ok(cluster.world.check_history()?)
+}
