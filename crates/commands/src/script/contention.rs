@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::script::{Turn, seen_keys};
-use skein_data::{Key, SlotMap, Transaction};
+use skein_data::script::{Expected, Turn, seen_keys};
+use skein_data::{Key, Op, SlotMap, Step, Transaction};
 
 use super::run::Run;
 use crate::hot_keys::KeyRecords;
@@ -39,8 +39,10 @@ impl Contention {
     /// A key of the only shard on which `run` has seen hot keys. A turn protects its own shard, and mostly the others too.
     pub fn decider<'a>(&self, run: &'a Run, slots: &SlotMap) -> Option<&'a Key> {
         let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key.name));
-        let mut hot =
-            seen_keys(&run.steps).filter(|key| self.is_hot(key)).map(|key| (key, slots.shard_of(&key.name)));
+        let depends =
+            |step: &&Step| matches!(&step.op, Op::Expect(expected) if *expected != Expected::Success);
+        let hot = run.steps.iter().filter(depends).map(|step| &step.key).filter(|key| self.is_hot(key));
+        let mut hot = hot.map(|key| (key, slots.shard_of(&key.name)));
         let is_protected = |shard| self.has_failed_in_turn && Some(shard) == turn_shard;
         let (key, shard) = hot.find(|(_, shard)| !is_protected(*shard))?;
         hot.all(|(_, other)| other == shard || is_protected(other)).then_some(key)
