@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::script::{Expected, Turn, seen_keys};
-use skein_data::{Key, Op, SlotMap, Step, Transaction};
+use skein_data::{Cost, Key, Op, SlotMap, Step, Transaction, Write};
 
+use super::read_cache::ReadCache;
 use super::run::Run;
 use crate::hot_keys::KeyRecords;
 use crate::node::ScriptHost;
@@ -46,6 +47,29 @@ impl Contention {
         let is_protected = |shard| self.has_failed_in_turn && Some(shard) == turn_shard;
         let (key, shard) = hot.find(|(_, shard)| !is_protected(*shard))?;
         hot.all(|(_, other)| other == shard || is_protected(other)).then_some(key)
+    }
+
+    /// What the last run has used of `keys`, unless one was unknown or they have more than `most_bytes`.
+    pub fn records_of(
+        &self,
+        keys: BTreeSet<&Key>,
+        most_bytes: u64,
+        cache: &ReadCache,
+        host: &dyn ScriptHost,
+    ) -> Option<Box<[Write]>> {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        for key in keys {
+            let first = records.len();
+            match cache.records(key).or_else(|| self.recalled.get(key).map(|it| &**it)) {
+                Some(known) => records.extend(known.all(key).map(|(key, it)| (key.clone(), it.clone()))),
+                None => records.push((key.clone(), host.stored(key)?)),
+            }
+            bytes += records[first..].iter().map(|(key, it)| Cost::of(key, it.as_ref()).bytes).sum::<u64>();
+            if bytes > most_bytes {
+                return None;
+            }
+        }
+        Some(records.into())
     }
 
     /// The turn that an attempt of `run` needs or has. It `is_whole` if it writes, and rests on no guess.

@@ -2,7 +2,7 @@
 //! logged. After a change of leader the delegates ask again, and say how long each request has waited.
 //!
 //! One request at a time has the turn at a key, and the oldest is next. Meanwhile the leader puts off other writers of that key,
-//! unless they could then block it on another shard. They all go ahead before the next turn.
+//! unless they are likely to block it on another shard then: a script that this shard decides has no other hot keys. They all go ahead before the next turn.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use skein_data::{Key, View};
 
 use super::{Env, Scheduler};
 use crate::context::Context;
-use crate::{Mark, NodeId, Notice, PreparedPart, Request, TurnStep};
+use crate::{Mark, NodeId, Notice, Request, TurnStep};
 
 /// No more requests wait in all lines together, and no more writers at one key.
 const MAX_WAITING: usize = 4_096;
@@ -77,7 +77,7 @@ impl Turns {
             line.holder.is_some_and(|holder| holder.delays_writers(cx)) && line.writers.len() < MAX_WAITING
         };
         let mut written = part.steps.iter().filter(|step| step.op.writes()).map(|step| &step.key);
-        let may_wait = !part.is_urgent && (destinations.len() == 1 || reads_only_here(part));
+        let may_wait = !part.is_urgent && (destinations.len() == 1 || part.others.is_some());
         let Some(key) = written.find(|key| may_wait && self.lines.get(key).is_some_and(is_open)).cloned()
         else {
             return Some(request);
@@ -86,10 +86,6 @@ impl Turns {
         self.lines.entry(key).or_default().writers.push((from, request));
         None
     }
-}
-
-fn reads_only_here(part: &PreparedPart) -> bool {
-    part.others.as_ref().is_some_and(|others| others.records.is_empty())
 }
 
 impl Scheduler {

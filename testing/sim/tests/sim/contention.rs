@@ -9,7 +9,8 @@ const NODES: [&str; 9] = ["s0a", "s1b", "s2c", "s0b", "s1c", "s2a", "s0c", "s1a"
 
 /// Each script gets the tickets of shard 0, the buyer's own wallet, and a counter of shard 1.
 const TICKET: &str = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('ADD', KEYS[2], -3) return n";
-const TWO_COUNTERS: &str = "redis.call('INCRBY', KEYS[3], 1) return redis.call('INCRBY', KEYS[1], 1)";
+const TWO_COUNTERS: &str =
+    "local _ = redis.call('INCRBY', KEYS[3], 1) return redis.call('INCRBY', KEYS[1], 1)";
 
 /// Buyers who each send their next order as soon as the last is answered.
 struct Crowd {
@@ -259,4 +260,11 @@ fn a_key_that_a_script_has_taken_is_locked_until_that_has_committed() -> TestRes
     [script, append].into_iter().try_for_each(|ticket| cluster.wait_for(ticket).map(drop))?;
     ensure([script, append].map(|it| cluster.number(it)) == [Some(3), Some(1)], cluster.number(append))?;
     Ok(cluster.world.check_history()?)
+}
+
+#[test]
+fn a_hot_key_on_another_shard_needs_no_turns_if_its_reply_is_dropped() -> TestResult {
+    let source = "redis.call('APPEND', KEYS[3], 'x') return redis.call('INCRBY', KEYS[1], 1)";
+    let crowd = Crowd::new(source, 9, "set wallet 900")?.sell(300, 100)?;
+    ensure(crowd.answers.len() > 60, crowd.answers.len())
 }
