@@ -122,6 +122,7 @@ A few words come up everywhere:
 - [A proven age for every command](stamps.md)
 - [Proving that stock clients book exactly once](stock-clients.md)
 - [Scripts](scripts.md)
+- [Contended scripts: deciders and turns](contended-scripts.md)
 - [Loops over unknown keys](reading-loops.md)
 - [The Lua sandbox](lua-sandbox.md)
 - [Testing scripts from the client's side](script-clients.md)

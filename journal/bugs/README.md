@@ -222,6 +222,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [A popular event starved its buyers](popular-event-starves-its-buyers.md)
 - [One `SCAN` or `RANDOMKEY` took tens of seconds after many deletions](scan-stalls-after-deletes.md)
 - [Keys could be written faster than they expired](expiry-falls-behind.md)
 - [A script was quadratic in strings that differ in a few bytes](script-is-quadratic-in-similar-strings.md)

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::script::{Expected, Turn, seen_keys};
+use skein_data::script::{Expected, Turn, put_endings_at, seen_keys};
 use skein_data::{Cost, Key, Op, SlotMap, Step, Transaction, Write};
 
+use super::Execution;
 use super::read_cache::ReadCache;
 use super::run::Run;
 use crate::hot_keys::KeyRecords;
@@ -16,6 +17,9 @@ use crate::node::ScriptHost;
 
 /// A request takes a turn once it has lost this many conflicts, or one on several shards. Before, it may only have needed a decider.
 const CONFLICTS_BEFORE_TURN: u32 = 2;
+
+/// Larger scripts do not go to a decider that may never need them, and more records go to none.
+const MAX_DECIDED_BYTES: u64 = 8 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Contention {
@@ -38,7 +42,7 @@ impl Contention {
     }
 
     /// A key of the only shard on which `run` has seen hot keys. A turn protects its own shard, and mostly the others too.
-    pub fn decider<'a>(&self, run: &'a Run, slots: &SlotMap) -> Option<&'a Key> {
+    fn decider<'a>(&self, run: &'a Run, slots: &SlotMap) -> Option<&'a Key> {
         let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key.name));
         let depends =
             |step: &&Step| matches!(&step.op, Op::Expect(expected) if *expected != Expected::Success);
@@ -50,7 +54,7 @@ impl Contention {
     }
 
     /// What the last run has used of `keys`, unless one was unknown or they have more than `most_bytes`.
-    pub fn records_of(
+    fn records_of(
         &self,
         keys: BTreeSet<&Key>,
         most_bytes: u64,
@@ -130,5 +134,42 @@ impl Contention {
             .take()
             .filter(|turn| turn.is_held || !turn.is_ending)
             .map(|turn| Turn { is_held: true, ..turn })
+    }
+}
+
+impl Execution {
+    /// Chooses a shard that may decide last on a run of several, and gives it the replies. Returns the records that
+    /// the run has used of the others.
+    ///
+    /// A run that `has_guessed` is sent so only if all its guesses are on a hot shard, where a fetch would be in vain.
+    pub(super) fn for_decider(
+        &self,
+        run: &mut Run,
+        has_guessed: bool,
+        unknown_keys: &BTreeSet<Key>,
+        host: &dyn ScriptHost,
+    ) -> Option<Box<[Write]>> {
+        let slots = host.slot_map();
+        if self.is_slow || !run.writes() || (self.program.token.is_none() && run.has_one_shard(slots)) {
+            return None;
+        }
+        let Some(key) = self.contention.decider(run, slots).cloned() else {
+            let is_worthwhile = self.conflicts > 0 || self.program.size_bytes() <= MAX_DECIDED_BYTES as usize;
+            return (!has_guessed && is_worthwhile && run.reads_one_shard(slots)).then(Box::default);
+        };
+        let shard = slots.shard_of(&key.name);
+        let elsewhere: BTreeSet<_> =
+            seen_keys(&run.steps).filter(|key| slots.shard_of(&key.name) != shard).collect();
+        let may_guess = !self.was_refused
+            && self.conflicts == 0
+            && self.stuck_at.is_none()
+            && !self.read_cache.is_truncated
+            && !run.missed_keys().iter().chain(unknown_keys).any(|key| elsewhere.contains(key));
+        if (has_guessed && !may_guess) || (run.has_failed() && (has_guessed || !elsewhere.is_empty())) {
+            return None;
+        }
+        let records = self.contention.records_of(elsewhere, MAX_DECIDED_BYTES, &self.read_cache, host)?;
+        put_endings_at(&key, &mut run.steps);
+        Some(records)
     }
 }

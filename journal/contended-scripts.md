@@ -1,0 +1,1 @@
+# Contended scripts: deciders and turns
