@@ -84,6 +84,10 @@ impl Plan {
 
     pub fn push_key(&mut self, key: Key, op: Op) -> Result<(), Error> {
         self.reserve(1, key.name.len() + op.payload_bytes())?;
+        // Most commands have one step, and thousands may wait in a pipeline.
+        if self.transaction.steps.capacity() == 0 {
+            self.transaction.steps.reserve_exact(1);
+        }
         self.transaction.steps.push(Step { position: self.next_position(), key, op });
         Ok(())
     }

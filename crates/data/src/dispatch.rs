@@ -20,6 +20,7 @@ impl<V: View> Executor<'_, V> {
         }
         let mut outputs = Vec::new();
         for (at, step) in part.steps.iter().enumerate() {
+            self.prefetch(&part.steps, at);
             if let Err(rejection) = self.run_step(step, &mut outputs) {
                 return Err(self.unless_declined(rejection, &part.steps[at + 1..]));
             }

@@ -8,12 +8,15 @@ use crate::limits::{CHEAP_COST_BYTES, MAX_VALUE_BYTES};
 use crate::record::string;
 use crate::write_set::WriteSet;
 use crate::{
-    Blob, Budget, Cost, Deadline, Due, Key, Output, Record, ShardTime, StepError, Timestamp, Value, Version,
-    View,
+    Blob, Budget, Cost, Deadline, Due, Key, Output, Record, ShardTime, Step, StepError, Timestamp, Value,
+    Version, View,
 };
 
 /// A record larger than this is read from the view, and paid for, only once.
 const REREAD_BYTES: u64 = 512;
+
+const SHORT_PART_STEPS: usize = 16;
+const PREFETCHED_STEPS: usize = 64;
 
 /// No deadline is later.
 pub(crate) const END_OF_TIME_MS: u64 = i64::MAX as u64;
@@ -94,6 +97,14 @@ impl<'a, V: View> Executor<'a, V> {
             output_bytes: 0,
             seen_bytes: 0,
             voted: None,
+        }
+    }
+
+    /// Has the view prefetch for the steps from `at` on, if it is time to. Hosts do that themselves for short parts, several at once.
+    #[inline]
+    pub fn prefetch(&self, steps: &[Step], at: usize) {
+        if steps.len() > SHORT_PART_STEPS && at.is_multiple_of(PREFETCHED_STEPS) {
+            self.view.prefetch(&steps[at..steps.len().min(at + PREFETCHED_STEPS)]);
         }
     }
 

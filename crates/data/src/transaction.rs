@@ -44,10 +44,7 @@ impl From<Transaction> for Part {
 impl Part {
     /// The keys that running the part reads, each with its index for [`Part::key`]. A plain overwrite reads nothing.
     pub fn lookups(&self) -> impl Iterator<Item = (usize, &Key)> {
-        let looks = |(_, step): &(usize, &Step)| {
-            step.op.uses_key() && !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_) | Op::Control(_))
-        };
-        let steps = self.steps.iter().enumerate().filter(looks).map(|(at, step)| (at, &step.key));
+        let steps = self.steps.iter().enumerate().filter_map(|(at, step)| Some((at, step.lookup()?)));
         steps.chain(self.token.iter().map(|token| (self.steps.len(), &token.key)))
     }
 
@@ -105,6 +102,13 @@ impl Part {
 }
 
 impl Step {
+    /// Its key, if running it reads that.
+    #[inline]
+    pub fn lookup(&self) -> Option<&Key> {
+        let is_blind = matches!(self.op, Op::Set(_) | Op::Flush | Op::Walk(_) | Op::Control(_));
+        (self.op.uses_key() && !is_blind).then_some(&self.key)
+    }
+
     /// See [`Part::shows_time`]. A step that gives a lifetime shows the time in the deadline.
     #[inline]
     pub fn shows_time(&self) -> Option<Precision> {

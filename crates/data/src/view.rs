@@ -1,6 +1,6 @@
 //! How steps read a shard's data, and what they write back.
 
-use crate::{Key, Record};
+use crate::{Key, Record, Step};
 
 /// A shard's data at one point in its history.
 pub trait View {
@@ -26,6 +26,9 @@ pub trait View {
     fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
         self.get_if_small(key)
     }
+
+    /// A hint that these steps are about to run, so that the cache misses of their lookups can overlap.
+    fn prefetch(&self, _steps: &[Step]) {}
 }
 
 /// A key and its new record; `None` removes it. To remove [`Key::all`] is to flush the shard.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
-use skein_data::{Key, Op, Part, Record, Space, View, Warm, Write};
+use skein_data::{Key, Op, Part, Record, Space, Step, View, Warm, Write};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index};
@@ -17,7 +17,7 @@ use skein_storage::{Error, Skipped, StagedSnapshot, Writer};
 use crate::host::{Event, log_if_slow, park_for_good};
 use crate::mismatch::ForceApply;
 use crate::repair::retry_on_damage_until;
-use crate::store::{PREFETCHED_PARTS, Store};
+use crate::store::{PREFETCHED_KEYS, PREFETCHED_PARTS, Store};
 
 /// No client waits for this thread, so it sleeps this long between batches instead of waking for every block. A full
 /// batch wakes it early, and so does a replica that is waiting for it.
@@ -73,6 +73,10 @@ impl View for Batch<'_> {
         let found = retry_on_damage_until(node, node.now_us() + REPAIR_WAIT_US, || reader.get(key));
         self.gave_up.set(found.is_none());
         found
+    }
+
+    fn prefetch(&self, steps: &[Step]) {
+        self.store.prefetch(steps);
     }
 }
 
@@ -140,6 +144,7 @@ impl Applier<'_> {
                 let writes = self.replay(left, part, &batch)?;
                 left = &left[1..];
                 flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
+                self.prefetch_many(&writes);
                 self.writer.write(writes);
                 if part.takes_snapshot().is_some() {
                     store.key_snapshots.take(delivery.id, &store.reader);
@@ -147,6 +152,15 @@ impl Applier<'_> {
             }
         }
         Some(flushed)
+    }
+
+    /// Those of a short part have been prefetched together with its lookups.
+    fn prefetch_many(&self, writes: &[Write]) {
+        for some in
+            writes.chunks(PREFETCHED_KEYS).filter(|_| writes.len() > PREFETCHED_KEYS / PREFETCHED_PARTS)
+        {
+            self.store.reader.prefetch_overwrites(some.iter().map(|(key, _)| key));
+        }
     }
 
     /// Returns the writes of the first delivery that is `left`, however long a repair takes, or `None` if a snapshot has replaced

@@ -31,7 +31,7 @@ mod store;
 use std::io;
 use std::sync::Arc;
 
-use skein_data::{Key, Record, View};
+use skein_data::{Key, Record, Step, View};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Delivery, Effect, Index, NodeId, Save};
@@ -70,6 +70,10 @@ impl View for Disk {
 
     fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
         View::get_if_cached(&self.store, key)
+    }
+
+    fn prefetch(&self, steps: &[Step]) {
+        self.store.prefetch(steps);
     }
 }
 

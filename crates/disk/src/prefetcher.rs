@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, RECORD_COST_BYTES};
-use skein_data::{Cost, Key, Record, Space};
+use skein_data::{Cost, Key, Record, Space, Step, View};
 use skein_env::mpsc;
 use skein_env::sync::Mutex;
 use skein_env::thread;
@@ -18,7 +18,7 @@ use skein_protocol::{Message, NodeId, Prepared, PreparedPart, Refusal, Request, 
 use skein_storage::Skipped;
 
 use crate::host::{Event, Host};
-use crate::store::{PREFETCHED_PARTS, Store};
+use crate::store::{PREFETCHED_KEYS, PREFETCHED_PARTS, Store};
 
 /// Requests that one thread fetches for in a row. Fewer cost more wake-ups; more make each wait for the others.
 const TASK_REQUESTS: usize = 4;
@@ -233,7 +233,14 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
         };
         (is_intact && cost.total_bytes() <= MAX_COST_BYTES).then_some(record)
     };
-    if share.lookups().all(|(_, key)| look(key).is_some()) && share.prefetch_deletions(&mut look) {
+    let looks_up = |steps: &[Step]| {
+        store.prefetch(steps);
+        steps.iter().filter_map(Step::lookup).all(|key| look(key).is_some())
+    };
+    if share.steps.chunks(PREFETCHED_KEYS).all(looks_up)
+        && share.token.iter().all(|token| look(&token.key).is_some())
+        && share.prefetch_deletions(&mut look)
+    {
         share.prefetch_pages(MAX_COST_BYTES, &mut look);
     }
     is_intact

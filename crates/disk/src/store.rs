@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Acquire};
 
-use skein_data::{Key, Record, View};
+use skein_data::{Key, Record, Step, View};
 use skein_protocol::Index;
 use skein_storage::{Reader, Skipped};
 
@@ -14,6 +14,9 @@ use crate::repair::{retry_on_damage, retry_on_damage_until};
 /// How many parts' keys are prefetched into the CPU cache together: enough to overlap the misses, and few enough to
 /// stay cached until they are used.
 pub(crate) const PREFETCHED_PARTS: usize = 12;
+
+/// The same for the keys of one long part.
+pub(crate) const PREFETCHED_KEYS: usize = 128;
 
 /// The store as certification reads it. A failed read waits for a repair or stops the node, because any answer could be
 /// wrong.
@@ -64,5 +67,9 @@ impl View for Store {
 
     fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
         Store::get_if_cached(self, key).ok()
+    }
+
+    fn prefetch(&self, steps: &[Step]) {
+        self.reader.prefetch(steps.iter().filter_map(Step::lookup), std::iter::empty());
     }
 }

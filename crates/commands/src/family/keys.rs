@@ -1,5 +1,6 @@
 //! Commands for keys of any type.
 
+use skein_data::limits::MAX_STEPS;
 use skein_data::{Key, Op};
 
 use crate::Args;
@@ -9,6 +10,9 @@ use crate::reply::Shape;
 
 /// Does `op` to every one of `keys`.
 pub(super) fn each(plan: &mut Plan, keys: Args, op: Op) -> Result<(), Error> {
+    if plan.steps().is_empty() {
+        plan.transaction.steps.reserve_exact(keys.len().min(MAX_STEPS));
+    }
     keys.iter().try_for_each(|key| plan.push(key, op.clone()))
 }
 

@@ -24,6 +24,8 @@ use crate::resp::{Buffer, Protocol, Writer};
 /// The queue is shrunk to this capacity whenever it is empty.
 const KEPT_ENTRIES: usize = 64;
 
+const WARMED_ENTRIES: usize = 4;
+
 struct Entry {
     work: Work,
     protocol: Protocol,
@@ -141,7 +143,16 @@ impl Pipeline {
         });
     }
 
+    /// Each entry is cold when its answer comes. So this warms the plan of a later entry, and the steps of a nearer one.
+    fn warm_ahead(&self) {
+        let plan =
+            |at: usize| if let Work::Run(plan, _) = &self.queue.get(at)?.work { Some(plan) } else { None };
+        plan(2 * WARMED_ENTRIES).into_iter().for_each(|plan| Warm::ToWrite.value(&**plan));
+        plan(WARMED_ENTRIES).into_iter().for_each(|plan| Warm::ToWrite.value(plan.steps()));
+    }
+
     fn pop(&mut self) -> Entry {
+        self.warm_ahead();
         let entry = self.queue.pop_front().expect("there is an entry to answer");
         self.size_bytes -= entry.size_bytes;
         self.guarding = Watches::default();

@@ -21,7 +21,7 @@ use std::ops::RangeInclusive;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use skein_data::{Key, Part, Record, Space, Value, View, Warm, Write};
+use skein_data::{Key, Part, Record, Space, Step, Value, View, Warm, Write};
 use smallvec::SmallVec;
 
 use super::dense_slab::DenseSlab;
@@ -331,5 +331,9 @@ impl<V: View> View for Layered<'_, V> {
 
     fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
         self.shadowed(key).or_else(|| self.store.get_if_cached(key))
+    }
+
+    fn prefetch(&self, steps: &[Step]) {
+        self.store.prefetch(steps);
     }
 }

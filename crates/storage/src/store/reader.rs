@@ -114,6 +114,16 @@ impl Reader {
         });
     }
 
+    /// As [`prefetch`](Self::prefetch) for keys that are written, and also for the rows that they replace.
+    pub fn prefetch_overwrites<'a>(&'a self, keys: impl Iterator<Item = &'a Key>) {
+        let (mut hints, mut recent) = (SmallVec::<[_; MAX_PREFETCHED]>::new(), RecentKeys::default());
+        Burst::of(|burst| {
+            hints
+                .extend(keys.filter_map(|key| self.store.memtable.prefetch_indexes(key, &mut recent, burst)));
+        });
+        Burst::of(|burst| hints.drain(..).for_each(|hint| _ = hint.prefetch_row(burst)));
+    }
+
     /// Starts reading `key`'s block in the background, so that one thread can have many reads in flight.
     pub fn read_ahead(&self, key: &Key) {
         drop(self.look(key, ReadMode::ReadAhead, |_| ()));
