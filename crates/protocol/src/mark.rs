@@ -107,7 +107,7 @@ marks! {
     Revoted,
     /// A message was sent alone, after it had waited for another to the same node.
     Lingered,
-    /// A round was not sent to every follower, because the machine that they share is crowded.
+    /// A round was not sent to every follower, to spare the machine that they share.
     FollowerSpared,
     /// A transaction or a read waited for one that it conflicts with.
     Waited,

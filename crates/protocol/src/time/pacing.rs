@@ -11,24 +11,24 @@
 //! measurements behind the constants.
 
 /// On a machine that has room, the batching delay is this fraction of the least time that a commit takes.
-const DELAYS_PER_COMMIT: u64 = 10;
+const DELAYS_PER_COMMIT: u64 = 12;
 const MAX_ROOMY_DELAY_US: u64 = 400;
 
 /// An idle core is about this late.
-const USUAL_LATENESS_US: u64 = 100;
+const USUAL_LATENESS_US: u64 = 80;
 
 /// Further lateness adds this many times itself to the batching delay.
-const LATENESS_FACTOR: u64 = 4;
+const LATENESS_FACTOR: u64 = 6;
 
 /// A shorter sleep costs more than it saves.
 const MIN_DELAY_US: u64 = 100;
-const MAX_DELAY_US: u64 = 2_000;
+const MAX_DELAY_US: u64 = 1_500;
 
 /// With fewer requests in flight, there is nothing to batch.
 const MIN_REQUESTS: usize = 4;
 
 /// A round wakes every replica several times, so it is worth the wait of several turns.
-const DELAYS_PER_ROUND: u64 = 4;
+const DELAYS_PER_ROUND: u64 = 8;
 
 /// Rounds that follow each other as fast as they can keep a shared disk saturated, however light the load.
 const WRITES_PER_ROUND: u64 = 3;
@@ -71,27 +71,29 @@ impl Pacing {
         self.lateness.add(late_us.min(MAX_LATENESS_US));
         let roomy_us = ((round_trip_us + self.write.us()) / DELAYS_PER_COMMIT).min(MAX_ROOMY_DELAY_US);
         let crowded_us = LATENESS_FACTOR * self.lateness.us().saturating_sub(USUAL_LATENESS_US);
-        self.delay_us = (roomy_us + crowded_us).min(MAX_DELAY_US);
+        let delay_us = (roomy_us + crowded_us).min(MAX_DELAY_US);
+        self.delay_us = if delay_us < MIN_DELAY_US { 0 } else { delay_us };
     }
 
     /// The least time between the starts of two turns of a host's thread.
     pub fn batching_delay_us(&self, requests: usize) -> u64 {
-        if requests >= MIN_REQUESTS && self.delay_us >= MIN_DELAY_US { self.delay_us } else { 0 }
+        if requests >= MIN_REQUESTS { self.delay_us } else { 0 }
     }
 
-    /// Whether the machine is so short of cores that work saved is worth more than the quickest answer.
-    pub fn is_crowded(&self) -> bool {
-        self.delay_us > MAX_ROOMY_DELAY_US
-    }
-
-    /// The least time between two rounds of the read index that several reads share.
-    pub fn read_rest_us(&self) -> u64 {
-        DELAYS_PER_ROUND * self.delay_us
+    /// Whether waiting pays at all. On a quick network, with quick disks and idle cores, it does not.
+    pub fn saves_work(&self) -> bool {
+        self.delay_us > 0
     }
 
     /// The least time between two rounds of replication that several requests share.
     pub fn rest_us(&self) -> u64 {
-        self.read_rest_us().max(WRITES_PER_ROUND * self.write.us())
+        (DELAYS_PER_ROUND * self.delay_us).max(WRITES_PER_ROUND * self.write.us())
+    }
+
+    /// The same for the read index, which need not spare the disk. It divides that rest evenly, so that the two go together.
+    pub fn read_rest_us(&self) -> u64 {
+        let wanted_us = DELAYS_PER_ROUND * self.delay_us;
+        (self.rest_us() + wanted_us / 2).checked_div(wanted_us).map_or(0, |parts| self.rest_us() / parts)
     }
 }
 
@@ -99,23 +101,23 @@ impl Pacing {
 mod tests {
     use super::*;
 
-    fn settle(pacing: &mut Pacing, round_trip_us: u64, write_us: u64, late_us: u64) -> (u64, u64) {
+    fn settle(pacing: &mut Pacing, round_trip_us: u64, write_us: u64, late_us: u64) -> [u64; 3] {
         for _ in 0..1_000 {
             pacing.on_written(write_us);
             pacing.on_woken(late_us, round_trip_us);
         }
-        (pacing.batching_delay_us(50), pacing.rest_us())
+        [pacing.batching_delay_us(50), pacing.read_rest_us(), pacing.rest_us()]
     }
 
     #[test]
     fn waits_are_short_with_room_and_follow_crowded_cores_and_disks_both_ways() {
         let pacing = &mut Pacing::default();
-        assert_eq!(settle(pacing, 50, 200, 20), (0, 600));
-        assert_eq!(settle(pacing, 2_000, 500, 20), (250, 1_500));
-        assert_eq!(settle(pacing, 2_000, 500, 350), (1_250, 5_000));
-        assert_eq!(settle(pacing, 2_000, 900_000, 900_000), (2_000, 12_000));
+        assert_eq!(settle(pacing, 50, 200, 20), [0, 0, 600]);
+        assert_eq!(settle(pacing, 2_000, 400, 20), [200, 1_600, 1_600]);
+        assert_eq!(settle(pacing, 2_000, 400, 180), [800, 6_400, 6_400]);
+        assert_eq!(settle(pacing, 2_000, 900_000, 900_000), [1_500, 12_000, 12_000]);
         assert_eq!(pacing.batching_delay_us(1), 0);
-        assert_eq!(settle(pacing, 2_000, 3_000, 20), (400, 9_000));
+        assert_eq!(settle(pacing, 2_000, 3_000, 20), [400, 3_000, 9_000]);
     }
 
     #[test]
@@ -124,6 +126,6 @@ mod tests {
         settle(pacing, 2_000, 500, 20);
         pacing.on_written(80_000);
         pacing.on_woken(80_000, 2_000);
-        assert!(pacing.batching_delay_us(50) < 500 && pacing.rest_us() < 3_000);
+        assert!(pacing.batching_delay_us(50) < 300 && pacing.rest_us() < 3_000);
     }
 }

@@ -6,7 +6,7 @@ use skein_sim::world::{Conditions, Device};
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 /// It makes rounds four delays apart.
-const CROWDED_US: u64 = 300;
+const CROWDED_US: u64 = 135;
 
 /// A busy shard whose hosts report this lateness.
 fn stage(settings: Settings, lateness_us: u64) -> TestResult<TestCluster> {
@@ -41,9 +41,11 @@ fn packets(settings: Settings, lateness_us: u64) -> TestResult<usize> {
 }
 
 #[test]
-fn only_followers_that_share_a_crowded_machine_sit_out_rounds() -> TestResult {
+fn only_followers_that_share_a_machine_sit_out_rounds() -> TestResult {
     let apart = Settings { timing: settings(1).timing.avoiding_slow_leaders(), ..settings(1) };
-    let counts = [packets(settings(1), CROWDED_US)?, packets(apart, CROWDED_US)?, packets(settings(1), 0)?];
+    let apart_and_idle = apart.clone();
+    let counts =
+        [packets(settings(1), CROWDED_US)?, packets(apart, CROWDED_US)?, packets(apart_and_idle, 0)?];
     ensure(matches!(counts, [20..=32, 45..=56, (100..)]), counts)
 }
 

@@ -1,7 +1,7 @@
 //! Which followers get a round.
 //!
 //! As a rule all do, so that the fastest of the moment form the majority. But most of what a follower spends on a round is
-//! waking up and syncing, however little the round carries. Where the nodes share a machine that is short of cores, that
+//! waking up and syncing, however little the round carries. Where the nodes share a machine and its disk, that
 //! delays everybody. So there a busy leader sends each round only to enough followers for a majority, in turn. The others get
 //! its blocks with the next round, which also makes up for a follower that has just stalled.
 
@@ -29,7 +29,7 @@ impl Leader {
     pub(super) fn recipients(&self, cx: &mut Context) -> impl Iterator<Item = NodeId> + Clone + use<> {
         let shares_cores = cx.timing.starved_us.is_none();
         let is_thrifty =
-            self.busy && self.urgent_round == self.round && shares_cores && cx.pacing.is_crowded();
+            self.busy && self.urgent_round == self.round && shares_cores && cx.pacing.saves_work();
         let spared = if is_thrifty { self.spared(cx) } else { 0 };
         if spared != 0 {
             cx.mark(Mark::FollowerSpared);
