@@ -78,6 +78,8 @@ pub(crate) struct EventLoop {
     not_ready_us: u64,
     /// When the thread's processor time was last read, and what it was.
     cpu_read: (u64, u64),
+    #[cfg(target_os = "linux")]
+    first_election: std::sync::Once,
 }
 
 impl Worker for EventLoop {
@@ -126,6 +128,8 @@ impl EventLoop {
             publish_us,
             not_ready_us: 0,
             cpu_read,
+            #[cfg(target_os = "linux")]
+            first_election: std::sync::Once::new(),
         }
     }
 
@@ -315,7 +319,10 @@ impl EventLoop {
                 }
                 Effect::Report(Event::Retired) => self.handles.connector.end_after_handover(Error::Retired),
                 Effect::Report(Event::Elected(ballot)) => {
-                    tracing::info!(ballot = ballot.number(), "elected")
+                    tracing::info!(ballot = ballot.number(), "elected");
+                    #[cfg(target_os = "linux")]
+                    self.first_election
+                        .call_once(|| crate::interrupts::avoid(&self.handles.connector.runtime));
                 }
                 Effect::Report(Event::Transferred(to, reason)) => {
                     tracing::info!(to = %membership.config_of(to).id, ?reason, "transferring leadership")

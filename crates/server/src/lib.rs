@@ -30,6 +30,8 @@ mod event_loop;
 mod folder;
 mod frontend;
 mod http;
+#[cfg(target_os = "linux")]
+mod interrupts;
 mod membership;
 mod monitoring;
 mod net;
