@@ -150,7 +150,8 @@ impl Group {
         cx.measure_sync(took_us);
         cx.pacing.on_written(receipt.write_us.unwrap_or(took_us));
         self.saving.slow_save_us = Some(took_us).filter(|&took_us| took_us > UNFIT.us(cx));
-        self.leadership.on_saved(took_us, self.start().is_some(), cx);
+        let machines_us = took_us.saturating_sub(cx.pacing.own_wait_us()).max(receipt.write_us.unwrap_or(0));
+        self.leadership.on_saved(machines_us, self.start().is_some(), cx);
         (self.saving.saved, self.saving.idle_since_us) = (self.saving.hard, cx.now_us);
         receipt.into_messages().for_each(|(to, message)| cx.send(to, message));
     }

@@ -178,6 +178,7 @@ impl Replica {
     /// Reports that the host's thread has worked for about this long since the last [`Replica::advance`] began, so
     /// that the time does not count as a stall: a follower would do that work no faster. Calling this is optional.
     pub fn handle_busy(&mut self, busy_us: u64) {
+        self.cx.pacing.on_busy(busy_us);
         if self.leads() {
             self.stopwatch.excuse(busy_us);
         }
@@ -337,6 +338,7 @@ impl Replica {
             self.first_tail.or(self.group.known_leader().map(|_| self.group.log().tail().index));
         self.replayed = self.replayed || (self.group.known_leader().is_some() && !self.is_replaying());
 
+        self.cx.pacing.on_turn(self.delegate.requests());
         let gossip_us = self.gossip.flush(&mut self.cx);
         let needs_sweeping = self.delegate.needs_sweeping()
             || self.mover.is_busy()
@@ -390,7 +392,7 @@ impl Replica {
 
     /// How long the host's threads should let pass between the starts of two turns, so that their input gathers.
     pub fn batching_delay_us(&self) -> u64 {
-        self.cx.pacing.batching_delay_us(self.requests())
+        self.cx.pacing.batching_delay_us()
     }
 
     /// Whether it leads, and serves.

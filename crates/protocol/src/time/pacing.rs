@@ -44,6 +44,11 @@ pub(crate) struct Pacing {
     write: Average<8>,
     lateness: Average<64>,
     delay_us: u64,
+    /// The processor time of a turn, and how many turns there have been since the host last reported any.
+    work: Average<4>,
+    turns: u64,
+    /// The batching delay that the host was last told.
+    nap_us: u64,
 }
 
 /// A moving average over about this many samples.
@@ -75,9 +80,25 @@ impl Pacing {
         self.delay_us = if delay_us < MIN_DELAY_US { 0 } else { delay_us };
     }
 
+    /// A turn has ended with so many requests in flight.
+    pub fn on_turn(&mut self, requests: usize) {
+        self.turns += 1;
+        self.nap_us = if requests >= MIN_REQUESTS { self.delay_us } else { 0 };
+    }
+
+    pub fn on_busy(&mut self, busy_us: u64) {
+        self.work.add(busy_us / std::mem::take(&mut self.turns).max(1));
+    }
+
     /// The least time between the starts of two turns of a host's thread.
-    pub fn batching_delay_us(&self, requests: usize) -> u64 {
-        if requests >= MIN_REQUESTS { self.delay_us } else { 0 }
+    pub fn batching_delay_us(&self) -> u64 {
+        self.nap_us
+    }
+
+    /// How long a save usually waits for the event loop's own work and naps: for the end of the turn that has asked for it, and
+    /// afterwards for the next to begin.
+    pub fn own_wait_us(&self) -> u64 {
+        self.work.us() + self.work.us().max(self.nap_us / 2)
     }
 
     /// Whether waiting pays at all. On a quick network, with quick disks and idle cores, it does not.
@@ -106,7 +127,8 @@ mod tests {
             pacing.on_written(write_us);
             pacing.on_woken(late_us, round_trip_us);
         }
-        [pacing.batching_delay_us(50), pacing.read_rest_us(), pacing.rest_us()]
+        pacing.on_turn(50);
+        [pacing.batching_delay_us(), pacing.read_rest_us(), pacing.rest_us()]
     }
 
     #[test]
@@ -116,7 +138,8 @@ mod tests {
         assert_eq!(settle(pacing, 2_000, 400, 20), [200, 1_600, 1_600]);
         assert_eq!(settle(pacing, 2_000, 400, 180), [800, 6_400, 6_400]);
         assert_eq!(settle(pacing, 2_000, 900_000, 900_000), [1_500, 12_000, 12_000]);
-        assert_eq!(pacing.batching_delay_us(1), 0);
+        pacing.on_turn(1);
+        assert_eq!(pacing.batching_delay_us(), 0);
         assert_eq!(settle(pacing, 2_000, 3_000, 20), [400, 3_000, 9_000]);
     }
 
@@ -126,6 +149,7 @@ mod tests {
         settle(pacing, 2_000, 500, 20);
         pacing.on_written(80_000);
         pacing.on_woken(80_000, 2_000);
-        assert!(pacing.batching_delay_us(50) < 300 && pacing.rest_us() < 3_000);
+        pacing.on_turn(50);
+        assert!(pacing.batching_delay_us() < 300 && pacing.rest_us() < 3_000);
     }
 }

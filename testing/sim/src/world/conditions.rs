@@ -66,6 +66,11 @@ impl Conditions {
         Self { cpu: Cpu::scaled_down(by), ..self }
     }
 
+    /// The same, with hosts that report how long their turns take, as real ones do.
+    pub fn reporting_busy_time(self) -> Self {
+        Self { cpu: Cpu { reports_busy_time: true, ..self.cpu }, ..self }
+    }
+
     /// The same, with hosts that report timers this late.
     pub fn with_lateness(self, lateness_us: u64) -> Self {
         Self { lateness_us: Some(lateness_us), ..self }

@@ -1,6 +1,7 @@
 //! A leader whose machine is steadily slow, though it never stalls.
 
 use skein_protocol::{NodeId, Settings};
+use skein_sim::world::Conditions;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -54,4 +55,22 @@ fn one_that_was_slow_only_for_a_moment_can_soon_take_over_again() -> TestResult 
 fn one_that_is_not_much_slower_than_its_followers_stays() -> TestResult {
     let moves = moves(10, |_, replica, _| if replica == 0 { 5 } else { 3 })?;
     ensure(moves.is_empty(), moves)
+}
+
+/// Its clients read so much that each of its turns takes about two milliseconds.
+#[test]
+fn one_that_is_only_busy_stays() -> TestResult {
+    let (usual, leader) = (settings(1), node("s0a")?);
+    let conditions = Conditions::exact(DELAY_US).with_slow_processors(32).reporting_busy_time();
+    let settings = Settings { timing: usual.timing.avoiding_slow_leaders(), ..usual };
+    let mut cluster = TestCluster::under(settings, conditions.with_disk_latency(DELAY_US))?;
+    for at in 0..3_000 {
+        for text in ["set a#x0 a", "get b#x0", "get c#x0"] {
+            cluster.ask("s0a", &text.replace('#', &at.to_string()))?;
+        }
+        cluster.run(DELAY_US)?;
+        cluster.lines.clear();
+        ensure(cluster.world.leader(0) == Some(leader), at)?;
+    }
+    Ok(())
 }

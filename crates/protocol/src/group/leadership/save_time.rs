@@ -4,7 +4,10 @@
 //! wake-ups at its leader. The duration of a save reveals this: it includes three wake-ups as well as the disk, every
 //! replica saves the same rounds, and measuring it costs nothing.
 //!
-//! A leader has more work than a follower, so leading may be what makes a replica slow. A replica that has given up
+//! What a save waits for the event loop's [own work and naps](crate::time::pacing::Pacing::own_wait_us) does not count, since any
+//! successor would have those too.
+//!
+//! A leader also has more work on other threads, so leading may still be what makes a replica slow. A replica that has given up
 //! the leadership therefore adds a **surcharge** to the save times that it reports in its cooldown: how much slower its
 //! best time as leader was than its time as follower. A large surcharge keeps the leadership from moving in circles.
 //! A small one shows that the machine was the cause, and lets the replica lead again as soon as that has passed.
