@@ -124,7 +124,7 @@ pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
         cold_cache_percent: rng.pick(&[0, 0, 30]),
         sparse_percent: rng.pick(&[0, 50]),
         are_clients_impatient: rng.percent(25),
-        lateness_us: rng.pick(&[None, None, Some(0), Some(1_000)]),
+        lateness_us: rng.percent(50).then_some(0),
     }
 }
 

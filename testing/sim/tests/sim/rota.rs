@@ -54,7 +54,8 @@ fn a_replica_that_fails_costs_one_round_and_then_nothing() -> TestResult {
     for replicas in [3, 5] {
         for (name, is_dead) in [("s0b", true), ("s0c", true), ("s0b", false)] {
             let mut cluster = stage(Settings::new(settings(1).slots, replicas), CROWDED_US)?;
-            let usual_us = bustle(&mut cluster, 40)?;
+            // Long enough for the rounds to fall at every moment between two requests.
+            let usual_us = bustle(&mut cluster, 500)?;
             match is_dead {
                 true => cluster.world.crash(node(name)?, 0),
                 false => cluster.world.stall(node(name)?, Device::Log, 1_000 * DELAY_US),
