@@ -241,6 +241,10 @@ impl EventLoop {
     }
 
     fn open(&mut self, mail: Mail) {
+        if matches!(mail, Mail::Initialize(..) | Mail::UnsafeRecover(..)) {
+            // The shard may be about to forget moves of its slots. The gossip tells it of them.
+            self.replica.survey_leaders(clock::now());
+        }
         match mail {
             Mail::Disk(event) => event.deliver(&mut self.replica),
             Mail::LeaderNeeded => {
