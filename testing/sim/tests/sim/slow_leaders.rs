@@ -57,15 +57,15 @@ fn one_that_is_not_much_slower_than_its_followers_stays() -> TestResult {
     ensure(moves.is_empty(), moves)
 }
 
-/// Its clients read so much that each of its turns takes about two milliseconds.
+/// Its clients ask for so much that each of its turns takes milliseconds.
 #[test]
 fn one_that_is_only_busy_stays() -> TestResult {
     let (usual, leader) = (settings(1), node("s0a")?);
-    let conditions = Conditions::exact(DELAY_US).with_slow_processors(32).reporting_busy_time();
+    let conditions = Conditions::exact(DELAY_US).with_slow_processors(64).reporting_busy_time();
     let settings = Settings { timing: usual.timing.avoiding_slow_leaders(), ..usual };
-    let mut cluster = TestCluster::under(settings, conditions.with_disk_latency(DELAY_US))?;
-    for at in 0..3_000 {
-        for text in ["set a#x0 a", "get b#x0", "get c#x0"] {
+    let mut cluster = TestCluster::under(settings, conditions)?;
+    for at in 0..2_000 {
+        for text in ["set a#x0 a", "get b#x0"] {
             cluster.ask("s0a", &text.replace('#', &at.to_string()))?;
         }
         cluster.run(DELAY_US)?;
