@@ -46,3 +46,7 @@ never sleeps, so it is never placed afresh.
 | **Read `/proc/interrupts` every five seconds, and keep the loop off any core with over a quarter of the devices' interrupts** | Chosen (054e46d). |
 
 A disk with a queue for each core spreads its interrupts, and then nothing is avoided. Nor is anything on a machine of fewer than eight cores, or with more nodes than cores.
+
+## Restored
+
+Without it, 8 × 3 at 100,000 a second again had bursts on the busiest shard alone, in six runs of eight, on a machine whose disk sent all its interrupts to core 31. So a node that has been elected avoids such cores again.

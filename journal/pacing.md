@@ -28,3 +28,36 @@ where nodes share a crowded machine. Elsewhere a follower's work costs the other
 | Before | 381, 385 | 25.9, 25.9 |
 | Read indexes in the rounds' packets | 377, 377 | 23.6, 24.4 |
 | And followers in turn | 343, 346 | 24.4, 24.7 |
+
+## The constants
+
+On a quiet 32-core virtual machine with one disk, one run of 5 s each. The delay was then a tenth of a commit plus four times the lateness over 100 µs, and a round four delays. Times are in ms.
+
+| Shards, rate | Change | Write; lateness; delay | Median | CPU, µs |
+| --- | --- | --- | --- | --- |
+| 8, 30,000 | | 0.7; 0.07; 0.30 | 15.5 | 377 |
+| 8, 100,000 | | 1.3; 0.11; 0.44 | 22.7, 20.7 | 181, 173 |
+| | Half the roomy delay | 0.9; 0.09; 0.21 | 18.4 | 187 |
+| | A round every write, not every third | 1.2; 0.10; 0.38 | 20.5 | 190 |
+| | Eight delays to a round | 1.0; 0.08; 0.35 | 19.9 | 162 |
+| 8, 150,000 (too much for the busiest shard) | | 1.2; 0.11; 0.44 and 1.5; 0.16; 0.62 | 29.8, 28.8 | 150, 151 |
+| | Lateness counts from 30 µs | 1.6; 0.15; 0.86 | 29.2 | 141 |
+| | Followers always take turns | 1.2; 0.13; 0.48 | 25.6 | 147 |
+| 60, 80,000 | | 2.7; 0.38; 1.44 | 48.0 | 304 |
+| | Ten times the lateness over 30 µs | 3.1; 0.30; 2.0 | 45.0 | 298 |
+| | Eight delays to a round | 2.7; 0.35; 1.40 | 39.4 | 290 |
+| 60, 130,000 (too much) | | 2.6; 0.42; 1.50 | 97,000 commit | 247 |
+| | Eight delays to a round | 1.4; 0.38; 1.47 | 117,000 commit | 202 |
+| | Followers never take turns | 3.0; 0.27; 1.01 | 88,000 commit | 282 |
+
+So a round is now eight delays, the delay is at most 1.5 ms, and followers that share a machine always take turns. They also share its disk, and fewer syncs make each one quicker.
+
+- **I expected shorter rounds to buy a better median.** They did not: the shared disk slows down by as much.
+- **I expected lateness to be near zero on a machine with idle cores, and milliseconds on a full one.** It goes from 0.07 to 0.4. An idle virtual core is slow to wake, and the scheduler lets a thread that has slept pass those that have not. At 60 shards it was the generator that starved.
+- **The fixed costs are large.** From 30,000 to 100,000 a second, each further booking cost 85 µs, which leaves about one core for each shard that only pays for turns and rounds. Halving the delay gains about 2 ms and costs up to a tenth more CPU. A median of 14 ms and 70 µs cannot both be had by pacing.
+- **Framing and clocks are not worth more work.** In the busiest leader's profile, all encoding, decoding and checksums of frames took about 2%, and reading clocks 0.4%. Waking other threads took 8%, and going to sleep 3.5%. A follower's loop spends 28% on those two.
+
+## Needless transfers
+
+[A leader gives way](starved-leaders.md) if its saves take twice as long as a follower's. That was timed on the event loop too, so a leader that was merely busy seemed starved. Its own turns and naps are now subtracted.
+At 4 × 3 and 35,000 a second for 20 s, with `one_machine` off and compilers on the same machine, the two rules side by side made 8 and 3 such transfers. That is one run. It has not been tried on separate machines, where the remaining transfers should still pay.
