@@ -49,4 +49,4 @@ A disk with a queue for each core spreads its interrupts, and then nothing is av
 
 ## Restored
 
-Without it, 8 × 3 at 100,000 a second again had bursts on the busiest shard alone, in six runs of eight, on a machine whose disk sent all its interrupts to core 31. So a node that has been elected avoids such cores again.
+Without it, 8 × 3 at 100,000 a second had a p99 of over 120 ms in six runs of eight, on a machine whose disk sent all its interrupts to core 31. In the one that I looked into, that was bursts on the busiest shard alone. So a node that has been elected avoids such cores again.

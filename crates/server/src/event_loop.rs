@@ -209,6 +209,8 @@ impl EventLoop {
             self.publish_us = now_us + PUBLISH_US;
             if !self.handles.stats.leads.swap(leads, Relaxed) && leads {
                 tracing::debug!(target: "skein::failover", "serves");
+                #[cfg(target_os = "linux")]
+                self.first_election.call_once(|| crate::interrupts::avoid(&self.handles.connector.runtime));
             }
             self.handles.disk_state.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
             self.replica.time().into_iter().for_each(|time| self.handles.time_note.update(time));
@@ -323,10 +325,7 @@ impl EventLoop {
                 }
                 Effect::Report(Event::Retired) => self.handles.connector.end_after_handover(Error::Retired),
                 Effect::Report(Event::Elected(ballot)) => {
-                    tracing::info!(ballot = ballot.number(), "elected");
-                    #[cfg(target_os = "linux")]
-                    self.first_election
-                        .call_once(|| crate::interrupts::avoid(&self.handles.connector.runtime));
+                    tracing::info!(ballot = ballot.number(), "elected")
                 }
                 Effect::Report(Event::Transferred(to, reason)) => {
                     tracing::info!(to = %membership.config_of(to).id, ?reason, "transferring leadership")
