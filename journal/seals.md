@@ -43,9 +43,9 @@ so from then on no argument has to tell it from a plain start.
 - **The stamp follows the frame's body,** inside its checksum. Decoding has always ignored what follows, so the disk format stays 10, and a frame without a stamp fits no seal. It is the frame's number plus 64 random bits that are drawn at
   each opening. A save costs eight more bytes within its page, and two stores to mapped memory.
 - **The log stores the stamps, and the replica the epoch.** They are different words, so the log writer and the event loop need no lock, and a late save cannot revive a seal that was erased.
-- **The seal waits for the epochs to be saved, and the recovery does not.** A save of their own would cost some restarts a sync. The next election brings one anyway. This rule has no mutant: I found no course that loses a commit without it, since the epochs that
-  matter come with the first round, and are saved with the fence. Nor has the erasing for a disk that is found old, because a higher epoch is heard first.
-- **The seal also names its own inode,** so a copy of `/dev/shm` is void.
+- **The seal waits for the epochs to be saved, and the recovery does not.** A save of their own would cost some restarts a sync. The next election brings one anyway. I found no course that loses a commit without it, since the epochs that
+  matter come with the first round, and are saved with the fence. Its mutant is `SealPrecedesEpochs`, and `OldDiskKeepsSeal` is that of erasing for a disk that is found old.
+- **The seal also names its own inode and `ctime`,** so a copy of `/dev/shm` is void, [even in its place](bugs/seal-written-back-with-its-disk.md).
 - **A local cluster has a folder of its own,** named after its path, since a copied cluster has the same id. `skein down` removes it.
 - **A folder that `--seals` names must work, or the node does not start.** The default one only warns, so that a node still runs where there is no tmpfs.
 

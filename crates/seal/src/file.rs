@@ -5,6 +5,7 @@ use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use memmap2::MmapRaw;
 use rustix::process::geteuid;
@@ -20,12 +21,31 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 pub(crate) struct Mapping {
     map: MmapRaw,
     lock: File,
+    boot_id: String,
 }
 
 impl Mapping {
-    /// Whether the next process would find it. A login manager may empty a user's shared memory.
-    pub fn is_linked(&self) -> bool {
-        self.lock.metadata().is_ok_and(|file| file.nlink() > 0)
+    /// The [`Binding::memory`] that a start would find now. A store to the mapping leaves it alone. But a backup that is written over
+    /// the file changes its `ctime`, which no tool can put back.
+    fn identify(&self) -> io::Result<u64> {
+        let file = self.lock.metadata()?;
+        Ok(identify(&file, (&self.boot_id, file.ctime(), file.ctime_nsec(), file.nlink())))
+    }
+
+    /// Whether the next process would find it with this [`Binding::memory`]. A login manager may empty a user's shared memory.
+    pub fn is_still(&self, memory: u64) -> bool {
+        self.identify().is_ok_and(|now| now == memory)
+    }
+
+    /// Makes the first store, which may change the `ctime`, and returns the binding from then on. A seal that fitted still does.
+    fn touch(&self) -> io::Result<u64> {
+        let ([_, memory, _], before) = (&self.words().binding, self.identify()?);
+        // On Linux this read maps the page for stores too, so a kill in between costs no seal.
+        let found = memory.load(SeqCst);
+        memory.store(found, SeqCst);
+        let after = self.identify()?;
+        memory.store(if found == before { after } else { 0 }, SeqCst);
+        Ok(after)
     }
 
     #[expect(unsafe_code, reason = "memory that outlives a process has no safe interface")]
@@ -79,12 +99,12 @@ impl Seal {
         let length = file.seek(SeekFrom::End(0))? as usize;
         file.write_all(&vec![0; size_of::<Words>().saturating_sub(length)])?;
         let data = fs::metadata(data)?;
+        let mapping = Mapping { map: MmapRaw::map_raw(&file)?, lock, boot_id: fs::read_to_string(BOOT_ID)? };
         let binding = Binding {
             owner: xxh3_64(format!("{cluster}/{node}").as_bytes()),
-            memory: identify(&file.metadata()?, fs::read_to_string(BOOT_ID)?),
+            memory: mapping.touch()?,
             volume: identify(&data, disk_sequence(&data)),
         };
-        let mapping = Mapping { map: MmapRaw::map_raw(&file)?, lock };
         Ok(Self { memory: Memory::Mapped(Arc::new(mapping)), binding })
     }
 }

@@ -35,7 +35,7 @@ const SET: u64 = u64::from_le_bytes(*b"skeinse1");
 pub struct Binding {
     /// The cluster and the node.
     pub owner: u64,
-    /// The kernel's boot and the seal's own file, so that no copy of the seal counts.
+    /// The kernel's boot and the seal's own file, so that no copy of the seal counts, even in its place.
     pub memory: u64,
     /// The data folder, and the attachment of its volume to this machine.
     pub volume: u64,
@@ -127,7 +127,8 @@ impl Seal {
 
     /// Whether another process could resume, if this one ended now.
     pub fn outlives_process(&self) -> bool {
-        matches!(&self.memory, Memory::Mapped(mapping) if mapping.is_linked()) && self.epoch().is_some()
+        matches!(&self.memory, Memory::Mapped(mapping) if mapping.is_still(self.binding.memory))
+            && self.epoch().is_some()
     }
 
     fn words(&self) -> &Words {

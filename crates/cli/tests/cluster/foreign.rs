@@ -8,7 +8,7 @@ use skein_cluster::{ClusterStatus, Fault};
 use crate::harness::{Cluster, eventually, ok, skein, succeeds, text};
 
 /// Has every replica of the shard save a checkpoint under its present ballot.
-fn checkpoint(cluster: &Cluster, shard: u16) {
+pub fn checkpoint(cluster: &Cluster, shard: u16) {
     let ids = cluster.replicas(shard);
     let manifest = |id: &String| fs::read(cluster.local.data_dir(id).join("store/manifest")).unwrap();
     let before = ids.each_ref().map(manifest);

@@ -104,7 +104,7 @@ fn an_abandoned_folder_waits_and_repairs_no_table() {
 }
 
 /// Stops every node, and returns copies of their folders.
-fn cold_copies(cluster: &Cluster, name: &str) -> [PathBuf; 3] {
+pub fn cold_copies(cluster: &Cluster, name: &str) -> [PathBuf; 3] {
     cold_copies_of(cluster, IDS, name)
 }
 

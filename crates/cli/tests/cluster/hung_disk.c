@@ -1,7 +1,8 @@
 /* Preloaded into a node: while the folder HUNG_DISKS has a file named after its pid, its writes and syncs wait.
  * If that file is not empty, only those of the thread that it names do.
  * While it has the file PID.unreadable, its reads fail. While it has PID.reads, those of the thread that this names wait.
- * PID.large does the same to reads of 64 KiB or more. While it has PID.folders, its listings of folders wait. */
+ * PID.large does the same to reads of 64 KiB or more. While it has PID.folders, its listings of folders wait.
+ * While it has PID.failing, its writes reach the disk, and then fail. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -27,7 +28,12 @@ static void wait_while(const char *suffix) {
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     wait_while("");
-    return syscall(SYS_pwrite64, file, bytes, length, offset);
+    ssize_t written = syscall(SYS_pwrite64, file, bytes, length, offset);
+    char path[4096];
+    snprintf(path, sizeof path, "%s/%d.failing", getenv("HUNG_DISKS"), getpid());
+    if (written < 0 || access(path, F_OK) != 0) return written;
+    errno = EIO;
+    return -1;
 }
 
 ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {

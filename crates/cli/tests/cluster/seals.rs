@@ -1,13 +1,18 @@
 //! A process that restarts on its seal needs no operator, and no copy of a disk gains anything by a seal.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 use std::time::Instant;
 
 use skein_check::disk;
 use skein_cluster::{ClusterStatus, Fault, Guard, LocalCluster, Ports};
 
 use crate::deployment::Deployment;
+use crate::foreign::checkpoint;
 use crate::harness::{Cluster, SKEIN, commit_on, eventually, fails_saying, ok, skein, succeeds, text};
+use crate::histories::cold_copies;
+use crate::stalls::{self, Hang};
 
 impl Cluster {
     pub fn wait_until_sealed(&self, ids: &[&str]) {
@@ -88,7 +93,7 @@ fn an_old_copy_that_is_written_over_the_data_does_not_resume() {
     write_without_s0b(&cluster);
     cluster.fault(Fault::Kill, "s0a");
     cluster.fault(Fault::Wipe, "s0a");
-    succeeds(std::process::Command::new("cp").arg("-rT").arg(copy).arg(cluster.local.data_dir("s0a")));
+    write_over(&copy, &cluster.local.data_dir("s0a"));
     cluster.fault(Fault::Heal, "s0b");
     // The first start must leave no seal for the second.
     for _ in 0..2 {
@@ -98,6 +103,130 @@ fn an_old_copy_that_is_written_over_the_data_does_not_resume() {
     }
     cluster.fault(Fault::Restart, "s0c");
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("bob"));
+}
+
+/// Writes over the files in place, and removes none.
+fn write_over(from: &Path, to: &Path) {
+    succeeds(Command::new("cp").arg("-rT").arg(from).arg(to));
+}
+
+/// Starts `s0a` beside `s0b`, which lacks the write. They may wait, but only `s0c` may end that. Returns whether they served.
+#[track_caller]
+fn serves_the_write_or_waits(cluster: &Cluster) -> bool {
+    cluster.fault(Fault::Heal, "s0b");
+    cluster.fault(Fault::Restart, "s0a");
+    let started = Instant::now();
+    let mut reply = cluster.connect("s0b").call("GET seat").unwrap();
+    while reply.is_error("REFUSED") && started.elapsed().as_secs() < 3 {
+        reply = cluster.connect("s0b").call("GET seat").unwrap();
+    }
+    assert!(reply.is_error("REFUSED") || reply == text("bob"), "{reply:?}");
+    cluster.fault(Fault::Restart, "s0c");
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("bob"));
+    reply == text("bob")
+}
+
+#[test]
+fn no_part_of_a_copy_that_was_taken_while_it_ran_loses_a_write() {
+    for (part, after_checkpoint) in [("", false), ("log", false), ("store", false), ("store", true)] {
+        let cluster = Cluster::start(1);
+        let (data, copy) = (cluster.local.data_dir("s0a"), cluster.scratch.path().join("copy"));
+        cluster.wait_until_sealed(&["s0a"]);
+        cluster.fault(Fault::Pause, "s0a");
+        disk::copy(&data, &copy).unwrap();
+        cluster.fault(Fault::Resume, "s0a");
+        (0..3).filter(|_| after_checkpoint).for_each(|_| checkpoint(&cluster, 0));
+        write_without_s0b(&cluster);
+        cluster.fault(Fault::Kill, "s0a");
+        write_over(&copy.join(part), &data.join(part));
+        let has_served = serves_the_write_or_waits(&cluster);
+        // The log can bring an old store up to date, until it is trimmed.
+        assert!(!has_served || part == "store");
+    }
+}
+
+/// The store is of the same copy as the log, and ends after it. So it would pass for a snapshot, and the log would go.
+#[test]
+fn the_store_of_an_abandoned_history_does_not_resume_with_a_current_log() {
+    let cluster = Cluster::start(1);
+    let backup = cold_copies(&cluster, "backup");
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    (0..100).for_each(|_| assert_eq!(cluster.ask("s0a", &["SET seat abandoned"]), ok()));
+    checkpoint(&cluster, 0);
+    let [abandoned, ..] = cold_copies(&cluster, "abandoned");
+    cluster.ids().into_iter().zip(backup).for_each(|(id, copy)| {
+        disk::copy(&copy, &cluster.local.data_dir(id)).unwrap();
+        cluster.fault(Fault::Restart, id);
+    });
+    cluster.wait_until_sealed(&["s0a", "s0b", "s0c"]);
+    write_without_s0b(&cluster);
+    cluster.fault(Fault::Kill, "s0a");
+    disk::copy(&abandoned.join("store"), &cluster.local.data_dir("s0a").join("store")).unwrap();
+    assert!(!serves_the_write_or_waits(&cluster));
+    cluster.wait_until_logged("s0a", &["from another history"]);
+}
+
+#[test]
+fn data_that_comes_back_from_quarantine_does_not_resume() {
+    let cluster = Cluster::start(1);
+    let (data, copy) = (cluster.local.data_dir("s0a"), cluster.scratch.path().join("copy"));
+    cluster.wait_until_sealed(&["s0a"]);
+    cluster.fault(Fault::Kill, "s0a");
+    disk::copy(&data, &copy).unwrap();
+    // It finds the damage by itself, and starts afresh in the same process.
+    disk::flip_bit_at(&data.join("store/manifest"), 20, 0).unwrap();
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    cluster.wait_until_logged("s0a", &["quarantine"]);
+    write_without_s0b(&cluster);
+    cluster.fault(Fault::Kill, "s0a");
+    ["log", "store"]
+        .iter()
+        .for_each(|it| disk::copy(&copy.join(it), &data.join("restore").join(it)).unwrap());
+    assert!(!serves_the_write_or_waits(&cluster));
+    assert!(!cluster.has_resumed("s0a"));
+}
+
+/// The seal has a pending stamp both times. The first frame is not on the disk, and the second is.
+#[test]
+fn a_process_resumes_after_a_save_that_hung_and_after_one_that_failed() {
+    let cluster = stalls::start();
+    cluster.wait_until_sealed(&["s0a", "s0b"]);
+    write_without_s0b(&cluster);
+    cluster.fault(Fault::Heal, "s0b");
+    assert_eq!(cluster.ask("s0b", &["GETSET seat cy"]), text("bob"));
+
+    let _hang = Hang::new(&cluster, "s0a", "log-writer");
+    eventually("the stall", || cluster.metric("s0a", "skein_disk_stalled", |_| true) == 1);
+    cluster.fault(Fault::Restart, "s0a");
+    assert_eq!(cluster.ask("s0b", &["GETSET seat di"]), text("cy"));
+    assert!(cluster.has_resumed("s0a"));
+
+    let failing = format!("{}.failing", cluster.local.pid("s0a").unwrap());
+    fs::write(cluster.scratch.path().join(failing), "").unwrap();
+    eventually("the node to end", || cluster.local.pid("s0a").is_none());
+    cluster.fault(Fault::Restart, "s0a");
+    assert_eq!(cluster.ask("s0b", &["GETSET seat ed"]), text("di"));
+    assert!(cluster.has_resumed("s0a"));
+}
+
+#[test]
+fn a_seal_that_is_written_back_with_its_disk_does_not_resume() {
+    let cluster = Cluster::start(1);
+    let seal =
+        skein_seal::path_in(&cluster.local.seals_dir(), &cluster.local.config().cluster.to_string(), "s0a");
+    let (data, [copy, seal_copy]) =
+        (cluster.local.data_dir("s0a"), ["copy", "seal"].map(|it| cluster.scratch.path().join(it)));
+    cluster.wait_until_sealed(&["s0a", "s0b"]);
+    cluster.fault(Fault::Pause, "s0a");
+    disk::copy(&data, &copy).unwrap();
+    write_over(&seal, &seal_copy);
+    cluster.fault(Fault::Resume, "s0a");
+    write_without_s0b(&cluster);
+    cluster.fault(Fault::Kill, "s0a");
+    write_over(&copy, &data);
+    write_over(&seal_copy, &seal);
+    assert!(!serves_the_write_or_waits(&cluster));
 }
 
 /// Another machine, with seals of its own, whose config puts `s0a` there.

@@ -93,6 +93,11 @@ impl World {
         }
     }
 
+    /// The epoch of `peer` that the node's disk has.
+    pub fn saved_epoch(&self, node: NodeId, peer: NodeId) -> Epoch {
+        self.machine(node).disk.log.hard.epochs.of(peer)
+    }
+
     /// Whether a process of the node has set the seal, and none has erased it.
     pub fn has_seal(&self, node: NodeId) -> bool {
         self.machine(node).memory.seal().epoch().is_some()

@@ -91,6 +91,22 @@ mod files {
     }
 
     #[test]
+    fn a_backup_that_is_written_over_the_seal_is_void() -> TestResult {
+        let (seals, data, process) = sealed()?;
+        let path = skein_seal::path_in(seals.path(), "cluster", "node");
+        let backup = fs::read(&path)?;
+        // Longer than a tick of the file system's clock.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        process.begin_save(2);
+        process.end_save(2);
+        ensure(process.outlives_process(), "that a save voids it")?;
+        fs::write(&path, backup)?;
+        ensure(!process.outlives_process(), "that its process counts on it")?;
+        drop(process);
+        ensure(start(seals.path(), data.path())?.is_none(), "that it counts")
+    }
+
+    #[test]
     fn another_folder_voids_the_seal() -> TestResult {
         let ((seals, data, _), copy) = (sealed()?, TempDir::new()?);
         let resumed = [start(seals.path(), copy.path())?, start(seals.path(), data.path())?];

@@ -237,3 +237,107 @@ fn an_unsafe_recovery_begins_without_the_seal() -> TestResult {
     shard.read_the_write("s0b")?;
     ensure(shard.0.world.has_seal(A), "no seal once the shard serves")
 }
+
+/// A paused process would still know the epoch, so one that resumes must too.
+#[test]
+fn the_seal_waits_for_an_epoch_that_is_heard_late_in_the_recovery() -> TestResult {
+    let mut staged = 0;
+    for after in 0..60 {
+        let mut shard = Shard::new(3)?;
+        shard.kill("s0b")?;
+        shard.write("s0a")?;
+        shard.0.world.set_conditions(Conditions::exact(DELAY_US).with_disk_latency(5 * DELAY_US));
+        let former = shard.0.world.saved_epoch(B, C);
+        shard.0.world.start(B);
+        shard.run(after)?;
+        shard.restart("s0c", false)?;
+        shard.run(2)?;
+        if !shard.is_recovering("s0b")? {
+            continue;
+        }
+        staged += 1;
+        run_until_sealed(&mut shard, B)?;
+        ensure(shard.0.world.saved_epoch(B, C) > former, format!("an unsaved epoch after {after} delays"))?;
+    }
+    ensure((10..60).contains(&staged), staged)
+}
+
+fn run_until_sealed(shard: &mut Shard, node: NodeId) -> TestResult {
+    for _ in 0..4 * TEN_SECONDS {
+        if shard.0.world.has_seal(node) {
+            return Ok(());
+        }
+        shard.0.run(DELAY_US / 4)?;
+    }
+    Err("it never has a seal".into())
+}
+
+/// The shard goes back to a backup. An abandoned folder knows of no higher epoch of a, but of acks that a's disk lacks.
+#[test]
+fn a_disk_that_is_found_old_loses_its_seal() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    let backup = [A, B, C].map(|node| shard.0.world.disk(node));
+    (0..5).try_for_each(|_| shard.write("s0a").map(drop))?;
+    shard.run(3_000)?;
+    let abandoned = shard.back_up("s0b")?;
+    ["s0a", "s0b", "s0c"]
+        .into_iter()
+        .zip(backup)
+        .try_for_each(|(name, disk)| shard.restart_from(name, disk))?;
+    // It has no block of the new history yet, so it cannot tell that the other has been abandoned.
+    run_until_sealed(&mut shard, A)?;
+    shard.kill("s0c")?;
+    shard.restart_from("s0b", abandoned)?;
+    // The same bytes, but the checker now allows for an old disk.
+    shard.0.world.kill(A, 0);
+    let own = shard.back_up("s0a")?;
+    shard.0.world.restore_in_place(A, own);
+    shard.0.world.start(A);
+    ensure(shard.0.world.has_seal(A), "it has not resumed")?;
+    shard.run(100)?;
+    ensure(shard.status("s0a")?.disk_loss.is_some(), shard.status("s0a")?)?;
+    ensure(!shard.0.world.has_seal(A), "a seal on a disk that has been found old")
+}
+
+/// The other server of a takes over, while the first and b are killed at every instant of that. Then the first is left with b.
+#[test]
+fn a_process_that_resumes_during_a_takeover_misses_no_write() -> TestResult {
+    let take_overs: [fn(&mut World); 3] = [
+        |world| world.promote_learner(A, [50, 0]),
+        |world| world.replace(A, [50, 0]),
+        |world| {
+            let clone = world.disk(A);
+            world.duplicate(A, [50, 0]);
+            world.swap_disk(A, clone);
+        },
+    ];
+    for (take_over, after) in take_overs.into_iter().flat_map(|it| (0..40).map(move |after| (it, after))) {
+        let mut shard = Shard::new(3)?;
+        shard.0.world.start_learner(A);
+        shard.run(1_000)?;
+        take_over(&mut shard.0.world);
+        shard.0.world.start(A);
+        shard.run(after)?;
+        shard.0.world.resume_spare(0);
+        restart_process(&mut shard.0.world, B);
+        shard.run(20)?;
+        shard.0.world.kill(node("s0z")?, 0);
+        // A promotion that ends meanwhile changes the routes again.
+        for _ in 0..2 {
+            shard.0.world.reroute(0, [0, 0]);
+            shard.run(2_000)?;
+        }
+        shard.connect(&["ac"])?;
+        shard.run(1_000)?;
+        shard.write("s0c")?;
+        ["s0a", "s0c"].into_iter().try_for_each(|name| shard.kill(name))?;
+        shard.0.world.reroute(0, [100, 100]);
+        shard.connect(&["abc"])?;
+        shard.0.world.resume_spare(0);
+        restart_process(&mut shard.0.world, B);
+        shard.run(2_000)?;
+        shard.read_nothing_stale("s0b")?;
+        find_the_clones_write(&mut shard)?;
+    }
+    Ok(())
+}
