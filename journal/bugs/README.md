@@ -225,6 +225,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 - [A popular event starved its buyers](popular-event-starves-its-buyers.md)
 - [One `SCAN` or `RANDOMKEY` took tens of seconds after many deletions](scan-stalls-after-deletes.md)
+- [Bulk loads were three times slower with four frontends](frontends-hold-the-wide-permits.md)
 - [Keys could be written faster than they expired](expiry-falls-behind.md)
 - [A script was quadratic in strings that differ in a few bytes](script-is-quadratic-in-similar-strings.md)
 - [A timestamp that rose and fell back left a key locked for good](fallen-timestamp-locks-a-key-for-good.md)

@@ -27,7 +27,9 @@ pub(crate) struct SessionHost {
     /// A script's first run guesses the data from this.
     pub store: Reader,
     pub scripts: Arc<ScriptCache>,
-    pub wide_pipelines: Arc<()>,
+    /// Each clone of the inner one is a permit, so copies of the host must not make any.
+    #[expect(clippy::redundant_allocation, reason = "only the inner one is counted")]
+    pub wide_pipelines: Arc<Arc<()>>,
 }
 
 impl SessionHost {

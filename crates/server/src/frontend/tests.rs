@@ -270,3 +270,13 @@ fn a_connection_is_new_until_it_gets_more_than_a_refusal_for_overload() {
         assert_eq!(newcomers.admit(2).is_none(), is_new);
     }
 }
+
+#[test]
+fn the_hosts_of_frontends_take_no_permits_from_wide_pipelines() {
+    let folder = tempfile::tempdir().unwrap();
+    let Node { host, .. } = node(folder.path());
+    let copies = [(); 8].map(|()| host.with_slots(&host.slots));
+    let permits = |host: &SessionHost| skein_commands::NodeInfo::wide_pipelines(host).unwrap().clone();
+    let _held = permits(&copies[0]);
+    assert_eq!(Arc::strong_count(&permits(&copies[1])), 3, "the node's own, and those two");
+}
