@@ -113,3 +113,51 @@ fn a_run_with_an_imitated_call_does_not_commit() -> TestResult {
     }
     Ok(())
 }
+
+/// The leader dies, or is cut off, at each instant while its blocks cross a slow link one by one. Some successors then have a
+/// script's new steps, with a key that it has taken, and not its delivery.
+#[test]
+fn a_successor_that_has_only_the_new_steps_of_a_script_votes_on_them() -> TestResult {
+    let source = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('APPEND', KEYS[1] .. n % 2, 'x')
+                  redis.call('ADD', KEYS[2], -3) return n";
+    let mut halves = 0;
+    for preparation in ["set n0 0", "set n0 0 for 60000"] {
+        for (at_us, dies) in
+            (4 * DELAY_US..15 * DELAY_US).step_by(150).flat_map(|at_us| [(at_us, true), (at_us, false)])
+        {
+            let mut settings = settings(3);
+            settings.limits.block_bytes = 16;
+            let mut cluster = TestCluster::new(settings)?;
+            cluster.call("s0a", preparation)?;
+            let (old, followers) = (node("s0a")?, [node("s0b")?, node("s0c")?]);
+            followers.iter().for_each(|&follower| cluster.world.limit_speed(old, follower, 1));
+            let buy = |(delegate, wallet): (&str, &str)| {
+                cluster.eval(delegate, source, &["n0".into(), wallet.into()])
+            };
+            let buyers = [("s1a", "a1"), ("s1b", "b2"), ("s2a", "c1"), ("s2b", "d2")].map(buy);
+            cluster.run(at_us)?;
+            match dies {
+                true => cluster.world.crash(old, 0),
+                false => {
+                    followers.iter().for_each(|&follower| cluster.world.cut(old, follower, 500 * DELAY_US))
+                }
+            }
+            let mut numbers = Vec::new();
+            for ticket in buyers.into_iter().collect::<TestResult<Vec<_>>>()? {
+                cluster.wait_for(ticket)?;
+                numbers.extend(cluster.number(ticket));
+            }
+            numbers.sort_unstable();
+            ensure(numbers == [1, 2, 3, 4], (at_us, numbers))?;
+            cluster.world.check_history()?;
+            let is_append = |line: &&TraceLine| {
+                line.node == followers[0] && line.text.starts_with("from s0a: append b2a")
+            };
+            let last = cluster.lines.iter().filter(is_append).rfind(|line| !line.text.contains("[]"));
+            halves += usize::from(
+                last.is_some_and(|line| line.text.contains("amend") && !line.text.contains("deliver")),
+            );
+        }
+    }
+    ensure(halves > 0, halves)
+}
