@@ -98,3 +98,8 @@ Looked at and not built:
 - A shorter way from the delegate to its own scheduler: what shows there is the first touch of what the door's core has written, and not the queues in between.
 - Fewer copies of blocks: nearly all are made by the links, which a loop near its limit lends to another thread.
 - A decoder of our own for parts: unpacking is 17% of an applier, which is about 3% of all the servers' CPU, and only some of that could be saved.
+
+## A model review
+
+It read the rule that a delivery reuses the run of its vote, and found nothing. Between the two only adds reach the part's keys: a script takes no key on which a vote is out, and another timestamp, date or verdict discards the run.
+No case was staged for this rule alone.

@@ -46,3 +46,7 @@ merges, and until the last 12 s hardly a turn of a door or of an event loop took
 - In the last 12 s saves stalled for 35 s in all, and bookings were refused. I did not find out why.
 
 The 36 million bookings left 46 GB on the disk. Ten minutes at 150,000 a second would need about 115 GB.
+
+## A model review
+
+It read the ring of cached rows, and found no way to an outdated one: a write and a fill hold the same lock, and a fill is dropped if written rows have left memory since its miss. Nothing was staged for it.

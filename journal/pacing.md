@@ -61,3 +61,8 @@ So a round is now eight delays, the delay is at most 1.5 ms, and followers that 
 
 [A leader gives way](starved-leaders.md) if its saves take twice as long as a follower's. That was timed on the event loop too, so a leader that was merely busy seemed starved. Its own turns and naps are now subtracted.
 At 4 × 3 and 35,000 a second for 20 s, with `one_machine` off and compilers on the same machine, the two rules side by side made 8 and 3 such transfers. That is one run. It has not been tried on separate machines, where the remaining transfers should still pay.
+
+## A model review
+
+It found nothing in followers' turns or in read indexes that travel with a round. By reading: a read waits for the number after the last that was sent, and a commit still counts only acks, which follow a sync.
+On 3 × 3 processes whose followers took turns, about 9,000 reads of a hot counter, at all nodes, never went back while leaders were killed, paused and cut off. No power cut was staged.

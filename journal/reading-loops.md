@@ -35,3 +35,8 @@ Release builds on 3 × 3 nodes with 1 ms links, side by side on a busy machine. 
 
 To keep pointers cheap, no call was imitated twice in one run. But in `GET('fare:' .. GET('train:' .. i))` each imitated train leads to the same unknown fare, so that loop still took a round for each key.
 Now only a call that repeats the last imitated one is not imitated, and the loop takes six rounds.
+
+## A model review
+
+It found no result or error that rests on an imitation. The rule had no mutant, and now has `ImitationIsCertified` and a simulator test.
+On 3 × 3 processes, a loop over 24 wallets gave the exact total 422 times, while buyers changed them and leaders were killed, paused and cut off.

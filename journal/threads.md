@@ -72,3 +72,7 @@ The link thread uses a third of a core to spare the loop a seventh of one, so it
 leaders, at 55 to 70%, each lent theirs in some hiccup and never took them back, which cost 1.8 cores. It is now 85% and 60%.
 
 157,000 held for 20 s, and not for 60; nor did 145,000. By then the whole machine is the limit: 23 of its 32 virtual cores are busy, a booking costs 150 µs of CPU where it cost 125 in the short run, and the disk writes 690 MB a second.
+
+## A model review
+
+It read how frontends move between threads, and found nothing. No frontend keeps a reading of its thread's CPU clock, or any of its thread's Lua state, from one turn to the next. No move was staged.
