@@ -80,3 +80,31 @@ I also ran 37 tests of histories, quarantine and old disks with the seals left i
 - A reboot or a power cut beside a dead or empty peer still needs a confirmation. So does a restart after a store was [discarded](discarding.md).
 - `diskseq` is missing on file systems without a block device of their own, and a start may not see the folder of seals. So the promises count a disk that starts while its seal survives elsewhere as a copy. No test detaches a real volume.
 - The unit's `RuntimeDirectory` was not run under systemd.
+
+## A model review
+
+It found [one lost write](bugs/seal-written-back-with-its-disk.md), which is fixed. The [changed tests](stricter-checks.md#tests-that-changed-with-the-seals) have their own entry.
+
+In the first four cases, only the restored node and a dead peer had the last write. All but the last two rows are real processes.
+
+| Staged | Result |
+| --- | --- |
+| A copy from a paused node is written over its folder, or over its log alone | The shard waits. |
+| The same with the store alone | It resumes and has the write. After three checkpoints it waits. |
+| The store of an abandoned history, beside a current log | It is found to be foreign, and the shard waits. |
+| A node quarantines itself and restarts, and later gets its former data through `restore` | It does not resume. |
+| Beside a dead peer: a kill during a hung save, and a write that reaches the disk but fails | Both resume, with every write. |
+| 143 kills of random subsets in 40 s, at 2 × 3 under recorded traffic with a zone down | The audit was clean, and no command was needed. This ran once, before the fix. |
+| Simulator: a server and a peer resume at each of 40 instants of a promotion, a replacement and a clone's start, and again once the other server has committed | No stale read. |
+| Simulator: an epoch is heard late in a recovery; an abandoned folder remembers more acks | The seal waits; it is erased. Both rules now have mutants. |
+
+**Only read:**
+
+- Nothing outside the group uses an epoch. Transaction ids take the incarnation, which is a new fence, and the note of the time does not depend on the seal.
+- A late `Prepare` of the former process can name a longer log than the next one has. But a peer with a later commit refuses it, and the recovery has copied every earlier one.
+- The folder of seals must be the user's own, and no link or writable by others. Seals have mode 0600. Another user who makes the default folder first only leaves the node without a seal. Folders above a `--seals` folder are not checked.
+- Two clusters differ in the seal's name. A copied cluster has the same name, but another data folder, so each erases the other's seal or fails to lock it.
+- A failed sync that leaves a frame only in the page cache: a start syncs and evicts each segment before it reads it.
+- Unsafe recoveries, beyond the existing test.
+
+The stamp vouches for the last frame. Earlier ones are checked only by their numbers, so a segment from a clone with just the same numbers would pass. That was not staged.

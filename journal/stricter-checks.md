@@ -322,3 +322,32 @@ These were reported to the review, which did not repeat them.
 
 Two of those gaps were then closed. The sorted set's bound allows a fourth record only to a lone member that is large. And `a_logged_second_attempt_checks_that_its_key_still_exists` replays an old second
 guess, and fails with the edit that `SecondGuessUnchecked` made.
+
+## Tests that changed with the seals
+
+A model review that wrote none of these changes read each beside its predecessor.
+
+### The nemesis after seed 56314 (baf83561)
+
+**The test was wrong, and the system right.** The seed was replayed at ae24327f. A twin of `s0a` begins to fill its disk, and saves its fence at 158 ms. At 163 ms `s0a` hears of that and gives up its own disk. At 172 ms the nemesis kills the twin and
+replaces `s0b`. That leaves one complete disk of three, and nobody can learn that the twin never acked anything. The promises say that such a shard waits. The nemesis may spoil only a minority, and had miscounted.
+
+The new flag decides only which faults are drawn, and no checker reads it. It errs towards fewer faults: it is set by a twin's first question, and stays until the other machine next recovers, even if the twin has died without a fence.
+It cannot wait for the fence, which may follow from answers that were given before the next fault.
+
+### As strict
+
+- **`Restart` became `Reboot`, and nodes started by hand have no seal (ae24327f).** Both do what a restart did before, and no assertion or limit was loosened. The table of majorities gained a row. But those tests never meet a seal, which is the default, so `seals.rs` has to stage their cases.
+- **The fault check's outages (ae24327f)** keep their waves as reboots, and add waves of kills that must serve without a command.
+- **`Abandoned` (e1b14141).** `add` and `assert_none_lands` do what they did. The two new tests of a close behind 32 MiB assert that a late write *does* land, so they pin a limit and prove no promise.
+- **`Sink` (6cd82adc).** Its default gives the former answer to every call.
+
+### Thinner
+
+Half of the simulator's crashes of one node (000cba20), and half of the fault check's kills (ae24327f), now leave the seal. So do its stops, and the simulator's restarts of a process that has ended by itself. No checker changed, and a kill tears the disk as a crash does.
+But a run has fewer unverified restarts than before. Power cuts of a shard or a cluster still erase every seal.
+
+### Unused founders (4114b597)
+
+What [remains](bugs/former-config-revives-unused-founders.md) is a limit, and no bug: the nodes have just the bytes of a first start. It needs a forced start, which the promises already excepted, and then a majority of reverted folders and configs, which is beyond any `rollback_tolerance`.
+But the commit **narrowed a promise** to say so. Such a folder used to count as empty or foreign, of which any number is tolerated, and now counts as an old copy. The help of `confirm-not-restored` does not say that, so an operator could take a false statement for true.
