@@ -59,6 +59,8 @@ pub(crate) struct Delegate {
     next_sequence: u64,
     /// The attempts in flight, by sequence number.
     sent: Map<u64, Box<Attempt>>,
+    /// None of their requests arrived before this.
+    oldest_us: u64,
     windows: ShardWindows,
     hot_keys: HotKeys,
     queues: Queues,
@@ -365,6 +367,7 @@ impl Delegate {
     fn attempt(&mut self, job: Job, hot_keys: Vec<KeyClass>, directory: &mut Directory, cx: &mut Context) {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
+        self.oldest_us = self.oldest_us.min(job.arrived_us);
         cx.trace(|| job.sent_as(id));
         self.windows.on_sent(&job, cx);
         if job.shards().any(|shard| shard == cx.me.shard) {
@@ -413,12 +416,20 @@ impl Delegate {
         self.requests() > 0
     }
 
-    pub fn sweep(&mut self, directory: &mut Directory, cx: &mut Context) {
+    /// Strands, repeats or gives up the attempts whose time has come.
+    fn sweep_attempts(&mut self, directory: &mut Directory, cx: &mut Context) {
         let first = self.id(0, cx);
         cx.count_steps(self.sent.len());
+        // While all shards answer, no timer of a young one is due.
+        let young_us = cx.timing.retry_us.min(cx.timing.failover_us());
+        if cx.now_us < self.oldest_us + young_us && directory.is_calm(u64::MAX, cx) {
+            return;
+        }
+        self.oldest_us = cx.now_us;
         let mut given_up = Vec::new();
         let mut due = Vec::new();
         for (&sequence, attempt) in &mut self.sent {
+            self.oldest_us = self.oldest_us.min(attempt.job.arrived_us);
             let id = TxnId { sequence, ..first };
             let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.timing.patience_us;
             if is_old && attempt.job.shards().any(|shard| directory.suspected_us(shard, cx).is_some()) {
@@ -459,6 +470,10 @@ impl Delegate {
             let job = self.finish(id, None, cx);
             self.held.extend(job);
         }
+    }
+
+    pub fn sweep(&mut self, directory: &mut Directory, cx: &mut Context) {
+        self.sweep_attempts(directory, cx);
         self.hot_keys.sweep(|id| self.queues.has_any_for(id), cx);
         self.windows.review(|shard| self.queues.len_of(&Wait::Shard(shard)) > 0, directory, cx);
         self.sweep_queues(directory, cx);

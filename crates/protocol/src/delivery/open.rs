@@ -64,8 +64,9 @@ pub(super) struct DatingRecord {
 }
 
 /// The open transactions by their ids. Each has a box, so that the table stays small and recently freed memory is reused.
+/// Beside it is the time at which it was opened.
 #[derive(Clone, Debug, Default)]
-pub(super) struct OpenTxns(Map<TxnId, Box<Open>>);
+pub(super) struct OpenTxns(Map<TxnId, (u64, Box<Open>)>);
 
 impl OpenTxns {
     pub fn len(&self) -> usize {
@@ -83,32 +84,40 @@ impl OpenTxns {
 
     #[inline]
     pub fn get(&self, id: &TxnId) -> Option<&Open> {
-        self.0.get(id).map(Box::as_ref)
+        self.0.get(id).map(|(_, open)| &**open)
     }
 
     #[inline]
     pub fn get_mut(&mut self, id: &TxnId) -> Option<&mut Open> {
-        self.0.get_mut(id).map(Box::as_mut)
+        self.0.get_mut(id).map(|(_, open)| &mut **open)
     }
 
     pub fn insert(&mut self, id: TxnId, open: Box<Open>) {
-        assert!(self.0.insert(id, open).is_none(), "{id:?} is proposed twice");
+        assert!(self.0.insert(id, (open.timers.opened_us, open)).is_none(), "{id:?} is proposed twice");
     }
 
     pub fn remove(&mut self, id: &TxnId) -> Option<Box<Open>> {
-        self.0.remove(id)
+        self.0.remove(id).map(|(_, open)| open)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&TxnId, &Open)> {
-        self.0.iter().map(|(id, open)| (id, &**open))
+        self.opened_before(u64::MAX)
+    }
+
+    /// It does not touch the others, which spares a sweep most of its cache misses.
+    pub fn opened_before(&self, before_us: u64) -> impl Iterator<Item = (&TxnId, &Open)> {
+        self.0
+            .iter()
+            .filter(move |(_, (opened_us, _))| *opened_us < before_us)
+            .map(|(id, (_, open))| (id, &**open))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Open> {
-        self.0.values().map(Box::as_ref)
+        self.iter().map(|(_, open)| open)
     }
 
     pub fn into_all(self) -> impl Iterator<Item = (TxnId, Open)> {
-        self.0.into_iter().map(|(id, open)| (id, *open))
+        self.0.into_iter().map(|(id, (_, open))| (id, *open))
     }
 }
 

@@ -70,7 +70,10 @@ impl Scheduler {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
         let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
-        for (&id, open) in self.open.iter() {
+        // While all shards answer, no timer of a younger one is due.
+        let young_us =
+            if env.directory.is_calm(u64::MAX, env.cx) { env.cx.timing.retry_us.min(refuse_us) } else { 0 };
+        for (&id, open) in self.open.opened_before((now_us + 1).saturating_sub(young_us)) {
             if open.outcome().is_none() {
                 open.others().for_each(|shard| env.directory.need(shard, env.cx));
             }

@@ -342,6 +342,14 @@ impl Directory {
         !self.watched.is_empty()
     }
 
+    /// Whether no shard is suspected, or has been silent for longer than `patience_us`.
+    pub fn is_calm(&self, patience_us: u64, cx: &Context) -> bool {
+        let answers = |&shard: &ShardId| {
+            self.suspected_us(shard, cx).is_none() && self.silent_us(shard, cx) <= patience_us
+        };
+        self.watched.iter().all(answers)
+    }
+
     pub fn sweep(&mut self, cx: &mut Context) {
         self.missing.retain(|shard| self.shards[usize::from(shard)].suspected_since_us());
         // When many shards fall silent at once the cause is most likely overload, which probes would only add to.

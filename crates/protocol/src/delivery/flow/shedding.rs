@@ -144,7 +144,11 @@ impl Scheduler {
         let patience_us = self.stall_timeout.us(env.cx);
         let (mut in_the_way, mut slow) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
-        for (&id, open) in self.open.iter().filter(|(_, open)| !open.progress.is_ending()) {
+        // While all shards answer, a younger one is neither stalled nor slow.
+        let is_calm = env.directory.is_calm(patience_us, env.cx);
+        let young_us = if is_calm { patience_us.min(env.cx.timing.failover_us()) } else { 0 };
+        let old = self.open.opened_before((env.cx.now_us + 1).saturating_sub(young_us));
+        for (&id, open) in old.filter(|(_, open)| !open.progress.is_ending()) {
             let (is_stalled, waited_us) =
                 (open.is_stalled(patience_us, env), env.cx.now_us - open.timers.opened_us);
             if is_stalled && !open.may_be_abandoned() {
