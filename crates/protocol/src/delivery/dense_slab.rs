@@ -9,7 +9,7 @@ use skein_data::Warm;
 
 const GROUP: usize = u64::BITS as usize;
 
-const WARMED_AHEAD: usize = 6;
+const WARMED_AHEAD: usize = 4;
 
 #[derive(Clone, Debug)]
 pub(super) struct DenseSlab<T> {
@@ -36,8 +36,11 @@ impl<T> DenseSlab<T> {
         let bits = &mut self.taken[self.first_with_room];
         let slot = self.first_with_room * GROUP + bits.trailing_ones() as usize;
         *bits |= 1 << (slot % GROUP);
-        // Vacant slots come in runs, so this is likely to be filled soon.
-        self.warm(slot + WARMED_AHEAD);
+        // One that is to be filled soon. If this group has too few, the next is likely to begin with vacant ones.
+        let later = (0..WARMED_AHEAD).fold(*bits, |bits, _| bits | bits.wrapping_add(1));
+        let beyond =
+            if later == u64::MAX { WARMED_AHEAD.saturating_sub(bits.count_zeros() as usize) } else { 0 };
+        self.warm(self.first_with_room * GROUP + later.trailing_ones() as usize + beyond);
         self.slots[slot] = Some(item);
         slot
     }

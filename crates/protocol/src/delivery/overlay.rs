@@ -19,13 +19,13 @@ use std::hash::{BuildHasher, Hasher};
 use std::ops::RangeInclusive;
 
 use foldhash::fast::FixedState;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+
 use skein_data::{Key, Part, Record, Space, Step, Value, View, Warm, Write};
 use smallvec::SmallVec;
 
 use super::dense_slab::DenseSlab;
-use crate::warming::BATCH;
+use super::row_index::RowIndex;
+use crate::warming::{BATCH, MAX_STEPS};
 use crate::{Index, PrefetchedView, PreparedPart};
 
 /// Identifies a row. It is reused after the row is removed.
@@ -34,8 +34,7 @@ pub(super) type RowId = usize;
 #[derive(Clone, Debug)]
 pub(super) struct Overlay {
     rows: DenseSlab<Row>,
-    /// The rows' ids, in as few bytes as will do, so that the table stays in the processor's cache.
-    by_key: HashTable<u32>,
+    by_key: RowIndex,
     hasher: FixedState,
     /// The rows written by each block that the store has yet to apply.
     written: VecDeque<(Index, RowId)>,
@@ -54,7 +53,7 @@ pub(super) struct Overlay {
 #[derive(Clone, Debug)]
 struct Row {
     key: Key,
-    hash: u64,
+    hash: u32,
     /// The claims and the unapplied writes that keep it here.
     pins: u32,
     /// Loaded on first use.
@@ -92,7 +91,7 @@ impl Overlay {
     pub fn new(start: Index, seed: u64) -> Self {
         Self {
             rows: DenseSlab::new(),
-            by_key: HashTable::new(),
+            by_key: RowIndex::new(),
             hasher: FixedState::with_seed(seed),
             written: VecDeque::new(),
             flushed: None,
@@ -105,15 +104,28 @@ impl Overlay {
 
     /// The name alone is hashed in one step, and the spaces are too few to crowd the table.
     #[inline]
-    fn hash(&self, key: &Key) -> u64 {
+    fn hash(&self, key: &Key) -> u32 {
         let mut hasher = self.hasher.build_hasher();
         hasher.write(&key.name);
-        hasher.finish()
+        hasher.finish() as u32
     }
 
     #[inline]
     pub fn find(&self, key: &Key) -> Option<RowId> {
-        self.by_key.find(self.hash(key), |&row| self.rows[row as RowId].key == *key).map(|&row| row as RowId)
+        self.find_hashed(key, self.hash(key))
+    }
+
+    #[inline]
+    fn find_hashed(&self, key: &Key, hash: u32) -> Option<RowId> {
+        self.by_key.find(hash, |row| self.rows[row as RowId].key == *key).map(|row| row as RowId)
+    }
+
+    /// Warms the places of a part's keys in the index.
+    #[inline]
+    pub fn warm_index(&self, part: &Part) {
+        let keys = part.steps.iter().take(MAX_STEPS).map(|step| &step.key);
+        keys.chain(part.token.iter().map(|token| &token.key))
+            .for_each(|key| self.by_key.warm(self.hash(key)));
     }
 
     #[inline]
@@ -127,21 +139,17 @@ impl Overlay {
     /// Finds or makes the key's row, which the caller must then pin.
     pub fn row(&mut self, key: &Key) -> RowId {
         let hash = self.hash(key);
-        let is_it = |&row: &u32| self.rows[row as RowId].key == *key;
-        match self.by_key.entry(hash, is_it, |&row| self.rows[row as RowId].hash) {
-            Entry::Occupied(found) => *found.get() as RowId,
-            Entry::Vacant(vacant) => {
-                let row = self.rows.insert(Row {
-                    key: key.clone(),
-                    hash,
-                    pins: 0,
-                    record: OnceCell::new(),
-                    rests_on: 0,
-                });
-                vacant.insert(row.try_into().expect("memory runs out before ids do"));
-                row
-            }
-        }
+        self.find_hashed(key, hash).unwrap_or_else(|| {
+            let row = self.rows.insert(Row {
+                key: key.clone(),
+                hash,
+                pins: 0,
+                record: OnceCell::new(),
+                rests_on: 0,
+            });
+            self.by_key.insert(hash, row.try_into().unwrap_or(u32::MAX));
+            row
+        })
     }
 
     pub fn key(&self, row: RowId) -> &Key {
@@ -153,12 +161,17 @@ impl Overlay {
         self.rows.warm(row);
     }
 
-    /// Warms the rows of the next writes to be pruned, and then their records.
+    /// Warms the rows of the next writes to be pruned, and then their records and their places in the index.
     fn warm_written(&self) {
         if let Some(&(_, row)) = self.written.get(BATCH) {
             self.warm(row);
         }
-        match self.written.get(BATCH / 2).and_then(|&(_, row)| self.rows[row].record.get()?.as_ref()) {
+        let Some(Row { hash, record, .. }) = self.written.get(BATCH / 2).map(|&(_, row)| &self.rows[row])
+        else {
+            return;
+        };
+        self.by_key.warm(*hash);
+        match record.get().and_then(Option::as_ref) {
             Some(Record { value: Value::String(value), .. }) => Warm::ToWrite.counts(&value[..]),
             Some(Record { value: Value::Token(token), .. }) => Warm::ToWrite.value(&**token),
             _ => {}
@@ -174,10 +187,7 @@ impl Overlay {
         if self.rows[row].pins == 0 {
             let hash = self.rows[row].hash;
             self.rows.remove(row);
-            self.by_key
-                .find_entry(hash, |&other| other as RowId == row)
-                .expect("every row is indexed")
-                .remove();
+            self.by_key.remove(hash, row as u32);
         }
     }
 
@@ -249,6 +259,7 @@ impl Overlay {
             return;
         }
         self.applied = applied;
+        self.by_key.tidy();
         let needless = std::mem::replace(&mut self.oldest_fetch, Index::MAX).min(applied);
         self.flushed.take_if(|index| *index <= needless);
         self.written.iter().take(BATCH).for_each(|&(_, row)| self.warm(row));

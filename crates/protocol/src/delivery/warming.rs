@@ -1,14 +1,20 @@
 //! [Warming](Warm) what the next steps of some transactions will touch.
 
-use skein_data::Warm;
+use skein_data::{Part, Warm};
 use smallvec::SmallVec;
 
 use super::{Open, Scheduler};
 use crate::TxnId;
 use crate::learner::Learned;
-use crate::warming::{BATCH, MAX_STEPS, warm_shared};
+use crate::warming::{BATCH, MAX_STEPS, warm_shared, warm_values};
 
 impl Scheduler {
+    /// For a part that is about to arrive, and whose steps are warm.
+    pub fn warm_arrival(&self, part: &Part) {
+        warm_values(part);
+        self.overlay.warm_index(part);
+    }
+
     pub fn warm_open<'a>(&self, learned: impl Iterator<Item = &'a (TxnId, Learned)>) {
         let mut all = SmallVec::<[(&Open, bool); BATCH]>::new();
         for (id, learned) in learned {

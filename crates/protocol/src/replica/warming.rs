@@ -10,7 +10,7 @@ use super::{Input, Replica};
 use crate::delegate::Delegate;
 use crate::delivery::Scheduler;
 use crate::learner::{Learned, Learner};
-use crate::warming::{BATCH, warm_shared, warm_values};
+use crate::warming::{BATCH, warm_shared};
 use crate::{Message, NodeId, TxnId};
 
 impl Replica {
@@ -24,7 +24,10 @@ impl Replica {
             inputs().filter_map(|input| if let Input::Message(_, it) = input { Some(it) } else { None }),
         );
         parts().for_each(|(_, part)| part.warm_contents(Warm::ToRead));
-        parts().filter(|(shard, _)| *shard == self.cx.me.shard).for_each(|(_, part)| warm_values(part));
+        if let Some(scheduler) = &self.scheduler {
+            let own = parts().filter(|(shard, _)| *shard == self.cx.me.shard);
+            own.for_each(|(_, part)| scheduler.warm_arrival(part));
+        }
         inputs().len()
     }
 
