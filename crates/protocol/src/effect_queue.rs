@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use skein_data::Answer;
 
+use crate::warming::pop_rewinding;
 use crate::{Effect, Message, NodeId, Refusal, Ticket};
 
 #[derive(Clone, Debug, Default)]
@@ -28,7 +29,7 @@ impl EffectQueue {
 
     #[inline(always)]
     pub fn pop(&mut self) -> Option<Effect> {
-        Some(match self.0.pop_front()? {
+        Some(match pop_rewinding(&mut self.0)? {
             Queued::Send(to, message) => Effect::Send(to, message),
             Queued::Reply(ticket, answer) => Effect::Reply(ticket, answer),
             Queued::Other(effect) => *effect,

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use crate::warming::pop_rewinding;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Lanes<T> {
     common: VecDeque<T>,
@@ -39,7 +41,7 @@ impl<T> Lanes<T> {
     pub fn pop(&mut self) -> Option<T> {
         let passes = !self.passing.is_empty() && (self.is_passing_next || self.common.is_empty());
         self.is_passing_next = !passes;
-        if passes { self.passing.pop_front() } else { self.common.pop_front() }
+        pop_rewinding(if passes { &mut self.passing } else { &mut self.common })
     }
 }
 

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::routing::LogWatch;
+use crate::warming::pop_rewinding;
 use crate::{
     Ack, Ballot, Dating, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote,
 };
@@ -52,7 +53,7 @@ impl Learner {
     }
 
     pub fn poll(&mut self) -> Option<(TxnId, Learned)> {
-        self.learned.pop_front()
+        pop_rewinding(&mut self.learned)
     }
 
     /// What [`poll`](Self::poll) will return.

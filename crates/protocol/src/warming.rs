@@ -1,5 +1,6 @@
 //! [Warming](Warm) a request.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::{Op, Part, Warm};
@@ -17,6 +18,17 @@ pub(crate) const BATCH: usize = 16;
 pub(crate) fn warm_shared<T>(shared: &Arc<T>) {
     Warm::ToWrite.counts(&**shared);
     Warm::ToRead.value(&**shared);
+}
+
+/// Takes the first item of a queue that is emptied in every turn. An empty one starts again at the beginning of its buffer, which
+/// is in the cache. Otherwise it would go round all the room that its largest burst has left.
+#[inline(always)]
+pub(crate) fn pop_rewinding<T>(queue: &mut VecDeque<T>) -> Option<T> {
+    let first = queue.pop_front();
+    if queue.is_empty() {
+        queue.clear();
+    }
+    first
 }
 
 /// Warms the counts of the values that a warm part sets.

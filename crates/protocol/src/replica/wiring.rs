@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
 use crate::group::Group;
 use crate::learner::Learned;
+use crate::warming::pop_rewinding;
 use crate::{
     Ballot, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag, Position,
     Request, Routing,
@@ -249,7 +250,7 @@ impl Replica {
         loop {
             while !self.cx.loopback.is_empty() {
                 for _ in 0..self.warm_loopback() {
-                    let message = self.cx.loopback.pop_front().expect("it was just warmed");
+                    let message = pop_rewinding(&mut self.cx.loopback).expect("it was just warmed");
                     self.receive(self.cx.me, message);
                 }
             }
