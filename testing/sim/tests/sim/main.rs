@@ -4,6 +4,7 @@
 mod absences;
 mod backlogs;
 mod batches;
+mod cached_rows;
 mod clock_skew;
 mod cluster;
 mod complaints;

@@ -1,0 +1,45 @@
+//! The store's row cache is asked first, so it must follow every write. These tests run the real log and store.
+
+use skein_data::{Answer, Output};
+
+use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+
+const MS: u64 = 1_000;
+
+/// Runs a request, and waits until it has reached the tables, so that neither the overlay nor a memtable has its writes.
+fn run_and_save(cluster: &mut TestCluster, request: &str) -> TestResult<Vec<Output>> {
+    let ticket = cluster.ask("s0a", request)?;
+    cluster.run(200 * MS)?;
+    for name in ["s0a", "s0b", "s0c"] {
+        cluster.world.request_checkpoint(node(name)?);
+    }
+    cluster.run(200 * MS)?;
+    match cluster.world.reply(ticket) {
+        Some(Ok(Answer::Committed(outputs))) => {
+            Ok(outputs.iter().map(|(_, output)| output.clone()).collect())
+        }
+        other => Err(format!("{request}: {other:?}").into()),
+    }
+}
+
+/// Has the leader read a key from a table, then makes the `change`, and reads the key again.
+fn expect_after(change: &str, expected: &Output) -> TestResult {
+    let mut cluster = TestCluster::with_storage(settings(1), 0)?;
+    for request in ["set a0 old", "get a0", change] {
+        run_and_save(&mut cluster, request)?;
+    }
+    let found = run_and_save(&mut cluster, "get a0")?;
+    ensure(found == [expected.clone()], found)
+}
+
+#[test]
+fn a_cached_row_follows_a_write() -> TestResult {
+    ["new", "too-long-for-the-room-of-the-old-value"]
+        .into_iter()
+        .try_for_each(|value| expect_after(&format!("set a0 {value}"), &Output::String(value.into())))
+}
+
+#[test]
+fn a_cached_row_does_not_outlast_a_flush() -> TestResult {
+    expect_after("flush", &Output::Nil)
+}
