@@ -12,7 +12,8 @@ use super::segment::Segment;
 use crate::Error;
 use crate::files::BURST_BYTES;
 
-/// Enough to fill a segment twice as large as the current one while three quarters of that are used.
+/// Enough to fill a segment twice as large as the current one while three quarters of that are used. So a segment is full in time
+/// if it is begun while there is room for half its size.
 const FILL_PER_SAVED_BYTE: u64 = 3;
 const STEP_BYTES: u64 = 256 << 10;
 

@@ -29,8 +29,8 @@ use skein_format::{Block, Epoch, HardState, Origin, Position, Save, Stored};
 use skein_seal::{NO_STAMP, Seal, Stamp};
 
 use self::frame::{Body, Header};
-use self::pool::Pool;
 pub(crate) use self::pool::label_in;
+use self::pool::{Demand, Pool};
 pub(crate) use self::recover::{last_committed, last_origin};
 use self::segment::Segment;
 use crate::files::Pages;
@@ -238,9 +238,12 @@ impl Log {
         self.edits.drain(..(header.first_edit - self.newest.first_edit) as usize);
         self.newest = header;
         self.recycle();
-        if self.offset > self.current.bytes / 4 {
-            self.pool.expect_demand(frame_bytes);
-        }
+        self.pool.expect_demand(Demand {
+            saved_bytes: frame_bytes,
+            used_bytes: self.offset,
+            left_bytes: self.current.bytes - self.offset,
+            is_long: !self.filled.is_empty(),
+        });
     }
 
     fn recycle(&mut self) {

@@ -60,6 +60,16 @@ fn unshare(folder: &OwnFolder, number: u64) -> Result<(), Error> {
     files::rename(&draft, &path)
 }
 
+/// How the log stands after a save.
+pub(super) struct Demand {
+    pub saved_bytes: u64,
+    /// Of its current segment.
+    pub used_bytes: u64,
+    pub left_bytes: u64,
+    /// It needs earlier segments too.
+    pub is_long: bool,
+}
+
 /// The segments that are not in use.
 pub(super) struct Pool {
     pub folder: Arc<OwnFolder>,
@@ -73,6 +83,8 @@ pub(super) struct Pool {
     job: Option<JoinHandle<Result<Option<Segment>, Error>>>,
     paced_fill: PacedFill,
     failed_at: Option<Instant>,
+    /// Spares have been released since the last save, so the disk is full.
+    is_frugal: bool,
 }
 
 impl Pool {
@@ -105,6 +117,7 @@ impl Pool {
             job: None,
             paced_fill: PacedFill::default(),
             failed_at: None,
+            is_frugal: false,
         };
         Ok((pool, segments))
     }
@@ -159,24 +172,35 @@ impl Pool {
         self.spares.push(segment);
     }
 
-    /// Starts making a spare if there is none, or removing some if there are too many. `saved_bytes` have
-    /// just been written to the log.
-    pub fn expect_demand(&mut self, saved_bytes: u64) {
+    /// Starts making a spare if the log will soon need one, or removing some if there are too many.
+    pub fn expect_demand(&mut self, Demand { saved_bytes, used_bytes, left_bytes, is_long }: Demand) {
+        let is_frugal = std::mem::take(&mut self.is_frugal);
         self.paced_fill.pay(saved_bytes);
         self.finish_job();
         if self.job.is_some() || self.failed_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_FAILURE) {
             return;
         }
         self.spares.sort_unstable_by_key(|spare| spare.bytes);
-        if self.spares.is_empty() {
+        let room_bytes = left_bytes + self.spares.iter().map(|spare| spare.bytes).sum::<u64>();
+        let is_due = if self.spares.is_empty() {
+            3 * used_bytes > left_bytes
+        } else {
+            // The first segments are small. While only those are spare, a large one must already be filling.
+            is_long
+                && !is_frugal
+                && room_bytes < self.wanted_bytes() / 2
+                && room_bytes < self.next_bytes() / 2
+        };
+        if is_due {
             self.grow();
-        } else if self.spares[1..].iter().map(|spare| spare.bytes).sum::<u64>() >= MAX_SPARE_BYTES {
+        } else if self.spares.iter().skip(1).map(|spare| spare.bytes).sum::<u64>() >= MAX_SPARE_BYTES {
             self.shrink(1);
         }
     }
 
     /// Starts removing all spares but the smallest, and that too if it has grown beyond the usual size.
     pub fn release_spares(&mut self) {
+        self.is_frugal = true;
         self.finish_job();
         let keeps_one = self.spares.iter().any(|spare| spare.bytes <= MAX_SEGMENT_BYTES);
         let count = self.spares.len() - usize::from(keeps_one);
@@ -210,12 +234,25 @@ impl Pool {
         List { label: self.label.get(), ..self.list.clone() }
     }
 
-    fn grow(&mut self) {
-        let (number, mut list) = (self.next_number, self.list_to_save());
+    /// The size of the next segment, on a disk with room.
+    fn wanted_bytes(&self) -> u64 {
+        (FIRST_SEGMENT_BYTES << self.list.sizes.len().min(16)).min(MAX_SEGMENT_BYTES)
+    }
+
+    /// The same on this disk.
+    fn next_bytes(&self) -> u64 {
         let share_bytes = files::free_bytes(self.folder.path()).unwrap_or(u64::MAX) / SEGMENT_SHARE;
-        let most_bytes =
-            (share_bytes - share_bytes % FIRST_SEGMENT_BYTES).clamp(FIRST_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-        let bytes = (FIRST_SEGMENT_BYTES << list.sizes.len().min(16)).min(most_bytes);
+        (share_bytes - share_bytes % FIRST_SEGMENT_BYTES).clamp(FIRST_SEGMENT_BYTES, self.wanted_bytes())
+    }
+
+    /// The number of spares, and whether a job is under way.
+    #[cfg(test)]
+    pub fn outlook(&self) -> (usize, bool) {
+        (self.spares.len(), self.job.is_some())
+    }
+
+    fn grow(&mut self) {
+        let (number, bytes, mut list) = (self.next_number, self.next_bytes(), self.list_to_save());
         self.next_number += 1;
         self.paced_fill = PacedFill::default();
         let paced_fill = self.paced_fill.clone();

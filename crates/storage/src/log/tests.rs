@@ -345,6 +345,31 @@ fn a_log_that_is_trimmed_stops_growing() {
     rig.reopen(|_| ()).unwrap();
 }
 
+/// Otherwise a save waits for all of it, since it cannot be filled in step with so little of the log.
+#[test]
+fn a_large_segment_is_begun_while_small_spares_are_left_unless_the_disk_is_full() {
+    for is_full in [false, true] {
+        let mut rig = Rig::new();
+        let save = |rig: &mut Rig, base| {
+            if is_full {
+                rig.log.release_spares();
+                rig.log.pool.settle();
+            }
+            rig.try_save(base, rig.last(), &[60_000], false).unwrap();
+            let outlook = rig.log.pool.outlook();
+            rig.log.pool.settle();
+            outlook
+        };
+        while rig.log.current.bytes < 4 << 20 {
+            save(&mut rig, 0);
+        }
+        // The first segment becomes a spare before a quarter of the last is used.
+        let outlooks = Vec::from_iter((0..40).map(|_| save(&mut rig, 5)));
+        assert!(outlooks.iter().all(|&(spares, _)| spares > 0), "{outlooks:?}");
+        assert_eq!(rig.log.disk_bytes() > 8 << 20, !is_full);
+    }
+}
+
 #[test]
 fn saves_of_the_clock_alone_take_no_lasting_room() {
     let mut rig = Rig::new();

@@ -24,12 +24,15 @@ fn run_and_save(cluster: &mut TestCluster, request: &str) -> TestResult<Vec<Outp
 
 /// Has the leader read a key from a table, then makes the `change`, and reads the key again.
 fn expect_after(change: &str, expected: &Output) -> TestResult {
-    let mut cluster = TestCluster::with_storage(settings(1), 0)?;
-    for request in ["set a0 old", "get a0", change] {
-        run_and_save(&mut cluster, request)?;
-    }
-    let found = run_and_save(&mut cluster, "get a0")?;
-    ensure(found == [expected.clone()], found)
+    // Each node draws its memory, and some have none for a cache.
+    (0..8).try_for_each(|seed| {
+        let mut cluster = TestCluster::with_storage(settings(1), seed)?;
+        for request in ["set a0 old", "get a0", change] {
+            run_and_save(&mut cluster, request)?;
+        }
+        let found = run_and_save(&mut cluster, "get a0")?;
+        ensure(found == [expected.clone()], found)
+    })
 }
 
 #[test]
