@@ -2,7 +2,7 @@
 
 use skein_data::{MapStore, Records, ShardState, Space, Write};
 use skein_format::FolderId;
-use skein_protocol::{Checkpoint, Position, Save, Stored};
+use skein_protocol::{Checkpoint, HardState, Position, Save, Stored};
 
 use crate::volume::Volume;
 
@@ -15,6 +15,8 @@ pub struct Disk {
     pub(crate) store: Option<(Checkpoint, StoreImage)>,
     /// Its id, if it has been formatted and no replica has started on it.
     pub(crate) folder: Option<FolderId>,
+    /// What an interrupted start as a founder may already have put in the place of that id, if the node is no founder now.
+    pub(crate) founding_state: Option<HardState>,
     /// In a storage run, the files of the real log and store. The other fields are then a model of those.
     pub(crate) volume: Option<Volume>,
 }

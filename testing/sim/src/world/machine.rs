@@ -187,7 +187,10 @@ impl World {
         self.trace(node, Topic::Fault, || "starts".into());
         self.machine_mut(node).process_id = self.new_process_id();
         if let Some((_, hard)) = self.first_state(node) {
-            self.machine_mut(node).disk.log.hard = hard;
+            let disk = &mut self.machine_mut(node).disk;
+            let earlier = std::mem::replace(&mut disk.log.hard, hard);
+            disk.founding_state =
+                disk.founding_state.or(Some(earlier).filter(|it| it.complete && *it != hard));
         }
         if self.has_real_storage() { self.start_process(node) } else { self.start_replica(node) }
     }

@@ -361,3 +361,20 @@ fn power_cuts_at_any_time_do_not_keep_founders_from_founding() -> TestResult {
     }
     ensure((50..350).contains(&have_started), have_started)
 }
+
+/// The copy may be formatted still, or have its first log. The model of the disk must allow for both.
+#[test]
+fn a_copy_from_the_middle_of_a_founders_first_start_may_be_given_to_its_successor() -> TestResult {
+    for copied_us in (0..20 * DELAY_US).step_by(500) {
+        let conditions = Conditions::exact(DELAY_US).with_disk_latency(DELAY_US);
+        let mut world = World::with_storage(settings(1), conditions, 0, 0);
+        world.run_until(copied_us)?;
+        let copy = world.disk(A);
+        world.run_until(5 * START_US)?;
+        world.replace(A, [0, 0]);
+        world.swap_disk(A, copy);
+        world.start(A);
+        world.run_until(10 * START_US)?;
+    }
+    Ok(())
+}

@@ -117,6 +117,9 @@ impl World {
         let awaited_snapshot = std::mem::take(&mut self.volume(node).awaits_snapshot);
         let awaited_room = unfinished.is_some() && self.volume(node).was_filled_in_save;
         let machine = self.machine_mut(node);
+        if let Some(hard) = machine.disk.founding_state.take().filter(|hard| *hard == stored.hard) {
+            machine.disk.log.hard = hard;
+        }
         let is_discarded =
             |hard| (awaited_snapshot || awaited_room) && stored == Stored { hard, ..Stored::default() };
         if stored == machine.disk.log {
