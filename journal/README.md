@@ -94,6 +94,7 @@ A few words come up everywhere:
 - [The real log and store on a faulty disk](faulty-disk.md)
 - [Full disks](full-disks.md)
 - [Cheaper lookups](lookups.md)
+- [What a booking costs below the replica](below-the-replica.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)
 - [Stalls of the disk in long runs](long-runs.md)
 - [Keeping a damaged copy](quarantine.md)
@@ -111,6 +112,7 @@ A few words come up everywhere:
 - [Ranges, bits and floats](strings-and-floats.md)
 - [Hashes](hashes.md)
 - [Lists, sets and sorted sets](collections.md)
+- [Loading a large collection](sorted-set-loads.md)
 - [Streams](streams.md)
 - [Reading RDB, and `RESTORE`](rdb-reader.md)
 - [Expiry](expiry.md)

@@ -263,6 +263,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [`skein status --connect` gives up on an overloaded node](status-gives-up-on-an-overloaded-node.md)
 - [A twin from before an unsafe recovery left a request unanswered](twin-of-a-former-origin-releases-a-request.md)
 - [Followers waited up to 77 s for a leader that had stepped down with a hung log](former-leader-passes-for-a-busy-one.md)
+- [A save waited while a whole segment was filled](save-waits-for-a-whole-segment.md)
 
 ## Misleading reports, and small ones
 
@@ -285,3 +286,4 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [The README's first command did not run](first-command-finds-no-binary.md)
 - [The simulator's bound on a log counted a retried batch once](log-bound-counts-a-retried-batch-once.md)
 - [A storage seed did not replay](storage-seed-does-not-replay.md)
+- [The simulator's model of a disk forgot an interrupted founding](model-forgets-an-interrupted-founding.md)

@@ -1,0 +1,50 @@
+# Loading a large collection
+
+**Problem.** Loading a sorted set took 8 to 15 times as long as in Redis. With a loader that costs nothing itself, the ratio was worse.
+
+**It is now 28% faster, and still 15 times slower than Redis.** The rest follows from the layout, and from running each command twice in a row.
+
+## Measured
+
+200,000 elements through `redis-cli --pipe` into one shard of three with no added delay, beside one Redis with `appendfsync always`. Both kept their files in memory. The machine's load was 60 to 90, so only
+figures that were taken side by side compare: Redis with the first column, and the last two with each other. Each is one run, in seconds.
+
+| Elements in a command | Redis | Skein | Before | After |
+| --- | --- | --- | --- | --- |
+| `ZADD`, 1,000 with random scores | 0.50 | 10.7 | 10.7 | **7.8** |
+| `ZADD`, 1 | 1.1 | 5.9 | 6.8 | **5.3** |
+| `ZADD`, 1,000 with rising scores | 0.28 | 7.4 | | 5.4, alone |
+| `HSET`, 1,000 | 0.26 | 1.8 | 1.9 | **1.7** |
+| `HSET`, 1 | 0.50 | 2.2 | | |
+| `SADD`, 1,000 | 0.17 | 2.5 | | |
+| `RPUSH`, 1; 1,000 | 0.26; 0.06 | 1.5; 0.07 | | |
+| `SET`; `MSET`, 1,000 | 0.50; 0.46 | 0.34; 0.34 | | |
+
+So bulk loads of strings needed nothing.
+
+## Where the time went
+
+A member with a random score changes one page of the hash table and one leaf of the tree, about 1 KB each, and makes some 25 accesses to pages. It cost 25 µs in the leader's dry run, which fetches the pages, then 26 in its
+event loop, and 15 in each applier. One connection waits for the first two in turn.
+
+| Share of all samples | Cause | Change |
+| --- | --- | --- |
+| About 19% | Finding a page among those read and written, in B-trees of keys | Hash tables with random seeds. They are never iterated, so no result depends on the seed. |
+| About 17% | Copying and freeing decoded pages | The executor kept what it had read, so the first change copied the page. It now lets go of it. A leader still copies what its overlay holds. |
+| About 8% | Summing a node's entries, at each access | A node keeps its sums, as a page already did. |
+| About 3% | Allocating each page's name | It is built in place. |
+
+I measured the four only together. A later change, that the dry run keeps no second copy of a page, is not in the table.
+
+Stored logs must replay to the same costs, so nothing that is charged could change. 12,000 random transactions on sets and sorted sets, of which 1,973 ran into a cost limit, gave the same verdicts, costs and bytes before and after.
+
+## Not built
+
+I had expected to halve the time. What is left has no item above 8%, and much of it is cache misses: a decoded entry takes about 80 bytes, so one command of 1,000 members passes over megabytes.
+
+| | Estimate | Why not |
+| --- | --- | --- |
+| Pages that stay encoded, with a table of offsets | 30% | It rewrites every access to two stored formats. |
+| A dry run that only reads | 25% | It must predict splits, merges and the free list, or the event loop waits for the disk. That is a second implementation of the tree. |
+| No dry run while recent ones found all pages cached | 50% | One cold command would then hold up its shard for thousands of reads. |
+| Not copying the header for each step | 10% of a single `RPUSH` | Too little. |
