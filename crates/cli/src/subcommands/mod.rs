@@ -11,6 +11,7 @@ mod format;
 mod import;
 mod init;
 mod issue_cert;
+mod move_slots;
 mod node;
 mod replace;
 mod status;
@@ -58,6 +59,8 @@ pub enum Command {
     IssueCert(issue_cert::Args),
     /// Run one server of a real deployment
     Node(node::Args),
+    /// Move slots, with their keys, to another shard, while the cluster keeps serving
+    Move(move_slots::Args),
     /// Replace a node by a new server, while the cluster keeps serving
     Replace(replace::Args),
     /// State that no disk of a waiting shard was restored from a copy, so that it serves without its absent nodes
@@ -85,6 +88,7 @@ impl Command {
             Self::User(args) => user::run(args),
             Self::IssueCert(args) => issue_cert::run(args),
             Self::Node(args) => node::run(args),
+            Self::Move(args) => move_slots::run(args),
             Self::Replace(args) => replace::run(args),
             Self::ConfirmNotRestored(args) => confirm_not_restored::run(args),
             Self::UnsafeRecover(args) => unsafe_recover::run(args),

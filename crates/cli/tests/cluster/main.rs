@@ -28,6 +28,7 @@ mod like_redis;
 mod limits;
 mod locked;
 mod majority;
+mod moves;
 mod operations;
 mod origins;
 mod pipelines;

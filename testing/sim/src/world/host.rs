@@ -68,14 +68,8 @@ impl World {
                 self.input(self.conditions.disk_us, node, Input::FindDue { after, now_ms, most })
             }
             Effect::Walk(leg) => {
-                // A move can overtake a slow one.
-                let is_slow = self.checkers.genuineness.has_moves()
-                    && self.rng.percent(self.conditions.straggling_stores_percent);
-                self.input(
-                    if is_slow { 2 * self.conditions.straggle_us } else { self.conditions.disk_us },
-                    node,
-                    Input::Walk(leg),
-                )
+                let took_us = self.walk_us();
+                self.input(took_us, node, Input::Walk(leg))
             }
             Effect::Export(number, export) => {
                 self.input(self.conditions.disk_us, node, Input::Export(number, export))

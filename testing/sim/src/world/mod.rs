@@ -79,6 +79,8 @@ pub struct World {
     move_results: Vec<Result<MoveReport, MoveError>>,
     /// Those of the attempts that are on their way to their replicas.
     script_runs: Map<Ticket, skein_data::script::ScriptRun>,
+    /// Each chunk of a walk takes this much longer.
+    walk_delay_us: u64,
     links: Vec<Link>,
     lines: Option<Vec<TraceLine>>,
     /// Only in a storage run. It comes last, because the machines' processes belong to it.
@@ -200,6 +202,7 @@ impl World {
             executions: Map::default(),
             move_results: Vec::new(),
             script_runs: Map::default(),
+            walk_delay_us: 0,
             links: vec![Link::default(); count * count],
             lines: None,
             storage,

@@ -13,6 +13,18 @@ impl World {
         self.input(0, node, Input::Move(order));
     }
 
+    /// Makes the chunks of walks that begin from now on take this much longer.
+    pub fn delay_walks(&mut self, by_us: u64) {
+        self.walk_delay_us = by_us;
+    }
+
+    /// How long a store takes for a chunk of a walk. A move can overtake a slow one.
+    pub(super) fn walk_us(&mut self) -> u64 {
+        let is_slow = self.checkers.genuineness.has_moves()
+            && self.rng.percent(self.conditions.straggling_stores_percent);
+        self.walk_delay_us + if is_slow { 2 * self.conditions.straggle_us } else { self.conditions.disk_us }
+    }
+
     /// How the orders have ended that were not turned down at once.
     pub fn move_results(&self) -> &[Result<MoveReport, MoveError>] {
         &self.move_results

@@ -1,6 +1,8 @@
 //! Moving slots: what clients see of it, and the cases that random seeds seldom reach.
 
-use skein_data::{Answer, Key, Output, Token, TokenUse, slot_of};
+use skein_data::{
+    Answer, Condition, Key, Op, Output, Rejection, Step, Token, TokenUse, Transaction, Walk, slot_of,
+};
 use skein_protocol::{MoveError, MoveOrder, MoveReport, Refusal};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -225,4 +227,125 @@ fn a_node_that_was_down_finds_moved_slots_without_their_former_owner() -> TestRe
     cluster.world.start(node("s2c")?);
     cluster.run(500 * DELAY_US)?;
     ensure(owner(&cluster, "s2c", "x0")? == 1, cluster.world.slot_map(node("s2c")?))
+}
+
+/// With one replica, the paused leader is not replaced, and goes on as if nothing had happened.
+#[test]
+fn a_flip_that_is_held_up_fails_once_the_target_has_cancelled() -> TestResult {
+    let mut settings = settings(2);
+    (settings.replicas, settings.rollback_tolerance) = (1, 0);
+    let mut cluster = TestCluster::new(settings)?;
+    cluster.call("s0a", "set x0 a for 90000")?;
+    order(&mut cluster, "s0a", "x0", 1)?;
+    cluster.run_until("s0a", "(SlotsSealed)")?;
+    cluster.world.pause(node("s0a")?, 5_000_000);
+    cluster.run(6_000_000)?;
+    ensure(
+        cluster.call("s1a", "get x0")? == text("a") && owner(&cluster, "s1a", "x0")? == 0,
+        cluster.world.move_results(),
+    )
+}
+
+/// Shard 0 has cached the key for a transaction that it proposed just behind the seal, and whose other shard it does not hear.
+#[test]
+fn slots_that_come_back_are_not_served_from_what_a_waiting_transaction_has_cached() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s0a", "set x0 old, set x2 old")?;
+    order(&mut cluster, "s0a", "x0", 1)?;
+    cluster.run_until("s0a", "Seal(")?;
+    for name in ["s2a", "s2b", "s2c"] {
+        cluster.world.hold(node(name)?, node("s0a")?, 1_000 * DELAY_US);
+    }
+    cluster.ask("s0a", "get x0, append x2 a")?;
+    cluster.run_until("s0a", "ends its order")?;
+    cluster.call("s1a", "set x0 new")?;
+    cluster.run(15 * DELAY_US)?;
+    let moved = move_slot(&mut cluster, "s1a", "x0", 0)?;
+    ensure(moved.is_ok() && cluster.call("s1a", "get x0")? == text("new"), moved)
+}
+
+#[test]
+fn a_watch_on_a_missing_key_holds_across_a_move() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    let watches = cluster.call("s0b", "watch x0, watch y0")?;
+    cluster.call("s0b", "set x0 a")?;
+    cluster.call("s0b", "delete x0")?;
+    move_slot(&mut cluster, "s0a", "x0", 1)?.map_err(|error| error.to_string())?;
+    let expected = [Answer::Rejected(Rejection::Conflict), Answer::Committed(Vec::new())];
+    for ((name, watch), expected) in ["x0", "y0"].into_iter().zip(watches).zip(expected) {
+        let Output::Version(watched) = watch else { return Err("no version".into()) };
+        let mut guarded = cluster.transaction(None, &format!("get {name}, set z1 a"))?;
+        guarded.steps[0].op = Op::Guard(Condition::Unchanged(watched));
+        let ticket = cluster.world.submit(node("s0b")?, guarded).ok_or("it is down")?;
+        cluster.run(50 * DELAY_US)?;
+        ensure(cluster.world.reply(ticket) == Some(&Ok(expected)), cluster.world.reply(ticket))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_scan_whose_chunk_is_overtaken_by_a_move_misses_no_key() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set x0 a")?;
+    cluster.world.delay_walks(160 * DELAY_US);
+    let scan = cluster.walk("s0b", Walk::all(Some(100)))?;
+    cluster.run(10 * DELAY_US)?;
+    cluster.world.delay_walks(0);
+    order(&mut cluster, "s0a", "x0", 1)?;
+    cluster.run(140 * DELAY_US)?;
+    ensure(!cluster.world.has_stored(node("s0a")?, &cluster.key("x0")?), "the key at the source")?;
+    cluster.run(300 * DELAY_US)?;
+    ensure(cluster.names(scan) == Some(vec![cluster.key("x0")?.name]), cluster.world.reply(scan))
+}
+
+#[test]
+fn a_snapshot_of_keys_does_not_answer_for_slots_that_came_after_it() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s0a", "set x0 a, set x1 a")?;
+    let rest = cluster.read_page(Walk::all(Some(1)).at_one_instant())?;
+    // A leg goes to the owner of its first slot.
+    let (s1a, last) = (node("s1a")?, slot_of(&cluster.key("x1")?.name));
+    let first = cluster.world.slot_map(s1a).range_of(last).first;
+    cluster.world.move_slots(s1a, MoveOrder { first, last, to: 2, bytes_per_s: u64::MAX });
+    cluster.run_until("s1a", "ends its order")?;
+    // Until its delegate has learned of the move, the walk stays with shard 1, whose snapshot has the key.
+    cluster.call("s0b", "get x1")?;
+    let page = cluster.walk("s0b", rest)?;
+    cluster.run(100 * DELAY_US)?;
+    ensure(cluster.world.reply(page) == Some(&Err(Refusal::NoSnapshot)), cluster.world.reply(page))
+}
+
+/// `s0b` has not heard of the move, so it asks the source first.
+#[test]
+fn a_resend_of_an_unknown_script_finds_its_token_at_the_new_owner() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let key = Key::token(cluster.key("t1")?.name);
+    let token = Some(Token { key, sent_ms: None, purpose: TokenUse::Once { fingerprint: 0 } });
+    let mut op = skein_sim::eval("return redis.call('INCR', KEYS[1])", &[cluster.key("n1")?], &[], false);
+    let mut send = |cluster: &mut TestCluster| -> TestResult<_> {
+        let steps = vec![Step { position: 0, key: Key::data(""), op: op.clone() }];
+        let ticket = cluster.world.submit(node("s0b")?, Transaction { steps, token: token.clone() });
+        if let Op::Eval(eval) = &mut op {
+            eval.source = None;
+        }
+        cluster.wait_for(ticket.ok_or("the delegate is down")?)
+    };
+    let first = send(&mut cluster)?;
+    move_slot(&mut cluster, "s1a", "t1", 2)?.map_err(|error| error.to_string())?;
+    ensure(owner(&cluster, "s0b", "t1")? == 1, "a delegate that knows")?;
+    let again = send(&mut cluster)?;
+    ensure(again == first, again)
+}
+
+#[test]
+fn no_seed_with_moves_fails() {
+    let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    let run = |number| skein_sim::run(skein_sim::seed_with_moves(number));
+    let summary = skein_sim::sweep(0..3_000, jobs.try_into().unwrap(), run, |_| {});
+    assert_eq!(summary.failures, []);
+    assert!(
+        summary.coverage.times(skein_protocol::Mark::SlotsArrived) > summary.seeds / 2,
+        "{}",
+        summary.coverage
+    );
 }

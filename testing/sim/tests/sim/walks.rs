@@ -13,7 +13,7 @@ fn first_of_two_shards() -> Walk {
 }
 
 impl TestCluster {
-    fn walk(&mut self, delegate: &str, walk: Walk) -> TestResult<Ticket> {
+    pub fn walk(&mut self, delegate: &str, walk: Walk) -> TestResult<Ticket> {
         Ok(self.world.submit(node(delegate)?, walk.request()).ok_or("it is down")?)
     }
 
@@ -29,7 +29,7 @@ impl TestCluster {
     }
 
     /// The names that a walk has found, if it has been answered.
-    fn names(&self, ticket: Ticket) -> Option<Vec<Blob>> {
+    pub fn names(&self, ticket: Ticket) -> Option<Vec<Blob>> {
         let Some(Ok(Answer::Committed(outputs))) = self.world.reply(ticket) else { return None };
         let [(_, Output::Walked(walked))] = &outputs[..] else { return None };
         Some(walked.keys.iter().map(|(name, _)| name.clone()).collect())
@@ -44,7 +44,7 @@ impl TestCluster {
     }
 
     /// Has `s0b` read one page, and returns the rest of the walk.
-    fn read_page(&mut self, walk: Walk) -> TestResult<Walk> {
+    pub fn read_page(&mut self, walk: Walk) -> TestResult<Walk> {
         let ticket = self.walk("s0b", walk.clone())?;
         self.run(100 * DELAY_US)?;
         match self.world.reply(ticket) {
