@@ -179,6 +179,8 @@ impl Scheduler {
         let control = part.as_ref().and_then(|part| part.control()).filter(|_| has_committed());
         if let Some(control) = control {
             self.deliver_control(control, decision.timestamp, index, env.cx);
+            // The mover's next step may wait for this block to commit.
+            env.group.hurry();
         } else if self.slots.ownership.state().moving.is_some()
             && writes.first().is_some_and(|(key, _)| key.space == skein_data::Space::All)
         {
