@@ -300,16 +300,17 @@ fn a_scan_whose_chunk_is_overtaken_by_a_move_misses_no_key() -> TestResult {
 
 #[test]
 fn a_snapshot_of_keys_does_not_answer_for_slots_that_came_after_it() -> TestResult {
-    let mut cluster = TestCluster::new(settings(3))?;
-    cluster.call("s0a", "set x0 a, set x1 a")?;
+    let mut cluster = TestCluster::new(settings(4))?;
+    cluster.call("s0a", "set x0 a, set x2 a")?;
+    // The rest begins on shard 1, which has no keys. Its first leg may be sent by an older map.
     let rest = cluster.read_page(Walk::all(Some(1)).at_one_instant())?;
-    // A leg goes to the owner of its first slot.
-    let (s1a, last) = (node("s1a")?, slot_of(&cluster.key("x1")?.name));
-    let first = cluster.world.slot_map(s1a).range_of(last).first;
-    cluster.world.move_slots(s1a, MoveOrder { first, last, to: 2, bytes_per_s: u64::MAX });
-    cluster.run_until("s1a", "ends its order")?;
-    // Until its delegate has learned of the move, the walk stays with shard 1, whose snapshot has the key.
-    cluster.call("s0b", "get x1")?;
+    // The next goes to the owner of its first slot. Shard 2 would answer rightly, from its snapshot.
+    let (s2a, last) = (node("s2a")?, slot_of(&cluster.key("x2")?.name));
+    let first = cluster.world.slot_map(s2a).range_of(last).first;
+    cluster.world.move_slots(s2a, MoveOrder { first, last, to: 3, bytes_per_s: u64::MAX });
+    cluster.run_until("s2a", "ends its order")?;
+    cluster.call("s0b", "get x2")?;
+    ensure(owner(&cluster, "s0b", "x2")? == 3, cluster.world.move_results())?;
     let page = cluster.walk("s0b", rest)?;
     cluster.run(100 * DELAY_US)?;
     ensure(cluster.world.reply(page) == Some(&Err(Refusal::NoSnapshot)), cluster.world.reply(page))
