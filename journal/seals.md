@@ -94,7 +94,7 @@ In the first four cases, only the restored node and a dead peer had the last wri
 | The store of an abandoned history, beside a current log | It is found to be foreign, and the shard waits. |
 | A node quarantines itself and restarts, and later gets its former data through `restore` | It does not resume. |
 | Beside a dead peer: a kill during a hung save, and a write that reaches the disk but fails | Both resume, with every write. |
-| 143 kills of random subsets in 40 s, at 2 × 3 under recorded traffic with a zone down | The audit was clean, and no command was needed. This ran once, before the fix. |
+| 143 kills of random subsets in 40 s, at 2 × 3 under recorded traffic with a zone down | The audit was clean, and no command was needed. That was before the fix, and 67 in 20 s were clean after it. |
 | Simulator: a server and a peer resume at each of 40 instants of a promotion, a replacement and a clone's start, and again once the other server has committed | No stale read. |
 | Simulator: an epoch is heard late in a recovery; an abandoned folder remembers more acks | The seal waits; it is erased. Both rules now have mutants. |
 

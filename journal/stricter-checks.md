@@ -345,7 +345,7 @@ It cannot wait for the fence, which may follow from answers that were given befo
 ### Thinner
 
 Half of the simulator's crashes of one node (000cba20), and half of the fault check's kills (ae24327f), now leave the seal. So do its stops, and the simulator's restarts of a process that has ended by itself. No checker changed, and a kill tears the disk as a crash does.
-But a run has fewer unverified restarts than before. Power cuts of a shard or a cluster still erase every seal.
+But a run has fewer unverified restarts than before. Power cuts of a shard or a cluster still erase every seal, and the six mutants of recovery that seeds must catch are caught within 300.
 
 ### Unused founders (4114b597)
 
