@@ -5,8 +5,9 @@
 //!
 //! This affects only the leader's overlay. Every replica still replays the part into its store, and checks the verdict.
 
-use skein_data::{Applied, Claim, Timestamp, Verdict, View, Write};
+use skein_data::{Applied, Claim, Timestamp, Verdict, View};
 
+use super::open::KeptRun;
 use super::{Open, Scheduler};
 use crate::{Decision, TxnId};
 
@@ -15,20 +16,6 @@ const MAX_KEPT_BYTES: u64 = 8 << 10;
 
 /// More steps than this are not searched for each counter.
 const MAX_KEPT_STEPS: usize = 32;
-
-/// The run that a vote came from.
-#[derive(Clone, Debug)]
-pub(super) struct KeptRun {
-    timestamp: Timestamp,
-    now_ms: u64,
-    run: Applied,
-}
-
-impl KeptRun {
-    pub fn writes(&self) -> &[Write] {
-        &self.run.writes
-    }
-}
 
 impl Open {
     /// Keeps the run for a vote on `timestamp` if that saves work, and returns its verdict.

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use skein_data::{Map, ShardId, Timestamp, Transaction, Verdict};
+use skein_data::{Applied, Map, ShardId, Timestamp, Transaction, Verdict};
 use skein_multicast::Phase;
 
 use super::LockId;
-use super::kept_run::KeptRun;
+
 use crate::context::Context;
 use crate::time::Backoff;
 use crate::{Dating, Decision, Index, Outcome, PreparedPart, Proposed, TimeLimit, TxnId, Vote};
@@ -34,6 +34,14 @@ pub(super) struct Open {
     pub kept_run: Option<KeptRun>,
     /// Present only if the time matters to some part of the transaction.
     pub dating: Option<Box<DatingRecord>>,
+}
+
+/// The run that a vote came from; see [`kept_run`](super::kept_run).
+#[derive(Clone, Debug)]
+pub(super) struct KeptRun {
+    pub timestamp: Timestamp,
+    pub now_ms: u64,
+    pub run: Applied,
 }
 
 #[derive(Clone, Debug)]

@@ -27,7 +27,7 @@ impl Scheduler {
         all.iter().for_each(|(open, _)| self.conflicts.warm_lock(open.lock));
         for open in running() {
             warm_shared(&open.part);
-            open.kept_run.iter().for_each(|kept| Warm::ToWrite.value(kept.writes()));
+            open.kept_run.iter().for_each(|kept| Warm::ToWrite.value(&kept.run.writes[..]));
         }
         all.iter().for_each(|(open, _)| Warm::ToRead.value(self.conflicts.claims(open.lock)));
         running().for_each(|open| Warm::ToRead.value(&open.part.steps[..]));
