@@ -12,7 +12,7 @@ use skein_protocol::{
 };
 
 use super::cpu::Work;
-use super::seals::Memory;
+use super::memory::Memory;
 use super::storage::Runtime;
 use super::{Device, Input, Topic, World};
 use crate::coverage::Observation;

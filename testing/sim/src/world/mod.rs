@@ -11,6 +11,7 @@ mod frontends;
 mod host;
 mod learner;
 mod machine;
+mod memory;
 mod moves;
 mod network;
 mod predecessor;

@@ -1,35 +1,13 @@
-//! The seal in each machine's memory, and the ways in which a disk can change beneath it.
+//! How processes use their seals, and the ways in which a disk can change beneath it.
 
 use skein_data::ShardId;
 use skein_protocol::{Effect, Epoch, NodeId};
-use skein_seal::{Binding, Seal, Stamp};
+use skein_seal::Stamp;
 
 use super::predecessor::spare;
 use super::{Machine, Topic, World};
 use crate::check::{CheckResult, Invariant, ensure};
 use crate::disk::Disk;
-
-/// What outlives a process.
-#[derive(Default)]
-pub(super) struct Memory {
-    /// It even outlives a reboot, so that only the binding voids it.
-    seal: Seal,
-    binding: Binding,
-    /// The stamp of the last save that the model of the disk was given.
-    pub last_stamp: Stamp,
-    /// What the real log has found at the last start.
-    pub found_epoch: Option<Epoch>,
-}
-
-impl Memory {
-    pub fn seal(&self) -> Seal {
-        self.seal.seen_from(self.binding)
-    }
-
-    pub fn reboot(&mut self) {
-        self.binding.memory += 1;
-    }
-}
 
 impl Machine {
     /// The real log tells the seal by itself.
