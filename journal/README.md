@@ -58,6 +58,8 @@ A few words come up everywhere:
 - [Runs of the benchmark before 0.1.0](past-runs.md)
 - [The baseline](baseline.md)
 - [The busiest leader's one thread](hot-leader.md)
+- [From the parser to the log](flat-path.md)
+- [How many threads serve clients](shared-frontend-threads.md)
 - [Several doors, and clients with many connections](doors.md)
 - [Bursts on the busiest shard, and the core that takes the interrupts](interrupts.md)
 - [Packets, wake-ups and syncs](packets.md)

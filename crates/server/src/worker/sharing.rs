@@ -2,6 +2,7 @@
 //!
 //! A thread that wakes has cold caches, so its turn costs as much as a booking however little it does. Workers therefore start
 //! on one thread. A thread that is busy gives half of its workers to a new one, and they return once both are quiet.
+//! See `journal/shared-frontend-threads.md`.
 
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
