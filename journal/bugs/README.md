@@ -206,6 +206,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Simultaneous bootstraps that are all interrupted cannot always be resumed](simultaneous-bootstraps-cannot-be-resumed.md)
 - [A bootstrap that is interrupted twice can be refused](bootstrap-interrupted-twice-is-refused.md)
 - [A formatted folder was unreadable to its owner, and stray files in it went unnoticed](formatted-folder-owner-and-stray-files.md)
+- [A folder that had just been formatted was still locked](formatted-folder-stays-locked.md)
 - [The systemd unit did not wait for its volume](unit-does-not-wait-for-its-volume.md)
 - [Nobody could reach a node whose name has only IPv6 addresses](names-with-only-ipv6-never-connect.md)
 

@@ -93,7 +93,7 @@ pub(crate) fn is_in_empty_folder(name: &std::ffi::OsStr) -> bool {
 
 /// Gives an empty folder the id `new`, which must be random, unless it has one. Returns its id once that is durable.
 pub fn format(path: &Path, new: FolderId) -> Result<FolderId, Error> {
-    let _lock = lock(path)?;
+    let lock = lock(path)?;
     let id = match Identity::read(path)? {
         Some(identity) => identity.folder_id().ok_or_else(|| {
             let [node, cluster] = ["node", "cluster"].map(|name| identity.field(name).unwrap_or("unknown"));
@@ -116,5 +116,32 @@ pub fn format(path: &Path, new: FolderId) -> Result<FolderId, Error> {
     };
     // An earlier call may have been killed before its last sync.
     files::sync_folder(path)?;
-    files::sync_folder(&path.join("..")).map(|()| id)
+    files::sync_folder(&path.join(".."))?;
+    // Closing would not do while another thread is starting a program, which shares the lock until then.
+    lock.unlock().at(path).map(|()| id)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use super::*;
+
+    #[test]
+    fn a_formatted_folder_is_free_although_another_thread_starts_programs() {
+        let (folder, is_over) = (tempfile::tempdir().unwrap(), AtomicBool::new(false));
+        let id = "d494-47f4-af53-3d9b-0b63".parse().unwrap();
+        let outcome = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    Command::new("true").status().unwrap();
+                }
+            });
+            let outcome = (0..200).try_for_each(|_| format(folder.path(), id).map(drop));
+            is_over.store(true, Relaxed);
+            outcome
+        });
+        outcome.unwrap();
+    }
 }

@@ -139,6 +139,14 @@ impl File {
         }
     }
 
+    /// Ends that lock, even if a child process still has a copy of the file.
+    pub fn unlock(&self) -> io::Result<()> {
+        match &self.0 {
+            Handle::Os(file) => file.unlock(),
+            Handle::Simulated(_) => Ok(()),
+        }
+    }
+
     /// Makes its contents and its metadata durable.
     pub fn sync_all(&self) -> io::Result<()> {
         match &self.0 {
