@@ -21,7 +21,7 @@ use super::burst::Burst;
 use super::encoding::{self, SPACES, TOMBSTONE};
 use super::row_cache::RowCache;
 use super::rows::{Hashed, Row, Rows};
-use super::sorted_rows::SortedRows;
+use super::sorted_rows::{Copied, SortedRows};
 use super::table::Direction;
 
 const STRIPES: usize = 32;
@@ -101,10 +101,6 @@ impl<'a> PrefetchHint<'a> {
         (!found).then_some(self.key.key)
     }
 }
-
-/// How far each stripe has been copied: its departures then, and the size of its written rows.
-#[derive(Clone, Default)]
-pub(super) struct Copied([(u64, usize); STRIPES]);
 
 /// The stripes in which a `FLUSHALL` hides all that the disk has of a space.
 pub(super) struct Hiding {
@@ -237,6 +233,7 @@ impl Memtable {
     pub fn copy(&self, space: Space, copied: &mut Copied) -> Option<(Vec<u8>, Hiding)> {
         let mut hiding = Hiding { hasher: self.hasher.clone(), space, stripes: Vec::new() };
         let (mut buffer, mut active) = (Vec::new(), Vec::new());
+        copied.0.resize(STRIPES, (0, 0));
         for (number, (stripe, mark)) in self.stripes.iter().zip(&mut copied.0).enumerate() {
             let (layers, (departures, mut skipped_bytes)) = (stripe.0.lock(), *mark);
             if skipped_bytes > 0 && departures != layers.departures {

@@ -8,11 +8,14 @@ use std::sync::Arc;
 use skein_data::Space;
 
 use super::encoding::SortPrefix;
-use super::memtable::Copied;
 use super::rows::Row;
 
 /// A sort prefix, a name, and at least the header of a record.
 pub(super) type SortedRow<'a> = (SortPrefix, &'a [u8], &'a [u8]);
+
+/// How far each stripe of the memtable has been copied: its departures then, and the size of its written rows.
+#[derive(Clone, Default)]
+pub(super) struct Copied(pub Vec<(u64, usize)>);
 
 /// It is cheap to clone.
 #[derive(Clone, Default)]
