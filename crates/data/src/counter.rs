@@ -1,17 +1,7 @@
 //! Adding to a counter.
 
-use crate::executor::format_integer;
-use crate::record::counter;
-use crate::{Applied, Key, Op, Part, Record, StepError, Timestamp, Value, Version};
-
-/// The record that an add of `n` leaves. Adds give the same record in any order.
-#[inline]
-pub(crate) fn added(old: Option<&Record>, n: i64, timestamp: Timestamp) -> Result<Record, StepError> {
-    let sum = counter(old)?.checked_add(n).ok_or(StepError::Overflow)?;
-    let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
-    let version = Version { latest: before.latest.max(timestamp), adds: before.adds + 1 };
-    Ok(Record { value: Value::String(format_integer(sum)), version, deadline_ms })
-}
+use crate::executor::added;
+use crate::{Applied, Key, Op, Part, Record, Timestamp};
 
 impl Applied {
     /// Works out again what `part` writes to a key that it [only counts with](crate::Claim::Count), now that the key has this record.

@@ -9,6 +9,9 @@ use crate::{Condition, ExpiryOp, Key, Op, Output, Part, Rejection, Step, StepErr
 /// A run of a script has half of the cost limit, and so may see as much as a plain transaction may output.
 const SEEN_FACTOR: u64 = MAX_COST_BYTES / 2 / MAX_OUTPUT_BYTES as u64;
 
+const SHORT_PART_STEPS: usize = 16;
+const PREFETCHED_STEPS: usize = 64;
+
 impl<V: View> Executor<'_, V> {
     /// Runs the steps as far as it takes to know the verdict, but for the tests of the state before the transaction.
     pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
@@ -26,6 +29,14 @@ impl<V: View> Executor<'_, V> {
             }
         }
         Ok(outputs)
+    }
+
+    /// Has the view prefetch for the steps from `at` on, if it is time to. Hosts do that themselves for short parts, several at once.
+    #[inline]
+    fn prefetch(&self, steps: &[Step], at: usize) {
+        if steps.len() > SHORT_PART_STEPS && at.is_multiple_of(PREFETCHED_STEPS) {
+            self.view.prefetch(&mut steps[at..].iter().take(PREFETCHED_STEPS).filter_map(Step::lookup));
+        }
     }
 
     #[inline]

@@ -2,21 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::counter::added;
 use crate::guess::GuessCheck;
 use crate::limits::{CHEAP_COST_BYTES, MAX_VALUE_BYTES};
-use crate::record::string;
+use crate::record::{counter, string};
 use crate::write_set::WriteSet;
 use crate::{
-    Blob, Budget, Cost, Deadline, Due, Key, Output, Record, ShardTime, Step, StepError, Timestamp, Value,
-    Version, View,
+    Blob, Budget, Cost, Deadline, Due, Key, Output, Record, ShardTime, StepError, Timestamp, Value, Version,
+    View,
 };
 
 /// A record larger than this is read from the view, and paid for, only once.
 const REREAD_BYTES: u64 = 512;
-
-const SHORT_PART_STEPS: usize = 16;
-const PREFETCHED_STEPS: usize = 64;
 
 /// No deadline is later.
 pub(crate) const END_OF_TIME_MS: u64 = i64::MAX as u64;
@@ -34,7 +30,7 @@ pub(crate) struct GivenDeadline {
 }
 
 pub(crate) struct Executor<'a, V> {
-    view: &'a V,
+    pub view: &'a V,
     pub timestamp: Timestamp,
     pub time: ShardTime,
     /// See [`TokenWindow::period`](crate::TokenWindow::period).
@@ -97,14 +93,6 @@ impl<'a, V: View> Executor<'a, V> {
             output_bytes: 0,
             seen_bytes: 0,
             voted: None,
-        }
-    }
-
-    /// Has the view prefetch for the steps from `at` on, if it is time to. Hosts do that themselves for short parts, several at once.
-    #[inline]
-    pub fn prefetch(&self, steps: &[Step], at: usize) {
-        if steps.len() > SHORT_PART_STEPS && at.is_multiple_of(PREFETCHED_STEPS) {
-            self.view.prefetch(&steps[at..steps.len().min(at + PREFETCHED_STEPS)]);
         }
     }
 
@@ -235,6 +223,15 @@ impl<'a, V: View> Executor<'a, V> {
         self.written.insert(key, Some(sum));
         Ok(())
     }
+}
+
+/// The record that an add of `n` leaves. Adds give the same record in any order.
+#[inline]
+pub(crate) fn added(old: Option<&Record>, n: i64, timestamp: Timestamp) -> Result<Record, StepError> {
+    let sum = counter(old)?.checked_add(n).ok_or(StepError::Overflow)?;
+    let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
+    let version = Version { latest: before.latest.max(timestamp), adds: before.adds + 1 };
+    Ok(Record { value: Value::String(format_integer(sum)), version, deadline_ms })
 }
 
 pub(crate) fn format_integer(n: i64) -> Blob {

@@ -1,6 +1,6 @@
 //! How steps read a shard's data, and what they write back.
 
-use crate::{Key, Record, Step};
+use crate::{Key, Record};
 
 /// A shard's data at one point in its history.
 pub trait View {
@@ -27,8 +27,8 @@ pub trait View {
         self.get_if_small(key)
     }
 
-    /// A hint that these steps are about to run, so that the cache misses of their lookups can overlap.
-    fn prefetch(&self, _steps: &[Step]) {}
+    /// A hint that these keys are about to be looked up, so that their cache misses can overlap.
+    fn prefetch(&self, _keys: &mut dyn Iterator<Item = &Key>) {}
 }
 
 /// A key and its new record; `None` removes it. To remove [`Key::all`] is to flush the shard.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
-use skein_data::{Key, Op, Part, Record, Space, Step, View, Warm, Write};
+use skein_data::{Key, Op, Part, Record, Space, View, Warm, Write};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index};
@@ -75,8 +75,8 @@ impl View for Batch<'_> {
         found
     }
 
-    fn prefetch(&self, steps: &[Step]) {
-        self.store.prefetch(steps);
+    fn prefetch(&self, keys: &mut dyn Iterator<Item = &Key>) {
+        self.store.prefetch(keys);
     }
 }
 

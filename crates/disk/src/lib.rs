@@ -31,7 +31,7 @@ mod store;
 use std::io;
 use std::sync::Arc;
 
-use skein_data::{Key, Record, Step, View};
+use skein_data::{Key, Record, View};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Delivery, Effect, Index, NodeId, Save};
@@ -72,8 +72,8 @@ impl View for Disk {
         View::get_if_cached(&self.store, key)
     }
 
-    fn prefetch(&self, steps: &[Step]) {
-        self.store.prefetch(steps);
+    fn prefetch(&self, keys: &mut dyn Iterator<Item = &Key>) {
+        self.store.prefetch(keys);
     }
 }
 

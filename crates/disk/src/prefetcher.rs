@@ -234,7 +234,7 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
         (is_intact && cost.total_bytes() <= MAX_COST_BYTES).then_some(record)
     };
     let looks_up = |steps: &[Step]| {
-        store.prefetch(steps);
+        store.prefetch(&mut steps.iter().filter_map(Step::lookup));
         steps.iter().filter_map(Step::lookup).all(|key| look(key).is_some())
     };
     if share.steps.chunks(PREFETCHED_KEYS).all(looks_up)

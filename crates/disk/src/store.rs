@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Acquire};
 
-use skein_data::{Key, Record, Step, View};
+use skein_data::{Key, Record, View};
 use skein_protocol::Index;
 use skein_storage::{Reader, Skipped};
 
@@ -69,7 +69,7 @@ impl View for Store {
         Store::get_if_cached(self, key).ok()
     }
 
-    fn prefetch(&self, steps: &[Step]) {
-        self.reader.prefetch(steps.iter().filter_map(Step::lookup), std::iter::empty());
+    fn prefetch(&self, keys: &mut dyn Iterator<Item = &Key>) {
+        self.reader.prefetch(keys, std::iter::empty());
     }
 }

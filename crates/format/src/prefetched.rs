@@ -4,7 +4,7 @@
 //! thread anyway, so that the leader never waits for the disk, and it passes on the records. The leader uses them
 //! instead of its store, unless the key may have been written since (see `delivery::overlay`).
 
-use skein_data::{Key, Part, Record, Step, View, Warm};
+use skein_data::{Key, Part, Record, View, Warm};
 
 use crate::Index;
 
@@ -102,7 +102,7 @@ impl<V: View> View for PrefetchedView<'_, V> {
         }
     }
 
-    fn prefetch(&self, steps: &[Step]) {
-        self.store.prefetch(steps);
+    fn prefetch(&self, keys: &mut dyn Iterator<Item = &Key>) {
+        self.store.prefetch(keys);
     }
 }

@@ -20,7 +20,7 @@ use std::ops::RangeInclusive;
 
 use foldhash::fast::FixedState;
 
-use skein_data::{Key, Part, Record, Space, Step, Value, View, Warm, Write};
+use skein_data::{Key, Part, Record, Space, Value, View, Warm, Write};
 use smallvec::SmallVec;
 
 use super::dense_slab::DenseSlab;
@@ -344,7 +344,7 @@ impl<V: View> View for Layered<'_, V> {
         self.shadowed(key).or_else(|| self.store.get_if_cached(key))
     }
 
-    fn prefetch(&self, steps: &[Step]) {
-        self.store.prefetch(steps);
+    fn prefetch(&self, keys: &mut dyn Iterator<Item = &Key>) {
+        self.store.prefetch(keys);
     }
 }

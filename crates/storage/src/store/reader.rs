@@ -80,11 +80,7 @@ impl Reader {
     ///
     /// A lookup spends most of its time on cache misses, each of which shows where the next will be. Here some dozens
     /// of keys take each of those steps together. It changes nothing, and never waits for the disk.
-    pub fn prefetch<'a>(
-        &'a self,
-        read: impl Iterator<Item = &'a Key>,
-        written: impl Iterator<Item = &'a Key>,
-    ) {
+    pub fn prefetch<'a>(&self, read: impl Iterator<Item = &'a Key>, written: impl Iterator<Item = &'a Key>) {
         let Store { memtable, versions, .. } = &*self.store;
         let (mut hints, mut recent) = (SmallVec::<[_; MAX_PREFETCHED]>::new(), RecentKeys::default());
         Burst::of(|burst| {
