@@ -58,6 +58,7 @@ A few words come up everywhere:
 - [Runs of the benchmark before 0.1.0](past-runs.md)
 - [The baseline](baseline.md)
 - [The busiest leader's one thread](hot-leader.md)
+- [The leaders' loops: fewer moves, one run, and warm caches](leaders-loops.md)
 - [From the parser to the log](flat-path.md)
 - [How many threads serve clients](shared-frontend-threads.md)
 - [Several doors, and clients with many connections](doors.md)
