@@ -50,3 +50,10 @@ A disk with a queue for each core spreads its interrupts, and then nothing is av
 ## Restored
 
 Without it, 8 × 3 at 100,000 a second had a p99 of over 120 ms in six runs of eight, on a machine whose disk sent all its interrupts to core 31. In the one that I looked into, that was bursts on the busiest shard alone. So a node that has been elected avoids such cores again.
+
+Runs of 6 s in turn, at 90d3c95d:
+
+| 8 × 3, cross-shard p99 in ms | Avoiding that core | Not avoiding it |
+| --- | --- | --- |
+| 110,000 a second | 41, 66, 38 | 84, 236, 231 |
+| 140,000, which the busiest leader cannot carry | 707, no answer | 209, no answer |

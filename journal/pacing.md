@@ -57,6 +57,29 @@ So a round is now eight delays, the delay is at most 1.5 ms, and followers that 
 - **The fixed costs are large.** From 30,000 to 100,000 a second, each further booking cost 85 µs, which leaves about one core for each shard that only pays for turns and rounds. Halving the delay gains about 2 ms and costs up to a tenth more CPU. A median of 14 ms and 70 µs cannot both be had by pacing.
 - **Framing and clocks are not worth more work.** In the busiest leader's profile, all encoding, decoding and checksums of frames took about 2%, and reading clocks 0.4%. Waking other threads took 8%, and going to sleep 3.5%. A follower's loop spends 28% on those two.
 
+### With the final constants
+
+The same kind of machine, at 90d3c95d, with runs of 6 s. [This patch](patches/pacing-knobs.patch) makes the constants variable. All audits were clean.
+
+| Shards, rate | Change | Median | Cross-shard p99 | CPU, µs |
+| --- | --- | --- | --- | --- |
+| 8, 30,000 | | 15.4 | 22.5 | 348 |
+| 8, 100,000 | | 18.9 | 35.8 | 153 |
+| | Followers never take turns | 19.4 | 38.0 | 161 |
+| | Twice the lateness, not six times | 19.7 | 31.3 | 156 |
+| | Half the delay, no lateness, a round of four delays or two writes | 17.4 | 30.0 | 191 |
+| | For 15 to 21 s, with a paused leader; a killed one; a paused follower | 18.9; 18.8; 19.0 | 38.7; 39.6; 33.0 | 166; 160; 164 |
+| 8, 140,000 | | 23.2, 23.2 | 707, no answer | 144, 142 |
+| | Twice the lateness | 21.5 | 45.0 | 136 |
+| 60, 60,000 | | 29.0 | 131 | 387 |
+| 60, 90,000 | | 31.9 | 180 | 269 |
+| | A delay of at most 1 ms; 0.7 ms and twelve to a round | 34.2; 35.7 | 210; 206 | 275; 280 |
+
+The run that held 140,000 is a single one at the edge of the busiest leader's capacity, so I did not follow it. Counting lateness only from 100 µs, and eight times, is the next thing to try.
+At 60 shards the generator was 18 to 57 ms late at its p99, and syncs took 2.3 to 3.6 ms.
+
+**Not built:** holding the injected delay at the receiver, which would halve a follower's wake-ups but only in the benchmark; and log writes from the event loop through io_uring.
+
 ## Needless transfers
 
 [A leader gives way](starved-leaders.md) if its saves take twice as long as a follower's. That was timed on the event loop too, so a leader that was merely busy seemed starved. Its own turns and naps are now subtracted.

@@ -29,3 +29,9 @@ A second effect showed in the simulator. A queue that is served in order and is 
 - **Newest first** was not built. The old requests would hold their connections' `ASYNC` slots for 0.7 s, and the event loop would have to refuse them. A frontend refuses an arrival for nothing.
 - **Shedding only once a read has missed its deadline** was the third row. The simulator then showed the second effect above: the overdue reads counted as served, so the queue did not seem swamped. It now begins halfway to the deadline.
 - **Writes are not shed early.** A bulk loader keeps thousands in flight, and one stall would leave it refused for good. So after a surge of scripts, up to 0.7 s of backlog must still drain.
+
+## On a quiet machine
+
+One run of 8 × 3 at 90d3c95d, at 110,000 a second with 10 s of 220,000. In the surge 168,000 committed a second, as many as in a separate run of 6 s at 200,000. The p99 was back within 50 ms 0.1 s after it.
+
+**Scripts are still served worse.** One shard at 50,000 a second, beside compilers, committed 55,000 during its surge and was not back within the bound 6 s later. Its frontends were the busiest threads, and they run a script before its queue can refuse it.
