@@ -25,15 +25,23 @@ const MAX_DECIDED_BYTES: u64 = 8 << 10;
 pub(super) struct Contention {
     /// The keys that have changed under this request.
     changed: BTreeSet<Key>,
-    /// Those that the last run has taken from the node's [hot keys](crate::hot_keys).
+    /// Those that its runs have taken from the node's [hot keys](crate::hot_keys).
     pub recalled: BTreeMap<Key, Arc<KeyRecords>>,
     /// As for the last attempt.
     turn: Option<Turn>,
+    /// That attempt went without it.
+    is_out_of_turn: bool,
     /// That attempt came in a turn, and should commit.
     should_commit: bool,
     /// Such an attempt has been stale.
     has_failed_in_turn: bool,
     has_had_turn: bool,
+}
+
+/// The keys whose changes make `run` stale. Those of writes whose replies it has dropped do not.
+fn decisive_keys(run: &Run) -> impl Iterator<Item = &Key> {
+    let depends = |step: &&Step| matches!(&step.op, Op::Expect(expected) if *expected != Expected::Success);
+    run.steps.iter().filter(depends).map(|step| &step.key)
 }
 
 impl Contention {
@@ -44,9 +52,7 @@ impl Contention {
     /// A key of the only shard on which `run` has seen hot keys. A turn protects its own shard, and mostly the others too.
     fn decider<'a>(&self, run: &'a Run, slots: &SlotMap) -> Option<&'a Key> {
         let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key.name));
-        let depends =
-            |step: &&Step| matches!(&step.op, Op::Expect(expected) if *expected != Expected::Success);
-        let hot = run.steps.iter().filter(depends).map(|step| &step.key).filter(|key| self.is_hot(key));
+        let hot = decisive_keys(run).filter(|key| self.is_hot(key));
         let mut hot = hot.map(|key| (key, slots.shard_of(&key.name)));
         let is_protected = |shard| self.has_failed_in_turn && Some(shard) == turn_shard;
         let (key, shard) = hot.find(|(_, shard)| !is_protected(*shard))?;
@@ -89,20 +95,25 @@ impl Contention {
         let is_starved = shards
             .next()
             .is_some_and(|first| conflicts >= CONFLICTS_BEFORE_TURN || shards.any(|it| it != first));
-        if self.turn.is_none() && (is_starved || !self.recalled.is_empty()) && run.writes() {
+        if self.turn.is_none() && !(self.changed.is_empty() && self.recalled.is_empty()) && run.writes() {
             let (eval, hot, now_us) = (program.scripts().next()?, host.hot_keys()?, host.monotonic_us());
             let key = if is_starved {
-                let key = seen_keys(&run.steps).find(|key| self.changed.contains(key))?;
+                let key = decisive_keys(run)
+                    .find(|key| self.changed.contains(key) || hot.recall(key, now_us).is_some())?;
                 hot.note_turn(key, eval.sha1, now_us);
                 key
             } else {
-                seen_keys(&run.steps)
-                    .find(|key| self.is_hot(key) && hot.needs_turn(key, eval.sha1, now_us))?
+                decisive_keys(run).find(|key| self.is_hot(key) && hot.needs_turn(key, eval.sha1, now_us))?
             };
             let (key, request) = (key.clone(), hot.next_turn());
             self.turn = Some(Turn { key, request, began_us, running_us, is_held: false, is_ending: false });
         }
         let turn = self.turn.as_mut()?;
+        // A fetch does not bring the keys that have changed meanwhile, so it would waste the turn. Only a second one waits.
+        self.is_out_of_turn = !is_whole && !turn.is_held && !self.is_out_of_turn;
+        if self.is_out_of_turn {
+            return None;
+        }
         self.should_commit = turn.is_held && is_whole;
         (turn.running_us, turn.is_ending) = (running_us, self.should_commit && !self.has_failed_in_turn);
         Some(turn.clone())
@@ -111,7 +122,7 @@ impl Contention {
     /// Takes a stale answer, in which these keys have changed. Returns whether the request has now had its first turn.
     pub fn on_stale(&mut self, changed: Vec<Key>) -> bool {
         self.changed.extend(changed);
-        let Some(turn) = &mut self.turn else { return false };
+        let Some(turn) = self.turn.as_mut().filter(|_| !self.is_out_of_turn) else { return false };
         self.has_failed_in_turn |= self.should_commit;
         // It may have lost its turn, and must then ask again.
         turn.is_held = !self.should_commit;
@@ -132,7 +143,7 @@ impl Contention {
     pub fn give_back(&mut self) -> Option<Turn> {
         self.turn
             .take()
-            .filter(|turn| turn.is_held || !turn.is_ending)
+            .filter(|turn| turn.is_held || (self.should_commit && !turn.is_ending))
             .map(|turn| Turn { is_held: true, ..turn })
     }
 }

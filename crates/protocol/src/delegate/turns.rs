@@ -54,6 +54,10 @@ impl Lines {
 }
 
 impl Waiter {
+    fn is_at(&self, key: &Key) -> bool {
+        self.job.turn.as_ref().is_some_and(|turn| turn.key == *key)
+    }
+
     fn ask(&mut self, directory: &mut Directory, cx: &mut Context) {
         let turn = self.job.turn.as_ref().expect("only a job with a turn waits for it");
         let [waited_us, running_us] = [cx.monotonic_us.saturating_sub(turn.began_us), turn.running_us]
@@ -107,7 +111,12 @@ impl Job {
 
 impl Delegate {
     pub(super) fn join_line(&mut self, job: Job, directory: &mut Directory, cx: &mut Context) {
-        let request = job.turn.as_ref().expect("only a job with a turn waits for it").request;
+        let Turn { key, request, .. } = job.turn.as_deref().expect("only a job with a turn waits for it");
+        let request = *request;
+        // Those that came in the same burst would wait for a window only to be stale. Once they have run again, they line up too.
+        if !self.lines.waiting.values().any(|waiter| waiter.is_at(key)) {
+            self.queues.take_scripts(key).into_iter().for_each(|other| self.send_back(other, cx));
+        }
         cx.mark(Mark::AwaitedTurn);
         let mut waiter = Waiter { job, joined_us: cx.now_us, asked_us: 0 };
         waiter.ask(directory, cx);
@@ -117,13 +126,17 @@ impl Delegate {
     /// Ends the turn of a script that has found nothing to write, as when an event is sold out. Those behind it may need no turn
     /// either, so they run again. Any that comes back has its place by its age.
     pub(super) fn give_turn_back(&mut self, turn: Turn, cx: &mut Context) {
-        let is_behind =
-            |_: &u64, waiter: &mut Waiter| waiter.job.turn.as_ref().is_some_and(|it| it.key == turn.key);
+        let is_behind = |_: &u64, waiter: &mut Waiter| waiter.is_at(&turn.key);
         cx.count_steps(self.lines.len());
         for (_, waiter) in self.lines.waiting.extract_if(.., is_behind).collect::<Vec<_>>() {
-            self.reply(waiter.job, Ok(Answer::Stale(Box::default())), cx);
+            self.send_back(waiter.job, cx);
         }
         self.lines.ended.push(turn);
+    }
+
+    /// Has a script run again on what its node knows by now.
+    fn send_back(&mut self, job: Job, cx: &mut Context) {
+        self.reply(job, Ok(Answer::Stale(Box::default())), cx);
     }
 
     pub fn on_turn(

@@ -12,9 +12,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use skein_data::{Map, ShardId};
+use skein_data::{Key, Map, ShardId};
 
-use super::hot_keys::KeyClass;
+use super::hot_keys::{Class, KeyClass};
 use super::{Delegate, Job};
 use crate::context::Context;
 use crate::routing::Directory;
@@ -264,6 +264,23 @@ impl Queues {
 
     pub fn len_of(&self, wait: &Wait) -> usize {
         self.by_wait.get(wait).map_or(0, |queue| queue.jobs.len())
+    }
+
+    /// Takes out the scripts without a turn that use `key`, and wait for the window of any congested key.
+    pub fn take_scripts(&mut self, key: &Key) -> Vec<Job> {
+        let uses =
+            |job: &Job| job.parts.iter().flat_map(|(_, part)| &part.steps).any(|step| step.key == *key);
+        let mut taken = Vec::new();
+        for (_, queue) in
+            self.by_wait.iter_mut().filter(|(wait, _)| matches!(wait, Wait::Key((_, Class::Script))))
+        {
+            let (users, others): (VecDeque<_>, _) =
+                queue.jobs.drain(..).partition(|job| job.turn.is_none() && uses(job));
+            taken.extend(users);
+            queue.jobs = others;
+        }
+        self.len -= taken.len();
+        taken
     }
 
     /// An attempt has entered these windows.

@@ -15,6 +15,9 @@ use crate::{Mark, NodeId, Notice, Request, TurnStep};
 /// No more requests wait in all lines together, and no more writers at one key.
 const MAX_WAITING: usize = 4_096;
 
+/// An attempt in a turn may take this many [stall timeouts](super::flow::StallTimeout). If turns lapse too soon they overlap, and all fail.
+const ATTEMPT_TIMEOUTS: u64 = 6;
+
 /// A turn lasts at most this many times as long as its holder may be silent.
 const MAX_RENEWALS: u64 = 6;
 
@@ -51,12 +54,13 @@ struct Holder {
     who: Who,
     granted_us: u64,
     heard_us: u64,
-    running_us: u64,
+    /// For how long it may be silent.
+    allowed_us: u64,
 }
 
 impl Holder {
     fn has_lapsed(&self, cx: &Context) -> bool {
-        let allowed_us = cx.timing.retry_us + 2 * self.running_us;
+        let allowed_us = self.allowed_us;
         cx.now_us > (self.heard_us + allowed_us).min(self.granted_us + MAX_RENEWALS * allowed_us)
     }
 
@@ -146,7 +150,10 @@ impl Scheduler {
                 line.waiters.iter().min_by_key(|(_, it)| it.began_us)
             {
                 line.waiters.remove(&who);
-                line.holder = Some(Holder { who, granted_us: now_us, heard_us: now_us, running_us });
+                let attempt_us =
+                    (ATTEMPT_TIMEOUTS * self.stall_timeout.us(env.cx)).max(env.cx.timing.retry_us);
+                let allowed_us = attempt_us + 2 * running_us;
+                line.holder = Some(Holder { who, granted_us: now_us, heard_us: now_us, allowed_us });
                 env.cx.send(who.0, Notice::Turn(key.clone(), who.1));
                 env.cx.mark(Mark::TurnGranted);
             }

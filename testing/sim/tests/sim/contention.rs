@@ -44,7 +44,9 @@ impl Crowd {
     fn run(&mut self, delays: u64, orders_again: bool) -> TestResult {
         for _ in 0..delays {
             self.cluster.run(DELAY_US)?;
-            self.cluster.lines.retain(|line| line.topic == Topic::Mark);
+            self.cluster
+                .lines
+                .retain(|line| matches!(line.topic, Topic::Mark | Topic::Message("contention")));
             for buyer in 0..self.open.len() {
                 let (ticket, sent_us) = self.open[buyer];
                 if sent_us != u64::MAX && self.cluster.world.reply(ticket).is_some() {
@@ -120,6 +122,8 @@ fn a_script_without_rivals_takes_three_delays() -> TestResult {
 fn scripts_that_no_decider_can_help_take_turns() -> TestResult {
     let priced = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('ADD', KEYS[2], -n) return n";
     let jobs = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('APPEND', 'job' .. n, 'x') return n";
+    let both = "local n = redis.call('INCRBY', KEYS[1], 1) local m = redis.call('INCRBY', KEYS[3], 1)
+                redis.call('APPEND', 'job' .. n, m) return n";
     let slow = "for i = 1, 160000 do end return redis.call('INCRBY', KEYS[1], 1)";
     for (source, preparation, delays_each) in [
         (TWO_COUNTERS, "set wallet 900", 9),
@@ -127,6 +131,7 @@ fn scripts_that_no_decider_can_help_take_turns() -> TestResult {
         (TICKET, "set wallet 900 for 60000", 24),
         (priced, "set wallet 900", 10),
         (jobs, "set wallet 900", 18),
+        (both, "set wallet 900", 18),
         (slow, "set wallet 900", 8),
     ] {
         let crowd = Crowd::new(source, 27, preparation)?.sell(600, 27 * delays_each);
@@ -141,7 +146,7 @@ fn scripts_that_race_for_a_stock_on_two_shards_sell_all_of_it() -> TestResult {
     let source = "if redis.call('GET', KEYS[1]) == '0' then return 0 end
                   redis.call('INCRBY', KEYS[1], -1) return redis.call('INCRBY', KEYS[3], 1)";
     let mut crowd = Crowd::new(source, 180, "set n0 50")?;
-    crowd.run(1_200, false)?;
+    crowd.run(600, false)?;
     let mut numbers = Vec::from_iter(crowd.answers.iter().map(|(_, number, _)| *number));
     numbers.sort_unstable();
     ensure(numbers.iter().copied().eq([0; 130].into_iter().chain(1..=50).map(Some)), &numbers)?;
@@ -267,4 +272,56 @@ fn a_hot_key_on_another_shard_needs_no_turns_if_its_reply_is_dropped() -> TestRe
     let source = "redis.call('APPEND', KEYS[3], 'x') return redis.call('INCRBY', KEYS[1], 1)";
     let crowd = Crowd::new(source, 9, "set wallet 900")?.sell(300, 100)?;
     ensure(crowd.answers.len() > 60, crowd.answers.len())
+}
+
+#[test]
+fn a_script_whose_turns_lapse_asks_again() -> TestResult {
+    let (mut crowd, slow) = (Crowd::new(TWO_COUNTERS, 9, "set wallet 900")?, node("s2b")?);
+    crowd.run(100, true)?;
+    for _ in 0..2 {
+        crowd.cluster.lines.clear();
+        while !crowd.cluster.lines.iter().any(|line| line.node == slow && line.text.contains("Turn(")) {
+            crowd.run(1, true)?;
+            ensure(crowd.answers.len() < 200, "no turn")?;
+        }
+        crowd.cluster.world.pause(slow, 100 * DELAY_US);
+        crowd.answers.clear();
+        crowd.run(100, true)?;
+    }
+    crowd.run(40, true)?;
+    ensure(crowd.answers.iter().any(|(buyer, number, _)| *buyer == 8 && number.is_some()), &crowd.answers)
+}
+
+#[test]
+fn a_decider_dates_a_script_that_meets_a_deadline_within_its_first_millisecond() -> TestResult {
+    let mut cluster = TestCluster::with_delay(settings(2), DELAY_US / 50)?;
+    cluster.call("s0a", "set n0 0 for 60000")?;
+    let keys = ["n0", "w1"].map(String::from);
+    let scripts = [cluster.eval("s0b", TICKET, &keys)?, cluster.eval("s0c", TICKET, &keys)?];
+    scripts.into_iter().try_for_each(|script| cluster.wait_for(script).map(drop))?;
+    ensure(cluster.lines.iter().any(|line| line.text == "(DecidedLast)"), "no decider")
+}
+
+#[test]
+fn a_decider_does_not_count_the_vote_of_a_deposed_leader() -> TestResult {
+    let source = "redis.call('REQUIRE', KEYS[2], 'GE', 3) redis.call('ADD', KEYS[2], -3) return redis.call('INCRBY', KEYS[1], 1)";
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s1a", "set w1 3, set w2 3")?;
+    cluster.run(5 * DELAY_US)?;
+    // The next leader of shard 1 gets the part late, and shard 0's proposal, without which it cannot vote, later still.
+    for follower in [node("s1b")?, node("s1c")?] {
+        cluster.world.cut(node("s1a")?, follower, 100 * DELAY_US);
+        cluster.world.hold(node("s0b")?, follower, 300 * DELAY_US);
+        cluster.world.hold(node("s0a")?, follower, 500 * DELAY_US);
+    }
+    cluster.eval("s0c", source, &["n0", "w2"].map(String::from))?;
+    cluster.run(DELAY_US / 2)?;
+    let late = cluster.eval("s0b", source, &["n0", "w1"].map(String::from))?;
+    cluster.run(5 * DELAY_US)?;
+    cluster.world.crash(node("s1a")?, 0);
+    cluster.run(250 * DELAY_US)?;
+    cluster.call("s1b", "require w1 >= 3, add w1 -3")?;
+    cluster.run(700 * DELAY_US)?;
+    ensure(cluster.world.reply(late).is_some() && cluster.number(late).is_none(), cluster.world.reply(late))?;
+    Ok(cluster.world.check_history()?)
 }
