@@ -44,3 +44,8 @@ that are 90% full of turns count too. Frontends return after a second in which b
 - A new thread compiles its scripts again.
 - Elsewhere than on Linux each frontend keeps a thread.
 - Four frontends [exposed a bug](bugs/frontends-hold-the-wide-permits.md) in the count of wide pipelines.
+
+## Under faults
+
+One run each of 16 s on 2 × 3, at 24,000 a second from stock clients, killed and paused the busiest leader while frontends were on one to three threads. Both audits were clean.
+Neither held the latency bound, even outside the fault, on a machine with over 100 runnable threads. The simulator does not run this code.
