@@ -4,8 +4,10 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Control, ControlOp, Handover, MoveId};
-use crate::{Key, Part, Rejection, ShardId, SlotMap, SlotRange, Timestamp, TokenWindow, Verdict, slot_of};
+use crate::{
+    Control, ControlOp, Handover, Key, MoveId, Part, Rejection, ShardId, SlotMap, SlotRange, Timestamp,
+    TokenWindow, Verdict, slot_of,
+};
 
 /// What a shard's log says about slots. The default is that of a cluster in which none has ever moved. This is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

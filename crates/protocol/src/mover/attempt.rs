@@ -12,9 +12,10 @@ use skein_data::{Answer, Control, ControlOp, Export, Handover, Key, MoveId, Outp
 use skein_format::DRIFT;
 
 use super::loads::Loads;
-use super::{Errand, MoveError, MoveOrder, MoveReport, Reading, Tools};
+use super::{Errand, Reading, Tools};
 use crate::context::Context;
 use crate::delivery::Changes;
+use crate::{MoveError, MoveOrder, MoveReport};
 
 /// How often the target's time is read. The quickest reading counts, because the pause is longer by its delay.
 const READINGS: u32 = 3;
@@ -173,7 +174,7 @@ impl Attempt {
         if self.id > 0
             && self.sealing_us == 0
             && self.loads.is_idle()
-            && cx.now_us > self.loads.last_sent_us + cx.timing.refuse_us
+            && cx.now_us > self.loads.last_sent_us + cx.settings.timing.refuse_us / 2
         {
             self.load(Rows::default(), tools);
         }

@@ -12,9 +12,6 @@ use super::{Errand, Reading, Tools};
 use crate::Index;
 use crate::context::Context;
 
-/// The target cancels a move that has stood still for this many of a request's deadlines.
-const IDLE_DEADLINES: u64 = 4;
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Janitor {
     /// The shard's move, and since when it has been so.
@@ -118,7 +115,8 @@ impl Janitor {
         let is_over = if is_source {
             !is_pursued(id)
         } else {
-            cx.now_us - since_us > IDLE_DEADLINES * cx.timing.refuse_us
+            // A mover sends a load within half the first time, and gives up unless that arrives within the second.
+            cx.now_us - since_us > cx.settings.timing.refuse_us + cx.timing.refuse_us
         };
         if is_over && self.cancelling.is_due(cx) {
             self.cancelling.send(handover, ControlOp::Cancel(id, me), tools);

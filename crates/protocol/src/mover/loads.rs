@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use skein_data::{Answer, Control, ControlOp, Handover, MoveId, Output, Rejection, Rows};
 
-use super::{Errand, MoveError, Tools};
+use super::{Errand, Tools};
+use crate::MoveError;
 
 /// How many chunks may be under way.
 const WINDOW: usize = 4;

@@ -7,7 +7,6 @@
 mod attempt;
 mod janitor;
 mod loads;
-mod order;
 
 use std::collections::VecDeque;
 
@@ -15,11 +14,10 @@ use skein_data::{Answer, Control, Due, Export, Exported};
 
 use self::attempt::Attempt;
 use self::janitor::Janitor;
-pub use self::order::{MoveError, MoveOrder, MoveReport};
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{Env, Scheduler};
-use crate::{Effect, Event, Index, Refusal};
+use crate::{Effect, Event, Index, MoveError, MoveOrder, Refusal};
 
 /// Names a control or an export that is under way.
 type Errand = u64;

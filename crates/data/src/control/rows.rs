@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Cost, Key, Record, Space, Write};
+use crate::{Blob, Cost, Key, Record, Space};
 
 /// Writes, encoded. Only the thread that reads them from a store, and those that write them to one, look inside.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ impl Rows {
     }
 
     /// The writes.
-    pub fn unpack(&self) -> Vec<Write> {
+    pub fn unpack(&self) -> Vec<(Key, Option<Record>)> {
         let mut rest = &self.packed[..];
         let next = |_| {
             let write;
@@ -99,7 +99,10 @@ pub struct Exported {
 
 impl Export {
     /// The answer, given a store's rows from [`after`](Self::after) on. Each has its record only if that is wanted.
-    pub fn collect<E>(&self, rows: impl Iterator<Item = Result<Write, E>>) -> Result<Exported, E> {
+    pub fn collect<E>(
+        &self,
+        rows: impl Iterator<Item = Result<(Key, Option<Record>), E>>,
+    ) -> Result<Exported, E> {
         let mut builder = RowsBuilder::default();
         for row in rows {
             let (key, record) = row?;
