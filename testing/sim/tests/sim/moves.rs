@@ -1,9 +1,11 @@
 //! Moving slots: what clients see of it, and the cases that random seeds seldom reach.
 
 use skein_data::{
-    Answer, Condition, Key, Op, Output, Rejection, Step, Token, TokenUse, Transaction, Walk, slot_of,
+    Answer, Condition, Control, ControlOp, Handover, Key, Op, Output, Ownership, Rejection, Step, Timestamp,
+    Token, TokenUse, Transaction, Verdict, Walk, slot_of,
 };
 use skein_protocol::{MoveError, MoveOrder, MoveReport, Refusal};
+use skein_sim::world::Device;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -80,6 +82,8 @@ fn a_lifetime_neither_grows_nor_ends_early_whichever_shard_is_behind() -> TestRe
         let mut settings = settings(2);
         settings.timing.refuse_us *= 10;
         let mut cluster = TestCluster::new(settings)?;
+        // A shard has no time of its own until it has a lifetime.
+        cluster.call("s0a", "set y0 a for 90000, set y1 a for 90000")?;
         stop_shard(&mut cluster, behind, 5_000_000)?;
         let began_us = cluster.world.now_us();
         cluster.call("s0a", "set x0 a for 9000")?;
@@ -285,16 +289,19 @@ fn a_watch_on_a_missing_key_holds_across_a_move() -> TestResult {
 
 #[test]
 fn a_scan_whose_chunk_is_overtaken_by_a_move_misses_no_key() -> TestResult {
-    let mut cluster = TestCluster::new(settings(2))?;
+    // A resend would learn of the move before the chunk has ended.
+    let mut settings = settings(2);
+    (settings.timing.retry_us, settings.timing.refuse_us) = (500 * DELAY_US, 7_000 * DELAY_US);
+    let mut cluster = TestCluster::new(settings)?;
     cluster.call("s0a", "set x0 a")?;
-    cluster.world.delay_walks(160 * DELAY_US);
+    cluster.world.delay_walks(300 * DELAY_US);
     let scan = cluster.walk("s0b", Walk::all(Some(100)))?;
     cluster.run(10 * DELAY_US)?;
     cluster.world.delay_walks(0);
     order(&mut cluster, "s0a", "x0", 1)?;
-    cluster.run(140 * DELAY_US)?;
+    cluster.run(280 * DELAY_US)?;
     ensure(!cluster.world.has_stored(node("s0a")?, &cluster.key("x0")?), "the key at the source")?;
-    cluster.run(300 * DELAY_US)?;
+    cluster.run(2_000 * DELAY_US)?;
     ensure(cluster.names(scan) == Some(vec![cluster.key("x0")?.name]), cluster.world.reply(scan))
 }
 
@@ -336,6 +343,39 @@ fn a_resend_of_an_unknown_script_finds_its_token_at_the_new_owner() -> TestResul
     ensure(owner(&cluster, "s0b", "t1")? == 1, "a delegate that knows")?;
     let again = send(&mut cluster)?;
     ensure(again == first, again)
+}
+
+#[test]
+fn a_target_serves_nothing_until_its_store_has_the_rows() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set x0 a")?;
+    order(&mut cluster, "s0a", "x0", 1)?;
+    cluster.run_until("s0a", "(MoveBegan)")?;
+    cluster.world.stall(node("s1a")?, Device::Applier, 150 * DELAY_US);
+    cluster.run_until("s0a", "ends its order")?;
+    let found = cluster.call("s1a", "get x0")?;
+    ensure(found == text("a") && owner(&cluster, "s1a", "x0")? == 1, found)
+}
+
+/// A deposed mover's controls can arrive at any time.
+#[test]
+fn a_late_flip_fails_at_a_source_that_has_cancelled_whether_or_not_another_move_has_begun() {
+    let mut source = Ownership::new(0, &settings(2).slots, Default::default());
+    let control = |action| Control { handover: Handover { first: 0, last: 9, from: 0, to: 1 }, action };
+    let at = |counter| Timestamp { counter, ..Default::default() };
+    let flip = control(ControlOp::Flip { id: 1, chunks: 0, not_before_ms: 0, token_floor_ms: 0 });
+    let steps = [
+        (ControlOp::Begin, false),
+        (ControlOp::Seal(1), true),
+        (ControlOp::Cancel(1, 0), false),
+        (ControlOp::Begin, false),
+        (ControlOp::Seal(4), false),
+    ];
+    for (counter, (action, fits)) in (1..).zip(steps) {
+        source.apply(&control(action), at(counter));
+        let verdict = source.certify(&flip, Default::default(), at(9));
+        assert_eq!(matches!(verdict, Verdict::Yes(_)), fits, "after step {counter}");
+    }
 }
 
 #[test]
