@@ -1,0 +1,47 @@
+# Moving slots
+
+## The problem
+
+A shard's slots were fixed when the cluster was made, so a full or busy shard could not be relieved. A move must keep every promise while clients
+work and nodes fail, and cost nothing while nothing moves.
+
+## The choice
+
+Ownership is state in each shard's log, and every step of a move is an ordinary transaction: `Begin`, `Load`, `Seal`, `Flip`, `Cancel` and `Drop`. The multicast already orders
+a flip against every other transaction of both shards, so there is no coordinator, and no map that must be right. The mover is in the source's leader, where the simulator covers it.
+
+| Question | Chosen | Instead of | Why |
+| --- | --- | --- | --- |
+| Where do the changes come from? | The leader's deliveries | The applier | The applier is up to 32 ms behind, which would add to the pause. |
+| What is copied? | Each chunk from the latest checkpoint | One pinned checkpoint | A long pin holds disk space. The changes cover all that a later checkpoint may show. |
+| How much moves at once? | A piece of about 3 s or 256 MiB | The whole range | The changes are kept in memory, and a failure loses only one piece. |
+| Who ends an abandoned move? | Each leader, by a `Cancel` | A timer that unseals | The flip may have been decided. |
+| What becomes of deadlines? | They are shifted, with a margin for drift | They are copied | Each shard counts its own time, which stands still while it is down. |
+
+## Figures
+
+One machine of 32 cores at a load of 60 to 100, with the data in memory-backed folders unless noted.
+
+| | |
+| --- | --- |
+| Copying values of 10 kB, 2 × 3 | 186 to 200 MB/s; 70 to 90 on a shared disk and without priority |
+| Copying values of 100 bytes | 117 to 156 MB/s, about a million rows a second |
+| The pause, on an idle cluster | 1 to 7 ms |
+| The pause beside 10,000 bookings a second, 4 × 3, 35 pieces | median 3.7 ms, longest 31 ms |
+| The same on the shared disk at a load over 110, with faults | median 41 to 62 ms, longest 232 ms |
+
+## What went wrong
+
+- **A resend was told `NOSCRIPT` although its token had committed.** A rerouted script gets a stale answer without records, and the node took any stale answer to mean that the token was new. About one seed
+  with moves in 20,000 showed it.
+- **An idle cluster paused for 26 ms every time.** I suspected the disk and then the applier. The seal's delivery was waiting for a heartbeat, as deliveries do when nobody needs them.
+- **A target that missed its cancel stayed busy for four deadlines,** which slow links had stretched past the simulator's bound. It now waits for two, and only one stretches.
+- Scripts were rerouted for ever when splitting their parts again only changed the order.
+- Five of 31 mutants survived at first. One test's shards had no difference in time, and in another a resend overtook the race that it was to show.
+
+## What is left
+
+- Each piece keeps its own epoch, so thousands of moves make the map, the gossip and the status large.
+- A `WATCH` of a missing key can fail as too old after a move between shards that have been down for very different times.
+- After a forced recovery, a shard can serve slots that it had given away, until another shard tells it.
+- `skein-lab check` does not move slots.
