@@ -56,6 +56,11 @@ impl ClusterMap {
         self.owner(slot_of(key))
     }
 
+    /// Whether any key can live on `shard`. All its slots may have moved away.
+    pub fn has_slots(&self, shard: ShardId) -> bool {
+        (0..SLOTS).any(|slot| self.owner(slot) == shard)
+    }
+
     /// What it takes to log in to the nodes, if they are locked.
     pub fn credentials(&self) -> Option<&Credentials> {
         self.credentials.as_ref()

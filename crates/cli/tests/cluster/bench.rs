@@ -9,7 +9,7 @@ use serde_json::Value;
 use skein_cluster::{ClusterStatus, RemoteCluster};
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, SKEIN, skein, succeeds};
+use crate::harness::{Cluster, SKEIN, fails_saying, skein, succeeds};
 
 /// Runs the bench, which must find the cluster clean and leave it whole, and returns its JSON.
 fn bench(cluster: &Cluster, options: &str) -> Value {
@@ -35,6 +35,14 @@ fn runs_on_one_cluster_each_have_fresh_data() {
         assert!(report["booked"].as_u64() > report["declined"].as_u64());
         assert_eq!(report["setup"]["archive_bytes"], 1 << 20);
     }
+}
+
+#[test]
+fn workloads_that_need_every_shard_refuse_one_without_slots() {
+    let cluster = Cluster::start(2);
+    succeeds(&mut skein(cluster.local.dir(), "move --slots 0-16383 --to 0"));
+    let mut bench = skein(cluster.local.dir(), "bench --workload tight-accounts --fault none --duration 1s");
+    fails_saying(&mut bench, "shard 1 has no slots");
 }
 
 #[test]

@@ -64,8 +64,11 @@ impl ShardPool {
             return Ok(connection);
         }
         // The leader is gone. Any read of the shard makes the client find the next.
-        let keys = (0u32..).map(|number| number.to_string());
-        client.mget(keys.filter(|key| client.map().shard_of(key.as_bytes()) == shard).take(1)).await?;
+        let mut keys =
+            (0u32..).map(|number| number.to_string()).take_while(|_| client.map().has_slots(shard));
+        if let Some(key) = keys.find(|key| client.map().shard_of(key.as_bytes()) == shard) {
+            client.get(key).await?;
+        }
         Connection::open_as(&client.leader(shard), client.map().credentials()).await
     }
 }

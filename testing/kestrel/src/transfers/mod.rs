@@ -62,7 +62,14 @@ pub fn run(target: &Target, plan: &Plan, tell: ProgressSink) -> Result<Report, E
     Ok(Report::new(plan, &accounts, &record, &samples, outage.as_ref(), checked))
 }
 
+/// For a workload that puts keys on every shard.
 pub(crate) fn fetch_map(cluster: &RemoteCluster) -> Result<ClusterMap, Error> {
     let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
-    block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })
+    let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
+    match (0..map.shards()).find(|&shard| !map.has_slots(shard)) {
+        Some(shard) => Err(Error::Plan(format!(
+            "this workload puts keys on every shard, and shard {shard} has no slots; give it some with `skein move`"
+        ))),
+        None => Ok(map),
+    }
 }
