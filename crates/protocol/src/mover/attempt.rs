@@ -102,6 +102,11 @@ impl Attempt {
         }
     }
 
+    /// Its first slot, and the margin that another attempt from there needs.
+    pub fn margin(&self) -> (u16, u64) {
+        (self.order.first, self.margin_ms)
+    }
+
     pub fn may_have_begun(&self, id: MoveId) -> bool {
         self.id == id || (self.id == 0 && self.awaited.is_some())
     }
@@ -294,9 +299,8 @@ impl Attempt {
         }
         let drift_ms = (self.sealing_us - self.measured_us) / 1_000 / DRIFT;
         if self.has_deadlines && drift_ms > self.margin_ms {
-            // One slot has taken very long. The janitor cancels this move, and the next has a margin to match.
-            *self =
-                Self::new(MoveOrder { last: self.handover.last, ..self.order }, 2 * drift_ms, tools.env.cx);
+            // One slot has taken very long. This attempt fails as too slow, and the next has a margin to match.
+            (self.margin_ms, self.deadline_us) = (2 * drift_ms, 0);
             return false;
         }
         let is_early =

@@ -25,6 +25,8 @@ type Errand = u64;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Mover {
     attempt: Option<Attempt>,
+    /// The [margin](Attempt::margin) of the last attempt, if that has failed.
+    margin: Option<(u16, u64)>,
     janitor: Janitor,
     last_errand: Errand,
     /// The controls for which the delegate has had no room yet.
@@ -115,7 +117,8 @@ impl Mover {
         if !ownership.owns(slots) {
             return Err(MoveError::NotOwner);
         }
-        self.attempt = Some(Attempt::new(order, 0, cx));
+        let margin_ms = self.margin.filter(|&(first, _)| first == order.first).map_or(0, |(_, ms)| ms);
+        self.attempt = Some(Attempt::new(order, margin_ms, cx));
         Ok(())
     }
 
@@ -144,7 +147,7 @@ impl Mover {
     #[inline]
     pub fn advance(&mut self, scheduler: Option<&mut Scheduler>, delegate: &mut Delegate, env: &mut Env) {
         let (answers, exported) = (delegate.take_control_answers(), std::mem::take(&mut self.exported));
-        let Self { attempt, janitor, unsent, last_errand, wanted_checkpoint, .. } = self;
+        let Self { attempt, margin, janitor, unsent, last_errand, wanted_checkpoint, .. } = self;
         let Some(scheduler) = scheduler else { return };
         if attempt.is_none() && unsent.is_empty() && !janitor.has_work(&scheduler.slots.ownership, env.cx) {
             return;
@@ -152,7 +155,7 @@ impl Mover {
         let tools = &mut Tools { scheduler, unsent, env, last_errand, wanted_checkpoint, answers, exported };
         if let Some(result) = attempt.as_mut().and_then(|attempt| attempt.advance(tools).transpose()) {
             tools.env.cx.report(Event::Moved(result));
-            *attempt = None;
+            *margin = attempt.take().filter(|_| result.is_err()).map(|failed| failed.margin());
         }
         janitor.advance(|id| attempt.as_ref().is_some_and(|attempt| attempt.may_have_begun(id)), tools);
         while let Some((errand, control)) = unsent.pop_front_if(|_| delegate.has_room(env.cx)) {

@@ -125,6 +125,24 @@ fn a_target_whose_time_has_stood_still_does_not_take_over() -> TestResult {
     Ok(())
 }
 
+/// The first copy takes longer than its margin for drift allows. The operator repeats the order, as `skein move` does.
+#[test]
+fn a_slot_with_a_lifetime_moves_however_long_it_takes_to_copy() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set x0 a for 90000")?;
+    cluster.call("s0a", &format!("set y0 {}", "v".repeat(1 << 20)))?;
+    let slot = slot_of(&cluster.key("x0")?.name);
+    let order = MoveOrder { first: slot, last: slot, to: 1, bytes_per_s: 1 << 17 };
+    while owner(&cluster, "s0a", "x0")? == 0 {
+        ensure(cluster.world.now_us() < 30_000_000, cluster.world.move_results())?;
+        cluster.world.move_slots(node("s0a")?, order);
+        cluster.run(500_000)?;
+    }
+    ensure(cluster.world.now_us() > 16_000_000, "only one copy")?;
+    ensure(cluster.call("s1b", "get x0")? == text("a"), "another value")?;
+    Ok(cluster.world.check_history()?)
+}
+
 #[test]
 fn a_token_that_the_source_has_forgotten_does_not_run_again_at_a_target_whose_clock_is_behind() -> TestResult
 {
