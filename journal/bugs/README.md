@@ -128,6 +128,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [The chances of a script's random draws depend on the node that it is sent to](script-draws-depend-on-the-node.md)
 - [Scripts that commit one after another see the same `TIME`](script-time-repeats.md)
 - [Random members were biased after a scan had drained a set](random-members-are-biased-after-a-drain.md)
+- [A cluster-mode client overlooks a shard that had no slots when it got its map](cluster-client-overlooks-a-refilled-shard.md)
 
 ## Security holes
 
@@ -265,6 +266,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A twin from before an unsafe recovery left a request unanswered](twin-of-a-former-origin-releases-a-request.md)
 - [Followers waited up to 77 s for a leader that had stepped down with a hung log](former-leader-passes-for-a-busy-one.md)
 - [A save waited while a whole segment was filled](save-waits-for-a-whole-segment.md)
+- [A slot with a lifetime never moved if its copy took over 5 s](slow-slot-with-a-lifetime-never-moves.md)
+- [`skein bench` spun for ever if a shard had no slots](bench-spins-on-a-shard-without-slots.md)
 
 ## Misleading reports, and small ones
 

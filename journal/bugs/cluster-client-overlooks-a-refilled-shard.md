@@ -1,0 +1,20 @@
+# A cluster-mode client overlooks a shard that had no slots when it got its map
+
+Status: open.
+
+## How it showed
+
+Three shards had 1,000 keys. All slots of shard 0 were moved away, redis-py's `RedisCluster` connected, and the slots were moved back. From then on its `scan_iter`, and its `DBSIZE` and `KEYS`
+on all primaries, found 659 keys. Its `GET`s found all. Moves between shards that it knew did no harm.
+
+## Cause
+
+`CLUSTER SLOTS` cannot list a shard without slots. In Redis the first `MOVED` makes the client fetch the map again, but Skein answers for any key.
+
+## Fix
+
+None. The runbook and `skein move` tell the operator to have such clients fetch the map. A `MOVED` would make libraries resend pipelines without their `WATCH`. Closing idle connections was not tried.
+
+## Test
+
+None. The staging above shows it every time.
