@@ -24,6 +24,7 @@ One machine of 32 cores at a load of 60 to 100, with the data in memory-backed f
 
 | | |
 | --- | --- |
+| CPU for a booking while nothing moves, 4 × 3 on the shared disk, six pairs of simultaneous runs | 198 µs before the ownership checks, 196 after |
 | Copying values of 10 kB, 2 × 3 | 186 to 200 MB/s; 70 to 90 on a shared disk and without priority |
 | Copying values of 100 bytes | 117 to 156 MB/s, about a million rows a second |
 | The pause, on an idle cluster | 1 to 7 ms |
