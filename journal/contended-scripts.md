@@ -51,8 +51,14 @@ The slowest buyer got 96% of the mean with `ticket-number`, 68% with `outbox` an
 
 The main job as a script took 198 and 188 µs a booking, against 209 and 187 with deciders and hot keys switched off. These were two pairs of simultaneous runs on a busy machine, so no cost could be measured.
 
-With 16 producers and 32 workers, untagged Dramatiq went from 26 jobs a second and 51 refusals to 46 to 60 a second, with 0, 3 and 28 or more refusals in three runs. Those were on ever busier machines, with up to five times more work than cores.
-With a tag it does about 500 and is never refused. Untagged BullMQ, with 16 producers, went from 64 adds a second and 4 refusals to 49 and none, and does about 1,000 with a tag.
+With 16 producers and 32 workers, untagged Dramatiq went from 26 jobs a second and 51 refusals to 52 and 55 a second, with 0 and 1 refusals in 960 jobs. The machine had three times more work than cores.
+Earlier builds had 0, 3 and over 28 refusals. The last of them lined up at the library's heartbeat key, whose changes make no script stale.
+With a tag it does about 500 and is never refused. Untagged BullMQ, with 16 producers, went from 64 adds a second and 4 refusals to about 50 and none, and does about 1,000 with a tag.
+
+On the busy machine, with 800 to 1,000 buyers for 5 s, the final code sold 18,400, 15,100 and 10,400 a second in the three styles, without a refusal. The slowest buyer got 43%, 38% and 65% of the mean.
+So the aim of 20,000 a second with half the mean is missed. One run with 1,200 buyers reached 20,500 with `ticket-number`, and 37%. The nodes' windows for a saturated shard are the likely cause of those shares, but that was not tested.
+
+Four races of 180 scripts for a stock of 50 on two shards each sold 50, refused none, and took about a second. The exhaustive search with one stall passed 40 million states with a decider on either shard.
 
 ## What is still slow
 
