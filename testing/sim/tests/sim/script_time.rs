@@ -106,13 +106,17 @@ fn a_script_of_one_shard_does_not_commit_with_an_old_time() -> TestResult {
 fn a_script_that_reads_the_time_only_when_a_leader_runs_it_does_not_either() -> TestResult {
     let source = format!("if redis.call('GET', KEYS[1]) then {NOW} {ORDER} end");
     stall_at_each_step("pttl seat0", &source, "open0", true)?;
-    // A later run would need a key that the script has not locked, so the earlier one stands.
+    // A later run needs a key that the script has not locked.
     stall_at_each_step(
         "pttl seat0",
         &source.replace("KEYS[1], ", "KEYS[1], 1) redis.call('SET', KEYS[1] .. now, "),
         "open0",
         true,
-    )
+    )?;
+    // A run after the stall would need other shards, so the earlier one stands.
+    let is_late = "redis.call('PEXPIRETIME', (KEYS[1]:gsub('open', 'seat'))) - now < 88500";
+    let roams = format!("if {is_late} then for i = 1, 8 do redis.call('GET', 'far' .. i) end end {ORDER}");
+    stall_at_each_step("pttl seat0", &source.replace(ORDER, &roams), "open0", true)
 }
 
 #[test]
