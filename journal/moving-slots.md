@@ -46,3 +46,36 @@ One machine of 32 cores at a load of 60 to 100, with the data in memory-backed f
 - A `WATCH` of a missing key can fail as too old after a move between shards that have been down for very different times.
 - After a forced recovery, a shard can serve slots that it had given away, until another shard tells it.
 - `skein-lab check` does not move slots.
+
+## A model review
+
+It wrote none of the code, and used redis-py on real processes, on a machine at a load of 100 to 160.
+
+It found that [a slow slot with a lifetime never moved](bugs/slow-slot-with-a-lifetime-never-moves.md), that [the bench spun](bugs/bench-spins-on-a-shard-without-slots.md) on a shard without slots, and that
+[a cluster-mode client can overlook such a shard](bugs/cluster-client-overlooks-a-refilled-shard.md). The last is open.
+
+These were staged, and held:
+
+| What | How |
+| --- | --- |
+| Pipelines, blocks, collections and scripts | 122,000 commands gave Redis's replies while 271 pieces moved. In one of the two runs, leaders were killed, paused, cut off and wiped, and all nodes were killed twice. |
+| Tokens | 3,891 tokens, resent to all nodes, each ran once, through 204 pieces and 12 faults of leaders. The next four rows are of the same run. |
+| `WATCH` | All 1,889 blocks that were not refused ended rightly, for missing, recreated, present and changed keys. |
+| Contended scripts | 7,798 transfers kept their sum in 3,476 reads. |
+| Lifetimes | None of 277 ended early, and no `PTTL` grew. |
+| `SCAN`, `KEYS`, `RANDOMKEY` | 175 of each. No listing missed or repeated a key. |
+| A flush in mid-copy | Alone, in blocks, in a pipeline and in a script. No key came back. |
+| Large values | Strings, fields and stream entries of 1 and 2 MiB and 40,000 members went there and back, while a list grew and every node ran scripts on them. |
+| Failed shards | Either one died in mid-copy. Nodes that had missed a move found the slots while the former owner was down. A target was paused 25 times, and the source's other key was always served. |
+| Damage | A table of the source's leader was damaged in mid-copy, and no value changed. |
+| Full disks | A full target gave a clear error and took writes again. A full source gave all its slots away. |
+| Others | Two operators with opposite orders, a lost shard's first reads, `skein import` between moved clusters, and killed folders of 4ed77cb2. |
+
+Smaller things that remain:
+
+- Requests with two `PTTL`s are refused once if a flip separates their keys.
+- After the source had been down for six minutes, a `WATCH` of a missing key failed as too old. An idle source did no harm.
+- The bookings of `skein bench` are laid out by the founding map. Their audit holds after a move, but not their shares.
+- `skein move` does not count the bytes of a piece that takes over 10 s.
+
+Only read: tokens that are forgotten during a move, wrong clocks, `unsafe-recover` and a locked cluster. No pause of the target happened to meet the vote on a flip.

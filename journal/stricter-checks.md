@@ -351,3 +351,28 @@ But a run has fewer unverified restarts than before. Power cuts of a shard or a 
 
 What [remains](bugs/former-config-revives-unused-founders.md) is a limit, and no bug: the nodes have just the bytes of a first start. It needs a forced start, which the promises already excepted, and then a majority of reverted folders and configs, which is beyond any `rollback_tolerance`.
 But the commit **narrowed a promise** to say so. Such a folder used to count as empty or foreign, of which any number is tolerated, and now counts as an old copy. The help of `confirm-not-restored` does not say that, so an operator could take a false statement for true.
+
+## Tests that changed with the work on speed, contention and moves
+
+A model review that wrote none of these changes read those since a0a23b98, but for the seals' and the comparison with other databases. It did not run the mutants. None was removed.
+
+### Looser
+
+- **483cbf80 took crowded pacing out of every seed,** because the runs with many lifetimes then checked fewer spans, and that count is close to its floor. No random fault met rests of 12 ms any more. With every seed paced as on a crowded machine,
+  12,000 plain seeds, 3,000 with moves and 1,000 with lifetimes passed, so it hid no bug. The former draw is back.
+- **The same commit** takes the rota test's usual wait from 500 delays in place of 40. That maximum is also the bound, so it can only have risen. It is the fairer reference for a maximum over 100.
+- **Seeds with moves (7d2d070f), one in seven,** stop checking genuineness at their first order, even for controls, and never lower the limit on cost. Their model lets a script read `PTTL`s of two slots. A key counts as alive if any shard's copy of it is,
+  so a former owner's deadline can excuse a late read. The expected verdicts on controls come from the product's own `Ownership`. Other seeds are checked as before.
+- **The checker of order (c710f81f)** excuses the keys that a leader says a script has taken. The history must still be serializable.
+- **Seven mutants** that random seeds were to catch now name directed tests (5b3d51b6, 9f18106b, ec3cddc4). All are new with this work.
+
+### As strict
+
+- **be1e98f0** changes the busy leader's workload so that its mutant shows, and keeps the assertion.
+- **dd04a0f8** fixes the model. It accepts one more hard state, once, and only the very one that an interrupted founding had written. The log must still match.
+- **48cd5675 and 380d0164** follow the new pacing. The rota test keeps its three ranges, though its idle case now has followers on separate machines. The delay's own test went with its code, and `pacing.rs` asserts exact waits.
+- **15d46c1c** removes the test of the starved scripts' window with that window. `contention.rs` bounds the waits of the turns that replace it.
+- **3bf7a218** keeps its script's reply in use, so that it still needs turns. **ec3cddc4** halves a test's time, and `LostTurnIsKept` became a plainer edit.
+- **9e2aacec** expects one more piece of news, and still demands that a wrong vote decides nothing.
+- **7d2d070f's** export test also checks order and resumption. Its checker of order gives flushes another key, with the same conflicts. **77c5de4b and 9f18106b** restage races of moves and keep their assertions.
+- **f3d6ecfa's** test of the founding map also pins each owner. **c985567d** runs eight seeds in place of one. The rest follow renamed code.

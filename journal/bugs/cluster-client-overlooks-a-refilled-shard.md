@@ -13,7 +13,10 @@ on all primaries, found 659 keys. Its `GET`s found all. Moves between shards tha
 
 ## Fix
 
-None. The runbook and `skein move` tell the operator to have such clients fetch the map. A `MOVED` would make libraries resend pipelines without their `WATCH`. Closing idle connections was not tried.
+None. The runbook and `skein move` tell the operator to have such clients fetch the map. A `MOVED` would make libraries resend pipelines without their `WATCH`.
+
+Closing idle connections does not help. Every node was restarted under that client (redis-py 8.2.1), whose pools reconnected without fetching the map, and it still found 659.
+Two ways are untried: refusing to move a shard's last slot, and listing such a shard with an empty range, which other libraries may reject.
 
 ## Test
 
