@@ -359,7 +359,7 @@ A model review that wrote none of these changes read those since a0a23b98, but f
 ### Looser
 
 - **483cbf80 took crowded pacing out of every seed,** because the runs with many lifetimes then checked fewer spans, and that count is close to its floor. No random fault met rests of 12 ms any more. With every seed paced as on a crowded machine,
-  12,000 plain seeds, 3,000 with moves and 1,000 with lifetimes passed, so it hid no bug. The former draw is back.
+  12,000 plain seeds, 3,000 with moves and 1,000 with lifetimes passed, so it hid no bug. With the former draw the floor is missed again, although no seed fails. So the floor stays, and a sixth of the other seeds are crowded again. **The runs with many lifetimes still are not.**
 - **The same commit** takes the rota test's usual wait from 500 delays in place of 40. That maximum is also the bound, so it can only have risen. It is the fairer reference for a maximum over 100.
 - **Seeds with moves (7d2d070f), one in seven,** stop checking genuineness at their first order, even for controls, and never lower the limit on cost. Their model lets a script read `PTTL`s of two slots. A key counts as alive if any shard's copy of it is,
   so a former owner's deadline can excuse a late read. The expected verdicts on controls come from the product's own `Ownership`. Other seeds are checked as before.

@@ -168,6 +168,10 @@ impl Nemesis {
         // Few other workloads have lifetimes on two shards of one transaction.
         let theme = if seed % 16 == 15 { Theme::Lifetimes } else { theme };
         let theme = if seed % 8 == 6 && theme == Theme::Drawn { Theme::Contention } else { theme };
+        // As on a crowded machine. Such long rounds would leave fewer spans of lifetimes to check.
+        if seed.is_multiple_of(3) && theme != Theme::Lifetimes {
+            conditions.lateness_us = conditions.lateness_us.map(|_| 1_000);
+        }
         let sequence = match theme {
             Theme::Drawn => FaultSequence::draw(&mut rng),
             Theme::Lifetimes => FaultSequence::draw_around_dates(&mut rng),
