@@ -20,4 +20,4 @@ Two ways are untried: refusing to move a shard's last slot, and listing such a s
 
 ## Test
 
-None. The staging above shows it every time.
+`testing/known-bugs/cluster-client-overlooks-a-refilled-shard.py`, which is expected to fail. It plays the client itself, since the redis-py 4.3 of Debian refuses cluster mode where `INFO` says `cluster_enabled:0`.
