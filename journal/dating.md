@@ -58,7 +58,7 @@ Disk format 10 and peer protocol 16. In message delays, from the simulator:
 
 Measured on real processes:
 
-- **`KEYS` and `DBSIZE` are refused more often.** With many keys near their deadlines, on a busy machine with 3 ms links and no fault, they were [refused 11 times of 26](promise-check.md#a-run-with-dates-on-c888f7ba), against 0 of 81 at 3b40752. A later fix [refuses more](bugs/keys-is-refused-while-many-keys-expire.md).
+- **`KEYS` and `DBSIZE` are refused more often.** With many keys near their deadlines, on a busy machine with 3 ms links and no fault, they were [refused 11 times of 26](promise-check-earlier.md#a-run-with-dates-on-c888f7ba), against 0 of 81 at 3b40752. A later fix [refuses more](bugs/keys-is-refused-while-many-keys-expire.md).
 - **In one such run, blocks of several shards took about 100 ms in the median instead of 25, and throughput halved.**
 - With 16 shards and 32 clients, 66% of `KEYS` and `DBSIZE` were refused instead of 40%, and a pipeline with a `PTTL` for each shard took 278 ms instead of 63.
 
@@ -72,7 +72,7 @@ The expiry index no longer holds the time at which a deadline was given, and no 
 `testing/sim/tests/sim/dating.rs` fails a leader in three ways at each step. Its random races mix lifetimes, logs that show the order, scripts, late messages, pauses, wrong clocks and a leader's death, and look for a cycle
 among the values, the times and the order of replies. CI runs 100, and 10,000 passed.
 
-On real processes, the [random check of time against order](promise-check.md#time-against-order-on-3b40752) ran 79,809 transactions with 15 changes of leader. No key was alive or gone out of order, and no `PTTL` outside a script was wrong.
+On real processes, the [random check of time against order](promise-check-earlier.md#time-against-order-on-3b40752) ran 79,809 transactions with 15 changes of leader. No key was alive or gone out of order, and no `PTTL` outside a script was wrong.
 37 `PTTL`s in scripts of several shards were too high, by up to 35 ms, which was fixed afterwards. Before there were holds, `KEYS` and `DBSIZE` beside up to 1,000 lifetimes a second took about 49 ms in the median instead of 39. That one load had no refusals, but [others have many](#cost).
 
 ## Review

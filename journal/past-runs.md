@@ -42,7 +42,7 @@ The host withheld 35 s of processor time from the third runs of 8c9a881, and und
 a265909, after which only bootstrap and one check of stalled connections changed, [held it in three runs of six](cost-of-the-fixes.md#again-on-the-last-code), as did 499dc03 beside it. It took up to 5% more CPU in the median.
 
 At eaf7099, 60 × 3 and 999 nodes each ran once through a leader's death on one machine, with clean audits. The 999 held 2,000 a second. 60 × 3 did not hold 20,000, with a cross-shard p99 of 444.
-[At ec523ab](promise-check.md) they held 500 and 3,000 a second for 15 s through a leader's death, again with clean audits.
+[At ec523ab](promise-check-earlier.md) they held 500 and 3,000 a second for 15 s through a leader's death, again with clean audits.
 
 ## The machines
 

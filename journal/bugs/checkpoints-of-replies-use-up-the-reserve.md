@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-In [the check of the promises](../promise-check.md), at 8bcaa85 and 62c74ba. Shard 0 had disks of 128 MiB, which nothing else used. Six clients sent blocks that wrote on it and read up to 3.6 MB on other shards, until it was nearly full.
+In [the check of the promises](../promise-check-earlier.md), at 8bcaa85 and 62c74ba. Shard 0 had disks of 128 MiB, which nothing else used. Six clients sent blocks that wrote on it and read up to 3.6 MB on other shards, until it was nearly full.
 
 - Without any fault, the store's manifest grew to 22 MiB, where the margin is 8 MiB. In two runs of five a replica had no byte left. One healed after `FLUSHALL`. The other was still full 25 s later, when its peers' stores held 1 MB.
 - With failovers, and with tokens that saved the replies, a replica had no byte left in six runs of nine. In two of those a peer had restarted and [waited for it](../counting-every-replica.md).

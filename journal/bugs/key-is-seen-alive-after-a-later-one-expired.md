@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-On real processes, in [the check of the promises](../promise-check.md#a-second-run-on-3b40752), and in a directed test. A block of two shards required `early` and `mark`, and waited for its other shard.
+On real processes, in [the check of the promises](../promise-check-earlier.md#a-second-run-on-3b40752), and in a directed test. A block of two shards required `early` and `mark`, and waited for its other shard.
 Meanwhile another client saw `late` gone, whose deadline came after that of `early`, and only then set `mark`. The block committed, although its two conditions never held at once.
 
 A request of one shard that waited behind such a block could do the same, and so could `KEYS` and `DBSIZE`.

@@ -32,7 +32,7 @@ The [review](#review) added three rules:
   It is then [in doubt](close-waits-behind-abandoned-writes.md#fix), however lately it was heard, until a reply is acknowledged.
 - A script has no reply to probe with, and a live client is as silent as a lost one. So the time limit of its write begins a second after its first run, at the latest.
 
-[The check of the promises](../promise-check.md#the-late-write) found one more way, with six pipelined `SET`s. If the node's own machine has no route to the client, or its packet filter drops the output, the probe stays unsent.
+[The check of the promises](../promise-check-earlier.md#the-late-write) found one more way, with six pipelined `SET`s. If the node's own machine has no route to the client, or its packet filter drops the output, the probe stays unsent.
 The node took that for a full receive buffer. It now also waits while output is unsent and the client's window has room for the next segment (`server/src/net/tcp_state.rs`).
 A smaller window does not count, as the kernel holds a segment back that does not fit. Nor does a connection that was reset, whose dropped output the kernel still counts as unsent.
 On real processes `k` now stays `new` in both cases, behind 5 and 300 writes. Six clients that sent 30,000 writes through a pause before they read any reply all finished, with various receive buffers, at an MTU of 1,500 and of 65,536.

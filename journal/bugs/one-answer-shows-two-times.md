@@ -9,7 +9,7 @@ This is about `PTTL`. `KEYS` and `DBSIZE` have [a file of their own](keys-shows-
 
 ## How it showed
 
-In [the check of the promises](../promise-check.md), once in 109,578 transactions, while leaders were paused for up to 30 ms. `KEYS` listed a key of one shard, and left out a key of another whose deadline was at least 5 ms later.
+In [the check of the promises](../promise-check-earlier.md), once in 109,578 transactions, while leaders were paused for up to 30 ms. `KEYS` listed a key of one shard, and left out a key of another whose deadline was at least 5 ms later.
 
 A directed case sets `early` on one shard. After the reply it sets `late` on another, with a lifetime that is 2 ms longer. The links take 5 ms, and the second shard's leader is paused for 30 ms during the read.
 

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-In [the check of the promises](../promise-check.md), and then on an idle machine. Clients at another shard's nodes read and wrote one key, while its shard's nodes were restarted or replaced in turn.
+In [the check of the promises](../promise-check-earlier.md), and then on an idle machine. Clients at another shard's nodes read and wrote one key, while its shard's nodes were restarted or replaced in turn.
 In 5 of 24 cases at 3b40752 a request took 68 to 71 ms, and in the others at most 24 ms. At 499dc03 it was 5 of 24 too. No request failed, and the count was right.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-In a directed test, and [on real processes](../promise-check.md#time-against-order-on-3b40752). A script reads `PTTL hold` and sets `sold`. Before it commits, another client sees less of the lifetime, and then `sold` absent.
+In a directed test, and [on real processes](../promise-check-earlier.md#time-against-order-on-3b40752). A script reads `PTTL hold` and sets `sold`. Before it commits, another client sees less of the lifetime, and then `sold` absent.
 No single instant explains the script's `PTTL` and its write, so it breaks [promise 2](../../docs/promises.md#2-committed-history-is-strictly-serializable).
 
 It took a script that is certified after its run, and that the leader cannot run again: one of several shards, or one that needs more work or other keys than a leader has at hand.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-In [the check of the promises](../promise-check.md), the machine's one disk was overloaded, and every node's syncs took about 1.3 s. The shards kept no leader until that passed, and refused reads and writes.
+In [the check of the promises](../promise-check-earlier.md), the machine's one disk was overloaded, and every node's syncs took about 1.3 s. The shards kept no leader until that passed, and refused reads and writes.
 All replicas were up and in touch, and every save ended. `skein status` showed the time of the syncs, but its advice was to check the network.
 
 With a delay on each of a shard's three disks, it served at 0.9 s for a save, and not at 1.05 s. About a second after the disks were fast again, it served. Nothing was lost. 499dc03 behaves alike.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-In [the check of the promises](../promise-check.md), on a busy machine. Clients flooded one node and kept reconnecting. Of 273 runs of `skein status --connect` at that node, six ended with "no answer … check that the node runs, or try another".
+In [the check of the promises](../promise-check-earlier.md), on a busy machine. Clients flooded one node and kept reconnecting. Of 273 runs of `skein status --connect` at that node, six ended with "no answer … check that the node runs, or try another".
 `INFO` on a new connection always got its answer, within 2.1 s, and `skein status --dir` always worked.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-In [the check of the promises](../promise-check.md), beside Redis. `EXEC` ran after another client had trimmed a watched list to its whole length. In Redis it does not. The list is the same throughout, so the history is still strictly serializable.
+In [the check of the promises](../promise-check-earlier.md), beside Redis. `EXEC` ran after another client had trimmed a watched list to its whole length. In Redis it does not. The list is the same throughout, so the history is still strictly serializable.
 
 ## Cause
 
