@@ -6,7 +6,9 @@ and the last column has the exception that the documents made then. An exception
 
 The refusal was called `TRYAGAIN` then, and is `REFUSED` now. For P44 to P46, P51 and P53, a shard now [waits in more cases](counting-every-replica.md), so as not to lose a commit.
 For P56, a node now answers a write without a token before it hangs up.
-For P10 and P11, [founders](founders.md) have replaced the plain `bootstrap`. For P25, `REQUIRE` is now tested where it stands. [P74 to P87](#added-at-70117475) came later.
+For P10 and P11, [founders](founders.md) have replaced the plain `bootstrap`. For P25, `REQUIRE` is now tested where it stands. [P74 to P87](#added-at-70117475) and [P88 to P101](#added-with-seals-deciders-and-moves) came later.
+For P44 and P45, only a reboot now waits beside a dead peer (P88). For P6, a disk that starts while its seal survives elsewhere counts as old, and so does an unused formatted folder after a forced start.
+For P33 and P35, a suspended machine must measure its sleep truly. For P78, a close that waits behind over 32 MiB of input is excepted.
 
 ## Saved data
 
@@ -129,3 +131,24 @@ For P10 and P11, [founders](founders.md) have replaced the plain `bootstrap`. Fo
 | P85 | An import writes nothing if its source is damaged, unsupported or at odds with existing keys. An interrupted one can be repeated. | The options that skip or replace; JSON that is cut between lines. |
 | P86 | Data folders of 4ed77cb2 open whole, with their tokens and open transactions. | Every node is stopped first. |
 | P87 | A program that follows the manual of 4ed77cb2 keeps working. | The changelog's steps. |
+
+## Added with seals, deciders and moves
+
+The work on pacing, read indexes, caches, the leader's loop and the log promises nothing new. It must keep P1 to P4 and P19 to P21.
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P88 | A process that restarts on its seal needs no operator, also beside dead peers. | Reboots; a node that had not yet served; a discarded store; `--seals off`. |
+| P89 | A seal vouches for no old, empty or copied disk. A clone still shuts out a process that has resumed. | A machine that is reverted with its memory. |
+| P90 | A script that its hot shard decides last is one strictly serializable transaction, and its reply is that of the run that counted. | |
+| P91 | Such scripts commit by the thousand each second, in about their order of arrival. | Two hot shards; a hot value that changes another shard's part; lifetimes; over a millisecond. |
+| P92 | A dead wallet shard leaves no hot key in doubt. | Only for scripts with a decider. |
+| P93 | Other contended scripts wait in line, oldest first. One is refused only after 4 s there, or 1.5 s without a token. | Only 40 to 110 commit a second at a key. |
+| P94 | A move changes no answer. Each slot always has one owner, and its keys, tokens and watches lose nothing, whatever fails. | `KEYS` and `DBSIZE` can be refused. |
+| P95 | `skein move` can be interrupted and repeated. After any failure the shards finish or cancel a piece by themselves. | The piece can be unavailable while either shard lacks a majority. |
+| P96 | Clients need no change for a move. Requests for a piece wait for a few commits. | Skein's client needs nodes of its version. |
+| P97 | A moved key never expires early, and a `SCAN` during moves gives each lasting key once. | A lifetime can grow by a few milliseconds. Scans on a cluster port. |
+| P98 | A shard that is recovered by force takes its slots from what the others know of moves. | They must be up. |
+| P99 | Expired keys do not pile up. Writers that give lifetimes too fast are slowed. | |
+| P100 | One `SCAN` examines at most 8,000 keys, deleted ones included, and so does not stall after many deletions. | It may return none. |
+| P101 | A script that loops over 1,000 keys takes about three rounds, and shows nothing that it guessed. Many similar strings do not make a script quadratic. | A round for each pointer that it follows. |
