@@ -143,11 +143,11 @@ The work on pacing, read indexes, caches, the leader's loop and the log promises
 | P90 | A script that its hot shard decides last is one strictly serializable transaction, and its reply is that of the run that counted. | |
 | P91 | Such scripts commit by the thousand each second, in about their order of arrival. | Two hot shards; a hot value that changes another shard's part; lifetimes; over a millisecond. |
 | P92 | A dead wallet shard leaves no hot key in doubt. | Only for scripts with a decider. |
-| P93 | Other contended scripts wait in line, oldest first. One is refused only after 4 s there, or 1.5 s without a token. | Only 40 to 110 commit a second at a key. |
+| P93 | Other contended scripts wait in line, oldest first. One is refused after at most 4 s there, or 1.5 s without a token. | Only 40 to 110 commit a second at a key. |
 | P94 | A move changes no answer. Each slot always has one owner, and its keys, tokens and watches lose nothing, whatever fails. | `KEYS` and `DBSIZE` can be refused. |
 | P95 | `skein move` can be interrupted and repeated. After any failure the shards finish or cancel a piece by themselves. | The piece can be unavailable while either shard lacks a majority. |
-| P96 | Clients need no change for a move. Requests for a piece wait for a few commits. | Skein's client needs nodes of its version. |
-| P97 | A moved key never expires early, and a `SCAN` during moves gives each lasting key once. | A lifetime can grow by a few milliseconds. Scans on a cluster port. |
+| P96 | Clients need no change for a move. Requests for a piece wait for a few commits. | Skein's client needs nodes of its version. Cluster-mode clients must fetch the map if the target had no slots. |
+| P97 | A moved key never expires early, and a `SCAN` during moves gives each lasting key once. | A lifetime can grow by a few milliseconds, or by 2 ms for each second of a slow copy. Scans on a cluster port. |
 | P98 | A shard that is recovered by force takes its slots from what the others know of moves. | They must be up. |
 | P99 | Expired keys do not pile up. Writers that give lifetimes too fast are slowed. | |
 | P100 | One `SCAN` examines at most 8,000 keys, deleted ones included, and so does not stall after many deletions. | It may return none. |
