@@ -13,6 +13,9 @@ const MAX_UNAUTHENTICATED: usize = 1_024;
 /// For the store's tables, the log, and the links to other nodes. They get half of a lower limit.
 const RESERVED_FILES: usize = 5_120;
 
+/// For the pollers of its threads, its listeners and the like. They get at most an eighth of the limit.
+const FIXED_FILES: usize = 32;
+
 /// The two ports for clients, the one for peers, and the one for HTTP.
 const PORTS: usize = 4;
 
@@ -42,7 +45,7 @@ pub(crate) fn shares() -> Shares {
 
 impl Shares {
     fn of(limit: usize) -> Self {
-        let left = limit - RESERVED_FILES.min(limit / 2);
+        let left = limit - RESERVED_FILES.min(limit / 2) - FIXED_FILES.min(limit / 8);
         let unauthenticated = (left / (4 * PORTS)).clamp(1, MAX_UNAUTHENTICATED);
         let clients = left.saturating_sub(PORTS * unauthenticated).min(MAX_CLIENTS);
         Self { clients, unauthenticated, first_spare: limit - limit / 16 }
