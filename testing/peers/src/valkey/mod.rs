@@ -28,7 +28,7 @@ pub fn start(servers: &mut Servers, port: u16) -> anyhow::Result<()> {
     }
     servers.wait_for(async || {
         let mut probe = pipe();
-        probe.set("probe", 1).ignore().del("probe").ignore().cmd("WAITAOF").arg(&[1, 2, 100]);
+        probe.set("probe", 1).ignore().del("probe").ignore().cmd("WAITAOF").arg(&[1, 2, 3_000]);
         let (synced,): ((u8, u8),) = probe.query_async(&mut open(port).await?).await?;
         ensure!(synced == (1, 2), "the replicas have not both joined");
         Ok(())
