@@ -31,7 +31,7 @@ And a loan changes what a vote means, while no outcome depends on a turn.
 - **A node remembers the records of hot keys.** A request then needs no fetch, which took two rounds for a collection. It also shows which shard should decide a script that reads several. The decider is sent the records of the others.
 - **A write whose reply is dropped need only succeed again.** Only `XADD` had that before. It removes most of Dramatiq's conflicts.
 - **A turn ends when its last attempt is sent,** not when that commits. The next attempt is ordered behind it anyway, so a turn takes five delays and not eight.
-- **Turns replace the windows for starved scripts,** which are deleted.
+- **Turns do not replace the windows for starved scripts;** see [below](#turns-at-many-keys).
 
 ## What each step gains
 
@@ -59,6 +59,23 @@ On the busy machine, with 800 to 1,000 buyers for 5 s, the final code sold 18,40
 So the aim of 20,000 a second with half the mean is missed. One run with 1,200 buyers reached 20,500 with `ticket-number`, and 37%. The nodes' windows for a saturated shard are the likely cause of those shares, but that was not tested.
 
 Four races of 180 scripts for a stock of 50 on two shards each sold 50, refused none, and took about a second. The exhaustive search with one stall passed 40 million states with a decider on either shard.
+
+## Turns at many keys
+
+Turns first replaced the delegates' common window for starved scripts. Then `load::scripts_that_overwrite_hot_keys_recover_from_an_outage` failed: 500 scripts a second, each on two of 40 accounts,
+never recovered from a pause of 1 s. A turn protects one key. With a line at each account, 40 holders ran at once and made each other stale at their second keys, so about 280 committed a second.
+Only a limit on how many run at once helps there. Each row is that one seed, whose bound is 2 s.
+
+| Variant | Recovery | The tests of turns |
+| --- | --- | --- |
+| No window, with turns after 2 to 8 conflicts, or none | never | |
+| The window restored, with turns as they were | never | |
+| The same with turns only after 8 or 16 conflicts | passes with 16, or with 8 if no request joins a line unasked | 3 or 4 of 15 fail at 8 and 12 |
+| No turns once a node's script is *starved* at more than 1 to 3 keys | 2.1 to 2.4 s, since the first half second goes to turns | pass |
+| The same, and a request that fails in its turn gives it up | 2.3 s | pass |
+| **No turns once it has *lost a conflict* at more than 2 keys (kept)** | passes | pass |
+
+So both mechanisms stay. The price is that one script which serves three or more crowds at once, each with hot keys on two shards, gets the window, and turns only after 16 conflicts.
 
 ## What is still slow
 

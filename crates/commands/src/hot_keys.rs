@@ -61,6 +61,8 @@ struct Slot {
     hot: Option<(Arc<KeyRecords>, u64)>,
     /// The script that has had to take a turn for it, and until when its other requests do so at once.
     turns: Option<([u8; 20], u64)>,
+    /// The script that has last lost a conflict over it, and until when that counts.
+    loss: Option<([u8; 20], u64)>,
 }
 
 impl Default for HotKeys {
@@ -99,7 +101,7 @@ impl HotKeys {
             Some(slot) if is_hot(slot) => {}
             other => {
                 let (key, version) = (key.clone(), fetched.version());
-                *other = Some(Slot { key, version, fetched_us: now_us, hot: None, turns: None });
+                *other = Some(Slot { key, version, fetched_us: now_us, hot: None, turns: None, loss: None });
             }
         }
     }
@@ -125,6 +127,16 @@ impl HotKeys {
 
     pub(crate) fn note_turn(&self, key: &Key, sha1: [u8; 20], now_us: u64) {
         self.with(key, |slot| slot.turns.replace((sha1, now_us + HOT_US)));
+    }
+
+    pub(crate) fn note_loss(&self, key: &Key, sha1: [u8; 20], now_us: u64) {
+        self.with(key, |slot| slot.loss.replace((sha1, now_us + HOT_US)));
+    }
+
+    /// At how many keys this script has lately lost a conflict.
+    pub(crate) fn keys_lost_at(&self, sha1: [u8; 20], now_us: u64) -> usize {
+        let losses = self.slots.iter().filter_map(|slot| slot.lock().as_ref()?.loss);
+        losses.filter(|&(other, until_us)| other == sha1 && now_us < until_us).count()
     }
 
     /// Whether this script has lately had to take a turn for the key.

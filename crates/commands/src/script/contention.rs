@@ -18,6 +18,11 @@ use crate::node::ScriptHost;
 /// A request takes a turn once it has lost this many conflicts, or one on several shards. Before, it may only have needed a decider.
 const CONFLICTS_BEFORE_TURN: u32 = 2;
 
+/// A line helps a crowd at the same keys. If a node's runs of a script lose at more keys than this, those in different lines would
+/// only make each other stale. The delegate then limits how many run at once, and a turn is the last resort, after this many conflicts.
+const MAX_KEYS_WITH_LINES: usize = 2;
+const CONFLICTS_BEFORE_LAST_RESORT: u32 = 16;
+
 /// Larger scripts do not go to a decider that may never need them, and more records go to none.
 const MAX_DECIDED_BYTES: u64 = 8 << 10;
 
@@ -95,6 +100,12 @@ impl Contention {
         let is_starved = shards
             .next()
             .is_some_and(|first| conflicts >= CONFLICTS_BEFORE_TURN || shards.any(|it| it != first));
+        if !self.changed.is_empty()
+            && let Some(key) = decisive_keys(run).find(|key| self.changed.contains(key))
+            && let Some((eval, hot)) = program.scripts().next().zip(host.hot_keys())
+        {
+            hot.note_loss(key, eval.sha1, host.monotonic_us());
+        }
         if self.turn.is_none() && !(self.changed.is_empty() && self.recalled.is_empty()) && run.writes() {
             let (eval, hot, now_us) = (program.scripts().next()?, host.hot_keys()?, host.monotonic_us());
             let key = if is_starved {
@@ -105,6 +116,11 @@ impl Contention {
             } else {
                 decisive_keys(run).find(|key| self.is_hot(key) && hot.needs_turn(key, eval.sha1, now_us))?
             };
+            if conflicts < CONFLICTS_BEFORE_LAST_RESORT
+                && hot.keys_lost_at(eval.sha1, now_us) > MAX_KEYS_WITH_LINES
+            {
+                return None;
+            }
             let (key, request) = (key.clone(), hot.next_turn());
             self.turn = Some(Turn { key, request, began_us, running_us, is_held: false, is_ending: false });
         }

@@ -5,10 +5,16 @@
 //! that [`Class`] of request, and requests beyond the window [wait](super::waiting). It halves with each warning and
 //! grows with answers (AIMD). Below one request it becomes a pause between requests, so that any number of delegates
 //! can share a key, and a key that is in doubt gets only an occasional probe.
+//!
+//! Scripts of several shards are optimistic: each one that commits makes the others on its keys stale. So a starved
+//! script counts as a warning for the keys that it overwrites. A node sees too few scripts of any one key to learn its
+//! share, so those on all such keys also have one window in common. A stale script keeps its slots for its next run,
+//! whose records would be stale again after a wait.
 
 use std::mem::{Discriminant, discriminant};
 
-use skein_data::{Claim, Key, Map, Part};
+use skein_data::script::RunKind;
+use skein_data::{Claim, Key, Map, Part, Space};
 
 use super::Job;
 use crate::context::Context;
@@ -34,6 +40,8 @@ pub(super) enum Class {
     Script,
     /// Wide transactions and scripts, at a key that is in doubt. Whether that stops one depends on its claim.
     BehindDoubt(Discriminant<Claim>),
+    /// All those that have any window. The key is empty.
+    AllScripts,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -46,6 +54,9 @@ struct KeyWindow {
     size: f64,
     in_flight: u32,
     resume_us: u64,
+    /// The slots that are kept for the next runs of stale scripts, and until when.
+    reserved: u32,
+    reserved_until_us: u64,
     /// Attempts with lower sequence numbers were sent before it last narrowed, so warnings about them are ignored.
     narrowed_before: u64,
     congested_us: u64,
@@ -55,11 +66,12 @@ struct KeyWindow {
 
 impl KeyWindow {
     fn has_room(&self, cx: &Context) -> bool {
-        self.in_flight < (self.size as u32).max(1) && cx.now_us >= self.resume_us
+        self.in_flight + self.reserved < (self.size as u32).max(1) && cx.now_us >= self.resume_us
     }
 
     fn admits(&self, job: &Job, cx: &Context) -> bool {
-        self.has_room(cx) || (job.is_urgent() && self.stalled_since_us.is_none())
+        let bypasses = job.is_urgent() || (job.is_rerun() && self.reserved > 0);
+        self.has_room(cx) || (bypasses && self.stalled_since_us.is_none())
     }
 
     fn resize(&mut self, size: f64, cx: &Context) {
@@ -71,12 +83,12 @@ impl KeyWindow {
 impl Job {
     /// The class whose window a warning narrows: one of a transaction in doubt, or else of congestion.
     fn class(&self, claim: &Claim, is_doubt: bool) -> Class {
-        match (self.parts.len(), self.is_script) {
-            (1, false) => Class::OneShard(discriminant(claim)),
-            (2, false) => Class::TwoShards(discriminant(claim)),
+        match (self.parts.len(), self.run_kind) {
+            (1, None) => Class::OneShard(discriminant(claim)),
+            (2, None) => Class::TwoShards(discriminant(claim)),
             _ if is_doubt => Class::BehindDoubt(discriminant(claim)),
-            (_, false) => Class::Wide,
-            (_, true) => Class::Script,
+            (_, None) => Class::Wide,
+            (_, Some(_)) => Class::Script,
         }
     }
 
@@ -86,6 +98,10 @@ impl Job {
             (behind_doubt != usual).then(|| (key.clone(), behind_doubt)).into_iter().chain([(key, usual)])
         })
     }
+}
+
+fn all_scripts() -> KeyClass {
+    (Key::data(""), Class::AllScripts)
 }
 
 impl HotKeys {
@@ -100,7 +116,10 @@ impl HotKeys {
             return Ok(Vec::new());
         }
         let all = job.parts.iter().flat_map(|(_, part)| job.key_classes(part));
-        let hot: Vec<_> = all.filter(|id| self.windows.contains_key(id)).collect();
+        let mut hot: Vec<_> = all.filter(|id| self.windows.contains_key(id)).collect();
+        if job.run_kind.is_some() && !hot.is_empty() {
+            hot.insert(0, all_scripts());
+        }
         let shut = hot.iter().filter(|id| self.windows.get(id).is_some_and(|window| !window.admits(job, cx)));
         // Requests for the same keys must share a queue, or those in one could keep passing those in the other.
         let worst = shut.min_by_key(|id| (!self.is_lost(id, cx), !has_queue(id)));
@@ -117,21 +136,25 @@ impl HotKeys {
         since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.failover_us())
     }
 
-    pub fn on_sent(&mut self, ids: &[KeyClass]) {
+    pub fn on_sent(&mut self, job: &Job, ids: &[KeyClass]) {
         for id in ids {
             let Some(window) = self.windows.get_mut(id) else { continue };
             window.in_flight += 1;
+            window.reserved = window.reserved.saturating_sub(job.is_rerun().into());
         }
     }
 
-    /// Frees an attempt's slot. The window grows unless the attempt `is_congested`: it was refused, given up or warned of.
-    pub fn on_ended(&mut self, id: &KeyClass, is_congested: bool, has_queue: bool, cx: &Context) {
+    /// Frees an attempt's slot, or reserves it if it was stale. Only an attempt without a warning grows the window.
+    pub fn on_ended(&mut self, id: &KeyClass, end: End, has_queue: bool, cx: &Context) {
         // The window may have been dropped since, and even made anew.
         let Some(window) = self.windows.get_mut(id) else { return };
-        if !is_congested && window.stalled_since_us.take().is_some() {
+        if end != End::Congested && window.stalled_since_us.take().is_some() {
             window.resize(1.0, cx);
         }
-        if !is_congested && (has_queue || !window.has_room(cx)) {
+        if end == End::Stale {
+            (window.reserved, window.reserved_until_us) =
+                (window.reserved + 1, cx.now_us + cx.timing.patience_us);
+        } else if end == End::Answered && (has_queue || !window.has_room(cx)) {
             window.resize(window.size + GROWTH_PER_ANSWER, cx);
         }
         window.in_flight = window.in_flight.saturating_sub(1);
@@ -164,6 +187,19 @@ impl HotKeys {
         }
     }
 
+    /// Narrows the scripts' common window if `job` is a starved one, and gives windows to the keys that it overwrites.
+    pub fn on_submitted(&mut self, job: &Job, cx: &mut Context) {
+        if job.run_kind == Some(RunKind::Starved) {
+            let claims = job.parts.iter().flat_map(|(_, part)| part.claims());
+            for (key, _) in claims.filter(|(key, claim)| key.space == Space::Data && *claim == Claim::Write) {
+                self.congest((key, Class::Script), cx);
+            }
+            cx.mark(Mark::KeyWindowNarrowed);
+            let window = self.congest(all_scripts(), cx);
+            window.resize(window.size / 2.0, cx);
+        }
+    }
+
     fn congest(&mut self, id: KeyClass, cx: &Context) -> &mut KeyWindow {
         let window =
             self.windows.entry(id).or_insert(KeyWindow { size: INITIAL_SIZE, ..KeyWindow::default() });
@@ -174,7 +210,19 @@ impl HotKeys {
     /// Drops the windows of keys that have cooled. One with a queue stays, or all of that would go out at once.
     pub fn sweep(&mut self, has_queue: impl Fn(&KeyClass) -> bool, cx: &mut Context) {
         cx.count_steps(self.windows.len());
-        self.windows
-            .retain(|id, window| cx.now_us - window.congested_us <= cx.timing.refuse_us || has_queue(id));
+        self.windows.retain(|id, window| {
+            window.reserved *= u32::from(cx.now_us < window.reserved_until_us);
+            cx.now_us - window.congested_us <= cx.timing.refuse_us || has_queue(id)
+        });
     }
+}
+
+/// How an attempt has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Answered,
+    /// It was a script's, which will be run again.
+    Stale,
+    /// It was refused or given up, or a leader warned of it.
+    Congested,
 }

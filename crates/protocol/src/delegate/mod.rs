@@ -23,7 +23,7 @@ mod warming;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::script::{Turn, has_read_time};
+use skein_data::script::{RunKind, Turn, has_read_time};
 use skein_data::{Answer, Map, Part, ShardId, Verdict, Walk};
 use smallvec::{SmallVec, smallvec};
 
@@ -117,8 +117,8 @@ struct Job {
     was_held: bool,
     /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
     is_outdated: bool,
-    /// It is a script of several shards that writes.
-    is_script: bool,
+    /// Only set for a script of several shards that writes.
+    run_kind: Option<RunKind>,
     turn: Option<Box<Turn>>,
     /// This shard's disks are too small for it, so it has become a read of its token.
     too_large_for: Option<ShardId>,
@@ -165,7 +165,7 @@ impl Job {
         let is_limited = request.writes_without_token() && matches!(requester, Requester::Client(_));
         let Prepared { parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
         let footprint = Footprint::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
-        let is_script = request.script_run.is_some() && parts.len() > 1 && writes;
+        let run_kind = request.script_run.as_ref().map(|run| run.kind).filter(|_| parts.len() > 1 && writes);
         let arrived_us = cx.now_us.saturating_sub(request.waited_us);
         // A timeout costs a client with one request its connection, which is worse for everybody than a refusal.
         let allowed_us = if is_impatient && is_sparse { HOLD_US } else { u64::MAX };
@@ -185,7 +185,7 @@ impl Job {
             misses: 0,
             was_held: false,
             is_outdated: false,
-            is_script,
+            run_kind,
             turn: request.script_run.and_then(|run| run.turn),
             too_large_for: None,
         }
@@ -227,6 +227,10 @@ impl Job {
 
     fn is_urgent(&self) -> bool {
         self.parts[0].1.is_urgent
+    }
+
+    fn is_rerun(&self) -> bool {
+        self.run_kind.is_some_and(|kind| kind != RunKind::First)
     }
 
     fn shards(&self) -> impl Iterator<Item = ShardId> {
@@ -360,6 +364,7 @@ impl Delegate {
             job.requester = Requester::Walker(Box::new(walker));
         }
         self.quotas.enter(job.footprint);
+        self.hot_keys.on_submitted(&job, cx);
         self.dispatch(job, directory, cx);
     }
 
@@ -377,7 +382,7 @@ impl Delegate {
         let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
         let mut copies = SmallVec::new();
         job.shards().for_each(|shard| copies.push(Copies { count: 0, origin: directory.origin(shard, cx) }));
-        self.hot_keys.on_sent(&hot_keys);
+        self.hot_keys.on_sent(&job, &hot_keys);
         self.queues.on_sent(job.windows(&hot_keys), cx);
         let mut attempt = Box::new(Attempt {
             copies,

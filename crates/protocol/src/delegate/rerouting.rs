@@ -43,7 +43,7 @@ impl Delegate {
             return self.held.push(job);
         }
         let is_script = |part: &PreparedPart| part.program().is_some() || part.has_expectations();
-        if job.is_script || job.parts.iter().any(|(_, part)| is_script(part)) {
+        if job.run_kind.is_some() || job.parts.iter().any(|(_, part)| is_script(part)) {
             return self.reply(job, Ok(Answer::Stale(Box::default())), cx);
         }
         let parts =

@@ -1,6 +1,6 @@
 //! A delegate alone. The tests play its leaders, and set its clock.
 
-use skein_data::script::ScriptRun;
+use skein_data::script::{RunKind, ScriptRun};
 use skein_data::{Due, Key, Op, RetryReason, SlotMap, Step, Transaction};
 
 use super::*;
@@ -442,4 +442,27 @@ fn no_time_limit_counts_from_the_time_of_a_former_origin() {
         rig.submit(request("key", Op::Delete, &[1]));
         assert_eq!(rig.attempts().len(), attempts);
     }
+}
+
+#[test]
+fn starved_scripts_share_a_window_and_a_stale_one_keeps_its_slot() {
+    let script = |name, kind| Prepared {
+        script_run: Some(ScriptRun { kind, ..ScriptRun::default() }),
+        ..request(name, Op::Delete, &[0, 1])
+    };
+    let mut rig = Rig::new();
+    let first = rig.submit(script("a", RunKind::Starved));
+    rig.submit(script("b", RunKind::Starved));
+    let cold = rig.submit(script("c", RunKind::First));
+    assert_eq!(rig.in_flight(), [first, cold]);
+
+    rig.end(first, Answer::Stale(Box::new([])));
+    let again = rig.submit(script("a", RunKind::Repeated));
+    assert_eq!(rig.in_flight(), [cold, again]);
+
+    // Its client has gone, so no further run comes.
+    rig.end(again, Answer::Stale(Box::new([])));
+    assert_eq!(rig.in_flight(), [cold]);
+    rig.pass(20);
+    assert_eq!(rig.in_flight().len(), 2);
 }

@@ -206,7 +206,7 @@ impl Delegate {
         let is_calm = at_keys().count() <= MAX_URGENT_KEYS && !at_keys().any(|(_, it)| it.is_overloaded(cx));
         by_wait.retain(|wait, queue| {
             let (has_failed, promotes) = match wait {
-                Wait::Key(id) => (self.hot_keys.is_lost(id, cx), is_calm),
+                Wait::Key(id) => (self.hot_keys.is_lost(id, cx), is_calm && id.1 != Class::AllScripts),
                 Wait::Shard(shard) => (directory.suspected_us(*shard, cx).is_some(), false),
                 _ => (false, false),
             };
@@ -271,8 +271,10 @@ impl Queues {
         let uses =
             |job: &Job| job.parts.iter().flat_map(|(_, part)| &part.steps).any(|step| step.key == *key);
         let mut taken = Vec::new();
-        for (_, queue) in
-            self.by_wait.iter_mut().filter(|(wait, _)| matches!(wait, Wait::Key((_, Class::Script))))
+        for (_, queue) in self
+            .by_wait
+            .iter_mut()
+            .filter(|(wait, _)| matches!(wait, Wait::Key((_, Class::Script | Class::AllScripts))))
         {
             let (users, others): (VecDeque<_>, _) =
                 queue.jobs.drain(..).partition(|job| job.turn.is_none() && uses(job));

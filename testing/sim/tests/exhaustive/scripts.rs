@@ -36,6 +36,6 @@ pub fn attempt(request: &Transaction, snapshots: &[Snapshot], slots: &SlotMap) -
     let steps = run.steps.expect("the script is short");
     let mut attempt = Prepared::new(Transaction { steps, token: None }, slots);
     attempt.attach_program(request.clone().into());
-    attempt.set_script_run(Some(ScriptRun { for_decider: Some(Box::default()), turn: None }));
+    attempt.set_script_run(Some(ScriptRun { for_decider: Some(Box::default()), ..ScriptRun::default() }));
     attempt
 }
