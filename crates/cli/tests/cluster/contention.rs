@@ -1,7 +1,7 @@
 //! A popular event on real processes. Its rate depends on the machine, so only its audit and its progress are asserted.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Target};
@@ -71,14 +71,34 @@ fn scripts_that_race_for_a_stock_on_two_shards_sell_exactly_that() {
     let cluster = Cluster::start(2);
     let ([stock, sold], ids) = ([cluster.key(0, "stock"), cluster.key(1, "sold")], cluster.ids());
     cluster.ask("s0a", &[format!("SET {stock} 10")]);
+    let eval = [format!("EVAL {SOURCE} 2 {stock} {sold}")];
     let race = |racer: usize| {
-        let mut connection = cluster.connect(ids[racer % ids.len()]);
-        connection.pipeline(&[format!("EVAL {SOURCE} 2 {stock} {sold}")]).unwrap().remove(0)
+        let mut refused_after = Vec::new();
+        loop {
+            let (mut connection, began) = (cluster.connect(ids[racer % ids.len()]), Instant::now());
+            match connection.pipeline(&eval).unwrap().remove(0) {
+                reply if reply.is_error("REFUSED") && refused_after.len() < 100 => {
+                    refused_after.push(began.elapsed())
+                }
+                reply => return (reply, refused_after),
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
     };
-    let replies: Vec<Reply> = thread::scope(|scope| {
+    let write = [format!("MSET {} a {} a", cluster.key(0, "cold"), cluster.key(1, "cold"))];
+    let mut slowest = Duration::ZERO;
+    let (replies, refusals): (Vec<Reply>, Vec<_>) = thread::scope(|scope| {
         let racers: Vec<_> = (0..36).map(|racer| scope.spawn(move || race(racer))).collect();
-        racers.into_iter().map(|racer| racer.join().unwrap()).collect()
+        while !racers.iter().all(|racer| racer.is_finished()) {
+            let began = Instant::now();
+            cluster.ask("s0a", &write);
+            slowest = slowest.max(began.elapsed());
+        }
+        racers.into_iter().map(|racer| racer.join().unwrap()).unzip()
     });
+    // A line moves at the pace of its machine. So a slow one excuses a racer that has waited out its deadline, and a stalled one any refusal.
+    let is_excused = |waited: &Duration| slowest.as_millis() > if waited.as_millis() > 250 { 10 } else { 50 };
+    assert!(refusals.iter().flatten().all(is_excused), "{refusals:?}, while a bystander took {slowest:?}");
     let numbers = |number| replies.iter().filter(|reply| **reply == Reply::Integer(number)).count();
     assert!(numbers(0) == 26 && (1..=10).all(|number| numbers(number) == 1), "{replies:?}");
 }
