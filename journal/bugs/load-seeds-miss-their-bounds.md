@@ -81,3 +81,7 @@ the old requests from the new, and would refuse clients that are still waiting.
 A model review compared the harness with the one before. The bounds, the workloads and the first `bound + 1` seconds after the fault are the same, and a run that goes on can only add windows
 that must be prompt. No check was dropped, and three can no longer be listed. CI still demands that the four seeds which it played before pass, for as long as they are not listed.
 A listed seed is excused whatever the size of its miss, up to 10 s for a recovery, and its later bounds on speed are then not checked.
+
+## After the work on speed and on contended scripts
+
+Of seeds 0 to 199, 14 now miss a bound, against 11. Eight are the same, three pass and six are new. I did not find out whether that is more than the reshuffle.
