@@ -28,6 +28,7 @@ A few words come up everywhere:
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
 - [Surges at a busy leader](surges.md)
+- [The figures on one machine, beside their goals](one-machine-figures.md)
 - [A backlog must drain](backlogs.md)
 - [Retry storms](retry-storms.md)
 - [One age and one deadline](deadlines.md)
