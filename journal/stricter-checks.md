@@ -387,3 +387,10 @@ With that limit alone, 2 of 42 runs failed with seven clusters on each core, by 
 In the same run `a_leader_whose_read_of_a_due_key_hangs_gives_way` failed, and is unchanged. Its starved leader was deposed about 6 s before the key was due, by its log, so the read that should hang never began.
 
 The review also found a60a6e42 as strict as its parent, and still looser than the seeds before 483cbf80.
+
+A second model review of the race's final form adds two points. The one slowest write of the whole race excuses every refusal, and Skein's own slowness can make that write slow.
+
+## A lie that nobody read
+
+`the_audit_finds_a_false_decline_and_a_reply_that_cannot_be` failed once, in a run whose process stalled for half a second and whose clients timed out 46 times. It planted one wrong reply,
+which a client that has timed out never reads. Now each resend of that one transfer gets it too. A model review found that as strict. Sixteen staged pauses did not reproduce the failure.

@@ -49,6 +49,19 @@ fn once(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'stati
     })
 }
 
+/// The same for a wrong reply, which each resend of that transfer gets too. A client that has timed out never reads the first.
+fn lying_about_one(lie: fn() -> Response) -> Report {
+    let (mut seen, mut victim) = (0, None);
+    run_with(&plan(Workload::cross_shard_reads()), move |store, transaction| {
+        let token = transaction.token.as_ref().filter(|_| is_transfer(&transaction)).map(|it| it.key.clone());
+        seen += usize::from(token.is_some());
+        if seen == 100 && victim.is_none() {
+            victim.clone_from(&token);
+        }
+        if token.is_some() && token == victim { lie() } else { correct(store, transaction) }
+    })
+}
+
 #[track_caller]
 fn assert_finds(report: &Report, violation: Violation) {
     assert!(report.checked.findings.violations.contains_key(&violation), "no {violation} in:\n{report}");
@@ -123,9 +136,9 @@ fn the_audit_finds_one_transfer_that_is_lost_doubled_or_partial() {
 
 #[test]
 fn the_audit_finds_a_false_decline_and_a_reply_that_cannot_be() {
-    assert_finds(&once(|_, _| declined(0)), Violation::FalseDecline);
+    assert_finds(&lying_about_one(|| declined(0)), Violation::FalseDecline);
     assert_finds(
-        &once(|_, _| Response::Answer(Answer::Rejected(Rejection::Conflict))),
+        &lying_about_one(|| Response::Answer(Answer::Rejected(Rejection::Conflict))),
         Violation::WrongReply,
     );
 }
