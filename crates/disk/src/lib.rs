@@ -140,7 +140,7 @@ impl Disk {
             Effect::Seal(epoch) => {
                 self.store.node.state().seal.get().expect("the disk has started").set(epoch)
             }
-            Effect::Apply { index, deliveries } => self.apply(index, deliveries),
+            Effect::Apply { index, deliveries, .. } => self.apply(index, deliveries),
             Effect::Checkpoint(checkpoint) => self.give(Job::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, origin, beyond, goal, tail, is_complete } => {
                 self.fetch_snapshot(snapshot::Request { from, origin, beyond, goal, tail, is_complete });

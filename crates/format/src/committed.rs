@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use skein_data::{Part, Scratch, Verdict, View, Write, replay};
+use skein_data::{Change, Part, Scratch, Verdict, View, Write, replay};
 
-use crate::{Decision, Proposed, TxnId};
+use crate::{Decision, Index, Proposed, TxnId};
 
 /// A committed delivery, for the store.
 #[derive(Clone, Debug)]
 pub struct Delivery {
     /// The transaction.
     pub id: TxnId,
+    /// The block that has delivered it.
+    pub index: Index,
     /// What was proposed for it here, but with the token clock of its delivery.
     pub proposed: Proposed,
     /// What was decided.
@@ -32,6 +34,15 @@ impl Delivery {
     /// [Replays](replay) the part against a store that has all earlier deliveries, and returns its writes.
     pub fn apply(&self, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
         self.try_apply(&self.proposed.part.unpack(), store).expect("this store gives up no read")
+    }
+
+    /// [What](Change::of) the unpacked part changes by these writes, which the store must not have yet.
+    pub fn change(&self, part: &Part, writes: &[Write], store: &impl View) -> Option<Change> {
+        let Self { proposed, decision, index, .. } = self;
+        let mut change =
+            Change::of(part, (proposed.window, decision.timestamp), &decision.verdicts, writes, store)?;
+        change.index = *index;
+        Some(change)
     }
 
     /// Replays the part [in memory](Scratch::replay), on top of a store that may give up.

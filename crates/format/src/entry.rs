@@ -43,6 +43,17 @@ pub enum Entry {
     Date(TxnId, u64),
     /// Which slots the shard has from here on. A delivery that changes them follows in the same block.
     Slots(Arc<ShardState>),
+    /// Somebody reads the shard's changes.
+    Tick {
+        /// Every later proposal is above this.
+        clock: u64,
+        /// The shard's time.
+        window: TokenWindow,
+        /// Replicas record changes at least until the shard's time is this.
+        records_until_ms: u64,
+        /// See [`Tick::nonce`](crate::Tick::nonce).
+        nonce: u64,
+    },
 }
 
 impl Entry {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize, Serializer};
 use skein_data::{Map, ShardId, ShardState, TokenWindow, deletion_floor};
 
 use crate::{
-    Ballot, Checkpoint, Decision, Delivery, Destinations, Ended, EndedTxns, Entry, History, Horizon, Issuer,
-    Outcome, Position, Proposed, TimeReading, TokenHistory, TxnId, encode,
+    Ballot, Checkpoint, Decision, Delivery, Destinations, Edge, Ended, EndedTxns, Entry, History, Horizon,
+    Issuer, Outcome, Position, Proposed, TimeReading, TokenHistory, TxnId, encode,
 };
 
 /// About what the transaction table keeps of a transaction besides its part.
@@ -36,6 +36,12 @@ pub struct TxnTable {
     /// Which slots the shard has. In a checkpoint it follows the rest, unless it is the default.
     #[serde(skip)]
     pub shard_state: Arc<ShardState>,
+    /// Changes are recorded until the shard's time is this. In a checkpoint it comes last, unless it has passed.
+    #[serde(skip)]
+    pub records_until_ms: u64,
+    /// The last nonce of a tick. No checkpoint has it.
+    #[serde(skip)]
+    pub nonce: u64,
 }
 
 fn in_order(open: &Map<TxnId, Proposed>) -> BTreeMap<TxnId, &Proposed> {
@@ -56,7 +62,11 @@ impl TxnTable {
     pub fn from_checkpoint(checkpoint: &Checkpoint) -> Self {
         let decoded = postcard::take_from_bytes(&checkpoint.txn_table).and_then(|(table, rest)| match rest {
             [] => Ok(table),
-            _ => Ok(Self { shard_state: postcard::from_bytes(rest)?, ..table }),
+            _ => {
+                let (shard_state, rest) = postcard::take_from_bytes(rest)?;
+                let records_until_ms = if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? };
+                Ok(Self { shard_state, records_until_ms, ..table })
+            }
         });
         decoded.expect("a checksummed checkpoint holds a txn_table")
     }
@@ -68,8 +78,11 @@ impl TxnTable {
         let open_bytes: usize = self.open.values().map(|proposed| proposed.part.len() + ENTRY_BYTES).sum();
         let mut buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
         encode(self, &mut buffer);
-        if *self.shard_state != ShardState::default() {
+        if *self.shard_state != ShardState::default() || self.records() {
             encode(&self.shard_state, &mut buffer);
+        }
+        if self.records() {
+            encode(&self.records_until_ms, &mut buffer);
         }
         Checkpoint {
             position: self.position,
@@ -83,6 +96,24 @@ impl TxnTable {
     /// No transaction that the table has yet to deliver has a lower [period](TokenWindow::period).
     pub fn oldest_period(&self) -> u64 {
         self.open.values().map(|proposed| proposed.window.period).fold(self.window.period, u64::min)
+    }
+
+    /// Whether the shard's replicas record its changes.
+    #[inline]
+    pub fn records(&self) -> bool {
+        self.window.now_ms < self.records_until_ms
+    }
+
+    /// The end of what it has absorbed.
+    #[inline]
+    pub fn edge(&self) -> Edge {
+        Edge { index: self.position.index, highest: self.highest }
+    }
+
+    /// Every later delivery has a larger counter. A final timestamp is never below this shard's proposal, and that is either
+    /// open, or will be above all that the log has so far.
+    pub fn resolved(&self) -> u64 {
+        self.open.values().map(|proposed| proposed.timestamp.counter - 1).fold(self.highest, u64::min)
     }
 
     /// The last time logged.
@@ -128,7 +159,7 @@ impl TxnTable {
                     self.window.token_clock_ms =
                         self.window.token_clock_ms.max(proposed.window.token_clock_ms);
                     self.end_decided(id, &proposed, decision.clone());
-                    deliveries.push(Delivery { id, proposed, decision, cost_bytes });
+                    deliveries.push(Delivery { id, index: position.index, proposed, decision, cost_bytes });
                 }
                 Entry::Amend(id, part) => {
                     self.open.get_mut(&id).expect("only what is open is amended").part = part;
@@ -145,6 +176,12 @@ impl TxnTable {
                     skipped.push((id, proposed.destinations));
                 }
                 Entry::Slots(state) => self.shard_state = state,
+                Entry::Tick { clock, window, records_until_ms, nonce } => {
+                    self.highest = self.highest.max(clock);
+                    (self.window_ballot, self.window) = (Some(position.ballot), window);
+                    self.records_until_ms = self.records_until_ms.max(records_until_ms);
+                    self.nonce = if nonce == 0 { self.nonce } else { nonce };
+                }
                 Entry::Abandon(id) => {
                     self.open.remove(&id);
                     self.end(id, &Outcome::Refused, &[], 0);

@@ -96,7 +96,7 @@ impl Node {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Save(save) => self.replica.handle_saved(save.done()),
-                Effect::Apply { index, deliveries } => {
+                Effect::Apply { index, deliveries, .. } => {
                     for delivery in deliveries.iter().filter(|_| self.id.replica == 0) {
                         let writes = delivery.apply(&self.store).expect("the verdict is the same");
                         self.store.0.extend(writes.into_iter().filter_map(|(key, new)| Some((key, new?))));

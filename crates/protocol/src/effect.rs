@@ -4,7 +4,7 @@ use skein_data::{Answer, Control, Due, Export, Key, Timestamp, Transaction, Walk
 
 use crate::{
     Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, MoveError,
-    MoveReport, NodeId, Origin, Outcome, Position, Refusal, Save, TxnId,
+    MoveReport, NodeId, Origin, Outcome, Position, Refusal, Save, Stretch, TxnId,
 };
 
 /// The host's name for a client's request.
@@ -35,6 +35,8 @@ pub enum Effect {
         index: Index,
         /// The transactions delivered since the last `Apply`.
         deliveries: Vec<Delivery>,
+        /// Present while the shard records its changes. If it is not, the host may delete what it has recorded.
+        stretch: Option<Box<Stretch>>,
     },
     /// Save the store as it now is, atomically with this, then call
     /// [`handle_checkpointed`](crate::Replica::handle_checkpointed).

@@ -109,6 +109,7 @@ impl Message {
                 "outcome"
             }
             Self::Request(Request::Part { .. }) => "part",
+            Self::Request(Request::Tick(_)) => "tick",
             Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
             Self::Notice(Notice::Contended(..) | Notice::Turn(..)) | Self::Request(Request::Turn(..)) => {
                 "contention"

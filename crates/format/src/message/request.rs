@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Key;
 
-use crate::{Destinations, OriginTag, PreparedPart, TimeLimit, TxnId};
+use crate::{Destinations, OriginTag, PreparedPart, Tick, TimeLimit, TxnId};
 
 /// What a shard's leader is asked to do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub enum Request {
     Ended(Vec<TxnId>),
     /// From a delegate: about the turn at this key of its script with this number.
     Turn(Key, u64, TurnStep),
+    /// From a replica of the same shard, whose changes somebody reads.
+    Tick(Tick),
 }
 
 /// What a delegate says about a script's [turn](skein_data::script::Turn).

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::recording::Recording;
 use super::{Entry, Env, TxnTable};
 use crate::context::Context;
 use crate::group::Group;
@@ -60,6 +61,7 @@ pub(crate) struct ApplyQueue {
     more_wanted: bool,
     /// The last logged time that the shard's clock has been given.
     time: Option<TimeReading>,
+    recording: Recording,
 }
 
 impl ApplyQueue {
@@ -67,6 +69,7 @@ impl ApplyQueue {
         let txn_table = checkpoint.map(TxnTable::from_checkpoint).unwrap_or_default();
         let index = txn_table.position.index;
         Self {
+            recording: Recording::new(&txn_table),
             txn_table,
             applied: index,
             handed: index,
@@ -162,10 +165,15 @@ impl ApplyQueue {
             || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes
             || group.retention.owes_checkpoint(self.checkpoint, index)
             || group.full_disks_need_checkpoint(self.checkpoint, index, cx);
+        // A restart goes on from a checkpoint, so a stretch must end there.
+        let was_recording = self.recording.is_on;
+        let stretch = self.recording.cut(&self.txn_table, deliveries.len(), due, cx);
         if !deliveries.is_empty() {
             (self.applied, self.handed) = (applied, index);
             self.unapplied.push_back((index, cost_bytes));
-            cx.emit(Effect::Apply { index, deliveries });
+        }
+        if !deliveries.is_empty() || stretch.is_some() || (was_recording && !self.recording.is_on) {
+            cx.emit(Effect::Apply { index, deliveries, stretch });
         }
         if due && index > self.checkpoint && !group.awaits_snapshot() {
             (self.checkpoint, self.checkpoint_wanted, self.unsaved_bytes) = (index, false, 0);

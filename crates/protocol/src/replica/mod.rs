@@ -1,5 +1,6 @@
 //! One node's whole protocol state, and the interface through which its host drives it.
 
+mod changes;
 mod slots;
 mod warming;
 mod wiring;

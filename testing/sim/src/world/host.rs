@@ -50,7 +50,9 @@ impl World {
                 self.start_device(node, Device::Log);
             }
             Effect::Seal(epoch) => self.machine(node).memory.seal().set(epoch),
-            Effect::Apply { index, deliveries } => self.give_store(node, StoreJob::Apply(index, deliveries)),
+            Effect::Apply { index, deliveries, .. } => {
+                self.give_store(node, StoreJob::Apply(index, deliveries))
+            }
             Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, origin, beyond, goal, .. } => {
                 self.trace(node, Topic::Group, || {

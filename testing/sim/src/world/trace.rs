@@ -241,6 +241,7 @@ fn blocks(blocks: &[Block]) -> String {
             Entry::Abandon(id) => format!("abandon {id:?}"),
             Entry::Skip(id, _) => format!("skip {id:?}"),
             Entry::Slots(_) => "slots".into(),
+            Entry::Tick { clock, .. } => format!("tick {clock}"),
             _ => "forget".into(),
         })
     };

@@ -169,7 +169,7 @@ impl Nodes {
                         sends.push((to, Kept::new(Input::Message(node.id, message))))
                     }
                     Effect::Save(save) => replica.handle_saved(save.done()),
-                    Effect::Apply { index, deliveries } => {
+                    Effect::Apply { index, deliveries, .. } => {
                         for delivery in deliveries {
                             let writes = delivery.apply(&store).expect("the verdict stands").into_iter();
                             store.extend(

@@ -210,7 +210,7 @@ impl UncheckedCluster {
                     (log.base, log.hard) = (save.base, save.hard);
                     replica.handle_saved(save.done());
                 }
-                Effect::Apply { index, deliveries } => {
+                Effect::Apply { index, deliveries, .. } => {
                     for delivery in deliveries {
                         store.write(delivery.apply(store).expect("no replica stops"));
                     }

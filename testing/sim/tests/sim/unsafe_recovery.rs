@@ -100,7 +100,7 @@ impl Pair {
                         disk.blocks.extend(save.blocks.iter().cloned());
                         replica.handle_saved(save.done());
                     }
-                    Effect::Apply { index, deliveries } => {
+                    Effect::Apply { index, deliveries, .. } => {
                         for delivery in deliveries {
                             store.write(delivery.apply(store).expect("no replica stops"));
                         }

@@ -232,7 +232,7 @@ impl World {
                 volume.was_filled_in_save = volume.is_filled();
                 self.begin_save(node, save.clone())?
             }
-            Effect::Apply { index, deliveries } => self.apply_to_model(node, *index, deliveries)?,
+            Effect::Apply { index, deliveries, .. } => self.apply_to_model(node, *index, deliveries)?,
             Effect::Checkpoint(checkpoint) => {
                 self.volume(node).checkpoint_asked = checkpoint.position.index;
                 let image = self.checkpoint_model(node, checkpoint);

@@ -1,0 +1,187 @@
+//! The Redis commands that repeat what a step has done to a collection. Conditions, sums, random picks and ids are resolved.
+
+use std::fmt::Display;
+
+use super::EditOp;
+use crate::executor::Executor;
+use crate::{
+    Blob, Boundary, CollectionOp, Contents, End, HashOp, Key, ListOp, Output, Score, SetOp, SortedSetOp,
+    Span, StepError, StreamContents, StreamCounters, StreamOp, Value, View,
+};
+
+type Ops = Result<Vec<EditOp>, StepError>;
+
+impl EditOp {
+    pub(super) fn command(name: &str, args: impl IntoIterator<Item = Blob>) -> Self {
+        Self::Command { name: name.into(), args: args.into_iter().collect() }
+    }
+}
+
+fn word(value: impl Display) -> Blob {
+    value.to_string().into()
+}
+
+fn one(name: &str, args: impl IntoIterator<Item = Blob>) -> Vec<EditOp> {
+    let args = Vec::from_iter(args);
+    if args.is_empty() { Vec::new() } else { vec![EditOp::command(name, args)] }
+}
+
+fn zadd(members: impl IntoIterator<Item = (Score, Blob)>) -> Vec<EditOp> {
+    let text = |score: Score| Blob::from(format!("{:?}", score.get()).trim_end_matches(".0"));
+    one("zadd", members.into_iter().flat_map(|(score, member)| [text(score), member]))
+}
+
+fn xsetid(StreamCounters { last_id, max_deleted_id, entries_added }: StreamCounters) -> EditOp {
+    let args = [
+        word(last_id),
+        word("ENTRIESADDED"),
+        word(entries_added),
+        word("MAXDELETEDID"),
+        word(max_deleted_id),
+    ];
+    EditOp::command("xsetid", args)
+}
+
+impl<V: View> Executor<'_, V> {
+    /// Runs a step that may write a collection.
+    pub(super) fn collection_edits(&mut self, key: &Key, op: &CollectionOp) -> Ops {
+        let mut ops = match op {
+            CollectionOp::Hash(hash) => hash_edits(hash, &self.collection_step(key, op)?),
+            CollectionOp::Set(set) => set_edits(set, &self.collection_step(key, op)?),
+            CollectionOp::List(list) => {
+                let existed = self.stored(key)?.is_some();
+                list_edits(list, &self.collection_step(key, op)?, existed)
+            }
+            CollectionOp::SortedSet(sorted) => self.sorted_set_edits(key, op, sorted)?,
+            CollectionOp::Stream(stream) => self.stream_edits(key, op, stream)?,
+            CollectionOp::Store(contents) => {
+                let fills = contents_edits(contents);
+                let changes = !fills.is_empty() || self.stored(key)?.is_some();
+                self.collection_step(key, op)?;
+                return Ok(changes.then_some(EditOp::Delete).into_iter().chain(fills).collect());
+            }
+        };
+        if !ops.is_empty() && self.stored(key)?.is_none() {
+            ops.push(EditOp::Delete);
+        }
+        Ok(ops)
+    }
+
+    fn sorted_set_edits(&mut self, key: &Key, op: &CollectionOp, sorted: &SortedSetOp) -> Ops {
+        let mut below = Output::Nil;
+        if let SortedSetOp::RemoveSpan(Span::Between(lower, _)) = sorted {
+            let count = SortedSetOp::Count(Span::Between(Boundary::End(End::First), lower.clone()));
+            below = self.collection_step(key, &CollectionOp::SortedSet(count))?;
+        }
+        Ok(match (sorted, self.collection_step(key, op)?, below) {
+            (SortedSetOp::Add { members, .. }, ..) => {
+                let names = Vec::from_iter(members.iter().map(|(_, member)| member.clone()));
+                let scores =
+                    self.collection_step(key, &CollectionOp::SortedSet(SortedSetOp::Scores(names.clone())))?;
+                zadd(scores.items().iter().zip(names).filter_map(|(score, name)| match score {
+                    Output::Score(score) => Some((*score, name)),
+                    _ => None,
+                }))
+            }
+            (SortedSetOp::Increment(member, ..), Output::Score(score), _) => zadd([(score, member.clone())]),
+            (_, Output::Integer(0), _) => Vec::new(),
+            (SortedSetOp::Remove(members), ..) => one("zrem", members.clone()),
+            (SortedSetOp::Pop(..), popped, _) => one("zrem", popped.elements()),
+            (SortedSetOp::RemoveSpan(Span::Indexes(first, last)), ..) => {
+                one("zremrangebyrank", [first, last].map(word))
+            }
+            (SortedSetOp::RemoveSpan(_), Output::Integer(count), Output::Integer(first)) => {
+                one("zremrangebyrank", [first, first + count - 1].map(word))
+            }
+            _ => Vec::new(),
+        })
+    }
+
+    fn stream_edits(&mut self, key: &Key, op: &CollectionOp, stream: &StreamOp) -> Ops {
+        let state = |executor: &mut Self| {
+            Ok(match executor.stored(key)?.map(|record| record.value) {
+                Some(Value::Stream(stream)) => (stream.state.size.entries, stream.state.counters),
+                _ => Default::default(),
+            })
+        };
+        let (mut untrimmed, _) = state(self)?;
+        let output = self.collection_step(key, op)?;
+        let (length, counters) = state(self)?;
+        let mut ops = Vec::new();
+        match (stream, output) {
+            (StreamOp::Delete(ids), _) if length < untrimmed => return Ok(one("xdel", ids.iter().map(word))),
+            (StreamOp::SetCounters { .. }, _) => ops.push(xsetid(counters)),
+            (StreamOp::Add { words, .. }, Output::String(id)) => {
+                ops = one("xadd", [id].into_iter().chain(words.iter().cloned()));
+                untrimmed += 1;
+            }
+            _ => {}
+        }
+        ops.extend((length < untrimmed).then(|| EditOp::command("xtrim", [word("MAXLEN"), word(length)])));
+        Ok(ops)
+    }
+}
+
+fn hash_edits(op: &HashOp, output: &Output) -> Vec<EditOp> {
+    match (op, output) {
+        (HashOp::Set(name, value), _)
+        | (HashOp::SetIfAbsent(name, value), Output::Integer(1))
+        | (HashOp::IncrementFloat(name, _), Output::String(value)) => {
+            one("hset", [name.clone(), value.clone()])
+        }
+        (HashOp::Increment(name, _), Output::Integer(sum)) => one("hset", [name.clone(), word(sum)]),
+        (HashOp::Delete(name), Output::Integer(1)) => one("hdel", [name.clone()]),
+        _ => Vec::new(),
+    }
+}
+
+fn set_edits(op: &SetOp, output: &Output) -> Vec<EditOp> {
+    match (op, output) {
+        (SetOp::Add(members), Output::Integer(1..)) => one("sadd", members.clone()),
+        (SetOp::Remove(members), Output::Integer(1..)) => one("srem", members.clone()),
+        (SetOp::Pop(_), popped) => one("srem", popped.elements()),
+        _ => Vec::new(),
+    }
+}
+
+fn list_edits(op: &ListOp, output: &Output, existed: bool) -> Vec<EditOp> {
+    let at = |end, [first, last]: [&'static str; 2]| if end == End::First { first } else { last };
+    match (op, output) {
+        (ListOp::Push { end, elements, .. }, Output::Integer(1..)) => {
+            one(at(*end, ["lpush", "rpush"]), elements.clone())
+        }
+        (ListOp::Pop(end, _), Output::Array(popped)) if !popped.is_empty() => {
+            one(at(*end, ["lpop", "rpop"]), [word(popped.len())])
+        }
+        (ListOp::Set(index, element), _) => one("lset", [word(index), element.clone()]),
+        (ListOp::Insert { pivot, after, element }, Output::Integer(1..)) => {
+            one("linsert", [word(if *after { "AFTER" } else { "BEFORE" }), pivot.clone(), element.clone()])
+        }
+        (ListOp::Remove(search), &Output::Integer(count @ 1..)) => one(
+            "lrem",
+            [word(if search.from == End::First { count } else { -count }), search.element.clone()],
+        ),
+        (ListOp::Trim(first, last), _) if existed => one("ltrim", [first, last].map(word)),
+        _ => Vec::new(),
+    }
+}
+
+/// The commands that make these contents of a missing key.
+fn contents_edits(contents: &Contents) -> Vec<EditOp> {
+    match contents {
+        Contents::Hash(fields) => one("hset", fields.iter().cloned().flat_map(<[Blob; 2]>::from)),
+        Contents::Set(members) => one("sadd", members.clone()),
+        Contents::SortedSet(members) => zadd(members.clone()),
+        Contents::List(elements) => one("rpush", elements.clone()),
+        Contents::Stream(stream) => {
+            let StreamContents { counters, entries } = &**stream;
+            let add = |(id, words): &(_, Vec<Blob>)| {
+                EditOp::command("xadd", [word(id)].into_iter().chain(words.clone()))
+            };
+            // Redis has no other way to make an empty stream.
+            let empty =
+                entries.is_empty().then(|| EditOp::command("xadd", ["MAXLEN", "0", "0-1", "", ""].map(word)));
+            entries.iter().map(add).chain(empty).chain([xsetid(*counters)]).collect()
+        }
+    }
+}

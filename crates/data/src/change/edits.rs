@@ -1,0 +1,138 @@
+//! Working out the [`Edit`]s of a part that has been decided.
+//!
+//! Plain sets and adds are their own edits. A part with any other write is run a second time, step by step. That keeps
+//! the first run, which every replica makes whether or not anybody reads changes, free of all this.
+
+use std::collections::BTreeMap;
+
+use super::{Edit, EditOp};
+use crate::executor::Executor;
+use crate::expected::Expected;
+use crate::{
+    Answer, Blob, Budget, Key, Op, Output, Part, Record, Step, StepError, Timestamp, TokenWindow, Value,
+    Verdict, Version, View,
+};
+
+/// Whether the steps of a transaction with these verdicts take effect.
+pub(super) fn is_applied(verdicts: &[Verdict]) -> bool {
+    verdicts.iter().all(|verdict| matches!(verdict, Verdict::Yes(_)))
+        && matches!(Answer::of(verdicts), Answer::Committed(_))
+}
+
+/// Lists the edits, and returns whether that took a run. Returns `None` if the view has given up.
+pub(super) fn list(
+    edits: &mut Vec<Edit>,
+    part: &Part,
+    (window, timestamp): (TokenWindow, Timestamp),
+    verdicts: &[Verdict],
+    view: &impl View,
+) -> Option<bool> {
+    let is_batch = part.is_batch();
+    let applied: smallvec::SmallVec<[bool; 16]> = match is_batch {
+        true => Verdict::by_member(verdicts).iter().map(|verdicts| is_applied(verdicts)).collect(),
+        false => smallvec::smallvec![is_applied(verdicts)],
+    };
+    let member = |step: &Step| if is_batch { step.member() as u16 } else { 0 };
+    let after_flush = part.steps.iter().rposition(|step| matches!(step.op, Op::Flush)).map_or(0, |at| at + 1);
+    let steps = part.steps[after_flush..].iter().filter(|step| {
+        (step.op.writes() || matches!(step.op, Op::Msetnx(_)))
+            && !matches!(step.op, Op::Token(_))
+            && applied.get(usize::from(member(step))) == Some(&true)
+    });
+    let edit = |step: &Step, op| Edit {
+        member: member(step),
+        position: step.position,
+        key: step.key.name.clone(),
+        op,
+    };
+    let may_have_failed = |pair: &[Step]| matches!((&pair[0].op, &pair[1].op), (Op::Add(_), Op::Expect(expected)) if *expected != Expected::Success);
+    if !part.steps.windows(2).any(may_have_failed)
+        && steps.clone().all(|step| matches!(step.op, Op::Set(_) | Op::Add(_)))
+    {
+        edits.extend(steps.filter_map(|step| match &step.op {
+            Op::Set(value) => Some(edit(step, EditOp::Set { value: value.clone(), expires_at_ms: None })),
+            Op::Add(by) => Some(edit(step, EditOp::Add(*by))),
+            _ => None,
+        }));
+        return Some(false);
+    }
+    let budget = Budget { limit_bytes: u64::MAX, allowance_bytes: u64::MAX };
+    let mut executor = Executor::new(view, timestamp, window.time(), budget);
+    (executor.flushed, executor.guess_check.is_whole) = (after_flush > 0, part.output_quota_bytes.is_none());
+    let steps: Vec<_> = steps.filter(|step| !was_skipped(step, verdicts)).collect();
+    for steps in steps.chunk_by(|one, next| member(one) == member(next)) {
+        // A string is shown once, as its member has left it, however often that has appended to it.
+        let mut strings = BTreeMap::new();
+        for &step in steps {
+            // A script may have caught the error of a step.
+            let Ok(done) = executor.run_for_edits(step) else { continue };
+            match done {
+                Done::String => drop(strings.insert(&step.key, step)),
+                Done::Ops(ops) if matches!(ops[..], [EditOp::Add(_)]) && strings.contains_key(&step.key) => {}
+                Done::Ops(ops) if ops.is_empty() => {}
+                Done::Ops(ops) => {
+                    strings.remove(&step.key);
+                    edits.extend(ops.into_iter().map(|op| edit(step, op)));
+                }
+            }
+        }
+        for (key, step) in strings {
+            let record = executor.stored(key).ok()??;
+            let expires_at_ms = executor.unix_deadline_ms(&record);
+            edits.push(edit(step, EditOp::Set { value: record.string()?.clone(), expires_at_ms }));
+        }
+    }
+    (!executor.is_exhausted).then_some(true)
+}
+
+/// Whether it is an expiry that its transaction had no room for.
+fn was_skipped(step: &Step, verdicts: &[Verdict]) -> bool {
+    let has_nil = |verdict: &Verdict| {
+        let Verdict::Yes(outputs) = verdict else { return false };
+        let found = outputs.binary_search_by_key(&step.position, |(position, _)| *position);
+        found.is_ok_and(|at| outputs[at].1 == Output::Nil)
+    };
+    matches!(step.expiry_op(), Some(crate::ExpiryOp::Expire(_))) && verdicts.iter().any(has_nil)
+}
+
+/// What one step has done.
+enum Done {
+    /// It has written a string.
+    String,
+    Ops(Vec<EditOp>),
+}
+
+impl<V: View> Executor<'_, V> {
+    fn run_for_edits(&mut self, Step { key, op, .. }: &Step) -> Result<Done, StepError> {
+        if let Op::Collection(op) = op {
+            return self.collection_edits(key, op).map(Done::Ops);
+        }
+        let existed = self.unstamp(key);
+        self.step(key, op)?;
+        let written = self.written.get(key).cloned();
+        Ok(Done::Ops(match (op, written) {
+            (&Op::Add(by), _) => vec![EditOp::Add(by)],
+            (_, Some(None)) if existed => vec![EditOp::Delete],
+            (_, Some(Some(record))) if record.version != Version::default() => match record.value {
+                Value::String(_) => return Ok(Done::String),
+                _ => vec![match self.unix_deadline_ms(&record) {
+                    Some(at_ms) => EditOp::command("pexpireat", [Blob::from(at_ms.to_string())]),
+                    None => EditOp::command("persist", []),
+                }],
+            },
+            _ => Vec::new(),
+        }))
+    }
+
+    /// Takes the version from what earlier steps have written to `key`, so that the next write shows. Returns false if they have deleted it.
+    fn unstamp(&mut self, key: &Key) -> bool {
+        let Some(written) = self.written.get(key).cloned() else { return true };
+        let exists = written.is_some();
+        self.written.insert(key, written.map(|record| Record { version: Version::default(), ..record }));
+        exists
+    }
+
+    fn unix_deadline_ms(&self, record: &Record) -> Option<u64> {
+        Some(record.deadline_ms?.saturating_add_signed(self.time.offset_ms.saturating_neg()))
+    }
+}

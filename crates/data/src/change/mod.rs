@@ -1,0 +1,153 @@
+//! The record of what a committed part has changed, for the feed and for backups. This is a stored format.
+//!
+//! It says so twice. [`Edit`]s are for programs, and mean the same to any Redis. [`Row`]s are for another store. The commonest
+//! rows follow from their edits, and are not stored.
+
+mod commands;
+mod edits;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::executor::format_integer;
+use crate::{
+    Blob, Control, ControlOp, Handover, Key, Part, Record, Space, Timestamp, TokenWindow, Value, Verdict,
+    Version, View, Write,
+};
+
+/// What one transaction, or one batch, has changed on one shard. The rows that a move copies and deletes are no change.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    /// The final timestamp, which is the same on all its shards, and which no other transaction has.
+    pub timestamp: Timestamp,
+    /// The block of the shard's log that has delivered it. Exactly the checkpoints from that block on have it.
+    pub index: u64,
+    /// A deadline of this shard, less this, is a Unix time.
+    pub offset_ms: i64,
+    /// It has first removed all the shard's keys. The rest is what it has done afterwards.
+    pub flushes: bool,
+    /// It has given these slots to another shard, whose epoch for them is the timestamp. Both shards record that.
+    pub flip: Option<Handover>,
+    /// What it has done to keys, in order.
+    pub edits: Vec<Edit>,
+    /// The writes that do not follow from the edits.
+    writes: Vec<Write>,
+}
+
+/// One thing that a transaction has done to a key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// Which member of a batch has done it, or else 0.
+    pub member: u16,
+    /// Orders a member's edits on different shards.
+    pub position: u32,
+    /// The key.
+    pub key: Blob,
+    /// What it has done.
+    pub op: EditOp,
+}
+
+/// What an [`Edit`] does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EditOp {
+    /// The key now holds a string, whatever it held.
+    Set {
+        /// The string.
+        value: Blob,
+        /// Its deadline as a Unix time, if it has one.
+        expires_at_ms: Option<u64>,
+    },
+    /// Adds to an integer. A missing key counts as 0, and a deadline stays.
+    Add(i64),
+    /// The key is gone: it was deleted, has lost its last element, or has expired.
+    Delete,
+    /// A Redis command on a collection or its deadline. It involves no chance and no clock.
+    Command {
+        /// Its name, in lower case.
+        name: Blob,
+        /// Its arguments after the key.
+        args: Vec<Blob>,
+    },
+}
+
+/// What a [`Change`] does to one row of a store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Row {
+    /// Writes the row, or removes it.
+    Write(Option<Record>),
+    /// Adds to it. A shard applies adds in any order, so their results fit no other order than its own.
+    Add(i64),
+}
+
+impl Row {
+    /// The record that it leaves in place of `old`, if its change has this timestamp.
+    pub fn after(self, old: Option<&Record>, timestamp: Timestamp) -> Option<Record> {
+        let by = match self {
+            Self::Write(record) => return record,
+            Self::Add(by) => by,
+        };
+        let sum = old.and_then(Record::integer).unwrap_or(0).wrapping_add(by);
+        let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
+        let version = Version { latest: before.latest.max(timestamp), adds: before.adds + 1 };
+        Some(Record { value: Value::String(format_integer(sum)), version, deadline_ms })
+    }
+}
+
+impl Change {
+    /// What a part changes by its settled `writes`, which `view` must not have yet. The index is left 0.
+    /// Returns `None` if that is nothing, or if the view has [given up](View::try_get).
+    pub fn of(
+        part: &Part,
+        (window, timestamp): (TokenWindow, Timestamp),
+        verdicts: &[Verdict],
+        writes: &[Write],
+        view: &impl View,
+    ) -> Option<Self> {
+        let mut change = Self { timestamp, offset_ms: window.offset_ms, ..Self::default() };
+        if let Some(Control { handover, action }) = part.control() {
+            let flips = matches!(action, ControlOp::Flip { .. }) && edits::is_applied(verdicts);
+            return flips.then_some(Self { flip: Some(*handover), ..change });
+        }
+        change.flushes = writes.first()?.0.space == Space::All;
+        let has_run = edits::list(&mut change.edits, part, (window, timestamp), verdicts, view)?;
+        let counters = if has_run { change.keys_only_added_to() } else { BTreeSet::new() };
+        let is_stored = |(key, _): &&Write| match key.space {
+            Space::Data => has_run && !counters.contains(&key.name),
+            Space::Token | Space::Page | Space::Element => true,
+            Space::Deadline | Space::Deletion | Space::All => false,
+        };
+        change.writes = writes.iter().filter(is_stored).cloned().collect();
+        (change.flushes || !change.edits.is_empty() || !change.writes.is_empty()).then_some(change)
+    }
+
+    fn keys_only_added_to(&self) -> BTreeSet<&Blob> {
+        let keys = |adds| {
+            let edits = self.edits.iter().filter(move |edit| matches!(edit.op, EditOp::Add(_)) == adds);
+            BTreeSet::from_iter(edits.map(|edit| &edit.key))
+        };
+        &keys(true) - &keys(false)
+    }
+
+    /// What it does to keys, their pages and tokens, in order, after its flush if it has one. A key may come more than once.
+    /// Deadlines are in the shard's time. The expiry index and the records of deletions are left out.
+    pub fn rows(&self) -> impl Iterator<Item = (Key, Row)> {
+        let stored = self.writes.iter().filter(|(key, _)| key.space == Space::Data);
+        let stored = BTreeSet::from_iter(stored.map(|(key, _)| &key.name));
+        let version = Version { latest: self.timestamp, adds: 0 };
+        let implied =
+            self.edits.iter().filter(move |edit| !stored.contains(&edit.key)).filter_map(move |edit| {
+                let row = match &edit.op {
+                    EditOp::Set { value, .. } => Row::Write(Some(Record {
+                        value: Value::String(value.clone()),
+                        version,
+                        deadline_ms: None,
+                    })),
+                    EditOp::Add(by) => Row::Add(*by),
+                    EditOp::Delete | EditOp::Command { .. } => return None,
+                };
+                Some((Key::data(edit.key.clone()), row))
+            });
+        implied.chain(self.writes.iter().map(|(key, record)| (key.clone(), Row::Write(record.clone()))))
+    }
+}

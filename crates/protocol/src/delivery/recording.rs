@@ -1,0 +1,92 @@
+//! Ticks, and the stretches of the log for which a host records changes.
+//!
+//! A shard records only while somebody reads. A reader's **tick** says in the log until when, so all replicas start and stop together.
+//! It also raises the shard's clock, so that the [resolved timestamp](Stretch::resolved) of an idle shard keeps up with the others.
+
+use std::sync::Arc;
+
+use skein_data::ShardState;
+
+use super::{Entry, Env, Scheduler, TxnTable};
+use crate::context::Context;
+use crate::{Stretch, Tick};
+
+/// No tick raises a clock beyond this, which leaves room for every timestamp that will ever be proposed.
+const MAX_TICK: u64 = 1 << 62;
+
+impl Scheduler {
+    pub(super) fn on_tick(&mut self, tick: Tick, env: &mut Env) {
+        if !env.group.is_log_full(env.cx) {
+            let entry = self.tick_entry(tick, env.cx);
+            env.log(entry);
+            env.group.hurry();
+        }
+    }
+
+    pub(super) fn tick_entry(&mut self, Tick { at_least, keep_ms, nonce }: Tick, cx: &Context) -> Entry {
+        let clock = self.leader.next_timestamp(cx.wall_us.max(at_least.min(MAX_TICK))).counter;
+        let window = self.timekeeper.window(cx);
+        Entry::Tick { clock, window, records_until_ms: window.now_ms.saturating_add(keep_ms), nonce }
+    }
+}
+
+/// Cuts what the transaction table absorbs into [`Stretch`]es.
+#[derive(Clone, Debug)]
+pub(super) struct Recording {
+    /// The last one. While nothing is recorded, only its end counts.
+    last: Stretch,
+    pub is_on: bool,
+    /// The state by which `last` says whether the shard has slots.
+    slots: Option<Arc<ShardState>>,
+    /// The calls and deliveries since the open transactions were last searched, which pay for the next search.
+    credit: usize,
+}
+
+impl Recording {
+    pub fn new(table: &TxnTable) -> Self {
+        Self {
+            last: Stretch { to: table.edge(), ..Stretch::default() },
+            is_on: table.records(),
+            slots: None,
+            credit: 0,
+        }
+    }
+
+    /// The stretch since the last one, if the shard records. Without deliveries or other news there is none, unless one `is_needed`.
+    #[inline]
+    pub fn cut(
+        &mut self,
+        table: &TxnTable,
+        deliveries: usize,
+        is_needed: bool,
+        cx: &mut Context,
+    ) -> Option<Box<Stretch>> {
+        self.is_on = table.records();
+        if !self.is_on || table.position.index == self.last.to.index {
+            self.last.to = table.edge();
+            return None;
+        }
+        let mut next = Stretch { from: self.last.to, to: table.edge(), nonce: table.nonce, ..self.last };
+        self.credit += 1 + deliveries;
+        if self.credit >= table.open.len() / 4 {
+            cx.count_steps(table.open.len());
+            (next.resolved, self.credit) = (table.resolved(), 0);
+        }
+        if deliveries == 0
+            && !is_needed
+            && (next.resolved, next.nonce) == (self.last.resolved, self.last.nonce)
+        {
+            return None;
+        }
+        let state = &table.shard_state;
+        if !self.slots.as_ref().is_some_and(|known| Arc::ptr_eq(known, state)) {
+            next.has_slots = cx.founding_slots.with_all(&state.moved).slots(cx.me.shard).next().is_some();
+            self.slots = Some(state.clone());
+        }
+        (next.origin, next.now_ms, next.unix_ms) =
+            (cx.origin(), table.window.now_ms, table.window.time().unix_ms());
+        next.token_floor_ms = table.window.floor_ms.max(state.token_floor_ms);
+        self.last = next;
+        Some(Box::new(next))
+    }
+}
