@@ -52,7 +52,7 @@ One machine of 32 cores at a load of 60 to 100, with the data in memory-backed f
 It wrote none of the code, and used redis-py on real processes, on a machine at a load of 100 to 160.
 
 It found that [a slow slot with a lifetime never moved](bugs/slow-slot-with-a-lifetime-never-moves.md), that [the bench spun](bugs/bench-spins-on-a-shard-without-slots.md) on a shard without slots, and that
-[a cluster-mode client can overlook such a shard](bugs/cluster-client-overlooks-a-refilled-shard.md). The last is open.
+[a cluster-mode client can overlook such a shard](bugs/cluster-client-overlooks-a-refilled-shard.md).
 
 These were staged, and held:
 

@@ -1,6 +1,6 @@
 # A cluster-mode client overlooks a shard that had no slots when it got its map
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,11 +13,18 @@ on all primaries, found 659 keys. Its `GET`s found all. Moves between shards tha
 
 ## Fix
 
-None. The runbook and `skein move` tell the operator to have such clients fetch the map. A `MOVED` would make libraries resend pipelines without their `WATCH`.
+A node cannot tell which map a client has, so the answer must be right for every map that was ever given. Hence what a cluster port shows, its *share*, no longer
+follows moves: it is the shard's founding range, read from whichever shards own that now. And every map names every shard with a share, by lending a slot to one that has none.
+A request for that slot takes one more hop. This also cures a scan of each master in turn while slots move, which could miss or repeat keys.
 
-Closing idle connections does not help. Every node was restarted under that client (redis-py 8.2.1), whose pools reconnected without fetching the map, and it still found 659.
-Two ways are untried: refusing to move a shard's last slot, and listing such a shard with an empty range, which other libraries may reject.
+The price is that `DBSIZE` on a cluster port no longer tells how full that shard is, once slots have moved. `skein import` told the two ports apart by the keys that it saw, and now asks `CLUSTER MYSHARE`.
+
+| Other way | Why not |
+| --- | --- |
+| Close idle connections | Tried by restarting every node. redis-py 8.2.1 reconnected without fetching the map, and still found 659 |
+| Answer `MOVED` once | A stale client's new connection looks like a fresh client's. Libraries also resend pipelines without their `WATCH` |
+| Refuse to move a shard's last slot | It does nothing for a shard that is added later |
 
 ## Test
 
-`testing/known-bugs/cluster-client-overlooks-a-refilled-shard.py`, which is expected to fail. It plays the client itself, since the redis-py 4.3 of Debian refuses cluster mode where `INFO` says `cluster_enabled:0`.
+`the_masters_of_any_map_that_was_ever_given_show_each_key_once_even_while_slots_move` in `crates/cli/tests/cluster/moves.rs`.

@@ -75,8 +75,6 @@ pub(crate) struct Interpreter {
     /// The id of the `ASYNC` unit that is being read.
     tag: Option<u64>,
     commands_before_login: usize,
-    /// See [`Plan::visible_shard`].
-    pub visible_shard: Option<ShardId>,
     /// The size of the replies that the interpreter has formatted itself. The session resets it, and charges it to its
     /// budget.
     pub written_bytes: usize,
@@ -92,9 +90,12 @@ impl Interpreter {
             database_at_multi: Database::Zero,
             tag: None,
             commands_before_login: 0,
-            visible_shard: None,
             written_bytes: 0,
         }
+    }
+
+    pub fn show_only_shard(&mut self, shard: ShardId) {
+        self.client.visible_shard = Some(shard);
     }
 
     pub fn is_between_units(&self) -> bool {
@@ -227,7 +228,7 @@ impl Interpreter {
             return Ok(Work::Reply(QUEUED));
         }
         let mut plan = Box::<Plan>::default();
-        plan.visible_shard = self.visible_shard.map(|shard| (shard, node.slot_map().clone()));
+        plan.visible_shard = self.client.visible_shard.map(|shard| (shard, node.slot_map().clone()));
         let shape = planner(&mut plan)?;
         Ok(Work::Run(plan, ReplyFormat::Command(shape)))
     }
@@ -289,7 +290,7 @@ impl Interpreter {
                 Work::Reply(QUEUED)
             }
             (Control::Reset, _) => {
-                self.client = Client::new(self.client.id, self.client.login.reset());
+                self.client.reset();
                 (self.block, self.lacks_multi, self.database) = (None, false, Database::Zero);
                 Work::Unwatch(RESET)
             }

@@ -33,6 +33,7 @@ mod resp;
 pub mod script;
 mod script_cache;
 mod session;
+mod shares;
 mod stream_reply;
 mod table;
 

@@ -50,12 +50,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (cluster, to) = (target.remote(), args.to);
     let shards = cluster.config.shards.len();
     ensure!(usize::from(to) < shards, "there is no shard {to}; the last is {}", shards - 1);
-    let before = cluster.status(ClusterStatus::TIMEOUT)?;
-    if before.shards[usize::from(to)].slots.is_empty() {
-        say_err!(
-            "Shard {to} has no slots yet. Afterwards, have cluster-mode clients fetch the map again, or their scans will miss it.\n"
-        );
-    }
     let (began, mut bytes) = (Instant::now(), 0);
     let (mut advanced_at, mut last_seen) = (began, None);
     loop {

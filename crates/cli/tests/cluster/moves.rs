@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use skein_client::Client;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Fault};
-use skein_data::slot_of;
+use skein_data::{SlotMap, slot_of};
 
 use crate::harness::{
     Cluster, TIMEOUT, commit_on, dated, eventually, fails_saying, ok, skein, succeeds, text,
@@ -113,18 +113,15 @@ fn cluster_mode_clients_and_skeins_own_follow_the_slots() {
 
     cluster.move_slots("1000-1999", 2);
     cluster.move_slots("5000-11999", 0);
-    let ranges = [(0, 999, 0), (1_000, 1_999, 2), (2_000, 11_999, 0), (12_000, 16_383, 2)];
+    // Shard 1 has no slots, and borrows one in the map.
+    let ranges = [(0, 999), (1_000, 1_999), (2_000, 11_998), (11_999, 11_999), (12_000, 16_383)];
     for (shard, connection) in (0..).zip(&mut shares) {
         let bounds = |range| items(range)[..2].to_vec();
-        let expected = ranges.map(|(first, last, _)| vec![Reply::Integer(first), Reply::Integer(last)]);
+        let expected = ranges.map(|(first, last)| vec![Reply::Integer(first), Reply::Integer(last)]);
         eventually("the map", || {
             items(connection.call("CLUSTER SLOTS").unwrap()).into_iter().map(bounds).eq(expected.clone())
         });
-        let is_own = |key: &&String| {
-            ranges.iter().any(|&(first, last, owner)| {
-                owner == shard && (first..=last).contains(&slot_of(key.as_bytes()).into())
-            })
-        };
+        let is_own = |key: &&String| SlotMap::even(3).shard_of(key.as_bytes()) == shard;
         let own = Vec::from_iter(keys.iter().filter(is_own).cloned());
         for mut found in [scan(connection), names(connection.call("KEYS *").unwrap())] {
             found.sort();
@@ -138,7 +135,7 @@ fn cluster_mode_clients_and_skeins_own_follow_the_slots() {
     }
     let Reply::Text(nodes) = cluster.ask("s1a", &["CLUSTER NODES"]) else { panic!() };
     assert!(
-        nodes.contains("connected 0-999 2000-11999\n") && nodes.contains("connected 1000-1999 12000-16383\n")
+        nodes.contains("connected 0-999 2000-11998\n") && nodes.contains("connected 1000-1999 12000-16383\n")
     );
     let mut all = scan(&mut cluster.connect("s1c"));
     all.sort();
@@ -150,6 +147,36 @@ fn cluster_mode_clients_and_skeins_own_follow_the_slots() {
     });
     let later = runtime.block_on(Client::connect([cluster.node("s1a").client.to_string()])).unwrap();
     assert_eq!((later.map().shards(), later.map().shard_of(key.as_bytes())), (3, 2));
+}
+
+#[test]
+fn the_masters_of_any_map_that_was_ever_given_show_each_key_once_even_while_slots_move() {
+    let cluster = Cluster::start(3);
+    let keys = BTreeSet::from_iter((0..1_000).map(|number| format!("key{number}")));
+    let pairs = Vec::from_iter(keys.iter().map(|key| format!("{key} 1")));
+    assert_eq!(cluster.ask("s0a", &[format!("MSET {}", pairs.join(" "))]), ok());
+    let masters = || {
+        let ports = Vec::from_iter(
+            items(cluster.ask("s1a", &["CLUSTER SLOTS"]))
+                .into_iter()
+                .map(|range| items(items(range).remove(2)).remove(1)),
+        );
+        let addresses = cluster.ids().into_iter().map(|id| cluster.node(id).cluster_client().unwrap());
+        let named = addresses.filter(|address| ports.contains(&Reply::Integer(address.port.into())));
+        Vec::from_iter(named.map(|address| Connection::open_as(&address, None, TIMEOUT).unwrap()))
+    };
+    let mut maps = vec![masters()];
+    for (slots, to, runs) in [("0-16383", 1, 1), ("0-4999", 0, 2), ("9000-16383", 2, 3)] {
+        let begun = Vec::from_iter(maps.iter_mut().map(|map| scan(&mut map[0])));
+        cluster.move_slots(slots, to);
+        eventually("the map", || items(cluster.ask("s1a", &["CLUSTER SLOTS STANDALONE"])).len() == runs);
+        for (map, mut found) in maps.iter_mut().zip(begun) {
+            found.extend(map[1..].iter_mut().flat_map(scan));
+            found.sort();
+            assert!(found.iter().eq(&keys), "found {} keys", found.len());
+        }
+        maps.push(masters());
+    }
 }
 
 #[test]

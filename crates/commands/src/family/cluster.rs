@@ -5,13 +5,14 @@
 use std::fmt::Write;
 use std::ops::RangeInclusive;
 
-use skein_data::{SLOTS, ShardId, slot_of};
+use skein_data::{SLOTS, ShardId, SlotMap, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{Context, Subcommands};
 use crate::error::Error;
 use crate::plan::is;
 use crate::resp::Writer;
+use crate::shares::{naming_every_share, share};
 use crate::{Args, Member, NodeInfo};
 
 const CLUSTER: Subcommands = Subcommands {
@@ -22,6 +23,7 @@ const CLUSTER: Subcommands = Subcommands {
         ("cluster|nodes", ""),
         ("cluster|info", ""),
         ("cluster|myid", ""),
+        ("cluster|myshare", ""),
         ("cluster|keyslot", "<key>"),
     ],
 };
@@ -38,7 +40,7 @@ pub(crate) enum Topology {
     Nodes,
 }
 
-pub fn cluster(Context { node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
+pub fn cluster(Context { client, node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
     if let Some(topology) = Topology::parse("cluster", args) {
         topology.write(*node, out);
         return Ok(());
@@ -46,6 +48,10 @@ pub fn cluster(Context { node, out, .. }: &mut Context, args: Args) -> Result<()
     match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
         (b"info", []) => out.verbatim(&info(*node)),
         (b"myid", []) => out.bulk(hex_id(node.id())),
+        (b"myshare", []) => write_bounds(
+            &client.visible_shard.map_or(vec![0..=SLOTS - 1], |shard| share(node.slot_map(), shard)),
+            out,
+        ),
         (b"keyslot", [key]) => out.integer(slot_of(key)),
         _ => return CLUSTER.fall_back(args[0], out),
     };
@@ -69,13 +75,16 @@ impl Topology {
     }
 
     pub fn write(self, node: &dyn NodeInfo, out: &mut Writer) {
-        let map = node.slot_map();
+        let map =
+            if self.is_standalone() { node.slot_map().clone() } else { naming_every_share(node.slot_map()) };
         let members: Vec<_> = (0..map.shards()).map(|shard| self.members(node, shard)).collect();
         let shards = (0..).zip(&members);
         match self {
             Self::Nodes => {
                 out.verbatim(
-                    &shards.map(|(shard, members)| node_lines(node, shard, members)).collect::<String>(),
+                    &shards
+                        .map(|(shard, members)| node_lines(node, &map, shard, members))
+                        .collect::<String>(),
                 );
             }
             Self::Slots | Self::StandaloneSlots => {
@@ -89,10 +98,14 @@ impl Topology {
         }
     }
 
+    fn is_standalone(self) -> bool {
+        matches!(self, Self::StandaloneSlots | Self::StandaloneShards)
+    }
+
     /// A shard's nodes, each with the `port` that this reply gives.
     fn members(self, node: &dyn NodeInfo, shard: ShardId) -> Vec<Member> {
         let mut members = node.members(shard);
-        if !matches!(self, Self::StandaloneSlots | Self::StandaloneShards) {
+        if !self.is_standalone() {
             members.iter_mut().for_each(|member| member.port = member.cluster_port.unwrap_or(member.port));
         }
         members
@@ -106,11 +119,14 @@ fn write_slots(slots: RangeInclusive<u16>, members: &[Member], out: &mut Writer)
     }
 }
 
+fn write_bounds<'a, 'w>(slots: &[RangeInclusive<u16>], out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+    slots
+        .iter()
+        .fold(out.array(2 * slots.len()), |out, slots| out.integer(*slots.start()).integer(*slots.end()))
+}
+
 fn write_shard(slots: Vec<RangeInclusive<u16>>, members: &[Member], out: &mut Writer) {
-    out.map(2).bulk("slots").array(2 * slots.len());
-    for slots in slots {
-        out.integer(*slots.start()).integer(*slots.end());
-    }
+    write_bounds(&slots, out.map(2).bulk("slots"));
     out.bulk("nodes").array(members.len());
     for (rank, member) in members.iter().enumerate() {
         out.map(7).bulk("id").bulk(hex_id(&member.id)).bulk("port").integer(member.port);
@@ -120,7 +136,7 @@ fn write_shard(slots: Vec<RangeInclusive<u16>>, members: &[Member], out: &mut Wr
     }
 }
 
-fn node_lines(node: &dyn NodeInfo, shard: ShardId, members: &[Member]) -> String {
+fn node_lines(node: &dyn NodeInfo, map: &SlotMap, shard: ShardId, members: &[Member]) -> String {
     let spell = |slots: RangeInclusive<u16>| match slots.into_inner() {
         (first, last) if first == last => format!(" {first}"),
         (first, last) => format!(" {first}-{last}"),
@@ -129,7 +145,7 @@ fn node_lines(node: &dyn NodeInfo, shard: ShardId, members: &[Member]) -> String
     for (rank, Member { id, host, port, .. }) in members.iter().enumerate() {
         let myself = if id == node.id() { "myself," } else { "" };
         let (role, slots) = match rank {
-            0 => ("master -".into(), node.slot_map().slots(shard).map(spell).collect()),
+            0 => ("master -".into(), map.slots(shard).map(spell).collect()),
             _ => (format!("slave {}", hex_id(&members[0].id)), String::new()),
         };
         let epoch = u32::from(shard) + 1;

@@ -21,6 +21,8 @@ pub(crate) mod sorted_sets;
 pub(crate) mod streams;
 pub(crate) mod strings;
 
+use skein_data::ShardId;
+
 use crate::NodeInfo;
 use crate::error::{Error, quote};
 use crate::login::Login;
@@ -35,12 +37,18 @@ pub(crate) struct Client {
     pub id: u64,
     pub protocol: Protocol,
     pub login: Login,
+    /// See [`Plan::visible_shard`](crate::plan::Plan::visible_shard).
+    pub visible_shard: Option<ShardId>,
     name: String,
 }
 
 impl Client {
     pub fn new(id: u64, login: Login) -> Self {
-        Self { id, protocol: Protocol::default(), login, name: String::new() }
+        Self { id, protocol: Protocol::default(), login, visible_shard: None, name: String::new() }
+    }
+
+    pub fn reset(&mut self) {
+        *self = Self { visible_shard: self.visible_shard, ..Self::new(self.id, self.login.reset()) };
     }
 }
 

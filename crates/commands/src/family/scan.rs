@@ -10,6 +10,7 @@ use crate::filter::Filter;
 use crate::key_scan::{KEYS_PER_PAGE, KeyScan};
 use crate::plan::{Plan, integer, is, value};
 use crate::reply::Shape;
+use crate::shares::share;
 
 /// A larger `COUNT` counts as this.
 const MAX_COUNT: i64 = 2_000;
@@ -86,7 +87,7 @@ fn start(plan: &mut Plan, scan: KeyScan) -> Result<Shape, Error> {
 /// The walk over the slots that the connection sees and in which `filter` can match a key. There may be none.
 fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Walk {
     let visible: Option<Arc<[_]>> =
-        plan.visible_shard.as_ref().map(|(shard, slots)| slots.slots(*shard).collect());
+        plan.visible_shard.as_ref().map(|(shard, slots)| share(slots, *shard).into());
     let ranges = visible.as_deref().unwrap_or(std::slice::from_ref(&(0..=SLOTS - 1)));
     let first = ranges.first().map_or(0, |slots| *slots.start());
     let (start, end) = match filter.only_slot() {

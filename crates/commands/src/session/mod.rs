@@ -139,7 +139,7 @@ impl Session {
     /// Has `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE` cover only the slots that this shard has at the time. A Redis Cluster client sends those to every
     /// shard, and combines the replies.
     pub fn show_only_shard(&mut self, shard: ShardId) {
-        self.interpreter.visible_shard = Some(shard);
+        self.interpreter.show_only_shard(shard);
     }
 
     /// Whether the client has yet to log in.

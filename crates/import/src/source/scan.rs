@@ -24,6 +24,8 @@ const KEYS_PER_PAGE: i64 = 1_000;
 const ELEMENTS_PER_PAGE: i64 = 2_048;
 /// How often a key is read that changes so as to spoil the reading.
 const MAX_READINGS: usize = 3;
+const ONLY_A_SHARE: &str =
+    "it shows only one shard's keys, as a port for cluster-mode clients does; give its client port";
 
 pub(super) fn is_skein(info: &str) -> bool {
     info_field(info, "skein_version").is_some()
@@ -61,9 +63,7 @@ pub(super) fn read(connector: &Connector, address: &Address, intake: &mut Intake
         keys.chunks(KEYS_PER_PAGE as usize).try_for_each(|keys| scan.keys(keys))?;
     }
     let Some((_, port)) = share else { return Ok(()) };
-    bail!(
-        "it shows only one shard's keys, as a port for cluster-mode clients does; give its client port, {port}"
-    )
+    bail!("{ONLY_A_SHARE}, {port}")
 }
 
 /// Reads `db0:keys=12,…`.
@@ -76,6 +76,13 @@ type Share = (Vec<RangeInclusive<i64>>, i64);
 
 /// The slots and the client port of a Skein node, if `address` may lead to its other port, where `SCAN` covers only those slots.
 fn possible_share(server: &mut Requests, address: &Address) -> Result<Option<Share>> {
+    if let Reply::Array(bounds) = server.call(Command::new("CLUSTER").arg("MYSHARE"))? {
+        if bounds != [Reply::Integer(0), Reply::Integer((skein_data::SLOTS - 1).into())] {
+            bail!("{ONLY_A_SHARE}");
+        }
+        return Ok(None);
+    }
+    // A release without that command cannot move slots.
     let id = server.call(Command::new("CLUSTER").arg("MYID"))?;
     let ranges = items(server.call(Command::new("CLUSTER").arg("SLOTS").arg("STANDALONE"))?)?;
     let own_port = |node: &Reply| match node {

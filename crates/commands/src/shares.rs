@@ -1,0 +1,23 @@
+//! Which keys each shard's cluster port shows in `SCAN` and the like.
+//!
+//! A cluster-mode client asks every master of its map, and may keep that map for ever, since no node answers `MOVED`. So a shard's
+//! *share* does not follow its slots, and every map names every shard that has one. Then any map covers each key once.
+
+use std::ops::RangeInclusive;
+
+use skein_data::{ShardId, SlotMap, SlotRange, Timestamp};
+
+/// The slots with which `shard` was founded, wherever they are now.
+pub(crate) fn share(map: &SlotMap, shard: ShardId) -> Vec<RangeInclusive<u16>> {
+    SlotMap::even(map.shards()).slots(shard).collect()
+}
+
+/// The map for cluster-mode clients. It cannot name a shard without slots, so one that has a share borrows a slot there.
+pub(crate) fn naming_every_share(map: &SlotMap) -> SlotMap {
+    let is_unnamed = |shard: &ShardId| map.slots(*shard).next().is_none() && !share(map, *shard).is_empty();
+    (0..map.shards()).filter(is_unnamed).fold(map.clone(), |map, owner| {
+        let (lender, _) = map.runs().max_by_key(|(slots, _)| slots.len()).expect("every slot has an owner");
+        let (slot, epoch) = (*lender.end(), Timestamp { counter: u64::MAX, shard: owner });
+        map.with_all(&[SlotRange { first: slot, last: slot, owner, epoch }])
+    })
+}
