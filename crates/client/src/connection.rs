@@ -25,6 +25,15 @@ pub struct Connection {
     input: BytesMut,
 }
 
+/// Connects to any port of a node, and with `credentials` does so over TLS.
+pub(crate) async fn connect(address: &str, credentials: Option<&Credentials>) -> io::Result<Stream> {
+    let tcp = TcpStream::connect(address).await?;
+    tcp.set_nodelay(true)?;
+    let Some(credentials) = credentials else { return Ok(Stream::Left(tcp)) };
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    credentials.secure(host.trim_matches(['[', ']']), tcp).await
+}
+
 impl Connection {
     /// Connects to the node whose client port is `address`.
     pub async fn open(address: &str) -> Result<Self, Error> {
@@ -33,15 +42,9 @@ impl Connection {
 
     /// Connects, and with `credentials` does so over TLS and logs in.
     pub async fn open_as(address: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
-        let connect = async {
-            let tcp = TcpStream::connect(address).await?;
-            tcp.set_nodelay(true)?;
-            let Some(credentials) = credentials else { return Ok(Stream::Left(tcp)) };
-            let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-            credentials.secure(host.trim_matches(['[', ']']), tcp).await
-        };
-        let stream =
-            connect.await.map_err(|source| Error::Connection { address: address.to_owned(), source })?;
+        let stream = connect(address, credentials)
+            .await
+            .map_err(|source| Error::Connection { address: address.to_owned(), source })?;
         let mut connection = Self { address: address.to_owned(), stream, input: BytesMut::new() };
         if let Some(credentials) = credentials {
             connection

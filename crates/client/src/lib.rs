@@ -35,6 +35,8 @@
 //!
 //! A [`Script`] reads and decides at the node, which saves the round trip of a read before the transaction.
 //!
+//! The [`feed`] has every transaction that changes anything, for services that must react to them.
+//!
 //! For a locked cluster, use [`Client::connect_as`] with a user's [`Credentials`].
 //!
 //! # How a request travels
@@ -53,6 +55,8 @@ mod encode;
 mod error;
 #[cfg(any(test, feature = "fake-cluster"))]
 pub mod fake_cluster;
+pub mod feed;
+mod http;
 mod link;
 mod map;
 mod reply;
@@ -67,6 +71,7 @@ pub use client::{Client, DEFAULT_RETRY_TIMEOUT};
 pub use command::Command;
 pub use connection::Connection;
 pub use error::Error;
+pub use http::HttpConnection;
 pub use map::ClusterMap;
 pub use reply::Reply;
 pub use script::Script;

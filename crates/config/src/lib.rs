@@ -58,6 +58,13 @@ pub struct Config {
     /// How long the answer to a `ONCE` token is kept.
     #[serde(default = "default_keep_tokens", with = "humantime_serde")]
     pub keep_tokens: Duration,
+    /// How long changes are kept for the feed and for backups. Nodes stop recording them this long after the last read.
+    #[serde(
+        default = "default_keep_changes",
+        with = "humantime_serde",
+        skip_serializing_if = "is_default_keep_changes"
+    )]
+    pub keep_changes: Duration,
     /// How many of a shard's disks may be restored from old copies at once without a commit being lost. See
     /// [`Config::rollback_tolerance()`] for the default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -108,6 +115,14 @@ pub struct LearnerConfig {
 
 fn default_keep_tokens() -> Duration {
     Duration::from_secs(3600)
+}
+
+fn default_keep_changes() -> Duration {
+    Duration::from_secs(15 * 60)
+}
+
+fn is_default_keep_changes(keep: &Duration) -> bool {
+    *keep == default_keep_changes()
 }
 
 fn default_io_threads() -> usize {
@@ -231,6 +246,7 @@ impl Config {
             cluster,
             delay: Duration::ZERO,
             keep_tokens: default_keep_tokens(),
+            keep_changes: default_keep_changes(),
             rollback_tolerance: None,
             delivery: Order::default(),
             memory: default_memory(),
@@ -279,6 +295,9 @@ impl Config {
                 "keep_tokens",
                 "use at least 1s, and longer than any client goes on resending",
             );
+        }
+        if !(2..=30 * 24 * 3600).contains(&self.keep_changes.as_secs()) {
+            return out_of_range("keep_changes", "use between 2s and 30days");
         }
         if self.io_threads > 64 {
             return out_of_range(

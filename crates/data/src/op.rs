@@ -104,7 +104,7 @@ impl Op {
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
-            Self::Control(_) => true,
+            Self::Control(control) => !control.is_mark(),
             Self::Expiry(op) => !op.only_reads(),
             Self::String(op) => op.writes(),
             Self::Collection(op) => op.writes(),

@@ -223,7 +223,8 @@ impl Transaction {
                 (part.output_quota_bytes, part.is_cross_shard_read) = (output_quota_bytes, only_reads);
             }
         } else if let [(_, part)] = &mut parts[..] {
-            part.is_cross_shard_read = part.takes_snapshot().is_some();
+            part.is_cross_shard_read =
+                part.takes_snapshot().is_some() || part.control().is_some_and(|it| it.is_mark());
         }
         parts
     }

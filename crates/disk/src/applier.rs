@@ -11,11 +11,12 @@ use std::time::Duration;
 use skein_data::{Key, Op, Part, Record, Space, View, Warm, Write};
 use skein_env::mpsc;
 use skein_env::thread;
-use skein_protocol::{Checkpoint, Delivery, Index};
+use skein_protocol::{Checkpoint, Delivery, Index, Stretch};
 use skein_storage::{Error, Skipped, StagedSnapshot, Writer};
 
 use crate::host::{Event, log_if_slow, park_for_good};
 use crate::mismatch::ForceApply;
+use crate::recorder::Recorder;
 use crate::repair::retry_on_damage_until;
 use crate::store::{PREFETCHED_KEYS, PREFETCHED_PARTS, Store};
 
@@ -33,14 +34,14 @@ const DIRTY_BYTES: u64 = 128 << 20;
 const REPAIR_WAIT_US: u64 = 100_000;
 
 pub(super) enum Job {
-    Apply(Index, Vec<Delivery>),
+    Apply(Index, Vec<Delivery>, Option<Box<Stretch>>),
     Checkpoint(Checkpoint),
     Install(StagedSnapshot),
 }
 
 impl Job {
     fn deliveries(&self) -> &[Delivery] {
-        if let Self::Apply(_, deliveries) = self { deliveries } else { &[] }
+        if let Self::Apply(_, deliveries, _) = self { deliveries } else { &[] }
     }
 }
 
@@ -83,20 +84,31 @@ impl View for Batch<'_> {
 struct Applier<'a> {
     store: &'a Store,
     writer: Writer,
+    recorder: Recorder,
+    /// The changes of the present job are to be recorded.
+    records: bool,
     force_apply: &'a ForceApply,
     jobs: &'a mpsc::Receiver<Job>,
     /// Jobs that were taken from `jobs` in the search for a snapshot. They come first.
     deferred: VecDeque<Job>,
 }
 
-pub(super) fn run(store: &Store, writer: Writer, force_apply: &ForceApply, jobs: &mpsc::Receiver<Job>) {
+pub(super) fn run(
+    store: &Store,
+    writer: Writer,
+    recorder: Recorder,
+    force_apply: &ForceApply,
+    jobs: &mpsc::Receiver<Job>,
+) {
     store.node.state().forces_all.store(force_apply.covers_all(), Relaxed);
-    let mut applier = Applier { store, writer, force_apply, jobs, deferred: VecDeque::new() };
+    let mut applier =
+        Applier { store, writer, recorder, records: false, force_apply, jobs, deferred: VecDeque::new() };
     while let Ok(first) = jobs.recv() {
         applier.run_job(first);
         while let Some(job) = applier.deferred.pop_front().or_else(|| jobs.try_iter().next()) {
             applier.run_job(job);
         }
+        applier.recorder.write();
         thread::park_timeout(BATCHING_DELAY);
     }
 }
@@ -112,19 +124,24 @@ fn warm(deliveries: &[Delivery]) {
 impl Applier<'_> {
     fn run_job(&mut self, job: Job) {
         match job {
-            Job::Apply(index, deliveries) => {
+            Job::Apply(index, deliveries, stretch) => {
+                self.records = stretch.is_some();
                 let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > DIRTY_BYTES);
                 node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                 let began_us = node.now_us();
                 let Some(flushed) = self.apply(&deliveries) else { return };
                 self.store.applied.store(index, Release);
+                self.recorder.end(stretch.as_deref());
                 log_if_slow("applying a block", node.now_us() - began_us);
                 // The disk gives up flushed keys at the next checkpoint.
                 if flushed || (!was_dirty && self.writer.dirty_bytes() > DIRTY_BYTES) {
                     node.post(Event::CheckpointWanted);
                 }
             }
-            Job::Checkpoint(checkpoint) => self.writer.checkpoint(checkpoint),
+            Job::Checkpoint(checkpoint) => {
+                self.recorder.write();
+                self.writer.checkpoint(checkpoint);
+            }
             Job::Install(staged) => _ = self.install(staged),
         }
     }
@@ -168,7 +185,18 @@ impl Applier<'_> {
     fn replay(&mut self, left: &[Delivery], part: &Part, batch: &Batch) -> Option<Vec<Write>> {
         let (delivery, backlog, mut shown_jobs) = (&left[0], &self.store.node.state().repair.backlog, None);
         let replayed = loop {
-            match (delivery.try_apply(part, batch), batch.gave_up.take()) {
+            let replayed = delivery.try_apply(part, batch);
+            if self.records && !batch.gave_up.get() {
+                match &replayed {
+                    Some(Ok(writes)) => {
+                        let change = delivery.change(part, writes, batch).filter(|_| !batch.gave_up.get());
+                        change.iter().for_each(|change| self.recorder.add(change));
+                    }
+                    // What an operator forces is not what the other replicas have recorded.
+                    _ => self.recorder.leave_gap(),
+                }
+            }
+            match (replayed, batch.gave_up.take()) {
                 (Some(replayed), false) => break replayed,
                 _ if self.install_out_of_turn() => return None,
                 _ if shown_jobs.replace(self.deferred.len()) == Some(self.deferred.len()) => {}
@@ -218,6 +246,9 @@ impl Applier<'_> {
             }
             Err(error) => node.halt(error),
         };
+        if is_installed {
+            self.recorder.forget();
+        }
         node.state().space.install_failed.store(!is_installed, Relaxed);
         node.post(Event::Snapshot(is_installed.then_some(checkpoint)));
         is_installed

@@ -20,6 +20,7 @@ mod mismatch;
 mod prefetcher;
 mod quarantine;
 mod reads;
+mod recorder;
 mod repair;
 mod replace;
 mod scanner;
@@ -34,7 +35,7 @@ use std::sync::Arc;
 use skein_data::{Key, Record, View};
 use skein_env::mpsc;
 use skein_env::thread;
-use skein_protocol::{Delivery, Effect, Index, NodeId, Save};
+use skein_protocol::{Delivery, Effect, Index, NodeId, Save, Stretch};
 use skein_storage::{DataDir, Log, Reader, Reserve, Writer};
 
 use self::applier::Job;
@@ -42,6 +43,7 @@ pub use self::host::{Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 pub use self::load::load;
 pub use self::mismatch::ForceApply;
 pub use self::prefetcher::Prefetcher;
+use self::recorder::Recorder;
 use self::scanner::Scan;
 pub use self::state::{DiskSpace, DiskState, RepairState};
 use self::store::Store;
@@ -91,6 +93,13 @@ impl Disk {
         let store =
             Store { node: node.clone(), reader, applied: Arc::default(), key_snapshots: Default::default() };
         node.state().seal.get_or_init(|| log.seal().clone());
+        let changes = node.state().changes.get_or_init(|| Arc::new(dir.change_log())).clone();
+        // An empty store may follow one of another history.
+        if store.reader.checkpointed() == 0 {
+            changes.clear();
+        }
+        let recorder = Recorder::new(changes.clone());
+        writer.before_saving(move || changes.sync());
         repair::start(node, &store.reader)?;
         let (view, folder) = (store.clone(), dir.clone());
         thread::Builder::new()
@@ -108,7 +117,7 @@ impl Disk {
         let view = store.clone();
         let applier = thread::Builder::new()
             .name("applier".into())
-            .spawn(move || applier::run(&view, writer, &force_apply, &job_queue))?;
+            .spawn(move || applier::run(&view, writer, recorder, &force_apply, &job_queue))?;
         let (view, (scans, scan_queue)) = (store.clone(), mpsc::sync_channel(scanner::MAX_SCANS));
         thread::Builder::new().name("scanner".into()).spawn(move || scanner::run(&view, &scan_queue))?;
         Ok(Self {
@@ -140,7 +149,7 @@ impl Disk {
             Effect::Seal(epoch) => {
                 self.store.node.state().seal.get().expect("the disk has started").set(epoch)
             }
-            Effect::Apply { index, deliveries, .. } => self.apply(index, deliveries),
+            Effect::Apply { index, deliveries, stretch } => self.apply(index, deliveries, stretch),
             Effect::Checkpoint(checkpoint) => self.give(Job::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, origin, beyond, goal, tail, is_complete } => {
                 self.fetch_snapshot(snapshot::Request { from, origin, beyond, goal, tail, is_complete });
@@ -160,9 +169,9 @@ impl Disk {
         self.applier.unpark();
     }
 
-    fn apply(&mut self, index: Index, deliveries: Vec<Delivery>) {
+    fn apply(&mut self, index: Index, deliveries: Vec<Delivery>, stretch: Option<Box<Stretch>>) {
         self.gathered += deliveries.len();
-        self.give(Job::Apply(index, deliveries));
+        self.give(Job::Apply(index, deliveries, stretch));
         if self.gathered >= applier::FULL_BATCH {
             self.wake_applier();
         }

@@ -58,6 +58,9 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         store.set_reclaiming(full_at.is_some());
         is_reclaiming.store(full_at.is_some(), Relaxed);
         log_allowance_bytes.store(reserve.log_allowance_bytes(), Relaxed);
+        if let Some(changes) = node.state().changes.get() {
+            changes.trim(node.state().keep_changes_ms.load(Relaxed), reserve.change_log_bytes());
+        }
         if std::mem::replace(&mut unsaved_bytes, store.unsaved_bytes()) != unsaved_bytes {
             written_at = Instant::now();
         }

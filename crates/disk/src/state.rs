@@ -1,12 +1,13 @@
 //! State that the disk threads share with each other and show to operators.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use skein_env::sync::Mutex;
 use skein_env::thread::Thread;
 use skein_protocol::Delivery;
 use skein_seal::Seal;
+use skein_storage::ChangeLog;
 
 use crate::activity::Activity;
 use crate::reads::{Read, Reads};
@@ -29,6 +30,10 @@ pub struct DiskState {
     pub forces_all: AtomicBool,
     /// The log's seal, once the threads have started.
     pub seal: OnceLock<Seal>,
+    /// The change log, likewise.
+    pub changes: OnceLock<Arc<ChangeLog>>,
+    /// For how long that keeps changes. The host sets it.
+    pub keep_changes_ms: AtomicU64,
 }
 
 impl DiskState {

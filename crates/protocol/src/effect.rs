@@ -134,6 +134,8 @@ pub enum Event {
     Controlling(TxnId, Box<Control>),
     /// Its [order](crate::Replica::move_slots) has ended. This is always reported.
     Moved(Result<MoveReport, MoveError>),
+    /// The [mark](crate::Replica::make_mark) with this number has been made at this counter, or has failed. This is always reported.
+    Marked(u64, Option<u64>),
     /// It has learned a final timestamp.
     Final(TxnId, Timestamp),
     /// It has learned an outcome.

@@ -69,6 +69,8 @@ pub(crate) struct EventLoop {
     initializations: Vec<(Origin, oneshot::Sender<Option<Origin>>)>,
     /// Who waits for the end of the replica's order to move slots.
     moved: Option<oneshot::Sender<Result<MoveReport, MoveError>>>,
+    /// Who waits for each mark, by its number.
+    marking: Vec<(u64, oneshot::Sender<u64>)>,
     /// The map that the frontends have.
     slots: SlotMap,
     /// When the replica will know who leads each shard, if clients are waiting for that.
@@ -115,6 +117,7 @@ impl EventLoop {
         let (requests, leaders_found_us, publish_us, cpu_read) = (Vec::new(), u64::MAX, 0, (0, 0));
         Self {
             moved: None,
+            marking: Vec::new(),
             slots: handles.connector.membership.config.slot_map(),
             handles,
             replica,
@@ -274,6 +277,8 @@ impl EventLoop {
                 Ok(()) => self.moved = Some(reply),
                 Err(error) => _ = reply.send(Err(error)),
             },
+            Mail::Tick(tick) => self.replica.tick(tick),
+            Mail::Mark(shards, reply) => self.marking.extend(self.replica.make_mark(shards).zip(Some(reply))),
             Mail::Leave => self.replica.leave(),
         }
     }
@@ -342,6 +347,7 @@ impl EventLoop {
                     }
                     self.moved.take().into_iter().for_each(|reply| _ = reply.send(result));
                 }
+                Effect::Report(Event::Marked(number, at)) => answer_mark(&mut self.marking, number, at),
                 Effect::Report(Event::DiskLoss(loss)) => tracing::warn!("{loss}"),
                 Effect::Report(Event::OtherDiskFilled) => tracing::warn!(
                     "has run on another disk since it last used this one, which counts as lost until it has caught up"
@@ -366,4 +372,9 @@ async fn check_alive(connector: Arc<Connector>, event_loop: Mailbox<Mail>, peer:
     if connector.open(peer, Purpose::Ping).await.is_ok() && !connector.is_cut() {
         event_loop.post(Mail::Alive { asked_us });
     }
+}
+
+fn answer_mark(marking: &mut Vec<(u64, oneshot::Sender<u64>)>, number: u64, counter: Option<u64>) {
+    let reply = marking.extract_if(.., |(other, _)| *other == number).next();
+    reply.zip(counter).into_iter().for_each(|((_, reply), counter)| _ = reply.send(counter));
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use skein_data::{ShardId, Walk};
 use skein_protocol::{
-    Admission, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS,
+    Admission, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS, Tick,
 };
 use tokio::sync::oneshot;
 
@@ -66,6 +66,10 @@ pub(crate) enum Mail {
     },
     /// An operator has this leader give slots away.
     Move(MoveOrder, oneshot::Sender<Result<MoveReport, MoveError>>),
+    /// Somebody reads the shard's changes.
+    Tick(Tick),
+    /// A backup wants an exact cut of these shards. The reply is its counter, and is dropped if there is none.
+    Mark(Vec<ShardId>, oneshot::Sender<u64>),
     /// The node is about to stop.
     Leave,
 }

@@ -5,6 +5,7 @@
 //! reserve     disk space for deleting data when the disk is full
 //! log/
 //! store/
+//! changes/    what the feed and backups read, while they do
 //! *.note      whatever else the node wants to remember, and can do without
 //! quarantine/ earlier logs and stores
 //! rebuild     if present, the next start swaps the log and the store for empty ones
@@ -175,6 +176,11 @@ impl DataDir {
         Quarantine { folder: self.path.join(QUARANTINE) }
     }
 
+    /// Opens its change log.
+    pub fn change_log(&self) -> crate::ChangeLog {
+        crate::ChangeLog::open(&self.path)
+    }
+
     /// Its reserve of disk space.
     pub fn reserve(&self) -> crate::Reserve {
         crate::Reserve::new(&self.path)
@@ -237,6 +243,7 @@ impl DataDir {
                 || ((name == REBUILD || name == reserve::FILE) && is_empty_file())
                 || text.strip_suffix(".note").is_some_and(|note| self.note(note).is_some())
                 || text.ends_with(".note.new")
+                || name == crate::change_log::FOLDER
         };
         Ok(entries.into_iter().find(|entry| !is_expected(entry)).map(|entry| entry.file_name()))
     }

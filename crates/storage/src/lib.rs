@@ -24,6 +24,7 @@
 //! | Copy it all to a peer | [`Reader::export`], [`Reader::stage`], [`Writer::install`] |
 //! | Find and mend damage | [`Reader::scrub`], [`Reader::repair`], [`Reader::answer_repair`] |
 
+mod change_log;
 mod compression;
 mod data_dir;
 mod error;
@@ -38,6 +39,7 @@ mod quarantine;
 mod reserve;
 mod store;
 
+pub use change_log::{ChangeLog, Gap};
 pub use data_dir::{DataDir, Loaded, ORIGIN_NOTE};
 pub use error::Error;
 pub use identity::{IDENTITY, format};

@@ -86,6 +86,11 @@ impl Reserve {
         least_bytes.max(if self.is_full { 0 } else { self.free_bytes / 32 })
     }
 
+    /// How large the [change log](crate::ChangeLog) may be. It has shrunk to nothing before the disk is full.
+    pub fn change_log_bytes(&self) -> u64 {
+        if self.is_full { 0 } else { self.free_bytes.saturating_sub(3 * self.margin_bytes) / 4 }
+    }
+
     /// Takes, resizes or gives up the reserve, and returns whether the disk is full. `data_bytes` is the size of the store,
     /// `reclaim_bytes` is what it needs to reclaim space, and `write_failed` says that a write has found no room since the
     /// last call.

@@ -7,6 +7,7 @@ mod demo;
 mod diagnostics;
 mod down;
 mod fault;
+mod feed;
 mod format;
 mod import;
 mod init;
@@ -45,6 +46,8 @@ pub enum Command {
     Hot(QueryArgs),
     /// Copy the keys of an RDB file, of JSON lines, or of a running Redis, Valkey or Skein into a cluster
     Import(import::Args),
+    /// Print every transaction that changes anything as a line of JSON, in a serial order, until stopped
+    Feed(feed::Args),
     /// Inject or remove a fault on one node of a cluster on this machine
     Fault(fault::Args),
     /// Prepare a data folder for a new deployment, and print its id
@@ -81,6 +84,7 @@ impl Command {
             Self::Stuck(args) => diagnostics::stuck(args),
             Self::Hot(args) => diagnostics::hot(args),
             Self::Import(args) => import::run(args),
+            Self::Feed(args) => feed::run(args),
             Self::Fault(args) => fault::run(args),
             Self::Format(args) => format::run(args),
             Self::Init(args) => init::run(args),

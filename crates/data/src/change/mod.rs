@@ -23,6 +23,8 @@ pub struct Change {
     pub timestamp: Timestamp,
     /// The block of the shard's log that has delivered it. Exactly the checkpoints from that block on have it.
     pub index: u64,
+    /// When it was proposed or dated, by its leader's wall clock.
+    pub unix_ms: u64,
     /// A deadline of this shard, less this, is a Unix time.
     pub offset_ms: i64,
     /// It has first removed all the shard's keys. The rest is what it has done afterwards.
@@ -104,7 +106,12 @@ impl Change {
         writes: &[Write],
         view: &impl View,
     ) -> Option<Self> {
-        let mut change = Self { timestamp, offset_ms: window.offset_ms, ..Self::default() };
+        let mut change = Self {
+            timestamp,
+            unix_ms: window.time().unix_ms(),
+            offset_ms: window.offset_ms,
+            ..Self::default()
+        };
         if let Some(Control { handover, action }) = part.control() {
             let flips = matches!(action, ControlOp::Flip { .. }) && edits::is_applied(verdicts);
             return flips.then_some(Self { flip: Some(*handover), ..change });

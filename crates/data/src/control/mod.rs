@@ -85,15 +85,32 @@ pub enum ControlOp {
     },
     /// At `handover.from`: takes it that the slots went to `handover.to` at this epoch. Only a shard that has lost commits needs that.
     Adopt(Timestamp),
+    /// At these shards: changes nothing, and outputs its counter, at which a cut respects real time. It locks all slots, so no later write is
+    /// answered before every shard's clock has passed it. Like a read of several shards, it may be given up even after a vote.
+    Mark(Vec<ShardId>),
 }
 
 impl Control {
+    /// A [mark](ControlOp::Mark) of these shards.
+    pub fn mark(shards: Vec<ShardId>) -> Self {
+        Self {
+            handover: Handover { first: 0, last: crate::SLOTS - 1, from: 0, to: 0 },
+            action: ControlOp::Mark(shards),
+        }
+    }
+
+    /// Whether it is one.
+    pub fn is_mark(&self) -> bool {
+        matches!(self.action, ControlOp::Mark(_))
+    }
+
     /// Its destinations.
     pub fn shards(&self) -> Vec<ShardId> {
         let Handover { from, to, .. } = self.handover;
         match self.action {
             ControlOp::Begin | ControlOp::Flip { .. } => vec![from, to],
             ControlOp::Load { .. } => vec![to],
+            ControlOp::Mark(ref shards) => shards.clone(),
             ControlOp::Cancel(_, shard) => vec![shard],
             ControlOp::Seal(_) | ControlOp::Drop { .. } | ControlOp::Adopt(_) => vec![from],
         }
@@ -105,6 +122,7 @@ impl Control {
     pub fn locked_slots(&self) -> Option<RangeInclusive<u16>> {
         match self.action {
             ControlOp::Seal(_) | ControlOp::Adopt(_) => Some(self.handover.slots()),
+            ControlOp::Mark(_) => Some(self.handover.slots()),
             ControlOp::Cancel(_, shard) if shard == self.handover.from => Some(self.handover.slots()),
             _ => None,
         }

@@ -144,6 +144,7 @@ impl Ownership {
         let (slots, is_source) = (handover.slots(), handover.from == self.shard);
         let named = |id: &MoveId| self.state.moving.filter(|moving| moving.id == *id);
         let fits = match action {
+            ControlOp::Mark(_) => true,
             _ if !self.map.has(&slots, handover.to) => false,
             ControlOp::Begin if self.state.moving.is_some() || handover.from == handover.to => false,
             ControlOp::Begin if is_source => self.owns(slots),
@@ -192,6 +193,7 @@ impl Ownership {
                 self.learn(&[SlotRange { first, last, owner: to, epoch: timestamp }]);
             }
             ControlOp::Cancel(..) => self.end_move(),
+            ControlOp::Mark(_) => {}
             ControlOp::Drop { ends, .. } => {
                 state.leftovers.retain(|left| Some(*left) != ends.map(|id| Leftovers { id, first, last }))
             }

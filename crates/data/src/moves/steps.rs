@@ -16,7 +16,7 @@ impl Control {
     /// What it outputs if it fits.
     pub fn outputs(&self, window: TokenWindow, timestamp: Timestamp) -> Vec<(u32, Output)> {
         match self.action {
-            ControlOp::Begin => vec![(0, Output::Integer(timestamp.counter as i64))],
+            ControlOp::Begin | ControlOp::Mark(_) => vec![(0, Output::Integer(timestamp.counter as i64))],
             ControlOp::Load { .. } => vec![(0, Output::Integer(window.now_ms as i64))],
             _ => Vec::new(),
         }

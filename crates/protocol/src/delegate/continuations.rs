@@ -21,7 +21,7 @@ pub(super) enum Requester {
     Postponed(u64),
     /// The job deletes expired keys in the background.
     ActiveExpiry,
-    /// The job is a step of a move, which the mover knows by this number.
+    /// The job is a step of a move or a mark, which its sender knows by this number.
     Mover(u64),
 }
 
@@ -214,6 +214,17 @@ impl Delegate {
             Requester::Walker(walker) => {
                 self.leave_snapshots(&walker.walk, walker.walk.end, cx);
                 cx.emit(Effect::Reply(walker.ticket, result));
+            }
+            Requester::Mover(number) if job.parts[0].1.control().is_some_and(Control::is_mark) => {
+                let counter = match &result {
+                    Ok(Answer::Committed(outputs))
+                        if let [(_, Output::Integer(counter)), ..] = outputs[..] =>
+                    {
+                        Some(counter as u64)
+                    }
+                    _ => None,
+                };
+                cx.report(Event::Marked(number, counter));
             }
             Requester::Mover(number) => self.control_answers.push((number, result)),
             Requester::Postponed(number) => self.on_expired(number, result, cx),

@@ -15,18 +15,19 @@ use crate::{Stretch, Tick};
 const MAX_TICK: u64 = 1 << 62;
 
 impl Scheduler {
-    pub(super) fn on_tick(&mut self, tick: Tick, env: &mut Env) {
-        if !env.group.is_log_full(env.cx) {
-            let entry = self.tick_entry(tick, env.cx);
-            env.log(entry);
-            env.group.hurry();
+    pub(super) fn on_tick(&mut self, Tick { at_least, keep_ms, nonce }: Tick, env: &mut Env) {
+        if env.group.is_log_full(env.cx) {
+            return;
         }
-    }
-
-    pub(super) fn tick_entry(&mut self, Tick { at_least, keep_ms, nonce }: Tick, cx: &Context) -> Entry {
-        let clock = self.leader.next_timestamp(cx.wall_us.max(at_least.min(MAX_TICK))).counter;
-        let window = self.timekeeper.window(cx);
-        Entry::Tick { clock, window, records_until_ms: window.now_ms.saturating_add(keep_ms), nonce }
+        let clock = self.leader.next_timestamp(env.cx.wall_us.max(at_least.min(MAX_TICK))).counter;
+        let window = self.timekeeper.window(env.cx);
+        env.log(Entry::Tick {
+            clock,
+            window,
+            records_until_ms: window.now_ms.saturating_add(keep_ms),
+            nonce,
+        });
+        env.group.hurry();
     }
 }
 

@@ -176,7 +176,8 @@ impl Scheduler {
             (env.group.log().tail().index + 1, self.open.get(&id).map(|open| open.part.clone()));
         let leftovers = self.slots.ownership.state().leftovers.len();
         let has_committed = || decision.verdicts.iter().all(|verdict| matches!(verdict, Verdict::Yes(_)));
-        let control = part.as_ref().and_then(|part| part.control()).filter(|_| has_committed());
+        let control =
+            part.as_ref().and_then(|part| part.control()).filter(|it| !it.is_mark() && has_committed());
         if let Some(control) = control {
             self.deliver_control(control, decision.timestamp, index, env.cx);
             // The mover's next step may wait for this block to commit.

@@ -17,7 +17,7 @@ use self::janitor::Janitor;
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{Env, Scheduler};
-use crate::{Effect, Event, Index, MoveError, MoveOrder, Refusal};
+use crate::{Effect, Event, Index, MoveError, MoveOrder, Refusal, Request, Tick};
 
 /// Names a control or an export that is under way.
 type Errand = u64;
@@ -55,6 +55,15 @@ fn take<T>(results: &mut Vec<(Errand, T)>, errand: Errand) -> Option<T> {
 
 impl Tools<'_, '_> {
     fn send(&mut self, control: Control) -> Errand {
+        // Whoever reads this shard's changes will need the target's from the flip on, even if it is away until then.
+        let (table, cx) = (self.env.txn_table, &mut *self.env.cx);
+        if table.records()
+            && control.handover.to != cx.me.shard
+            && control.shards().contains(&control.handover.to)
+        {
+            let tick = Tick { keep_ms: table.records_until_ms - table.window.now_ms, ..Tick::default() };
+            cx.send(self.env.directory.leader(control.handover.to), Request::Tick(tick));
+        }
         *self.last_errand += 1;
         self.unsent.push_back((*self.last_errand, control));
         *self.last_errand
@@ -120,6 +129,12 @@ impl Mover {
         let margin_ms = self.margin.filter(|&(first, _)| first == order.first).map_or(0, |(_, ms)| ms);
         self.attempt = Some(Attempt::new(order, margin_ms, cx));
         Ok(())
+    }
+
+    /// A number for a control that the mover does not send itself.
+    pub fn next_errand(&mut self) -> u64 {
+        self.last_errand += 1;
+        self.last_errand
     }
 
     pub fn on_exported(&mut self, errand: u64, exported: Exported) {

@@ -1,5 +1,7 @@
 //! What a replica's host asks of it for those who read its shard's changes.
 
+use skein_data::{Control, ShardId};
+
 use super::Replica;
 use crate::{NodeId, Request, Tick};
 
@@ -10,5 +12,16 @@ impl Replica {
         if let Some(replica) = self.group.known_leader().and_then(|ballot| ballot.owner) {
             self.cx.send(NodeId { replica, ..self.cx.me }, Request::Tick(tick));
         }
+    }
+
+    /// Starts to make a [mark](skein_data::ControlOp::Mark) of these shards, which must be in order. Unless that fails at once, it returns a number,
+    /// and one [`Event::Marked`](crate::Event::Marked) follows.
+    pub fn make_mark(&mut self, shards: Vec<ShardId>) -> Option<u64> {
+        if *shards.last()? >= self.slot_map().shards() || !self.delegate.has_room(&self.cx) {
+            return None;
+        }
+        let number = self.mover.next_errand();
+        self.delegate.control(number, Control::mark(shards), &self.cx);
+        Some(number)
     }
 }

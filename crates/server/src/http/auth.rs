@@ -1,7 +1,7 @@
 //! TLS and Basic authentication for the HTTP port.
 //!
 //! Authorization goes by method, so that a new route cannot be left unprotected: any user may `GET`, and only an admin
-//! may `POST`. Only the [probes] answer without a password.
+//! may `POST`. Only the [probes] answer without a password. All that is under [`COPYING`] shows data, and needs a right of its own.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ use tokio::net::TcpListener;
 
 use super::probes;
 use crate::net::preauth::{self, LOGIN_TIMEOUT};
+
+const COPYING: [&str; 2] = ["/changes", "/backup"];
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
@@ -45,6 +47,7 @@ pub(super) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
 
 async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Next) -> Response {
     let (headers, changes) = (request.headers(), !request.method().is_safe());
+    let copies = COPYING.iter().any(|prefix| request.uri().path().starts_with(prefix));
     match keys.as_ref().map_or(Some(Rights::Admin), |keys| authenticate(keys, headers)) {
         // The body is left out, because it names nodes.
         None if probes::is_probe(&request) => next.run(request).await.status().into_response(),
@@ -52,7 +55,10 @@ async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Ne
             let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Skein\"")];
             (StatusCode::UNAUTHORIZED, challenge, "give the name and password of a user\n").into_response()
         }
-        Some(rights) if changes && rights < Rights::Admin => {
+        Some(rights) if copies && !rights.may_copy() => {
+            (StatusCode::FORBIDDEN, "this needs a user with the backup or admin role\n").into_response()
+        }
+        Some(rights) if changes && !copies && rights < Rights::Admin => {
             (StatusCode::FORBIDDEN, "this needs a user with the admin role\n").into_response()
         }
         Some(_) if changes && is_from_another_site(headers) => {

@@ -103,6 +103,7 @@ impl Collector for Metrics {
             ConstGauge::new(1).encode(waits.encode_family(&labels)?)?;
         }
 
+        encode_readers(&mut encoder, node)?;
         let received = peers.received.into_iter().map(|(kind, count)| (kind.to_owned(), count));
         encode_kinds(
             &mut encoder,
@@ -112,6 +113,26 @@ impl Collector for Metrics {
         )?;
         encode_marks(&mut encoder, marks)
     }
+}
+
+fn encode_readers(encoder: &mut DescriptorEncoder, node: &Observer) -> fmt::Result {
+    let help = "How far a feed or a backup was behind when it last asked this node, and the time since.";
+    let mut lags = encoder.encode_descriptor("skein_feed_lag_seconds", help, None, MetricType::Gauge)?;
+    for (reader, lag_us) in
+        node.readers.lags_us(node.membership.config.keep_changes.as_micros() as u64, clock::now())
+    {
+        ConstGauge::new(lag_us as f64 / 1e6).encode(lags.encode_family(&[("reader", reader)])?)?;
+    }
+    let (help, bytes) = (
+        "The size of the changes kept for feeds and backups.",
+        node.disk.changes.get().map_or(0, |log| log.bytes()),
+    );
+    ConstGauge::new(bytes as i64).encode(encoder.encode_descriptor(
+        "skein_change_log_bytes",
+        help,
+        None,
+        MetricType::Gauge,
+    )?)
 }
 
 /// The replicas that a recovery lacks, each with the command that would go on without it.

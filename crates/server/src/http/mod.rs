@@ -1,6 +1,7 @@
 //! The HTTP port, for operators and their tools.
 
 mod auth;
+mod changes;
 mod dashboard;
 mod metrics;
 mod moves;
@@ -33,6 +34,7 @@ pub(crate) async fn serve(
     listener: TcpListener,
 ) {
     let router = dashboard::routes()
+        .merge(changes::routes())
         .route("/status", get(async |State(node): State<Arc<Observer>>| Json(node.status())))
         .route("/config", get(async |State(node): State<Arc<Observer>>| Json(node.membership.current())))
         .route(probes::READINESS, get(probes::readiness))

@@ -8,6 +8,7 @@ pub(crate) mod files;
 pub(crate) mod monitor;
 mod observer;
 pub(crate) mod overview;
+pub(crate) mod readers;
 pub(crate) mod stuck;
 
 pub(crate) use self::observer::{MonitorReport, Observer};

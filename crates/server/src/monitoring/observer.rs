@@ -33,6 +33,7 @@ pub(crate) struct Observer {
     /// The first end among its certificates, if it is locked.
     pub expiry: Option<Expiry>,
     pub report: Mutex<MonitorReport>,
+    pub readers: super::readers::Readers,
 }
 
 /// The result of the monitor's last check.

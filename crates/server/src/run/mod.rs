@@ -5,6 +5,7 @@ mod stopping;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use skein_config::Config;
 use skein_disk::{Disk, DiskState, ForceApply, Host};
@@ -104,7 +105,9 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
         shutdown,
         expiry: keys.as_deref().and_then(Keys::expiry),
         report: Default::default(),
+        readers: Default::default(),
     });
+    host.state.keep_changes_ms.store(config.keep_changes.as_millis() as u64, Relaxed);
     // Loading can take long, and a liveness probe must be answered meanwhile.
     tokio::spawn(http::serve(observer.clone(), security, keys.clone(), http));
 

@@ -246,6 +246,7 @@ impl Flusher<'_> {
     fn flush(&mut self, pending: &Arc<PendingFlush>) -> Result<(), Error> {
         let began = Instant::now();
         let runs = self.write_runs(pending)?;
+        self.store.before_saving.get().inspect(|prepare| prepare());
         self.store.versions.commit_flush(pending, runs, &self.store.memtable)?;
         tracing::debug!(bytes = pending.bytes, took_ms = began.elapsed().as_millis(), "flushed");
         (self.wants_pass, self.estimated_idle) = (true, None);

@@ -108,6 +108,7 @@ pub(crate) fn open(
         earliest_ms: 0.into(),
         dirty_bytes: 0.into(),
         found_no_room: false.into(),
+        before_saving: Default::default(),
     });
     let opened = store.versions.manifest();
     let flusher = thread::Builder::new().name("store-flush".into());
@@ -162,6 +163,11 @@ impl Writer {
     /// The memory taken by the writes since the last checkpoint. Only a checkpoint frees it.
     pub fn dirty_bytes(&self) -> u64 {
         self.dirty_bytes
+    }
+
+    /// Has a background thread call `prepare` before it saves each checkpoint. Only the first call counts.
+    pub fn before_saving(&self, prepare: impl Fn() + Send + Sync + 'static) {
+        self.store.before_saving.get_or_init(|| Box::new(prepare));
     }
 
     /// Starts saving all writes so far together with `checkpoint`, atomically.

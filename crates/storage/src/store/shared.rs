@@ -1,7 +1,7 @@
 //! The state that the store's readers, its writer and its background threads share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use super::manifest::Manifest;
 use super::memtable::Memtable;
@@ -19,6 +19,8 @@ pub(super) struct Store {
     pub dirty_bytes: AtomicU64,
     /// A flush has failed because the disk was full.
     pub found_no_room: AtomicBool,
+    /// See [`Writer::before_saving`](super::Writer::before_saving).
+    pub before_saving: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Store {

@@ -218,6 +218,7 @@ impl Checkers {
                 self.genuineness.on_multicast(*id, *ticket);
                 self.history.on_multicast(*id, *ticket)
             }
+            Event::Marked(..) => Ok(()),
             Event::Controlling(id, control) => {
                 self.genuineness.on_controlling(*id, control);
                 self.history.on_controlling(*id);

@@ -211,6 +211,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),
         Event::Multicast(id, ticket) => format!("multicasts #{ticket} as {id:?}"),
         Event::Expiring(id, expiry) => format!("multicasts {id:?}: {}", list(&expiry.steps, step)),
+        Event::Marked(_, counter) => format!("has made a mark at {counter:?}"),
         Event::Controlling(id, control) => format!("multicasts {id:?}: {control:?}"),
         Event::Moved(result) => format!("ends its order: {result:?}"),
         Event::Final(id, timestamp) => format!("knows the final timestamp of {id:?}: {timestamp:?}"),

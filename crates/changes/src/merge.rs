@@ -1,0 +1,245 @@
+//! Merging the shards' frames into whole transactions, in the order of their timestamps.
+//!
+//! 1. A transaction comes out once every shard that is read has resolved its timestamp. Then all its parts are in, and nothing can precede it.
+//! 2. The shards that own slots are read. A flip adds its target before it comes out, and a shard is dropped once it has no slots and no changes left.
+//! 3. A shard's origin never changes. A new one may have lost transactions that have come out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use skein_data::{Change, Edit, ShardId, Timestamp};
+use skein_format::Stretch;
+use smallvec::SmallVec;
+
+use crate::cursor::Scope;
+use crate::{Cursor, Frame, Want};
+
+/// How much of one shard's changes a merge holds by default, as they are encoded.
+const ROOM_BYTES: usize = 64 << 20;
+
+/// A shard that is ahead of the others is read until it has this part of its room.
+const READ_AHEAD_SHARE: usize = 32;
+
+/// All that one transaction, or one batch, has changed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Commit {
+    /// Its final timestamp.
+    pub timestamp: Timestamp,
+    /// The shards on which it has changed anything, in order.
+    pub parts: SmallVec<[(ShardId, Change); 1]>,
+    /// The place after it.
+    pub cursor: Cursor,
+}
+
+impl Commit {
+    /// Whether it has removed all keys, before its edits.
+    pub fn flushes(&self) -> bool {
+        self.parts.iter().any(|(_, change)| change.flushes)
+    }
+
+    /// The edits of all its shards, by member, and within each in the order of the commands.
+    pub fn into_edits(self) -> Vec<Edit> {
+        let mut parts = self.parts.into_iter().map(|(_, change)| change.edits);
+        let mut edits = parts.next().unwrap_or_default();
+        edits.extend(parts.flatten());
+        edits.sort_by_key(|edit| (edit.member, edit.position));
+        edits
+    }
+}
+
+/// Some shard has been recovered by force since the cursor was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NewOrigin;
+
+/// The state of one reader.
+#[derive(Clone, Debug)]
+pub struct Merge {
+    cursor: Cursor,
+    shards: BTreeMap<ShardId, Shard>,
+    /// The shards' origins have been found to be the cursor's.
+    is_verified: bool,
+    /// The cursor does not name the shards that are read now.
+    is_rescoped: bool,
+    latest: u64,
+    room_bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Shard {
+    /// The merge has every change up to `above`, and every one up to `after` that is not over the ceiling.
+    want: Want,
+    pending: BTreeMap<Timestamp, (Change, usize)>,
+    pending_bytes: usize,
+    /// The changes with larger counters did not fit, and will be read again. A transaction in doubt can hold back any amount.
+    ceiling: u64,
+    last: Option<Stretch>,
+    /// The flip for which it was added.
+    needed_for: Timestamp,
+}
+
+impl Shard {
+    fn new(above: u64, needed_for: Timestamp) -> Self {
+        let want = Want { above, after: 0 };
+        Self { want, pending: BTreeMap::new(), pending_bytes: 0, ceiling: u64::MAX, last: None, needed_for }
+    }
+
+    /// Forgets the later half of the changes that are not resolved.
+    fn make_room(&mut self) {
+        let unresolved = self.pending.range(Cursor::end_of(self.want.above)..);
+        if let Some((middle, _)) = unresolved.clone().nth(unresolved.count() / 2) {
+            self.ceiling = middle.counter;
+            let forgotten = self.pending.split_off(&Cursor::end_of(self.ceiling));
+            self.pending_bytes -= forgotten.values().map(|(_, bytes)| bytes).sum::<usize>();
+        }
+    }
+
+    /// Whether it has no change after `position`, unless a later flip gives it slots.
+    fn is_spent(&self, position: Timestamp) -> bool {
+        self.last.is_some_and(|last| {
+            !last.has_slots && last.resolved >= position.counter && last.to.index == self.want.after
+        }) && self.pending.is_empty()
+            && self.ceiling == u64::MAX
+            && position >= self.needed_for
+    }
+}
+
+impl Merge {
+    /// Goes on from `cursor`.
+    pub fn new(cursor: Cursor) -> Self {
+        Self::with_room(cursor, ROOM_BYTES)
+    }
+
+    /// The same, and holds about this much of each shard's changes.
+    pub fn with_room(cursor: Cursor, room_bytes: usize) -> Self {
+        let shards =
+            cursor.shards().map(|shard| (shard, Shard::new(cursor.passed(), Timestamp::default()))).collect();
+        Self { cursor, shards, is_verified: false, is_rescoped: false, latest: 0, room_bytes }
+    }
+
+    /// The place up to which everything has come out.
+    pub fn cursor(&self) -> &Cursor {
+        &self.cursor
+    }
+
+    /// The largest counter of any change that it has seen. Shards whose clocks are behind that need a tick.
+    pub fn latest(&self) -> u64 {
+        self.latest
+    }
+
+    /// The shards whose frames it has room for, and what it lacks of each.
+    pub fn wants(&self) -> impl Iterator<Item = (ShardId, Want)> {
+        let slowest = self.shards.values().map(|shard| shard.want.above).min();
+        let has_room = move |shard: &Shard| {
+            Some(shard.want.above) == slowest || shard.pending_bytes <= self.room_bytes / READ_AHEAD_SHARE
+        };
+        self.shards.iter().filter(move |(_, shard)| has_room(shard)).map(|(&id, shard)| (id, shard.want))
+    }
+
+    /// The last stretch that each shard has sent, if any.
+    pub fn stretches(&self) -> impl Iterator<Item = Option<Stretch>> + Clone {
+        self.shards.values().map(|shard| shard.last)
+    }
+
+    /// Takes in a frame from any replica of the shard. One that does not follow on what the merge has is ignored.
+    pub fn add(&mut self, id: ShardId, Frame { stretch, changes }: Frame) -> Result<(), NewOrigin> {
+        let Some(shard) = self.shards.get_mut(&id) else { return Ok(()) };
+        if shard.last.is_some_and(|last| last.origin != stretch.origin) {
+            return Err(NewOrigin);
+        }
+        if !shard.want.is_past(stretch.from) || stretch.to.index < shard.want.after {
+            return Ok(());
+        }
+        let Cursor { timestamp: position, member, .. } = self.cursor;
+        for (mut change, bytes) in changes {
+            let timestamp = change.timestamp;
+            let is_new = change.index > shard.want.after && timestamp.counter > shard.want.above;
+            if timestamp == position {
+                change.edits.retain(|edit| Some(edit.member) > member);
+            }
+            if is_new
+                && timestamp.counter <= shard.ceiling
+                && (timestamp > position || (timestamp == position && member.is_some()))
+            {
+                self.latest = self.latest.max(timestamp.counter);
+                shard.pending.entry(timestamp).or_insert_with(|| {
+                    shard.pending_bytes += bytes;
+                    (change, bytes)
+                });
+            }
+        }
+        let above = stretch.resolved.min(shard.ceiling).max(shard.want.above);
+        (shard.want, shard.last) = (Want { above, after: stretch.to.index }, Some(stretch));
+        if shard.pending_bytes > self.room_bytes {
+            shard.make_room();
+        }
+        if above == shard.ceiling {
+            (shard.want.after, shard.ceiling) = (0, u64::MAX);
+        }
+        Ok(())
+    }
+
+    /// The next transaction, if that is known yet. If not, the cursor may still have advanced.
+    pub fn pop(&mut self) -> Result<Option<Commit>, NewOrigin> {
+        if !self.update_scope()? {
+            return Ok(None);
+        }
+        let resolved = Cursor::end_of(self.shards.values().map(|shard| shard.want.above).min().unwrap_or(0));
+        let firsts = self.shards.values().filter_map(|shard| shard.pending.first_key_value());
+        let Some((&timestamp, (first, _))) =
+            firsts.min_by_key(|(timestamp, _)| **timestamp).filter(|(first, _)| **first <= resolved)
+        else {
+            if resolved >= self.cursor.timestamp {
+                (self.cursor.timestamp, self.cursor.member) = (resolved, None);
+            }
+            return Ok(None);
+        };
+        if let Some(target) =
+            first.flip.map(|flip| flip.to).filter(|target| !self.shards.contains_key(target))
+        {
+            self.shards.insert(target, Shard::new(timestamp.counter - 1, timestamp));
+            // The target need not have recorded anything before the flip.
+            if Cursor::end_of(timestamp.counter - 1) > self.cursor.timestamp {
+                (self.cursor.timestamp, self.cursor.member) = (Cursor::end_of(timestamp.counter - 1), None);
+            }
+            self.is_rescoped = true;
+            return Ok(None);
+        }
+        let mut parts = SmallVec::new();
+        for (&id, shard) in &mut self.shards {
+            if let Some(entry) = shard.pending.first_entry().filter(|entry| *entry.key() == timestamp) {
+                let (change, bytes) = entry.remove();
+                shard.pending_bytes -= bytes;
+                parts.push((id, change));
+            }
+        }
+        (self.cursor.timestamp, self.cursor.member) = (timestamp, None);
+        Ok(Some(Commit { timestamp, parts, cursor: self.cursor.clone() }))
+    }
+
+    /// Checks the origins, drops the shards that are spent, and has the cursor name the others. Returns false while an origin is unknown.
+    fn update_scope(&mut self) -> Result<bool, NewOrigin> {
+        if !self.is_verified {
+            let Some(scope) = self.scope() else { return Ok(false) };
+            if scope != *self.cursor.scope {
+                return Err(NewOrigin);
+            }
+            self.is_verified = true;
+        }
+        let position = self.cursor.timestamp;
+        if self.shards.values().any(|shard| shard.is_spent(position)) {
+            self.shards.retain(|_, shard| !shard.is_spent(position));
+            self.is_rescoped = true;
+        }
+        if self.is_rescoped {
+            let Some(scope) = self.scope() else { return Ok(false) };
+            (self.cursor.scope, self.is_rescoped) = (Arc::new(scope), false);
+        }
+        Ok(true)
+    }
+
+    fn scope(&self) -> Option<Scope> {
+        let origins: Option<Vec<_>> =
+            self.shards.iter().map(|(&id, shard)| Some((id, shard.last?.origin))).collect();
+        Some(Scope::new(self.cursor.cluster(), &origins?))
+    }
+}

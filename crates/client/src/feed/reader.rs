@@ -1,0 +1,213 @@
+//! Polling a replica of each shard, and merging what they send.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::{Method, StatusCode};
+use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Merge, Stretch, Want};
+use skein_data::ShardId;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::error::FeedError;
+use super::replicas::{Miss, Nodes, Replicas};
+
+/// How often a replica is asked, unless it has more than one answer holds.
+const POLL_EVERY: Duration = Duration::from_millis(20);
+
+/// [`Reader::next`] returns this soon even without news.
+const BATCH_EVERY: Duration = Duration::from_millis(400);
+
+/// Asking makes a shard tick, so a replica whose log stands still for this long is cut off, stuck or without a leader.
+const STALLED_AFTER: Duration = Duration::from_millis(1_200);
+
+/// If most replicas lack some changes, the others get this long to come back.
+const GAP_AFTER: Duration = Duration::from_secs(30);
+
+/// The transactions that have come since the last batch.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// In the order of their timestamps. Some change only tokens or the owners of slots.
+    pub commits: Vec<Commit>,
+    /// No others come before this place.
+    pub cursor: Cursor,
+    /// How far the slowest shard had got, by its leader's wall clock. It is 0 until all have answered.
+    pub unix_ms: u64,
+    /// Some shard may have forgotten the tokens that were sent before this.
+    pub token_floor_ms: u64,
+}
+
+/// Reads a cluster's changes, through failovers and moves. While a shard is down it waits, since that shard could hold the next transaction.
+#[derive(Debug)]
+pub struct Reader {
+    shared: Arc<Shared>,
+    merge: Merge,
+    /// Each shard's poller, unless it is at work.
+    pollers: BTreeMap<ShardId, Option<Poller>>,
+    polls: JoinSet<(Poller, Vec<Frame>, Result<(), FeedError>)>,
+    delays: BTreeMap<ShardId, String>,
+    /// It comes after the transactions that are complete without it.
+    failure: Option<FeedError>,
+}
+
+#[derive(Debug)]
+struct Shared {
+    nodes: Arc<Nodes>,
+    name: Arc<str>,
+    /// The counter of the last cursor that the caller has dealt with.
+    position: AtomicU64,
+    /// See [`Merge::latest`].
+    latest: AtomicU64,
+}
+
+impl Reader {
+    pub(super) fn new(nodes: Arc<Nodes>, name: Arc<str>, cursor: Cursor) -> Self {
+        let failure = (cursor.cluster() != nodes.directory().cluster).then_some(FeedError::OtherCluster);
+        let shared = Arc::new(Shared { nodes, name, position: 0.into(), latest: 0.into() });
+        let (pollers, polls, delays) = Default::default();
+        Self { shared, merge: Merge::new(cursor), pollers, polls, delays, failure }
+    }
+
+    /// The next transactions, or none if half a second has passed. Nothing is lost if the call is dropped. An error is final.
+    pub async fn next(&mut self) -> Result<Batch, FeedError> {
+        self.shared.position.store(self.merge.cursor().timestamp().counter, Relaxed);
+        let (mut commits, deadline) = (Vec::new(), Instant::now() + BATCH_EVERY);
+        while commits.is_empty() {
+            self.failure.clone().map_or(Ok(()), Err)?;
+            self.start_polls();
+            let Ok(Some(polled)) = tokio::time::timeout_at(deadline, self.polls.join_next()).await else {
+                break;
+            };
+            self.failure = self.take_in(polled.expect("a poll does not panic"), &mut commits).err();
+        }
+        self.start_polls();
+        let stretches = self.merge.stretches();
+        Ok(Batch {
+            commits,
+            cursor: self.merge.cursor().clone(),
+            unix_ms: stretches.clone().map(|last| last.map_or(0, |it| it.unix_ms)).min().unwrap_or(0),
+            token_floor_ms: stretches.flatten().map(|last| last.token_floor_ms).max().unwrap_or(0),
+        })
+    }
+
+    /// The shards that have sent nothing new for some seconds, each with the last reason.
+    pub fn delays(&self) -> &BTreeMap<ShardId, String> {
+        &self.delays
+    }
+
+    fn start_polls(&mut self) {
+        for (shard, want) in self.merge.wants() {
+            let idle =
+                self.pollers.entry(shard).or_insert_with(|| Some(Poller::new(self.shared.clone(), shard)));
+            if let Some(mut poller) = idle.take() {
+                self.polls.spawn(async move {
+                    let mut frames = Vec::new();
+                    let result = poller.poll(want, &mut frames).await;
+                    (poller, frames, result)
+                });
+            }
+        }
+    }
+
+    fn take_in(
+        &mut self,
+        (poller, frames, result): (Poller, Vec<Frame>, Result<(), FeedError>),
+        commits: &mut Vec<Commit>,
+    ) -> Result<(), FeedError> {
+        let shard = poller.replicas.shard;
+        let is_wanted = self.merge.wants().any(|(wanted, _)| wanted == shard);
+        match poller
+            .trouble
+            .as_ref()
+            .filter(|trouble| is_wanted && trouble.since.elapsed() > 2 * STALLED_AFTER)
+        {
+            Some(trouble) => self.delays.insert(shard, trouble.reason.clone()),
+            None => self.delays.remove(&shard),
+        };
+        self.pollers.insert(shard, Some(poller));
+        frames.into_iter().try_for_each(|frame| self.merge.add(shard, frame))?;
+        self.shared.latest.store(self.merge.latest(), Relaxed);
+        while let Some(commit) = self.merge.pop()? {
+            commits.push(commit);
+        }
+        if is_wanted { result } else { Ok(()) }
+    }
+}
+
+/// Fetches one shard's frames.
+#[derive(Debug)]
+struct Poller {
+    shared: Arc<Shared>,
+    replicas: Replicas,
+    due: Instant,
+    /// The last stretch that was news, and when it came or the replica was changed.
+    last: (Stretch, Instant),
+    trouble: Option<Trouble>,
+}
+
+/// What has happened since a replica last sent news.
+#[derive(Debug)]
+struct Trouble {
+    since: Instant,
+    reason: String,
+    /// The replicas that lack changes.
+    gaps: BTreeSet<String>,
+}
+
+impl Poller {
+    fn new(shared: Arc<Shared>, shard: ShardId) -> Self {
+        let (replicas, now) = (Replicas::new(shared.nodes.clone(), shard), Instant::now());
+        Self { shared, replicas, due: now, last: (Stretch::default(), now), trouble: None }
+    }
+
+    /// Asks one replica once, and turns to another if that is of no use.
+    async fn poll(&mut self, want: Want, frames: &mut Vec<Frame>) -> Result<(), FeedError> {
+        tokio::time::sleep_until(self.due).await;
+        self.due = Instant::now() + POLL_EVERY;
+        let (address, count) = self.replicas.current();
+        let Err(miss) = self.fetch(want, frames).await else { return Ok(()) };
+        let new = || Trouble { since: Instant::now(), reason: String::new(), gaps: BTreeSet::new() };
+        let Trouble { since, reason, gaps } = self.trouble.get_or_insert_with(new);
+        match miss {
+            Miss::Fatal(error) => return Err(error),
+            Miss::Passing(text) => *reason = text,
+            Miss::Gap => gaps.extend(address),
+        }
+        if gaps.len() >= count.max(1) || (gaps.len() > count / 2 && since.elapsed() > GAP_AFTER) {
+            return Err(FeedError::Gap(self.replicas.shard));
+        }
+        self.replicas.give_up().await;
+        (self.due, self.last.1) = (Instant::now(), Instant::now());
+        Ok(())
+    }
+
+    async fn fetch(
+        &mut self,
+        want @ Want { above, after }: Want,
+        frames: &mut Vec<Frame>,
+    ) -> Result<(), Miss> {
+        let Shared { name, position, latest, .. } = &*self.shared;
+        let request =
+            format!("read/{above}/{after}/{}/{name}/{}", latest.load(Relaxed), position.load(Relaxed));
+        let (status, body) = self.replicas.ask(Method::GET, &request, Bytes::new()).await?;
+        let mut rest = &body[..];
+        frames.extend(std::iter::from_fn(|| Frame::take(&mut rest)));
+        // A damaged frame is a gap too.
+        let last = frames.last().filter(|_| status == StatusCode::OK).ok_or(Miss::Gap)?.stretch;
+        if body.len() as u64 >= ENOUGH_BYTES {
+            self.due = Instant::now();
+        }
+        let (earlier, heard) = self.last;
+        // A replica that falls behind shows in the shard's time, which passes more slowly in its frames.
+        let keeps_up = || 2 * u128::from(last.now_ms.abs_diff(earlier.now_ms)) >= heard.elapsed().as_millis();
+        if !want.is_past(last.to) && (body.len() as u64 >= ENOUGH_BYTES || keeps_up()) {
+            (self.last, self.trouble, self.replicas.failures) = ((last, Instant::now()), None, 0);
+        } else if heard.elapsed() > STALLED_AFTER {
+            return Err(Miss::Passing("it commits nothing".to_owned()));
+        }
+        Ok(())
+    }
+}

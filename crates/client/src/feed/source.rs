@@ -1,0 +1,170 @@
+//! Finding a cluster, and a place in its order from which to read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hyper::Method;
+use serde::de::DeserializeOwned;
+use skein_changes::{Cursor, Directory, Stretch, UNNAMED, is_reader_name};
+use skein_data::{ShardId, Timestamp};
+use tokio::task::JoinSet;
+
+use super::error::FeedError;
+use super::reader::Reader;
+use super::replicas::{Miss, Nodes, Replicas};
+use crate::{Command, Connection, Credentials};
+
+/// How long a start waits for a node or a shard that does not answer.
+const START_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The next seed is asked too if the earlier ones have not answered by then.
+const SEED_DELAY: Duration = Duration::from_millis(50);
+
+/// A cluster, as the source of its changes. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Source {
+    pub(super) nodes: Arc<Nodes>,
+    name: Arc<str>,
+}
+
+impl Source {
+    /// Finds the cluster by the first of `seeds` (client ports, as `host:port`) that answers.
+    pub async fn connect(
+        seeds: impl IntoIterator<Item = impl ToString>,
+        credentials: Option<Credentials>,
+    ) -> Result<Self, FeedError> {
+        Self::find(seeds, credentials, |seed, credentials| async move {
+            let info = async {
+                let mut connection = Connection::open_as(&seed, credentials.as_ref()).await?;
+                connection.call(&[Command::new("INFO")]).await?.into_value()
+            };
+            let info = info.await.map_err(|error| Miss::Passing(error.to_string()))?.unwrap_or_default();
+            let info = String::from_utf8_lossy(&info);
+            let address = info.lines().find_map(|line| line.strip_prefix("skein_http:"));
+            let address = address.ok_or_else(|| Miss::Passing(format!("{seed} is not a node of Skein")))?;
+            Nodes::fetch(address, credentials.as_ref(), START_TIMEOUT).await
+        })
+        .await
+    }
+
+    /// The same by HTTP ports.
+    pub async fn at(
+        seeds: impl IntoIterator<Item = impl ToString>,
+        credentials: Option<Credentials>,
+    ) -> Result<Self, FeedError> {
+        Self::find(seeds, credentials, |seed, credentials| async move {
+            Nodes::fetch(&seed, credentials.as_ref(), START_TIMEOUT).await
+        })
+        .await
+    }
+
+    async fn find<F: Future<Output = Result<Nodes, Miss>> + Send + 'static>(
+        seeds: impl IntoIterator<Item = impl ToString>,
+        credentials: Option<Credentials>,
+        ask: impl Fn(String, Option<Credentials>) -> F,
+    ) -> Result<Self, FeedError> {
+        let (mut seeds, mut asked) =
+            (Vec::from_iter(seeds.into_iter().map(|seed| seed.to_string())).into_iter(), JoinSet::new());
+        let mut failure = "no node answers".to_owned();
+        loop {
+            let delay =
+                seeds.next().map(|seed| asked.spawn(ask(seed, credentials.clone()))).map(|_| SEED_DELAY);
+            match tokio::time::timeout(delay.unwrap_or(START_TIMEOUT), asked.join_next()).await {
+                Ok(Some(Ok(Ok(nodes)))) => return Ok(Self { nodes: Arc::new(nodes), name: UNNAMED.into() }),
+                Ok(Some(Ok(Err(Miss::Fatal(error))))) => return Err(error),
+                Ok(Some(Ok(Err(Miss::Passing(reason))))) => failure = reason,
+                _ if delay.is_some() => {}
+                _ => return Err(FeedError::Unreachable(failure)),
+            }
+        }
+    }
+
+    /// Gives its readers a name, under which the nodes report their lag, even after they have stopped.
+    pub fn named(self, name: &str) -> Result<Self, FeedError> {
+        if !is_reader_name(name) {
+            return Err(FeedError::Refused(format!(
+                "`{name}` cannot name a reader; use up to 64 letters, digits, `-` and `_`"
+            )));
+        }
+        Ok(Self { name: name.into(), ..self })
+    }
+
+    /// Has the cluster record its changes. Every write that was acknowledged before the call is behind the cursor, and every
+    /// one that is sent after it is ahead.
+    pub async fn now(&self) -> Result<Cursor, FeedError> {
+        let mut stretches = BTreeMap::<ShardId, Stretch>::new();
+        let mut shards = self.nodes.directory().owners.clone();
+        // The first tick finds out a shard's clock. A second raises it to the latest, and shows where slots may have gone by then.
+        let (mut counter, mut is_settled) = (0, false);
+        while !is_settled {
+            let mut ticks = JoinSet::new();
+            for &shard in &shards {
+                let source = self.clone();
+                ticks.spawn(async move {
+                    (shard, source.order::<(Stretch, Directory)>(shard, &format!("tick/{counter}")).await)
+                });
+            }
+            is_settled = true;
+            for (shard, answer) in ticks.join_all().await {
+                let Some((stretch, directory)) = answer? else { return Box::pin(self.now()).await };
+                if stretches.insert(shard, stretch).is_none() {
+                    (counter, is_settled) = (counter.max(stretch.to.highest), false);
+                }
+                if !directory.owners.is_subset(&shards) {
+                    shards.extend(&directory.owners);
+                    self.nodes.learn(Arc::new(directory));
+                    is_settled = false;
+                }
+            }
+        }
+        let origins = Vec::from_iter(stretches.iter().map(|(&shard, stretch)| (shard, stretch.origin)));
+        Ok(Cursor::new(self.nodes.directory().cluster, &origins, counter))
+    }
+
+    /// Makes a **mark**: a cut that has every write acknowledged before the call, and that respects real time. If it has a write, it has
+    /// all that were acknowledged before that one was sent. Other cuts are only serializable. All shards pause for a few message delays.
+    pub async fn mark(&self) -> Result<Timestamp, FeedError> {
+        let mut shards = Vec::from_iter(self.now().await?.shards());
+        loop {
+            let list = Vec::from_iter(shards.iter().map(ShardId::to_string)).join(",");
+            let counter = self.order(shards[0], &format!("mark/{list}")).await?;
+            let marked = std::mem::replace(&mut shards, self.now().await?.shards().collect());
+            if let Some(counter) = counter.filter(|_| shards.iter().all(|shard| marked.contains(shard))) {
+                return Ok(Cursor::end_of(counter));
+            }
+        }
+    }
+
+    /// Reads the changes after `cursor`.
+    pub fn read(&self, cursor: Cursor) -> Reader {
+        Reader::new(self.nodes.clone(), self.name.clone(), cursor)
+    }
+
+    /// Has any replica of `shard` carry out a request. Returns `None` if a shard that it needs has been removed.
+    async fn order<T: DeserializeOwned>(
+        &self,
+        shard: ShardId,
+        request: &str,
+    ) -> Result<Option<T>, FeedError> {
+        let (mut replicas, began) = (Replicas::new(self.nodes.clone(), shard), Instant::now());
+        while !self.nodes.directory().is_removed(shard) {
+            let reason = match replicas.ask(Method::POST, request, Bytes::new()).await {
+                Ok((status, _)) if !status.is_success() => break,
+                Ok((_, body)) => match postcard::from_bytes(&body) {
+                    Ok(answer) => return Ok(Some(answer)),
+                    Err(error) => error.to_string(),
+                },
+                Err(Miss::Fatal(error)) => return Err(error),
+                Err(Miss::Passing(reason)) => reason,
+                Err(Miss::Gap) => break,
+            };
+            if began.elapsed() > START_TIMEOUT {
+                return Err(FeedError::Unreachable(format!("shard {shard} does not answer; {reason}")));
+            }
+            replicas.give_up().await;
+        }
+        Ok(None)
+    }
+}

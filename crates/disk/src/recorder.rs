@@ -1,0 +1,71 @@
+//! Gathers the applier's changes into frames for the [`ChangeLog`], while the shard records.
+
+use std::sync::Arc;
+
+use skein_data::Change;
+use skein_protocol::{Stretch, encode};
+use skein_storage::ChangeLog;
+
+/// An applier that never rests writes a frame when it has this much.
+const FRAME_BYTES: usize = 128 << 10;
+
+pub(crate) struct Recorder {
+    log: Arc<ChangeLog>,
+    /// What the next frame covers so far.
+    stretch: Option<Stretch>,
+    /// Its changes, and then those of the stretch that is being applied.
+    body: Vec<u8>,
+    /// A change of the stretch that is being applied is unknown.
+    has_gap: bool,
+    may_have_frames: bool,
+}
+
+impl Recorder {
+    pub fn new(log: Arc<ChangeLog>) -> Self {
+        Self { log, stretch: None, body: Vec::new(), has_gap: false, may_have_frames: true }
+    }
+
+    pub fn add(&mut self, change: &Change) {
+        encode(change, &mut self.body);
+    }
+
+    /// Leaves the stretch that is being applied out of the log.
+    pub fn leave_gap(&mut self) {
+        self.has_gap = true;
+    }
+
+    /// Ends a stretch whose changes have all been added. `None` says that the shard does not record.
+    #[inline]
+    pub fn end(&mut self, stretch: Option<&Stretch>) {
+        let has_gap = std::mem::take(&mut self.has_gap);
+        let Some(&stretch) = stretch else {
+            if std::mem::take(&mut self.may_have_frames) {
+                self.forget();
+                self.log.clear();
+            }
+            return;
+        };
+        if has_gap {
+            return self.forget();
+        }
+        self.may_have_frames = true;
+        self.stretch = Some(Stretch { from: self.stretch.unwrap_or(stretch).from, ..stretch });
+        if self.body.len() >= FRAME_BYTES {
+            self.write();
+        }
+    }
+
+    /// Writes a frame of the stretches that have ended. None may be under way.
+    pub fn write(&mut self) {
+        if let Some(stretch) = self.stretch.take() {
+            self.log.append(stretch, &self.body);
+            self.body.clear();
+            self.body.shrink_to(2 * FRAME_BYTES);
+        }
+    }
+
+    /// Drops what is not written yet, because the next stretch will not follow on it.
+    pub fn forget(&mut self) {
+        (self.stretch, self.body) = (None, Vec::new());
+    }
+}

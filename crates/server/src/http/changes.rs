@@ -1,0 +1,148 @@
+//! The requests of those who read the shard's changes: feeds and backups. [`skein_changes`] has what they send and get.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use skein_changes::{Directory, Head, Want, is_reader_name};
+use skein_data::ShardId;
+use skein_protocol::{Role, Stretch, Tick};
+use skein_storage::ChangeLog;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use crate::clock;
+use crate::monitoring::Observer;
+use crate::replica_handle::Mail;
+
+/// A request for a tick can be lost, and so is repeated this often, for so many times.
+const TICK_AGAIN: (Duration, u32) = (Duration::from_millis(250), 60);
+
+/// How often it looks whether its tick has been applied.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+type Failure = (StatusCode, &'static str);
+
+pub(super) fn routes() -> Router<Arc<Observer>> {
+    Router::new()
+        .route("/changes", get(async |State(node): State<Arc<Observer>>| encoded(&directory(&node))))
+        .route("/changes/{cluster}/{shard}/tick/{at_least}", post(tick))
+        .route("/changes/{cluster}/{shard}/mark/{shards}", post(mark))
+        .route("/changes/{cluster}/{shard}/read/{above}/{after}/{at_least}/{reader}/{position}", get(read))
+}
+
+fn encoded(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data can be encoded")
+}
+
+fn directory(node: &Observer) -> Directory {
+    let (config, mut nodes) = (node.membership.current(), BTreeMap::<_, Vec<_>>::new());
+    config
+        .nodes()
+        .for_each(|(place, server)| nodes.entry(place.shard).or_default().push(server.http.to_string()));
+    let stats = node.stats.loop_stats.lock();
+    let owners = stats.slots.iter().flat_map(|slots| slots.ranges()).map(|range| range.owner);
+    let owners = owners.chain(stats.shard_state.moving.map(|moving| moving.handover.to));
+    let mut directory = Directory {
+        cluster: config.cluster.0,
+        shards: config.shards.len() as ShardId,
+        nodes,
+        owners: Default::default(),
+    };
+    directory.owners = owners.filter(|&owner| !directory.is_removed(owner)).collect();
+    directory
+}
+
+/// The node's change log, if it is the one that the reader means. An address may have gone to another node.
+fn log_of(node: &Observer, cluster: u64, shard: ShardId) -> Result<Arc<ChangeLog>, Failure> {
+    if (cluster, shard) != (node.membership.config.cluster.0, node.membership.me.shard) {
+        return Err((StatusCode::MISDIRECTED_REQUEST, "this node is of another cluster or shard\n"));
+    }
+    let has_recovered = node.stats.loop_stats.lock().role() != Role::Recovering;
+    let log = node.disk.changes.get().filter(|_| has_recovered);
+    log.cloned().ok_or((StatusCode::SERVICE_UNAVAILABLE, "this node is recovering\n"))
+}
+
+/// Answers once a tick that was logged after the request came has been applied here.
+async fn tick(
+    State(node): State<Arc<Observer>>,
+    Path((cluster, shard, at_least)): Path<(u64, ShardId, u64)>,
+) -> Result<Vec<u8>, Failure> {
+    let log = log_of(&node, cluster, shard)?;
+    let nonce = getrandom::u64().or(Err((StatusCode::INTERNAL_SERVER_ERROR, "no random numbers\n")))?;
+    let applied = async || loop {
+        match log.reached().filter(|stretch| stretch.nonce == nonce) {
+            Some(stretch) => return stretch,
+            None => sleep(LOOK_EVERY).await,
+        }
+    };
+    for _ in 0..TICK_AGAIN.1 {
+        post_tick(&node, at_least, nonce);
+        // Only the last nonce shows, so two readers that start together must not stay in step.
+        if let Ok(stretch) = timeout(TICK_AGAIN.0 + Duration::from_millis(nonce % 128), applied()).await {
+            return Ok(encoded(&(stretch, directory(&node))));
+        }
+    }
+    Err((StatusCode::SERVICE_UNAVAILABLE, "its shard commits nothing\n"))
+}
+
+fn post_tick(node: &Observer, at_least: u64, nonce: u64) {
+    let keep_ms = node.membership.config.keep_changes.as_millis() as u64;
+    node.event_loop.post(Mail::Tick(Tick { at_least, keep_ms, nonce }));
+}
+
+async fn mark(
+    State(node): State<Arc<Observer>>,
+    Path((cluster, shard, list)): Path<(u64, ShardId, String)>,
+) -> Result<Vec<u8>, Failure> {
+    log_of(&node, cluster, shard)?;
+    let shards: Option<Vec<ShardId>> = list.split(',').map(|shard| shard.parse().ok()).collect();
+    let shards = shards.filter(|shards| shards.is_sorted_by(|one, next| one < next));
+    let (shards, known) =
+        (shards.ok_or((StatusCode::BAD_REQUEST, "list the shards in order\n"))?, directory(&node));
+    if shards.iter().any(|&shard| known.is_removed(shard)) {
+        return Err((StatusCode::GONE, "one of these shards has been removed\n"));
+    }
+    let (reply, replied) = oneshot::channel();
+    node.event_loop.post(Mail::Mark(shards, reply));
+    let counter =
+        replied.await.or(Err((StatusCode::SERVICE_UNAVAILABLE, "not all shards could be paused\n")))?;
+    Ok(encoded(&counter))
+}
+
+/// Answers at once. Without news, or with a gap, it sends a frame of no blocks, which still shows the shard's origin.
+async fn read(
+    State(node): State<Arc<Observer>>,
+    Path((cluster, shard, above, after, at_least, reader, position)): Path<(
+        u64,
+        ShardId,
+        u64,
+        u64,
+        u64,
+        String,
+        u64,
+    )>,
+) -> Result<(StatusCode, Vec<u8>), Failure> {
+    let log = log_of(&node, cluster, shard)?;
+    if !is_reader_name(&reader) {
+        return Err((StatusCode::BAD_REQUEST, "that cannot name a reader\n"));
+    }
+    let (reached, now_us) = (log.reached(), clock::monotonic_us());
+    node.readers.note(reader, position, now_us);
+    if node.readers.needs_tick(at_least, reached.map_or(0, |last| last.to.highest), now_us) {
+        post_tick(&node, at_least, 0);
+    }
+    let no_blocks = || reached.map(|last| Head::encode(Stretch { from: last.to, ..last }, &[]));
+    let want = Want { above, after };
+    let frames = match reached {
+        Some(last) if want.is_past(last.to) => Some(Vec::new()),
+        _ => tokio::task::spawn_blocking(move || log.read(want)).await.ok().and_then(Result::ok),
+    };
+    let status = if frames.is_some() { StatusCode::OK } else { StatusCode::GONE };
+    let body = frames.filter(|frames| !frames.is_empty()).or_else(no_blocks);
+    Ok((status, body.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it has yet to start recording\n"))?))
+}
