@@ -111,6 +111,15 @@ pub enum Error {
          and meanwhile run this again. To give its data up instead, stop it"
     )]
     LearnerIsAhead(String),
+    #[error("the list of shards could not be changed: {0}. The command can be repeated")]
+    NotResized(String),
+    #[error("another command is adding shards to {}; wait for it to end", .0.display())]
+    BeingResized(PathBuf),
+    #[error(
+        "another operator has added shard {0}, so this command has added nothing; see `skein status`, and if you \
+         still need more shards, start again"
+    )]
+    AddedByOther(ShardId),
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]

@@ -80,6 +80,8 @@ pub(crate) enum Error {
     OutputTooLarge,
     #[error("ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; use SCAN")]
     TooManyKeys,
+    #[error("CLUSTERDOWN this node's shard is being removed; fetch the slot map again")]
+    ShardLeaves,
     #[error(
         "ERR transaction is too expensive: the limit is {MAX_COST_BYTES} bytes of keys and values read and written \
          on one shard; split it"

@@ -62,7 +62,7 @@ pub trait NodeInfo: ScriptHost {
     fn http_address(&self) -> String;
     /// The scripts that it knows.
     fn scripts(&self) -> &ScriptCache;
-    /// A shard's nodes, with the one believed to lead first.
+    /// A shard's nodes, with the one believed to lead first. One that is leaving, or has left, has none.
     fn members(&self, shard: ShardId) -> Vec<Member>;
     /// What the user with this password may do, if there is one. Only a locked session asks.
     fn authenticate(&self, _user: &[u8], _password: &[u8]) -> Option<Rights> {

@@ -7,15 +7,21 @@ use std::ops::RangeInclusive;
 
 use skein_data::{ShardId, SlotMap, SlotRange, Timestamp};
 
-/// The slots with which `shard` was founded, wherever they are now.
+/// The slots with which `shard` was founded, wherever they are now. The first active shard also has those of the shards that have left.
+/// A map that still names one of those gets an error there.
 pub(crate) fn share(map: &SlotMap, shard: ShardId) -> Vec<RangeInclusive<u16>> {
-    SlotMap::even(map.shards()).slots(shard).collect()
+    let heir = |founder| Some(founder).filter(|&it| map.is_active(it)).or(map.active().next());
+    map.founding()
+        .runs()
+        .filter(|&(_, founder)| heir(founder) == Some(shard))
+        .map(|(slots, _)| slots)
+        .collect()
 }
 
 /// The map for cluster-mode clients. It cannot name a shard without slots, so one that has a share borrows a slot there.
 pub(crate) fn naming_every_share(map: &SlotMap) -> SlotMap {
     let is_unnamed = |shard: &ShardId| map.slots(*shard).next().is_none() && !share(map, *shard).is_empty();
-    (0..map.shards()).filter(is_unnamed).fold(map.clone(), |map, owner| {
+    map.active().filter(is_unnamed).fold(map.clone(), |map, owner| {
         let (lender, _) = map.runs().max_by_key(|(slots, _)| slots.len()).expect("every slot has an owner");
         let (slot, epoch) = (*lender.end(), Timestamp { counter: u64::MAX, shard: owner });
         map.with_all(&[SlotRange { first: slot, last: slot, owner, epoch }])

@@ -22,6 +22,7 @@ mod cluster_id;
 mod founders;
 mod generation;
 mod origin;
+mod roster;
 #[cfg(test)]
 mod tests;
 mod zone;
@@ -96,7 +97,10 @@ pub struct Config {
     /// Whether a node obeys requests to cut itself off.
     #[serde(default)]
     pub fault_injection: bool,
-    /// The shards, in the order of the slots that they own.
+    /// How many shards the cluster was founded with, if more have been added. Those divided the slots evenly, in their order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub founding_shards: Option<u16>,
+    /// The shards, in the order of their numbers. A removed one keeps its place.
     pub shards: Vec<ShardConfig>,
     /// The replacements that `skein replace` has begun and not finished.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -137,6 +141,9 @@ fn default_memory() -> ByteSize {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShardConfig {
+    /// Set by `skein remove-shard`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub removed: bool,
     /// The hash of the cluster's id, the shard's number and its founders.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,
@@ -150,7 +157,7 @@ pub struct ShardConfig {
 impl ShardConfig {
     /// A shard whose founders are yet to be [named](Config::name_founders).
     pub fn new(nodes: Vec<NodeConfig>) -> Self {
-        Self { origin: None, founders: Vec::new(), nodes }
+        Self { removed: false, origin: None, founders: Vec::new(), nodes }
     }
 }
 
@@ -237,6 +244,8 @@ pub enum ConfigError {
     OutOfRange { setting: &'static str, advice: &'static str },
     #[error("the cluster has no node `{id}`; use one of the ids in its config, such as `{example}`")]
     NoSuchNode { id: String, example: String },
+    #[error("the shard of {0} has been removed from the cluster; disable its service, and delete its data")]
+    RemovedNode(String),
 }
 
 impl Config {
@@ -255,6 +264,7 @@ impl Config {
             one_machine: false,
             locked: false,
             fault_injection: false,
+            founding_shards: None,
             shards,
             learners: Vec::new(),
         }
@@ -321,8 +331,18 @@ impl Config {
         if !(1..=usize::from(SLOTS)).contains(&self.shards.len()) {
             return Err(ConfigError::ShardCount(self.shards.len()));
         }
+        if !(1..=self.shards.len()).contains(&self.founding_shards().into())
+            || self.shard_ids().next().is_none()
+        {
+            let advice =
+                "leave it, and every shard's entry, as `skein add-shard` and `remove-shard` wrote them";
+            return Err(ConfigError::OutOfRange { setting: "founding_shards", advice });
+        }
         let first = self.replicas();
         for (shard, found) in self.shards.iter().map(|shard| shard.nodes.len()).enumerate() {
+            if found == 0 && self.shards[shard].removed && shard >= self.founding_shards().into() {
+                continue;
+            }
             if ![1, 3, 5].contains(&found) {
                 return Err(ConfigError::ReplicaCount { shard, found });
             }
@@ -369,12 +389,12 @@ impl Config {
 
     /// Which shard owned which slots when the cluster was founded.
     pub fn slot_map(&self) -> SlotMap {
-        SlotMap::even(self.shards.len() as u16)
+        SlotMap::even(self.founding_shards())
     }
 
-    /// Every node, shard by shard.
+    /// Every node, shard by shard. Those of removed shards are left out.
     pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
-        self.shards.iter().enumerate().flat_map(|(shard, config)| {
+        self.shards.iter().enumerate().filter(|(_, config)| !config.removed).flat_map(|(shard, config)| {
             let place = move |replica| NodeId { shard: shard as ShardId, replica: replica as u8 };
             config.nodes.iter().enumerate().map(move |(replica, node)| (place(replica), node))
         })
@@ -404,10 +424,13 @@ impl Config {
     /// The node or the learner called `id`.
     pub fn find(&self, id: &str) -> Result<(NodeId, &NodeConfig), ConfigError> {
         self.servers().find(|(_, node)| node.id == id).ok_or_else(|| {
+            if self.shards.iter().flat_map(|shard| &shard.nodes).any(|node| node.id == id) {
+                return ConfigError::RemovedNode(id.to_owned());
+            }
             // The id may be that of a replaced node, so suggest its successor, whose id has the same prefix.
             let stem = format!("{}-", id.rsplit_once('-').map_or(id, |(stem, _)| stem));
             let akin = self.nodes().map(|(_, node)| node).find(|node| node.id.starts_with(&stem));
-            let example = akin.unwrap_or(&self.shards[0].nodes[0]).id.clone();
+            let example = akin.unwrap_or(self.first_node()).id.clone();
             ConfigError::NoSuchNode { id: id.to_owned(), example }
         })
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SLOTS, ShardId, Timestamp, slot_of};
+use crate::{Roster, RosterChange, SLOTS, ShardId, Timestamp, slot_of};
 
 /// A lookup starts from the range in which its group of this many slots begins.
 const GROUP_SLOTS: u16 = 16;
@@ -31,13 +31,23 @@ impl SlotRange {
     }
 }
 
-/// The owner of every slot. A shard may have any number of ranges, or none. Clones share one table.
+/// All that distinguishes a map from the founding one. The two parts travel together, so that no map gives slots to a removed shard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MapChanges {
+    /// The shards.
+    pub roster: Arc<Roster>,
+    /// The ranges that have moved.
+    pub moved: Vec<SlotRange>,
+}
+
+/// The shards, and the owner of every slot. A shard may have any number of ranges, or none. Clones share one table.
 #[derive(Clone, PartialEq, Eq)]
 pub struct SlotMap(Arc<Table>);
 
 #[derive(PartialEq, Eq)]
 struct Table {
-    shards: u16,
+    founding_shards: u16,
+    roster: Arc<Roster>,
     /// In order, and without gaps. Neighbours differ in their owner or their epoch.
     ranges: Vec<SlotRange>,
     /// For each group of slots, the index of the range in which it begins.
@@ -55,10 +65,10 @@ impl SlotMap {
             owner,
             epoch: Timestamp::default(),
         };
-        Self::new(shards, (0..shards).map(range).collect())
+        Self::new(shards, Arc::default(), (0..shards).map(range).collect())
     }
 
-    fn new(shards: u16, mut ranges: Vec<SlotRange>) -> Self {
+    fn new(founding_shards: u16, roster: Arc<Roster>, mut ranges: Vec<SlotRange>) -> Self {
         ranges.dedup_by(|next, kept| {
             let is_alike = (next.owner, next.epoch) == (kept.owner, kept.epoch);
             kept.last = if is_alike { next.last } else { kept.last };
@@ -67,18 +77,86 @@ impl SlotMap {
         let groups = std::array::from_fn(|group| {
             ranges.partition_point(|range| range.last < group as u16 * GROUP_SLOTS) as u16
         });
-        Self(Arc::new(Table { shards, ranges, groups }))
+        Self(Arc::new(Table { founding_shards, roster, ranges, groups }))
     }
 
     /// A copy that shares nothing, for a thread that clones it often.
     #[must_use]
     pub fn unshared(&self) -> Self {
-        Self::new(self.0.shards, self.0.ranges.clone())
+        self.with_ranges(self.0.ranges.clone())
+    }
+
+    fn with_ranges(&self, ranges: Vec<SlotRange>) -> Self {
+        Self::new(self.0.founding_shards, self.0.roster.clone(), ranges)
     }
 
     /// How many shard numbers there are. Every owner's is below this.
     pub fn shards(&self) -> u16 {
-        self.0.shards
+        self.0.founding_shards + self.0.roster.added.len() as u16
+    }
+
+    /// The map with which the cluster was founded.
+    #[must_use]
+    pub fn founding(&self) -> Self {
+        Self::even(self.0.founding_shards)
+    }
+
+    /// How the list of shards has changed.
+    #[inline]
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.0.roster
+    }
+
+    /// The shards that have not been removed, in order.
+    pub fn present(&self) -> impl Iterator<Item = ShardId> {
+        (0..self.shards()).filter(|&shard| !self.roster().is_removed(shard))
+    }
+
+    /// Those that are not leaving either. Only they can have slots.
+    pub fn active(&self) -> impl Iterator<Item = ShardId> {
+        (0..self.shards()).filter(|&shard| self.is_active(shard))
+    }
+
+    /// Whether `shard` is one of those.
+    pub fn is_active(&self, shard: ShardId) -> bool {
+        shard < self.shards() && !self.roster().is_closed(shard)
+    }
+
+    /// The roster after `change`, unless that does not fit this one.
+    pub fn roster_after(&self, change: &RosterChange) -> Option<Roster> {
+        let mut roster = Roster::clone(self.roster());
+        match *change {
+            RosterChange::Add(first, ref servers)
+                if first == self.shards()
+                    && (1..=usize::from(SLOTS.saturating_sub(first))).contains(&servers.len()) =>
+            {
+                roster.added.extend_from_slice(servers)
+            }
+            RosterChange::Leave(shard) if self.is_active(shard) => roster.leaving.push(shard),
+            RosterChange::Remove(shard) if roster.leaving.contains(&shard) => {
+                roster.leaving.retain(|&other| other != shard);
+                roster.removed.insert(roster.removed.partition_point(|&other| other < shard), shard);
+                if let Some(at) = shard.checked_sub(self.0.founding_shards) {
+                    roster.added[usize::from(at)] = Arc::default();
+                }
+            }
+            _ => return None,
+        }
+        Some(roster)
+    }
+
+    /// The map with the later of the two rosters.
+    #[must_use]
+    pub fn with_roster(&self, roster: &Arc<Roster>) -> Self {
+        if roster.version() <= self.roster().version() || roster.added.len() > SLOTS.into() {
+            return self.clone();
+        }
+        Self::new(self.0.founding_shards, roster.clone(), self.0.ranges.clone())
+    }
+
+    /// What distinguishes it from the founding map.
+    pub fn changes(&self) -> MapChanges {
+        MapChanges { roster: self.roster().clone(), moved: self.moved() }
     }
 
     #[inline]
@@ -161,7 +239,7 @@ impl SlotMap {
             ranges.push(SlotRange { first, last, ..news });
             ranges.extend((last < old.last).then(|| SlotRange { first: last + 1, ..old }));
         }
-        Self::new(self.0.shards, ranges)
+        self.with_ranges(ranges)
     }
 }
 

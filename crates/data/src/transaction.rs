@@ -135,7 +135,7 @@ impl Step {
     fn shards(&self, slots: &SlotMap) -> Vec<ShardId> {
         match &self.op {
             Op::Control(control) => control.shards(),
-            Op::Flush => (0..slots.shards()).collect(),
+            Op::Flush => slots.active().collect(),
             Op::Walk(walk) if walk.source == KeySource::NewSnapshot => walk.shards(slots),
             Op::Walk(walk) => vec![slots.owner(walk.slot())],
             _ => vec![slots.shard_of(&self.key.name)],

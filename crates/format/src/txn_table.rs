@@ -124,6 +124,13 @@ impl TxnTable {
     /// Whether the transaction's delegate is done with it. If so, it will never be proposed from now on.
     pub fn is_released(&self, id: TxnId) -> bool {
         self.horizons.get(&id.issuer()).is_some_and(|horizon| horizon.covers(id))
+            || self.shard_state.roster.is_removed(id.delegate.shard)
+    }
+
+    /// Whether this shard may still have to ask `shard` about a transaction.
+    pub fn needs(&self, shard: ShardId) -> bool {
+        self.open.values().any(|proposed| proposed.destinations.contains(&shard))
+            || self.ended.iter().any(|(_, ended)| ended.others().any(|other| other == shard))
     }
 
     /// Applies the log's next block to the table, and collects its deliveries and skipped parts.
@@ -215,8 +222,9 @@ impl TxnTable {
         ended_everywhere.iter().for_each(|&id| self.ended.clear_others(id));
         self.ended.retain(|first| {
             let horizon = self.horizons.get(&first.issuer());
+            let is_gone = self.shard_state.roster.is_removed(first.delegate.shard);
             move |id, ended: Ended| {
-                let released = horizon.is_some_and(|horizon| horizon.covers(id));
+                let released = is_gone || horizon.is_some_and(|horizon| horizon.covers(id));
                 !(released && ended.is_ended_everywhere())
             }
         });

@@ -10,4 +10,4 @@ pub mod warnings;
 
 pub use hot_keys::HotKey;
 pub use latency::LatencyHistogram;
-pub use status::{Follower, NodeStatus, Recent, StuckTransaction};
+pub use status::{Follower, NodeStatus, Recent, ShardList, StuckTransaction};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use skein_config::{ClusterId, Origin};
-use skein_data::{Leftovers, Move, ShardId, SlotRange};
+use skein_data::{Leftovers, Move, ShardId, SlotMap, SlotRange};
 use skein_protocol::{DiskLoss, LearnerState, LogRegression, Role};
 
 use crate::latency::LatencyHistogram;
@@ -55,6 +55,8 @@ pub struct NodeStatus {
     pub applied_index: u64,
     /// Transactions in its log that have not ended yet.
     pub open_transactions: u64,
+    /// Those that have ended, and that another node may still ask about.
+    pub remembered_transactions: u64,
     /// Elections that it has started since it started.
     pub elections: u64,
     /// How often it has transferred leadership without a failure: to the preferred leader, or to a faster machine.
@@ -81,6 +83,10 @@ pub struct NodeStatus {
     pub damaged_tables: u64,
     /// Those that it has repaired since it started.
     pub repaired_tables: u64,
+    /// The shards that it has heard of.
+    pub shards: ShardList,
+    /// Its shard is leaving, and it has sent its clients away.
+    pub has_closed_clients: bool,
     /// The ranges of slots that it knows to have moved.
     pub moved_slots: Vec<SlotRange>,
     /// The move that its shard takes part in.
@@ -104,6 +110,33 @@ impl NodeStatus {
     /// Whether it has read its disk. Until then the fields that describe its log say nothing.
     pub fn has_started(&self) -> bool {
         self.role != Role::Recovering || self.waiting.is_some()
+    }
+}
+
+/// The shards of a cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ShardList {
+    /// Of two lists, that with the higher version is the later.
+    pub version: u32,
+    /// The number that the next shard will get.
+    pub next: ShardId,
+    /// Those that are being removed, and have no slots left.
+    pub leaving: Vec<ShardId>,
+    /// Those that have been removed.
+    pub removed: Vec<ShardId>,
+}
+
+impl ShardList {
+    /// Those of this map.
+    pub fn of(map: &SlotMap) -> Self {
+        let (roster, next) = (map.roster(), map.shards());
+        Self {
+            version: roster.version(),
+            next,
+            leaving: roster.leaving.clone(),
+            removed: roster.removed.clone(),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Map, ShardId, Timestamp, Warm};
+use skein_data::{Map, PerShard, ShardId, Timestamp, Warm};
 use skein_format::{Ballot, Index, NodeId, QuorumAck, TxnId};
 use smallvec::SmallVec;
 
@@ -58,7 +58,7 @@ pub enum Learned<V, N> {
 pub struct Learner<V, N> {
     own: ShardId,
     transactions: Map<TxnId, Evidence<V, N>>,
-    shards: Vec<ShardAcks>,
+    shards: PerShard<ShardAcks>,
     learned: VecDeque<(TxnId, Learned<V, N>)>,
 }
 
@@ -102,9 +102,9 @@ struct Side<V, N> {
 }
 
 impl<V, N: Copy + Ord> Learner<V, N> {
-    /// For a node of the shard `own`, in a cluster of `shards` that have `replicas` each.
-    pub fn new(own: ShardId, shards: u16, replicas: u8) -> Self {
-        let shards = vec![ShardAcks { quorum: Quorum::new(replicas), waiting: Vec::new() }; shards.into()];
+    /// For a node of the shard `own`, in a cluster whose shards have `replicas` each.
+    pub fn new(own: ShardId, replicas: u8) -> Self {
+        let shards = PerShard::new(ShardAcks { quorum: Quorum::new(replicas), waiting: Vec::new() });
         Self { own, transactions: Map::default(), shards, learned: VecDeque::new() }
     }
 
@@ -260,7 +260,7 @@ impl<V, N: Copy + Ord> Learner<V, N> {
     /// Drops that of all transactions of which nothing has been heard for `age_us`. That is always safe, for leaders can repeat it.
     pub fn forget_old(&mut self, age_us: u64, now_us: u64) {
         self.transactions.retain(|_, txn| now_us - txn.heard_us < age_us);
-        for shard in &mut self.shards {
+        for shard in self.shards.iter_mut() {
             shard.waiting.retain(|(id, _)| self.transactions.contains_key(id));
         }
     }

@@ -138,7 +138,7 @@ impl Cluster {
         let clock = one.clock.max(other.clock);
         let mut log = std::cmp::max_by_key(one, other, |disk| (disk.ballot, disk.log.len())).log;
         log.push(None);
-        let (leader, learner) = (Leader::new(shard, ballot, clock, reservation), Learner::new(shard, 3, 3));
+        let (leader, learner) = (Leader::new(shard, ballot, clock, reservation), Learner::new(shard, 3));
         let (open, locks, delivered) = Default::default();
         let disk = Disk { ballot, log: log.clone(), clock };
         let mut node = Node { shard, leader, learner, disk, open, locks, delivered };

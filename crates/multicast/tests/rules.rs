@@ -32,7 +32,7 @@ fn learned(learner: &mut Learner) -> Vec<Learned<char, u8>> {
 
 /// It has both proposals, each in block 3 of ballot 1, and all acks of these shards.
 fn learner(acked: &[ShardId]) -> Learner {
-    let mut learner = Learner::new(0, 2, 3);
+    let mut learner = Learner::new(0, 3);
     acked.iter().for_each(|&shard| _ = learner.hear_held(shard, saved(1, 3, 9)));
     for timestamp in [LOW, HIGH] {
         assert_eq!(learned(&mut learner), []);
@@ -55,7 +55,7 @@ fn a_timestamp_is_final_once_the_proposal_and_the_clock_are_saved_under_the_prop
 
 #[test]
 fn a_majority_is_of_different_replicas_under_one_ballot() {
-    let mut learner = Learner::new(0, 1, 3);
+    let mut learner = Learner::new(0, 3);
     for (replica, round, index) in [(0, 1, 0), (0, 1, 0), (1, 2, 0), (2, 1, 0), (2, 2, 3)] {
         learner.hear_ack(NodeId { shard: 0, replica }, saved(round, 3, 9));
         assert_eq!(learner.held(0).index, index);

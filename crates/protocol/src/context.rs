@@ -1,8 +1,9 @@
 //! The state that all parts of the protocol share: the time, the settings, and the queue of effects for the host.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use skein_data::{Map, ShardId, SlotMap, SlotRange};
+use skein_data::{Map, Roster, ShardId, SlotMap, SlotRange};
 
 use crate::effect_queue::EffectQueue;
 use crate::outbox::Outbox;
@@ -97,6 +98,15 @@ impl Context {
     /// Takes in word of flips that have been decided.
     pub fn learn_slots(&mut self, news: &[SlotRange]) {
         self.settings.slots = self.settings.slots.with_all(news);
+    }
+
+    /// The same, together with a roster that has been decided.
+    pub fn learn_map(&mut self, roster: &Arc<Roster>, moved: &[SlotRange]) {
+        self.settings.slots = self.settings.slots.with_roster(roster).with_all(moved);
+    }
+
+    pub fn is_removed(&self, shard: ShardId) -> bool {
+        self.settings.slots.roster().is_removed(shard)
     }
 
     /// The longest of the replicas' settings, so that one stale configuration cannot make the shard forget tokens early.

@@ -47,9 +47,8 @@ pub(crate) struct Learner {
 
 impl Learner {
     pub fn new(cx: &Context) -> Self {
-        let shards = cx.settings.slots.shards();
-        let multicast = multicast::Learner::new(cx.me.shard, shards, cx.settings.replicas);
-        Self { multicast, learned: VecDeque::new(), logs: LogWatch::new(shards) }
+        let multicast = multicast::Learner::new(cx.me.shard, cx.settings.replicas);
+        Self { multicast, learned: VecDeque::new(), logs: LogWatch::default() }
     }
 
     pub fn poll(&mut self) -> Option<(TxnId, Learned)> {

@@ -48,6 +48,8 @@ pub enum MoveError {
     Cancelled,
     /// A step has taken too long, or the slots are written faster than they can be copied.
     TooSlow,
+    /// A change of the list of shards does not fit the list that this node has.
+    OtherRoster,
     /// A step was refused.
     Refused(Refusal),
 }
@@ -62,12 +64,13 @@ impl MoveError {
 impl fmt::Display for MoveError {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Invalid => "the order names no slots, or no other shard",
+            Self::Invalid => "the order names no slots, or no other shard that takes any",
             Self::NotLeader => "the source's leader has changed",
             Self::NotOwner => "the source no longer owns these slots",
             Self::Busy => "one of the two shards takes part in another move, or still clears up after one",
             Self::Cancelled => "a FLUSHALL or the target has cancelled the move",
             Self::TooSlow => "a shard is too slow, or the slots are written faster than they can be copied",
+            Self::OtherRoster => "the list of shards has changed meanwhile",
             Self::Refused(refusal) => return refusal.fmt(f),
         })
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
 use skein_data::script::RunScripts;
-use skein_data::{Budget, SlotMap};
+use skein_data::{Budget, ShardId, SlotMap};
 
 use crate::{Generation, MAX_REPLICAS};
 
@@ -29,6 +29,8 @@ pub enum Order {
 pub struct Settings {
     /// The shards, and the slots with which they were founded. A replica keeps its own copy up to date as slots move.
     pub slots: SlotMap,
+    /// The shards that the host has been told of. While the replica's roster lacks any of them, it asks them for a later one.
+    pub listed_shards: Vec<ShardId>,
     /// The number of replicas in each shard.
     pub replicas: u8,
     /// How many of a shard's disks may be old copies at the same time without a commit being lost. It is at most half of
@@ -63,6 +65,7 @@ impl Settings {
         assert!((1..=MAX_REPLICAS).contains(&replicas.into()), "a shard has 1 to {MAX_REPLICAS} replicas");
         Self {
             slots,
+            listed_shards: Vec::new(),
             replicas,
             rollback_tolerance: replicas / 2,
             generation: 0,

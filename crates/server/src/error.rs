@@ -52,6 +52,11 @@ pub enum Error {
         "this server has been replaced by its learner; disable its service, and keep its data until that is a follower"
     )]
     Retired,
+    /// Its shard is no longer one of the cluster's.
+    #[error(
+        "this server's shard has been removed from the cluster; disable its service, and delete its data"
+    )]
+    Removed,
     /// Another process runs as the same node.
     #[error(
         "{id} already runs at {at}, and this process would force it out; check --id and the host, and disable this \

@@ -155,6 +155,7 @@ impl EventLoop {
         self.report_busy_time();
         let replica_us = self.replica.advance(clock::now(), &self.disk);
         if std::mem::replace(&mut self.slots, self.replica.slot_map().clone()) != self.slots {
+            self.handles.connector.follow_roster(self.slots.roster());
             self.handles.frontends.set_slots(&self.slots);
             self.publish_us = 0;
         }
@@ -279,6 +280,7 @@ impl EventLoop {
             },
             Mail::Tick(tick) => self.replica.tick(tick),
             Mail::Mark(shards, reply) => self.marking.extend(self.replica.make_mark(shards).zip(Some(reply))),
+            Mail::Resize(change, reply) => _ = reply.send(self.replica.change_roster(&change)),
             Mail::Leave => self.replica.leave(),
         }
     }

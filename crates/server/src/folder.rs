@@ -77,17 +77,19 @@ impl DataFolder {
         self.path.join(file.strip_prefix(Self::HERE).unwrap_or(file))
     }
 
-    /// Fails if the folder was used with another number of shards or replicas, or at another position. The number of
+    /// Fails if the folder was used with another number of founding shards or replicas, or at another position. The number of
     /// shards decides which keys it has, and the log identifies replicas by position, so its data would be misread.
     /// Peers compare their configs too, but that does not help if all have the same wrong one. It also fails if other nodes
     /// have changed places, since it could not reach those.
     pub fn check_place(&self, membership: &Membership, dir: &DataDir) -> Result<(), Error> {
-        let (shards, replicas) = (membership.config.shards.len(), membership.config.replicas());
+        let (shards, replicas) = (membership.config.founding_shards(), membership.config.replicas());
         let place = format!(
             "number {} in a shard of {replicas}, with {shards} shards in all",
             membership.me.replica + 1
         );
-        let order = Vec::from_iter(membership.config.nodes().map(|(_, node)| node.id.as_str()));
+        let places =
+            membership.config.shards.iter().flat_map(|shard| (0..replicas).map(|at| shard.nodes.get(at)));
+        let order = Vec::from_iter(places.map(|node| node.map_or("", |node| node.id.as_str())));
         let change = match dir.note(PLACE_NOTE) {
             Some(noted) if noted != place => {
                 Some(format!("it has served as {noted}, and the config has this node as {place}"))
@@ -97,8 +99,8 @@ impl DataFolder {
         };
         if let Some(change) = change.filter(|_| dir.note(ORIGIN_NOTE).is_some()) {
             let why = format!(
-                "{change}; shards and replicas cannot be added, removed or reordered, so put back the cluster.toml that \
-                 it ran with"
+                "{change}; shards and replicas cannot be added, removed or reordered by editing, so put back the cluster.toml that \
+                 it ran with, and see `skein add-shard --help`"
             );
             return Err(skein_storage::Error::Refused { path: self.path.clone(), why }.into());
         }
@@ -136,7 +138,7 @@ fn first_moved<'a>(noted: &'a str, order: &[&str]) -> Option<&'a str> {
     noted
         .split(' ')
         .zip(0..)
-        .find(|(id, was)| positions.get(id).is_some_and(|is| is != was))
+        .find(|(id, was)| !id.is_empty() && positions.get(id).is_some_and(|is| is != was))
         .map(|(id, _)| id)
 }
 

@@ -8,6 +8,8 @@
 //! A data folder may be from before a restore, and list replacements that the cluster has gone back on. A replica does not recover on such
 //! a folder. So until it has recovered, a node tells nobody of a replacement that only its folder knows of.
 //!
+//! Which shards there are is decided by consensus, and the replica tells it that.
+//!
 //! This only decides whom to dial and whom to turn away. The protocol itself keeps a replaced server from doing harm,
 //! however slowly the change spreads.
 
@@ -15,6 +17,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use skein_config::{Config, NodeConfig};
+use skein_data::{Roster, ShardId};
 use skein_protocol::{NodeId, Waiting};
 use skein_storage::DataDir;
 
@@ -31,6 +34,8 @@ pub(crate) struct Membership {
     current: RwLock<Arc<Config>>,
     /// The replicas whose replacements it keeps to itself.
     withheld: Mutex<Vec<NodeId>>,
+    /// The replacements in shards that it has not heard of yet.
+    unplaced: Mutex<Vec<(NodeId, NodeConfig)>>,
     dir: DataDir,
     /// Held while the note is written, so that an older list cannot overwrite a newer one.
     saving: Mutex<()>,
@@ -39,10 +44,11 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn load(me: NodeId, own: NodeConfig, config: Config, dir: DataDir) -> Self {
         let current = RwLock::new(Arc::new(Config { learners: Vec::new(), ..config.clone() }));
-        let (withheld, saving) = Default::default();
-        let membership = Self { me, own, current, withheld, config, dir, saving };
+        let (withheld, unplaced, saving) = Default::default();
+        let membership = Self { me, own, current, withheld, unplaced, config, dir, saving };
         // If the note is lost, the first peer to connect supplies the same information.
         let mut noted = membership.learn(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
+        noted.extend(membership.unplaced.lock().iter().map(|&(place, _)| place));
         noted.retain(|&place| place != me);
         *membership.withheld.lock() = noted;
         membership
@@ -80,8 +86,25 @@ impl Membership {
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        usize::from(node.shard) < self.config.shards.len()
-            && usize::from(node.replica) < self.config.replicas()
+        let config = self.current.read();
+        let shard = config.shards.get(usize::from(node.shard));
+        shard.is_some_and(|shard| !shard.removed && usize::from(node.replica) < shard.nodes.len())
+    }
+
+    pub fn is_removed(&self, shard: ShardId) -> bool {
+        self.current.read().shards.get(usize::from(shard)).is_some_and(|shard| shard.removed)
+    }
+
+    /// Takes in the replica's list of shards, and returns the nodes that have gone by it.
+    pub fn follow(&self, roster: &Roster) -> Vec<NodeId> {
+        let before = self.current();
+        if let Err(error) = Arc::make_mut(&mut self.current.write()).follow(roster) {
+            tracing::error!(
+                "cannot read the servers of an added shard; install the latest cluster.toml: {error}"
+            );
+        }
+        self.place(Vec::new());
+        before.nodes().map(|(node, _)| node).filter(|node| roster.is_removed(node.shard)).collect()
     }
 
     /// Says why the replica is recovering, with its peers under the names that operators know.
@@ -117,9 +140,10 @@ impl Membership {
     }
 
     fn successors_except(&self, places: &[NodeId]) -> String {
-        let config = self.current();
+        let (config, unplaced) = (self.current.read(), self.unplaced.lock());
+        let nodes = config.nodes().chain(unplaced.iter().map(|(place, node)| (*place, node)));
         let successors: Vec<_> =
-            config.nodes().filter(|(place, node)| node.generation > 0 && !places.contains(place)).collect();
+            nodes.filter(|(place, node)| node.generation > 0 && !places.contains(place)).collect();
         serde_json::to_string(&successors).expect("a config can be encoded")
     }
 
@@ -132,16 +156,25 @@ impl Membership {
             tracing::warn!(%error, "cannot read which servers have been replaced, and waits to be told again");
             Vec::new()
         });
-        let (mut config, mut changed) = (self.current.write(), Vec::new());
-        for (place, successor) in successors {
+        self.place(successors)
+    }
+
+    /// Merges what another node has `told`, and what has waited for its shard.
+    fn place(&self, told: Vec<(NodeId, NodeConfig)>) -> Vec<NodeId> {
+        let (mut config, mut unplaced, mut changed) =
+            (self.current.write(), self.unplaced.lock(), Vec::new());
+        let waiting = std::mem::take(&mut *unplaced).into_iter().map(|entry| (entry, false));
+        for ((place, successor), is_told) in waiting.chain(told.into_iter().map(|entry| (entry, true))) {
             let (shard, replica) = (usize::from(place.shard), usize::from(place.replica));
             let holder = config.shards.get(shard).and_then(|shard| shard.nodes.get(replica));
-            if holder.is_some_and(|holder| holder.generation <= successor.generation) {
+            if is_told && holder.is_some_and(|holder| holder.generation <= successor.generation) {
                 self.withheld.lock().retain(|&other| other != place);
             }
             if holder.is_some_and(|holder| holder.generation < successor.generation) {
                 Arc::make_mut(&mut config).shards[shard].nodes[replica] = successor;
                 changed.push(place);
+            } else if shard >= config.shards.len() && !unplaced.iter().any(|(_, known)| *known == successor) {
+                unplaced.push((place, successor));
             }
         }
         changed

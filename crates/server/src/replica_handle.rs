@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use skein_data::{ShardId, Walk};
+use skein_data::{RosterChange, ShardId, Walk};
 use skein_protocol::{
     Admission, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS, Tick,
 };
@@ -70,6 +70,8 @@ pub(crate) enum Mail {
     Tick(Tick),
     /// A backup wants an exact cut of these shards. The reply is its counter, and is dropped if there is none.
     Mark(Vec<ShardId>, oneshot::Sender<u64>),
+    /// An operator has this leader propose a change of the list of shards.
+    Resize(RosterChange, oneshot::Sender<Result<(), MoveError>>),
     /// The node is about to stop.
     Leave,
 }

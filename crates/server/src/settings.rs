@@ -21,6 +21,7 @@ pub(crate) fn settings(membership: &Membership) -> Settings {
     let usual = Settings::new(config.slot_map(), config.replicas() as u8);
     Settings {
         timing: if config.one_machine { usual.timing } else { usual.timing.avoiding_slow_leaders() },
+        listed_shards: config.shard_ids().collect(),
         generation: membership.own().generation,
         starts_as_learner: membership.is_learner(),
         rollback_tolerance: config.rollback_tolerance(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::error::Error;
@@ -11,6 +12,8 @@ use crate::error::Error;
 #[derive(Clone)]
 pub(crate) struct Shutdown {
     is_draining: Arc<AtomicBool>,
+    /// The node's shard is leaving the cluster, so its clients must go elsewhere.
+    pub shard_leaves: Arc<Notify>,
     results: UnboundedSender<Result<(), Error>>,
 }
 
@@ -18,7 +21,7 @@ impl Shutdown {
     /// The receiver gets the result that the process should exit with.
     pub fn new() -> (Self, UnboundedReceiver<Result<(), Error>>) {
         let (results, receiver) = unbounded_channel();
-        (Self { is_draining: Arc::default(), results }, receiver)
+        (Self { is_draining: Arc::default(), shard_leaves: Arc::default(), results }, receiver)
     }
 
     /// Records that a graceful shutdown has begun.

@@ -36,7 +36,7 @@ pub struct Args {
     /// A new folder for the cluster's files
     #[arg(long, value_name = "DIR", required_unless_present = "plan")]
     out: Option<PathBuf>,
-    /// Number of shards; it cannot be changed later. With more nodes than hosts, each host runs several [default: one node per host]
+    /// Number of shards. With more nodes than hosts, each host runs several [default: one node per host]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
     /// Replicas per shard: 1, 3 or 5
@@ -84,17 +84,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     read_list(&founders, |list| deployment.name_founders(list))?;
     deployment.write(&out)?;
     say!("Wrote {}: {shards} × {replicas} (shards × replicas) on {machines} hosts.", out.display());
+    say!("For each line `HOST NODE` in {}/nodes.txt, put on HOST:", out.display());
     say_how_to_install(&deployment.config, &out)
 }
 
-fn read_list<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, Error>) -> anyhow::Result<T> {
+pub(super) fn read_list<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, Error>) -> anyhow::Result<T> {
     let list = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     parse(&list).with_context(|| format!("correct {}", path.display()))
 }
 
-fn say_how_to_install(config: &Config, out: &Path) -> anyhow::Result<()> {
-    let (out, first) = (out.display(), &config.shards[0].nodes[0].client);
-    say!("For each line `HOST NODE` in {out}/nodes.txt, put on HOST:");
+pub(super) fn say_how_to_install(config: &Config, out: &Path) -> anyhow::Result<()> {
+    let (out, first) = (out.display(), &config.first_node().client);
     say!("  in /usr/local/bin       skein");
     say!("  in /etc/systemd/system  {out}/skein@.service");
     say!("  in /etc/skein           {out}/cluster.toml");

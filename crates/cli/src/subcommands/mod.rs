@@ -1,5 +1,6 @@
 //! Each subcommand has a file of its own, with its arguments and its printing.
 
+mod add_shard;
 mod bench;
 mod bootstrap;
 mod confirm_not_restored;
@@ -62,6 +63,8 @@ pub enum Command {
     IssueCert(issue_cert::Args),
     /// Run one server of a real deployment
     Node(node::Args),
+    /// Add shards without slots to a running cluster
+    AddShard(add_shard::Args),
     /// Move slots, with their keys, to another shard, while the cluster keeps serving
     Move(move_slots::Args),
     /// Replace a node by a new server, while the cluster keeps serving
@@ -92,6 +95,7 @@ impl Command {
             Self::User(args) => user::run(args),
             Self::IssueCert(args) => issue_cert::run(args),
             Self::Node(args) => node::run(args),
+            Self::AddShard(args) => add_shard::run(args),
             Self::Move(args) => move_slots::run(args),
             Self::Replace(args) => replace::run(args),
             Self::ConfirmNotRestored(args) => confirm_not_restored::run(args),

@@ -47,7 +47,7 @@ fn parse_rate(text: &str) -> Result<u64, String> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let target = args.target.find()?;
-    let (cluster, to) = (target.remote(), args.to);
+    let (cluster, to) = (&target.remote().refreshed()?, args.to);
     let shards = cluster.config.shards.len();
     ensure!(usize::from(to) < shards, "there is no shard {to}; the last is {}", shards - 1);
     let (began, mut bytes) = (Instant::now(), 0);

@@ -91,12 +91,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let (config, dir) = (cluster.config(), dir.display());
     let (shards, replicas, took_s) =
-        (config.shards.len(), config.replicas(), started.elapsed().as_secs_f64());
+        (config.shard_ids().count(), config.replicas(), started.elapsed().as_secs_f64());
     match &wait {
         None => say!("Serving after {took_s:.1} s: {shards} × {replicas} (shards × replicas)."),
         Some(wait) => say!("Not serving yet: {wait}."),
     }
-    let first = &config.shards[0].nodes[0];
+    let first = config.first_node();
     let (port, http) = (first.client.port, &first.http);
     if cluster.credentials().is_some() {
         say!("  connect:  redis-cli -p {port} --tls --cacert {dir}/keys/ca.pem --user app --askpass");

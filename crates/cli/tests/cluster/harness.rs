@@ -153,7 +153,7 @@ impl Cluster {
 
     /// Waits until the cluster is healthy, and returns the replicas of `shard`, leader first.
     pub fn replicas(&self, shard: ShardId) -> [String; 3] {
-        let mut nodes = self.wait_until(ClusterStatus::is_healthy).shards.swap_remove(shard.into()).nodes;
+        let mut nodes = self.wait_until(ClusterStatus::is_healthy).shards[shard.into()].nodes.clone();
         nodes.sort_by_key(|node| node.role != Some(Role::Leader));
         [0, 1, 2].map(|at| nodes[at].id.clone())
     }

@@ -17,6 +17,7 @@ mod founding;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod genuine;
+mod growing;
 mod harness;
 mod health;
 mod histories;

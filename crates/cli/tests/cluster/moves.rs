@@ -13,12 +13,12 @@ use crate::harness::{
 };
 
 impl Cluster {
-    fn move_slots(&self, slots: &str, to: u16) {
+    pub fn move_slots(&self, slots: &str, to: u16) {
         succeeds(&mut skein(self.local.dir(), &format!("move --slots {slots} --to {to}")));
     }
 
-    fn slots(&self) -> Vec<Vec<[u16; 2]>> {
-        self.local.status().unwrap().shards.into_iter().map(|shard| shard.slots).collect()
+    pub fn slots(&self) -> Vec<Vec<[u16; 2]>> {
+        self.local.status().unwrap().shards.iter().map(|shard| shard.slots.clone()).collect()
     }
 }
 

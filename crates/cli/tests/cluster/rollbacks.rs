@@ -143,7 +143,7 @@ fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() {
     assert!(!status_says(&cluster, "lose commits"));
 
     let ballots =
-        cluster.local.status().unwrap().shards.swap_remove(1).nodes.into_iter().flat_map(|node| node.status);
+        cluster.local.status().unwrap().shards[1].nodes.clone().into_iter().flat_map(|node| node.status);
     let round = ballots.map(|status| status.ballot / 10).max().unwrap();
     ids.iter().for_each(|id| cluster.fault(Fault::Kill, id));
     // Restarts have put the shard's rounds ahead of the clock. A real restore takes long enough for it to catch up.

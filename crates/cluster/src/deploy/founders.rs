@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 
-use skein_config::{Config, FolderId};
+use skein_config::{FolderId, NodeConfig};
 
 use super::{Host, list};
 use crate::Error;
@@ -27,10 +27,10 @@ pub fn format_folder(path: &Path) -> Result<FolderId, Error> {
     Ok(id)
 }
 
-/// Reads a file with lines of `[HOST] NODE ID`, in any order. Returns the ids in the config's order.
-pub(super) fn parse_list(file: &[u8], config: &Config) -> Result<Vec<FolderId>, Error> {
+/// Reads a file with lines of `[HOST] NODE ID`, in any order. Returns the ids in the order of `planned`.
+pub(super) fn parse_list(file: &[u8], planned: &[&NodeConfig]) -> Result<Vec<FolderId>, Error> {
     const SAME_OPTIONS: &str = "give the same --hosts, --shards and --replicas as with --plan";
-    let nodes: HashMap<_, _> = config.nodes().map(|(_, node)| (node.id.as_str(), node)).collect();
+    let nodes: HashMap<_, _> = planned.iter().map(|node| (node.id.as_str(), node)).collect();
     let find = |id: &str| nodes.get(id.to_ascii_lowercase().as_str());
     let (mut folders, mut owners) = (HashMap::new(), HashMap::new());
     for row in list::rows(file)? {
@@ -67,7 +67,7 @@ pub(super) fn parse_list(file: &[u8], config: &Config) -> Result<Vec<FolderId>, 
             )));
         }
     }
-    let missing = config.nodes().map(|(_, node)| node).filter(|node| !folders.contains_key(node.id.as_str()));
+    let missing = planned.iter().filter(|node| !folders.contains_key(node.id.as_str()));
     let mut missing = Vec::from_iter(missing.map(|node| format!("{} on {}", node.id, node.client.host)));
     if missing.len() > MOST_NAMED {
         let more = missing.split_off(MOST_NAMED).len();
@@ -76,13 +76,17 @@ pub(super) fn parse_list(file: &[u8], config: &Config) -> Result<Vec<FolderId>, 
     if !missing.is_empty() {
         return Err(Error::NoFounder(missing.join(", ")));
     }
-    Ok(config.nodes().map(|(_, node)| folders[node.id.as_str()].0).collect())
+    Ok(planned.iter().map(|node| folders[node.id.as_str()].0).collect())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Deployment;
+    use crate::{Config, Deployment};
+
+    fn parse_list(file: &[u8], config: &Config) -> Result<Vec<FolderId>, Error> {
+        super::parse_list(file, &Vec::from_iter(config.nodes().map(|(_, node)| node)))
+    }
 
     /// A plan for 180 servers, and its lines with the ids 0, 1, 2 and so on.
     fn planned() -> (Config, Vec<String>) {

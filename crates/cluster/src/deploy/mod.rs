@@ -24,6 +24,8 @@ pub struct Deployment {
     /// The same on every node.
     pub config: Config,
     hosts: Vec<Host>,
+    /// The shards before this one exist already.
+    first_new: usize,
 }
 
 impl Deployment {
@@ -33,36 +35,67 @@ impl Deployment {
         if ![1, 3, 5].contains(&replicas) {
             return Err(ConfigError::ReplicaCount { shard: 0, found: replicas }.into());
         }
+        let config =
+            Config::new(ClusterId(fastrand::u64(..)), Self::lay_out(&[], &hosts, shards, replicas, port)?);
+        config.validate()?;
+        Ok(Self { config, hosts, first_new: 0 })
+    }
+
+    /// Lays out `shards` more shards. On a host that has nodes already, the ports follow theirs.
+    pub fn extend(mut config: Config, hosts: Vec<Host>, shards: usize, port: u16) -> Result<Self, Error> {
+        let (first_new, mut existing) = (config.shards.len(), config.shards.clone());
+        existing[0].nodes.extend(config.learners.iter().map(|learner| learner.node.clone()));
+        Self::lay_out(&existing, &hosts, shards, config.replicas(), port)?
+            .into_iter()
+            .for_each(|shard| config.add_shard(shard));
+        config.validate()?;
+        Ok(Self { config, hosts, first_new })
+    }
+
+    fn lay_out(
+        existing: &[ShardConfig],
+        hosts: &[Host],
+        shards: usize,
+        replicas: usize,
+        port: u16,
+    ) -> Result<Vec<ShardConfig>, Error> {
+        let next_port =
+            |host: &Host| addresses::next_port(existing.iter().flat_map(|it| &it.nodes), &host.name);
+        let ports = Vec::from_iter(hosts.iter().map(|host| next_port(host).unwrap_or(0).max(port)));
         let mut nodes_on = vec![0; hosts.len()];
         let mut laid_out = Vec::new();
-        for (shard, members) in placement::place(&hosts, shards, replicas)?.into_iter().enumerate() {
+        for (shard, members) in (existing.len()..).zip(placement::place(hosts, shards, replicas)?) {
             let mut nodes = Vec::new();
             for (replica, host) in members.into_iter().enumerate() {
                 let id = addresses::name(shard, replica);
-                let node = addresses::node(id, &hosts[host].name, port, nodes_on[host])?;
+                let node = addresses::node(id, &hosts[host].name, ports[host], nodes_on[host])?;
                 nodes.push(NodeConfig { zone: hosts[host].zone.clone(), ..node });
                 nodes_on[host] += 1;
             }
             laid_out.push(ShardConfig::new(nodes));
         }
         addresses::add_cluster_ports(&mut laid_out);
-        let config = Config::new(ClusterId(fastrand::u64(..)), laid_out);
-        config.validate()?;
-        Ok(Self { config, hosts })
+        Ok(laid_out)
     }
 
-    /// A line `HOST NODE` for each node, in the order of the hosts. The same hosts and shape always give the same lines.
+    fn new_nodes(&self) -> Vec<&NodeConfig> {
+        self.config.shards[self.first_new..].iter().flat_map(|shard| &shard.nodes).collect()
+    }
+
+    /// A line `HOST NODE` for each new node, in the order of the hosts. The same hosts and shape always give the same lines.
     pub fn node_list(&self) -> String {
         let order: HashMap<_, _> = self.hosts.iter().map(|host| &host.name).zip(0..).collect();
-        let mut nodes = Vec::from_iter(self.config.nodes().map(|(_, node)| node));
+        let mut nodes = self.new_nodes();
         nodes.sort_by_key(|node| order[&node.client.host]);
         nodes.iter().map(|node| format!("{} {}\n", node.client.host, node.id)).collect()
     }
 
     /// Names each node's founding folder, from a file with lines of `[HOST] NODE ID`.
     pub fn name_founders(&mut self, list: &[u8]) -> Result<(), Error> {
-        let folders = founders::parse_list(list, &self.config)?;
-        self.config.name_all_founders(&folders);
+        let folders = founders::parse_list(list, &self.new_nodes())?;
+        for (shard, folders) in (self.first_new as u16..).zip(folders.chunks(self.config.replicas())) {
+            self.config.name_founders(shard, folders);
+        }
         Ok(())
     }
 

@@ -2,12 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use skein_config::{Config, NodeConfig};
+use skein_data::ShardId;
 
 use super::process::create_with_folder;
 use super::{LOGS, LocalCluster, RUN, ports};
@@ -59,7 +61,9 @@ impl LocalCluster {
         let (mut serving_since, mut waiting_since) = (None, None);
         let ready = |status: &ClusterStatus| {
             carry_on()?;
-            started.iter().try_for_each(|id| self.check_alive(id))?;
+            // A node ends if its shard was removed without this folder, which the others then say.
+            let mut listed = started.iter().filter(|&&id| status.nodes().any(|node| node.id == id));
+            listed.try_for_each(|id| self.check_alive(id))?;
             let wait = awaited_confirmation(status);
             waiting_since = wait.as_ref().and(waiting_since.or_else(|| Some(Instant::now())));
             if let Some(wait) =
@@ -79,6 +83,26 @@ impl LocalCluster {
             }
             Err(error)
         })
+    }
+
+    /// Starts the nodes of these shards, and returns once those serve, and know the map.
+    pub(super) fn start_shards(&self, shards: Range<ShardId>) -> Result<(), Error> {
+        let nodes = || self.config().nodes().filter(|(place, _)| shards.contains(&place.shard));
+        for (_, node) in nodes() {
+            let _lock = self.lock(&node.id)?;
+            if self.pid(&node.id).is_none() {
+                self.spawn(&node.id)?;
+            }
+        }
+        let ready = |status: &ClusterStatus| {
+            nodes().try_for_each(|(_, node)| self.check_alive(&node.id))?;
+            let mut active = status.nodes().filter(|node| node.is_active()).flat_map(|node| &node.status);
+            let has_heard = |it: &NodeStatus| !shards.contains(&it.shard) || it.shards.next >= shards.end;
+            let mut new = status.shards.iter().filter(|shard| shards.contains(&shard.id));
+            Ok(active.all(has_heard)
+                && new.all(|it| it.is_serving() && it.nodes.iter().all(NodeReport::is_active)))
+        };
+        self.poll(START_TIMEOUT, ready).map(drop)
     }
 
     /// Waits until the cluster's status meets `condition`, such as [`ClusterStatus::is_healthy`].
@@ -124,7 +148,7 @@ impl LocalCluster {
         self.erase_seals()
     }
 
-    fn stop_nodes(&self, ids: &[&str]) -> Result<(), Error> {
+    pub(super) fn stop_nodes(&self, ids: &[&str]) -> Result<(), Error> {
         for id in ids {
             self.process(id).signal(Signal::TERM)?;
             self.process(id).signal(Signal::CONT)?;
@@ -180,7 +204,7 @@ impl LocalCluster {
     }
 }
 
-fn check_ports(node: &NodeConfig) -> Result<(), Error> {
+pub(super) fn check_ports(node: &NodeConfig) -> Result<(), Error> {
     node.addresses().try_for_each(|(_, address)| {
         ports::check_free(address.listen_on()).map_err(|cause| Error::PortBusy {
             node: node.id.clone(),

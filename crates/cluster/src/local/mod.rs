@@ -18,6 +18,7 @@ mod guard;
 mod lifecycle;
 mod ports;
 mod process;
+mod resizing;
 mod seals;
 mod spec;
 

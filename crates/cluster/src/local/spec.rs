@@ -8,9 +8,9 @@ use skein_protocol::Order;
 
 use crate::{Error, addresses};
 
-const MAX_NODES: usize = 1000;
+pub(super) const MAX_NODES: usize = 1000;
 /// A cluster that would need more ports does without those for cluster-mode clients.
-const MAX_PORTS: usize = 3000;
+pub(super) const MAX_PORTS: usize = 3000;
 
 /// A cluster of this size has the default I/O threads on any machine, so that it behaves like a real deployment.
 const FEW_SHARDS: usize = 8;
@@ -59,8 +59,10 @@ impl Spec {
     pub(super) fn applied_to(&self, mut config: Config) -> Result<Config, Error> {
         let (shards, replicas) = (config.shards.len(), config.replicas());
         let fixed = |option, value| Err(Error::Fixed { option, value });
-        if self.shards.is_some_and(|wanted| usize::from(wanted) != shards) {
-            return fixed("--shards", shards.to_string());
+        if self.shards.is_some_and(|wanted| {
+            wanted != config.founding_shards() && usize::from(wanted) != config.shard_ids().count()
+        }) {
+            return fixed("--shards", config.founding_shards().to_string());
         }
         if self.replicas.is_some_and(|wanted| usize::from(wanted) != replicas) {
             return fixed("--replicas", replicas.to_string());
@@ -68,7 +70,9 @@ impl Spec {
         if self.keep_tokens.is_some_and(|wanted| wanted != config.keep_tokens) {
             return fixed("--keep-tokens", format!("{:?}", config.keep_tokens));
         }
-        if let Some(port) = self.port {
+        // Added shards have other ports than they would get now.
+        let stays = |port| config.founding_shards.is_some() && port == config.shards[0].nodes[0].client.port;
+        if let Some(port) = self.port.filter(|&port| !stays(port)) {
             let moved = lay_out(shards, replicas, port)?.into_iter().flat_map(|shard| shard.nodes);
             // The nodes remember a successor's address themselves, so it cannot move.
             let nodes = config.shards.iter_mut().flat_map(|shard| &mut shard.nodes).zip(moved);

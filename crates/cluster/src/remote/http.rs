@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Empty, Limited};
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use skein_config::Address;
@@ -38,11 +38,22 @@ pub(super) fn call_all(
     path: &str,
     timeout: Duration,
 ) -> Result<Vec<Result<Bytes, Error>>, Error> {
+    send_all(addresses, credentials, (method, Bytes::new()), path, timeout)
+}
+
+/// As [`call_all`], with a body of JSON, unless that is empty.
+pub(super) fn send_all(
+    addresses: Vec<Address>,
+    credentials: Option<&Credentials>,
+    content: (Method, Bytes),
+    path: &str,
+    timeout: Duration,
+) -> Result<Vec<Result<Bytes, Error>>, Error> {
     let deadline = Instant::now() + timeout;
     let run = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let call =
-            |address| call_until(deadline, address, credentials.cloned(), method.clone(), path.to_owned());
+            |address| call_until(deadline, address, credentials.cloned(), content.clone(), path.to_owned());
         let calls: Vec<_> = addresses.into_iter().map(|address| runtime.spawn(call(address))).collect();
         let responses: std::io::Result<Vec<_>> =
             calls.into_iter().map(|call| runtime.block_on(call).map_err(Into::into)).collect();
@@ -60,10 +71,10 @@ async fn call_until(
     deadline: Instant,
     address: Address,
     credentials: Option<Credentials>,
-    method: Method,
+    content: (Method, Bytes),
     path: String,
 ) -> Result<Bytes, Error> {
-    match timeout_at(deadline, exchange(&address, credentials, method, &path)).await {
+    match timeout_at(deadline, exchange(&address, credentials, content, &path)).await {
         Ok(Ok((status, body))) if status.is_success() => Ok(body),
         Ok(Ok((StatusCode::SERVICE_UNAVAILABLE, body))) => {
             Err(Error::Unavailable { address, reason: String::from_utf8_lossy(&body).trim().to_owned() })
@@ -80,7 +91,7 @@ async fn call_until(
 async fn exchange(
     address: &Address,
     credentials: Option<Credentials>,
-    method: Method,
+    (method, json): (Method, Bytes),
     path: &str,
 ) -> Result<(StatusCode, Bytes), AnyError> {
     let tcp = TcpStream::connect(address.to_connect()).await?;
@@ -89,6 +100,9 @@ async fn exchange(
         .uri(path)
         .header(header::HOST, address.to_string())
         .header(header::CONNECTION, "close");
+    if !json.is_empty() {
+        request = request.header(header::CONTENT_TYPE, "application/json");
+    }
     let stream = match credentials {
         None => Stream::Left(tcp),
         Some(credentials) => {
@@ -99,7 +113,7 @@ async fn exchange(
     };
     let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
-    let request = request.body(Empty::<Bytes>::new())?;
+    let request = request.body(Full::new(json))?;
     let (head, body) = sender.send_request(request).await?.into_parts();
     Ok((head.status, Limited::new(body, MAX_BODY_BYTES).collect().await?.to_bytes()))
 }

@@ -6,7 +6,9 @@
 mod diagnostics;
 mod http;
 mod moves;
+mod resizing;
 pub mod resp;
+mod shards;
 mod status;
 mod turn;
 
@@ -20,6 +22,7 @@ use skein_config::{Address, Config, NodeConfig};
 
 pub use self::diagnostics::{Answers, Stuck};
 use self::resp::{Connection, Reply};
+pub use self::shards::Shards;
 pub use self::status::{ClusterStatus, NodeReport, ShardStatus};
 pub use self::turn::Turn;
 use crate::{CONFIG_FILE, Credentials, Error, folder};

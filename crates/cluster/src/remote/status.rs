@@ -6,11 +6,11 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
-use skein_data::ShardId;
-use skein_monitoring::NodeStatus;
+use skein_data::{Roster, ShardId};
+use skein_monitoring::{NodeStatus, ShardList};
 use skein_protocol::{NodeId, Role};
 
-use super::RemoteCluster;
+use super::{RemoteCluster, Shards};
 use crate::Error;
 
 /// Why there is no status of a node.
@@ -31,8 +31,8 @@ enum NoStatus {
 pub struct ClusterStatus {
     /// Which cluster this is.
     pub cluster: ClusterId,
-    /// Its shards, in order.
-    pub shards: Vec<ShardStatus>,
+    /// Its shards, but for those that have been removed.
+    pub shards: Shards<ShardStatus>,
     /// What is wrong in its config, or in the credentials that reached it. Each node has its own warnings too.
     pub warnings: Vec<String>,
 }
@@ -44,6 +44,9 @@ pub struct ShardStatus {
     pub id: ShardId,
     /// The first and last slot of each range that it owns.
     pub slots: Vec<[u16; 2]>,
+    /// It has given its slots away, and is being removed.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_leaving: bool,
     /// Its replicas, in the config's order.
     pub nodes: Vec<NodeReport>,
     /// The servers that copy from a replica in order to replace it. Only the cluster's folder knows them.
@@ -90,7 +93,36 @@ fn role_or_down<S: Serializer>(role: &Option<Role>, serializer: S) -> Result<S::
 
 impl RemoteCluster {
     /// Asks all nodes at once. Those that have not answered within `timeout` count as down.
+    ///
+    /// It covers the shards that the nodes know of, even if this handle's config is older.
     pub fn status(&self, timeout: Duration) -> Result<ClusterStatus, Error> {
+        self.clone().refresh(timeout)
+    }
+
+    /// A handle with the latest list of shards that any node has.
+    pub fn refreshed(&self) -> Result<Self, Error> {
+        let mut cluster = self.clone();
+        cluster.refresh(ClusterStatus::TIMEOUT).map(|_| cluster)
+    }
+
+    /// Brings this handle's list of shards up to date, and returns the status.
+    pub fn refresh(&mut self, timeout: Duration) -> Result<ClusterStatus, Error> {
+        loop {
+            let (status, before) = (self.status_of_listed(timeout)?, self.config.clone());
+            let Some((node, list)) = status.latest_list() else { return Ok(status) };
+            if usize::from(list.next) > before.shards.len()
+                && let Ok(config) = self.config_of(before.find(&node.id)?.1, timeout)
+            {
+                self.config.catch_up(&config);
+            }
+            list.removed.iter().for_each(|&shard| self.config.remove_shard(shard));
+            if self.config == before {
+                return Ok(status);
+            }
+        }
+    }
+
+    fn status_of_listed(&self, timeout: Duration) -> Result<ClusterStatus, Error> {
         let answers = self.ask_all("/status", timeout)?.into_iter().map(|body| match body {
             Ok(body) => serde_json::from_slice(&body).map_err(|_| NoStatus::Malformed),
             Err(Error::Unreachable { cause, .. }) => Err(NoStatus::Silent(cause)),
@@ -107,7 +139,7 @@ impl RemoteCluster {
 /// One for each zone that holds the majority of some shard.
 fn zone_warnings(config: &Config) -> Vec<String> {
     let mut shards_in = BTreeMap::<_, Vec<_>>::new();
-    for (id, shard) in config.shards.iter().enumerate() {
+    for (id, shard) in config.shards.iter().enumerate().filter(|(_, shard)| !shard.removed) {
         shard
             .majority_zone()
             .into_iter()
@@ -132,23 +164,44 @@ impl ClusterStatus {
         mut answers: impl Iterator<Item = Result<NodeStatus, NoStatus>>,
     ) -> Self {
         let shards = (0..).zip(&config.shards).map(|(id, shard)| {
-            let nodes = shard.nodes.iter().zip(&mut answers);
+            let nodes = Some(shard).filter(|shard| !shard.removed)?.nodes.iter().zip(&mut answers);
             let nodes = nodes.map(|(node, answer)| NodeReport::new(config.cluster, node, answer)).collect();
-            let mut shard = ShardStatus { id, slots: Vec::new(), nodes, learners: Vec::new() };
+            let mut shard =
+                ShardStatus { id, slots: Vec::new(), is_leaving: false, nodes, learners: Vec::new() };
             shard.demote_deposed_leaders();
             shard.demote_foreign_followers();
-            shard
+            Some(shard)
         });
-        let mut shards: Vec<_> = shards.collect();
+        let mut shards: Shards<_> = shards.collect();
         for ((place, learner), answer) in config.servers().skip(config.nodes().count()).zip(answers) {
             shards[usize::from(place.shard)].learners.push(NodeReport::new(config.cluster, learner, answer));
         }
         let heard = shards.iter().flat_map(|shard| &shard.nodes).flat_map(|node| &node.status);
-        let map = heard.fold(config.slot_map(), |map, status| map.with_all(&status.moved_slots));
-        for (slots, owner) in map.runs() {
+        let added = vec![Default::default(); config.shards.len() - usize::from(config.founding_shards())];
+        let map = heard.fold(
+            config.slot_map().with_roster(&Roster { added, ..Roster::default() }.into()),
+            |map, status| map.with_all(&status.moved_slots),
+        );
+        for (slots, owner) in map.runs().filter(|&(_, owner)| !config.shards[usize::from(owner)].removed) {
             shards[usize::from(owner)].slots.push([*slots.start(), *slots.end()]);
         }
-        Self { cluster: config.cluster, shards, warnings: zone_warnings(config) }
+        let mut status = Self { cluster: config.cluster, shards, warnings: zone_warnings(config) };
+        let leaving = status.latest_list().map(|(_, list)| list.leaving.clone()).unwrap_or_default();
+        for ShardStatus { id, is_leaving, .. } in
+            status.shards.iter_mut().filter(|it| leaving.contains(&it.id))
+        {
+            *is_leaving = true;
+            status
+                .warnings
+                .push(format!("shard {id} is leaving; if no `skein remove-shard {id}` runs, repeat that"));
+        }
+        status
+    }
+
+    /// The latest list of shards that any node has, and that node.
+    fn latest_list(&self) -> Option<(&NodeReport, &ShardList)> {
+        let lists = self.nodes().filter_map(|node| Some((node, &node.status.as_ref()?.shards)));
+        lists.max_by_key(|(_, list)| list.version)
     }
 
     /// Every node, shard by shard.

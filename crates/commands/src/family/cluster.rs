@@ -92,7 +92,10 @@ impl Topology {
                 map.runs().for_each(|(slots, shard)| write_slots(slots, &members[usize::from(shard)], out));
             }
             Self::Shards | Self::StandaloneShards => {
-                out.array(members.len());
+                // Skein's client takes a shard's position for its number.
+                let shards =
+                    shards.filter(|(_, it)| !it.is_empty() || matches!(self, Self::StandaloneShards));
+                out.array(shards.clone().count());
                 shards.for_each(|(shard, members)| write_shard(map.slots(shard).collect(), members, out));
             }
         }

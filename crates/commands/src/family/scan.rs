@@ -56,7 +56,7 @@ impl ScanOptions {
 pub fn scan(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
     let ScanOptions { cursor, count, filter } = ScanOptions::parse(args, true)?;
     let least_keys = if cursor == 0 { 0 } else { LATER_PAGE_KEYS };
-    let walk = narrow(plan, &filter, Some(least_keys.max(KEYS_PER_COUNT * count)));
+    let walk = narrow(plan, &filter, Some(least_keys.max(KEYS_PER_COUNT * count)))?;
     start(
         plan,
         KeyScan::page(
@@ -68,15 +68,15 @@ pub fn scan(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
 
 pub fn keys(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
     let filter = Filter { pattern: Some(pattern(args[0])?), kind: None };
-    start(plan, KeyScan::all(narrow(plan, &filter, Some(KEYS_PER_PAGE)).at_one_instant(), filter))
+    start(plan, KeyScan::all(narrow(plan, &filter, Some(KEYS_PER_PAGE))?.at_one_instant(), filter))
 }
 
 pub fn randomkey(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
-    start(plan, KeyScan::random(narrow(plan, &Filter::default(), Some(KEYS_PER_PAGE))))
+    start(plan, KeyScan::random(narrow(plan, &Filter::default(), Some(KEYS_PER_PAGE))?))
 }
 
 pub fn dbsize(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
-    let walk = narrow(plan, &Filter::default(), None).at_one_instant();
+    let walk = narrow(plan, &Filter::default(), None)?.at_one_instant();
     plan.push_key(Key::all(), Op::Walk(Box::new(walk))).map(|()| Shape::First)
 }
 
@@ -85,7 +85,10 @@ fn start(plan: &mut Plan, scan: KeyScan) -> Result<Shape, Error> {
 }
 
 /// The walk over the slots that the connection sees and in which `filter` can match a key. There may be none.
-fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Walk {
+fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Result<Walk, Error> {
+    if plan.visible_shard.as_ref().is_some_and(|(shard, slots)| slots.roster().is_closed(*shard)) {
+        return Err(Error::ShardLeaves);
+    }
     let visible: Option<Arc<[_]>> =
         plan.visible_shard.as_ref().map(|(shard, slots)| share(slots, *shard).into());
     let ranges = visible.as_deref().unwrap_or(std::slice::from_ref(&(0..=SLOTS - 1)));
@@ -96,14 +99,14 @@ fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Walk {
         Some(_) => (first, first),
     };
     let pattern = filter.pattern.clone();
-    Walk {
+    Ok(Walk {
         cursor: cursor_at(start),
         end: cursor_at(end),
         names_wanted,
         source: KeySource::Store,
         pattern,
         visible,
-    }
+    })
 }
 
 fn pattern(word: &[u8]) -> Result<Blob, Error> {

@@ -80,8 +80,8 @@ fn shards_of(plan: &Plan, slots: &SlotMap) -> Vec<ShardId> {
     for step in plan.steps() {
         match &step.op {
             Op::Eval(eval) if eval.keys > 0 => names.extend(&eval.words[..eval.keys]),
-            Op::Eval(_) | Op::Walk(_) => return (0..slots.shards()).collect(),
-            _ if step.key.space == Space::All => return (0..slots.shards()).collect(),
+            Op::Eval(_) | Op::Walk(_) => return slots.active().collect(),
+            _ if step.key.space == Space::All => return slots.active().collect(),
             _ => names.push(&step.key.name),
         }
     }

@@ -3,11 +3,12 @@
 mod rows;
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::rows::{Export, Exported, Rows, RowsBuilder};
-use crate::{ShardId, Timestamp};
+use crate::{MapChanges, ShardId, Timestamp};
 
 /// The counter of the final timestamp of a move's [`ControlOp::Begin`]. A repeated request therefore begins another move.
 pub type MoveId = u64;
@@ -88,6 +89,10 @@ pub enum ControlOp {
     /// At these shards: changes nothing, and outputs its counter, at which a cut respects real time. It locks all slots, so no later write is
     /// answered before every shard's clock has passed it. Like a read of several shards, it may be given up even after a vote.
     Mark(Vec<ShardId>),
+    /// At these shards, which are all the active ones: goes on to the next roster. Of two that follow the same roster, one fails.
+    Resize(Arc<MapChanges>, Vec<ShardId>),
+    /// At `handover.from`: takes a roster that has been decided. Only a shard that is new, leaving or has lost commits needs that.
+    AdoptRoster(Arc<MapChanges>),
 }
 
 impl Control {
@@ -109,8 +114,9 @@ impl Control {
         let Handover { from, to, .. } = self.handover;
         match self.action {
             ControlOp::Begin | ControlOp::Flip { .. } => vec![from, to],
+            ControlOp::AdoptRoster(_) => vec![from],
             ControlOp::Load { .. } => vec![to],
-            ControlOp::Mark(ref shards) => shards.clone(),
+            ControlOp::Mark(ref shards) | ControlOp::Resize(_, ref shards) => shards.clone(),
             ControlOp::Cancel(_, shard) => vec![shard],
             ControlOp::Seal(_) | ControlOp::Drop { .. } | ControlOp::Adopt(_) => vec![from],
         }

@@ -1,12 +1,13 @@
 //! Which slots a shard serves, and how controls change that.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Control, ControlOp, Handover, Key, MoveId, Part, Rejection, ShardId, SlotMap, SlotRange, Timestamp,
-    TokenWindow, Verdict, slot_of,
+    Control, ControlOp, Handover, Key, MoveId, Part, Rejection, Roster, ShardId, SlotMap, SlotRange,
+    Timestamp, TokenWindow, Verdict, slot_of,
 };
 
 /// What a shard's log says about slots. The default is that of a cluster in which none has ever moved. This is a stored format.
@@ -20,6 +21,8 @@ pub struct ShardState {
     pub leftovers: Vec<Leftovers>,
     /// The former owners of its slots may have forgotten the tokens that were sent before this.
     pub token_floor_ms: u64,
+    /// The cluster's shards.
+    pub roster: Arc<Roster>,
 }
 
 /// A move, as one of its two shards knows it.
@@ -63,8 +66,8 @@ fn overlap(a: &RangeInclusive<u16>, b: RangeInclusive<u16>) -> bool {
 impl Ownership {
     /// For `shard` of a cluster that was founded with the map `founding`.
     pub fn new(shard: ShardId, founding: &SlotMap, state: ShardState) -> Self {
-        let is_as_founded = state == ShardState::default();
-        Self { shard, map: founding.with_all(&state.moved), state, is_as_founded }
+        let is_as_founded = state == ShardState::default() && shard < founding.shards();
+        Self { shard, map: founding.with_roster(&state.roster).with_all(&state.moved), state, is_as_founded }
     }
 
     /// The state.
@@ -113,6 +116,11 @@ impl Ownership {
         self.is_as_founded || self.unserved(part, proposal.counter).next().is_none()
     }
 
+    /// Whether a flush of these shards could leave keys on another, which its delegate has not heard of.
+    pub fn has_shards_beyond(&self, destinations: &[ShardId]) -> bool {
+        self.map.active().any(|shard| destinations.binary_search(&shard).is_err())
+    }
+
     /// Whether the shard neither owns nor loads any of these slots.
     pub fn is_foreign(&self, slots: RangeInclusive<u16>) -> bool {
         !self.is_moving(&slots) && self.map.ranges_in(slots).iter().all(|range| range.owner != self.shard)
@@ -126,6 +134,10 @@ impl Ownership {
     /// Whether its move concerns any of these slots.
     pub fn is_moving(&self, slots: &RangeInclusive<u16>) -> bool {
         self.state.moving.is_some_and(|moving| overlap(slots, moving.handover.slots()))
+    }
+
+    fn is_empty(&self) -> bool {
+        self.state.moving.is_none() && self.map.slots(self.shard).next().is_none()
     }
 
     fn has_leftovers(&self, slots: &RangeInclusive<u16>) -> bool {
@@ -145,7 +157,12 @@ impl Ownership {
         let named = |id: &MoveId| self.state.moving.filter(|moving| moving.id == *id);
         let fits = match action {
             ControlOp::Mark(_) => true,
+            ControlOp::Resize(next, _) if next.roster.is_closed(self.shard) && !self.is_empty() => false,
+            ControlOp::Resize(next, _) | ControlOp::AdoptRoster(next) => {
+                self.state.roster.version() < next.roster.version()
+            }
             _ if !self.map.has(&slots, handover.to) => false,
+            ControlOp::Begin if !self.map.is_active(handover.to) => false,
             ControlOp::Begin if self.state.moving.is_some() || handover.from == handover.to => false,
             ControlOp::Begin if is_source => self.owns(slots),
             ControlOp::Begin => !self.has_leftovers(&slots) && self.is_foreign(slots),
@@ -194,6 +211,11 @@ impl Ownership {
             }
             ControlOp::Cancel(..) => self.end_move(),
             ControlOp::Mark(_) => {}
+            ControlOp::Resize(ref next, _) | ControlOp::AdoptRoster(ref next) => {
+                state.roster = next.roster.clone();
+                self.map = self.map.with_roster(&next.roster);
+                self.learn(&self.news_in(&self.map.with_all(&next.moved)).1);
+            }
             ControlOp::Drop { ends, .. } => {
                 state.leftovers.retain(|left| Some(*left) != ends.map(|id| Leftovers { id, first, last }))
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::SlotRange;
+use skein_data::{MapChanges, SlotRange};
 
 use crate::{Ballot, Index, NodeId, OriginTag, Position, TimeReading};
 
@@ -32,6 +32,10 @@ pub enum Routing {
     Holds(Position, Option<Index>),
     /// Who leads every shard, for the slot map.
     Gossip(Arc<LeaderMap>),
+    /// Asks for [`Self::Roster`], if the receiver has a later version than this.
+    AskRoster(u32),
+    /// The sender's list of shards, with its owners of the slots.
+    Roster(Arc<MapChanges>),
 }
 
 /// A report from a node that can reach a follower of this shard, but not its leader.
@@ -55,4 +59,6 @@ pub struct LeaderMap {
     pub ballots: Vec<Ballot>,
     /// The ranges of slots that are known to have moved.
     pub moved: Vec<SlotRange>,
+    /// The version of the sender's roster, which is too large to be sent unasked.
+    pub roster_version: u32,
 }

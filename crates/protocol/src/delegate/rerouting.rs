@@ -36,7 +36,8 @@ impl Delegate {
             }
             _ => {}
         }
-        if job.parts.iter().all(|(shard, part)| part.is_for(*shard, &cx.settings.slots)) {
+        let misses_shards = job.parts[0].1.flushes() && job.parts.len() != cx.settings.slots.active().count();
+        if !misses_shards && job.parts.iter().all(|(shard, part)| part.is_for(*shard, &cx.settings.slots)) {
             job.misses = job.misses.saturating_add(1);
             job.not_before_us =
                 cx.now_us + (u64::from(job.misses) * cx.timing.sweep_us / 2).min(cx.timing.patience_us);

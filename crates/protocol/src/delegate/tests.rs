@@ -38,7 +38,7 @@ impl Rig {
         let settings = Settings::new(SlotMap::even(SHARDS), 3);
         let mut cx = Context::new(NodeId { shard: 0, replica: 1 }, settings, Now::default());
         (cx.now_us, cx.timing) = (1_000 * MS, cx.settings.timing.clone());
-        let (mut delegate, mut directory) = (Delegate::default(), Directory::new(SHARDS));
+        let (mut delegate, mut directory) = (Delegate::default(), Directory::default());
         delegate.set_incarnation(Some(1), &cx);
         (0..SHARDS).for_each(|shard| directory.saw_leading(NodeId { shard, replica: 0 }, &cx));
         let time = TimeReading { ballot: Default::default(), time_us: 0 };

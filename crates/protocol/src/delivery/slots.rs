@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use skein_data::{
-    Applied, Control, ControlOp, MoveId, Ownership, Part, SlotRange, Timestamp, Verdict, Write,
+    Applied, Control, ControlOp, MoveId, Ownership, Part, ShardId, SlotRange, Timestamp, Verdict, Write,
 };
 
 use super::certify::Run;
@@ -17,7 +17,7 @@ use super::changes::Changes;
 use super::flow::Objection;
 use super::{Entry, Env, Open, Scheduler};
 use crate::context::Context;
-use crate::{Decision, Index, Mark, Notice, TxnId};
+use crate::{Decision, Index, Mark, Notice, PreparedPart, TxnId};
 
 /// A rejection names the owners of no more ranges than this. The next attempt hears of the others.
 const MAX_HINTS: usize = 64;
@@ -78,7 +78,38 @@ impl Slots {
     #[inline]
     pub(super) fn has_lost(&self, open: &Open) -> bool {
         let proposal = open.proposed.timestamp;
-        proposal.counter <= self.changed_at && !self.ownership.still_serves(&open.part, proposal)
+        proposal.counter <= self.changed_at
+            && (!self.ownership.still_serves(&open.part, proposal)
+                || self.misses_shards(&open.part, &open.proposed.destinations))
+    }
+
+    fn misses_shards(&self, part: &PreparedPart, destinations: &[ShardId]) -> bool {
+        part.flushes() && self.ownership.has_shards_beyond(destinations)
+    }
+
+    /// Objects to a part that has just arrived, if its delegate has another list of shards.
+    ///
+    /// No transaction that names a leaving shard is proposed. So once the committed log has none, it may be removed, and not before.
+    #[inline]
+    pub(super) fn screen_shards(
+        &self,
+        id: TxnId,
+        part: &PreparedPart,
+        destinations: &[ShardId],
+        env: &Env,
+    ) -> Result<(), Objection> {
+        let roster = &self.ownership.state().roster;
+        if destinations.iter().any(|&shard| roster.is_closed(shard)) && !is_own_chore(part, destinations)
+            || self.misses_shards(part, destinations)
+        {
+            let notice = moved(id, self.ownership.unserved(part, u64::MAX), env.cx);
+            return Err(Objection { mark: Mark::AbandonedMoved, notice: Some(notice) });
+        }
+        let Some(ControlOp::Resize(next, _)) = part.control().map(|it| &it.action) else { return Ok(()) };
+        let committed = &env.txn_table.shard_state.roster;
+        let mut removed = next.roster.removed.iter().filter(|&&shard| !committed.is_removed(shard));
+        let is_early = removed.any(|&shard| !committed.is_closed(shard) || env.txn_table.needs(shard));
+        if is_early { Err(Mark::AbandonedControl.into()) } else { Ok(()) }
     }
 
     /// Objects to a part or a read that has just arrived, or is being evaluated, unless it is served.
@@ -90,6 +121,11 @@ impl Slots {
         let notice = moved(id, self.ownership.unserved(part, u64::MAX), cx);
         Err(Objection { mark: Mark::AbandonedMoved, notice: Some(notice) })
     }
+}
+
+/// A leaving shard still deletes its leftovers, and follows the roster.
+fn is_own_chore(part: &Part, destinations: &[ShardId]) -> bool {
+    destinations.len() == 1 && part.control().is_some()
 }
 
 /// Tells a delegate what this node knows of these slots.
@@ -195,7 +231,7 @@ impl Scheduler {
             *left_index = index;
         }
         changes.take_if(|_| ownership.state().moving.is_none());
-        env.cx.learn_slots(&ownership.state().moved);
+        env.cx.learn_map(&ownership.state().roster, &ownership.state().moved);
         env.log_with_next(Entry::Slots(Arc::new(ownership.state().clone())));
         (self.slots.index, self.slots.changed_at) = (index, self.leader.clock());
         control.and_then(Control::rows).map_or(0, |rows| rows.cost().bytes)

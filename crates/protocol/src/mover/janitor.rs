@@ -71,7 +71,7 @@ fn drop_bytes(tools: &Tools) -> usize {
     tools.chunk_bytes().div_ceil(4)
 }
 
-fn own_slots(first: u16, last: u16, cx: &Context) -> Handover {
+pub(super) fn own_slots(first: u16, last: u16, cx: &Context) -> Handover {
     Handover { first, last, from: cx.me.shard, to: cx.me.shard }
 }
 
@@ -183,6 +183,13 @@ impl Janitor {
         self.adopting.poll(tools);
         let (ownership, hints) = (&tools.scheduler.slots.ownership, tools.env.cx.settings.slots.clone());
         if self.known.as_ref() == Some(&hints) {
+            return;
+        }
+        if hints.roster().version() > ownership.state().roster.version() {
+            if self.adopting.is_due(tools.env.cx) {
+                let action = ControlOp::AdoptRoster(hints.changes().into());
+                self.adopting.send(own_slots(0, 0, tools.env.cx), action, tools);
+            }
             return;
         }
         let (own, others) = ownership.news_in(&hints);

@@ -10,10 +10,10 @@ mod loads;
 
 use std::collections::VecDeque;
 
-use skein_data::{Answer, Control, Due, Export, Exported};
+use skein_data::{Answer, Control, ControlOp, Due, Export, Exported, MapChanges, RosterChange};
 
 use self::attempt::Attempt;
-use self::janitor::Janitor;
+use self::janitor::{Janitor, own_slots};
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{Env, Scheduler};
@@ -117,7 +117,8 @@ impl Mover {
     ) -> Result<(), MoveError> {
         let ownership = &scheduler.ok_or(MoveError::NotLeader)?.slots.ownership;
         let slots = order.first..=order.last;
-        if !ownership.map().has(&slots, order.to) || order.to == cx.me.shard {
+        let map = &cx.settings.slots;
+        if !map.has(&slots, order.to) || !map.is_active(order.to) || order.to == cx.me.shard {
             return Err(MoveError::Invalid);
         }
         if self.attempt.is_some() || ownership.state().moving.is_some() {
@@ -135,6 +136,30 @@ impl Mover {
     pub fn next_errand(&mut self) -> u64 {
         self.last_errand += 1;
         self.last_errand
+    }
+
+    /// Sends a change of the roster, and does not wait for the answer.
+    pub fn change_roster(
+        &mut self,
+        change: &RosterChange,
+        scheduler: Option<&Scheduler>,
+        cx: &Context,
+    ) -> Result<(), MoveError> {
+        scheduler.ok_or(MoveError::NotLeader)?;
+        let map = &cx.settings.slots;
+        if let RosterChange::Leave(shard) | RosterChange::Remove(shard) = *change {
+            if shard != cx.me.shard {
+                return Err(MoveError::Invalid);
+            } else if map.slots(shard).next().is_some() {
+                return Err(MoveError::Busy);
+            }
+        }
+        let roster = map.roster_after(change).ok_or(MoveError::OtherRoster)?.into();
+        let action =
+            ControlOp::Resize(MapChanges { roster, moved: map.moved() }.into(), map.active().collect());
+        let errand = self.next_errand();
+        self.unsent.push_back((errand, Control { handover: own_slots(0, 0, cx), action }));
+        Ok(())
     }
 
     pub fn on_exported(&mut self, errand: u64, exported: Exported) {

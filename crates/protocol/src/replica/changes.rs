@@ -17,7 +17,10 @@ impl Replica {
     /// Starts to make a [mark](skein_data::ControlOp::Mark) of these shards, which must be in order. Unless that fails at once, it returns a number,
     /// and one [`Event::Marked`](crate::Event::Marked) follows.
     pub fn make_mark(&mut self, shards: Vec<ShardId>) -> Option<u64> {
-        if *shards.last()? >= self.slot_map().shards() || !self.delegate.has_room(&self.cx) {
+        if shards.is_empty()
+            || shards.iter().any(|&shard| !self.slot_map().is_active(shard))
+            || !self.delegate.has_room(&self.cx)
+        {
             return None;
         }
         let number = self.mover.next_errand();

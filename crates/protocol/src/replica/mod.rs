@@ -98,7 +98,7 @@ impl Replica {
             inbox: VecDeque::new(),
             apply_queue,
             logged: LoggedEntries::default(),
-            directory: Directory::new(shards),
+            directory: Directory::default(),
             gossip: Gossip::new(shards),
             delegate: Delegate::default(),
             active_expiry: ActiveExpiry::default(),

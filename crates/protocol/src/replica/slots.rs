@@ -1,11 +1,12 @@
 //! What a replica's host has to do with moving slots.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
-use skein_data::{Exported, ShardState, SlotMap, Walk};
+use skein_data::{Exported, RosterChange, ShardState, SlotMap, Walk};
 
 use super::Replica;
-use crate::{MoveError, MoveOrder, ScanChunk};
+use crate::{MoveError, MoveOrder, NodeId, Routing, ScanChunk};
 
 impl Replica {
     /// The owners of the slots, as far as it has heard. It is a clone of the same map for as long as there is no news.
@@ -23,6 +24,22 @@ impl Replica {
         self.mover.start(order, self.scheduler.as_ref(), &self.cx)
     }
 
+    /// Tries once to change the list of shards. The [map](Self::slot_map) shows if that has succeeded, and it is safe to repeat.
+    /// Only a shard's own leader can have it leave or be removed, since only that surely knows where all its slots have gone.
+    pub fn change_roster(&mut self, change: &RosterChange) -> Result<(), MoveError> {
+        self.mover.change_roster(change, self.scheduler.as_ref(), &self.cx)
+    }
+
+    /// Sees to it that the later roster gets to the node that has the earlier.
+    pub(super) fn compare_rosters(&mut self, other: NodeId, version: u32) {
+        let own = self.slot_map().roster().version();
+        match own.cmp(&version) {
+            Ordering::Less => self.cx.send(other, Routing::AskRoster(own)),
+            Ordering::Equal => {}
+            Ordering::Greater => self.cx.send(other, Routing::Roster(self.slot_map().changes().into())),
+        }
+    }
+
     /// The [`Effect::Export`](crate::Effect::Export) with this number has found these rows.
     pub fn handle_exported(&mut self, number: u64, exported: Exported) {
         self.mover.on_exported(number, exported);
@@ -32,7 +49,7 @@ impl Replica {
     pub(super) fn learn_committed_slots(&mut self) {
         if !Arc::ptr_eq(&self.shard_state, self.shard_state()) {
             self.shard_state = self.shard_state().clone();
-            self.cx.learn_slots(&self.shard_state.moved);
+            self.cx.learn_map(&self.shard_state.roster, &self.shard_state.moved);
         }
     }
 

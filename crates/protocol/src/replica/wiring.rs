@@ -46,7 +46,7 @@ impl Replica {
             // These are repeated anyway, and losing one says nothing about who leads.
             Input::Unsent(
                 _,
-                Message::Routing(Routing::Gossip(_) | Routing::AskHolds(_))
+                Message::Routing(Routing::Gossip(_) | Routing::AskHolds(_) | Routing::AskRoster(_))
                 | Message::Ping(_)
                 | Message::Pong { .. },
             ) => {}
@@ -158,7 +158,12 @@ impl Replica {
             // Giving way to a higher ballot is always safe. The next election then picks one above it.
             Routing::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
             Routing::HigherBallot(_) => {}
-            Routing::Gossip(map) => self.gossip.receive(&map, cx),
+            Routing::Gossip(map) => {
+                self.gossip.receive(&map, cx);
+                self.compare_rosters(from, map.roster_version)
+            }
+            Routing::AskRoster(version) => self.compare_rosters(from, version),
+            Routing::Roster(map) => cx.learn_map(&map.roster, &map.moved),
             Routing::NotLeader(followed) => {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::ShardId;
+use skein_data::{PerShard, ShardId};
 
 use super::missing::MissingLeaders;
 use crate::context::Context;
@@ -24,9 +24,9 @@ const VERIFIED_QUORUMS: u64 = 2;
 /// For how long a proposal shows that its shard has a small disk. That is far longer than a transaction may wait for a first vote.
 const SMALL_DISK_US: u64 = 4_000_000;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Directory {
-    shards: Vec<LeaderEntry>,
+    shards: PerShard<LeaderEntry>,
     /// The shards that are awaited or suspected, so that a sweep need not look at the others.
     watched: BTreeSet<ShardId>,
     /// The shards whose leader has just been found. Earlier messages may have gone to the wrong replica, and are sent
@@ -75,17 +75,6 @@ impl LeaderEntry {
 }
 
 impl Directory {
-    pub fn new(shards: u16) -> Self {
-        let (watched, found, missing) = Default::default();
-        Self {
-            shards: vec![LeaderEntry::default(); shards.into()],
-            watched,
-            found,
-            missing,
-            is_own_muted: false,
-        }
-    }
-
     /// The best guess at a shard's leader.
     pub fn leader(&self, shard: ShardId) -> NodeId {
         NodeId { shard, replica: self.ballot(shard).owner.unwrap_or(0) }
@@ -357,6 +346,9 @@ impl Directory {
             self.watched.iter().filter(|&&shard| self.suspected_us(shard, cx).is_some()).count() as u64;
         let least_interval_us = cx.timing.probe_us * suspected.div_ceil(SHARDS_PER_PROBE).max(1);
         for shard in std::mem::take(&mut self.watched) {
+            if cx.is_removed(shard) {
+                self.shards[usize::from(shard)].state = State::Trusted;
+            }
             if let State::Awaited { since_us } = self.shards[usize::from(shard)].state
                 && cx.now_us - since_us > cx.timing.retry_us
             {

@@ -89,7 +89,7 @@ impl MissingLeaders {
         let mending_us = (streak.first_us - missing.since_us).min(MENDING_QUORUMS * timing.quorum_us);
         // The more leaders a node cannot reach, the likelier the fault is its own. If it leads, it waits long enough
         // for the complaints about itself to take effect first.
-        let is_to_blame = 2 * missed_leaders > cx.settings.slots.shards().into()
+        let is_to_blame = 2 * missed_leaders > cx.settings.slots.present().count() as u64
             && missing.needed_us < streak.first_us + SELF_BLAME_QUORUMS * timing.quorum_us;
         let is_proven =
             streak.last_us - streak.first_us >= mending_us.max(missed_leaders * timing.election_us);

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::ShardId;
+use skein_data::{PerShard, ShardId};
 
 use crate::context::Context;
 use crate::{Ballot, Event, Index, LogRegression, NodeId, Position, QuorumAck, Routing};
@@ -15,9 +15,9 @@ use crate::{Ballot, Event, Index, LogRegression, NodeId, Position, QuorumAck, Ro
 const SHOWN_US: u64 = 3_600_000_000;
 
 /// What this node has seen of every shard's log.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct LogWatch {
-    shards: Vec<Seen>,
+    shards: PerShard<Seen>,
     /// Each shard's last regression, and when it was noticed.
     regressions: BTreeMap<ShardId, (LogRegression, u64)>,
     count: u64,
@@ -34,10 +34,6 @@ struct Seen {
 }
 
 impl LogWatch {
-    pub fn new(shards: u16) -> Self {
-        Self { shards: vec![Seen::default(); shards.into()], regressions: BTreeMap::new(), count: 0 }
-    }
-
     pub fn on_committed(&mut self, shard: ShardId, held: QuorumAck, cx: &mut Context) {
         if held.index > 0 {
             // The question may have gone out before this leader served, and nothing more may be heard of the shard.
@@ -66,8 +62,10 @@ impl LogWatch {
 
     /// Repeats the open questions, for nothing more may be heard of their shards. Any replica may lead by now.
     pub fn repeat(&self, cx: &mut Context) {
-        for (shard, seen) in (0..).zip(&self.shards) {
-            if let Some(position) = seen.unchecked.filter(|_| cx.now_us >= seen.ask_us) {
+        for (shard, seen) in (0..).zip(self.shards.iter()) {
+            if let Some(position) =
+                seen.unchecked.filter(|_| cx.now_us >= seen.ask_us && !cx.is_removed(shard))
+            {
                 cx.replicas_of(shard).for_each(|node| cx.send(node, Routing::AskHolds(position)));
             }
         }
@@ -116,7 +114,7 @@ mod tests {
         };
         let questions =
             |cx: &mut Context| std::iter::from_fn(|| cx.effects.pop()).filter(is_question).count();
-        let mut watch = LogWatch::new(2);
+        let mut watch = LogWatch::default();
         watch.on_committed(1, held(1, 200), cx);
         watch.check(1, ballot(2), cx);
         assert_eq!(questions(cx), 1);

@@ -130,7 +130,11 @@ impl NodeInfo for SessionHost {
 
     fn members(&self, shard: ShardId) -> Vec<Member> {
         let config = self.membership.current();
-        let nodes = config.shards[usize::from(shard)].nodes.iter();
+        let Some(listed) = config.shards.get(usize::from(shard)).filter(|_| self.slots.is_active(shard))
+        else {
+            return Vec::new();
+        };
+        let nodes = listed.nodes.iter();
         let mut members: Vec<_> = nodes
             .map(|node| Member {
                 id: node.id.clone(),

@@ -1,10 +1,12 @@
-//! The request with which an operator has a leader give slots to another shard.
+//! The requests with which an operator has a leader give slots to another shard, or change the list of shards.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use skein_config::Config;
+use skein_data::RosterChange;
 use skein_protocol::{MoveError, MoveOrder, MoveReport};
 use tokio::sync::oneshot;
 
@@ -18,10 +20,28 @@ pub(super) async fn serve(
 ) -> Result<Json<MoveReport>, (StatusCode, String)> {
     let (reply, replied) = oneshot::channel();
     node.event_loop.post(Mail::Move(order, reply));
-    replied.await.unwrap_or(Err(MoveError::NotLeader)).map(Json).map_err(|error| {
-        (
-            if error.is_passing() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::CONFLICT },
-            error.to_string(),
-        )
-    })
+    replied.await.unwrap_or(Err(MoveError::NotLeader)).map(Json).map_err(explain)
+}
+
+/// Answers once the change has been proposed. The nodes' status shows whether it has committed.
+pub(super) async fn resize(
+    State(node): State<Arc<Observer>>,
+    Json(change): Json<RosterChange>,
+) -> Result<(), (StatusCode, String)> {
+    let map = node.stats.loop_stats.lock().slots.clone();
+    let roster = map.and_then(|map| map.roster_after(&change)).ok_or(explain(MoveError::OtherRoster))?;
+    // Every node will run with this config, and a shard's entry cannot be taken back.
+    let mut config = Config::clone(&node.membership.current());
+    let is_valid = config.follow(&roster).and_then(|()| config.validate());
+    is_valid.map_err(|error| (StatusCode::CONFLICT, error.to_string()))?;
+    let (reply, replied) = oneshot::channel();
+    node.event_loop.post(Mail::Resize(change, reply));
+    replied.await.unwrap_or(Err(MoveError::NotLeader)).map_err(explain)
+}
+
+fn explain(error: MoveError) -> (StatusCode, String) {
+    (
+        if error.is_passing() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::CONFLICT },
+        error.to_string(),
+    )
 }

@@ -20,7 +20,7 @@ use crate::replica_handle::Mail;
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
 use crate::worker::Mailbox;
-use skein_monitoring::{Follower, NodeStatus, Recent};
+use skein_monitoring::{Follower, NodeStatus, Recent, ShardList};
 
 pub(crate) struct Observer {
     pub membership: Arc<Membership>,
@@ -80,6 +80,9 @@ impl Observer {
         NodeStatus {
             role: replica.role,
             moved_slots: loop_stats.slots.as_ref().map(SlotMap::moved).unwrap_or_default(),
+            shards: loop_stats.slots.as_ref().map(ShardList::of).unwrap_or_default(),
+            has_closed_clients: self.stats.has_closed_clients.load(Relaxed),
+            remembered_transactions: replica.remembered_transactions as u64,
             moving: loop_stats.shard_state.moving,
             leftovers: loop_stats.shard_state.leftovers.clone(),
             waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),

@@ -64,7 +64,7 @@ pub(crate) async fn look(node: &Arc<Observer>, overview: &Arc<Overview>) -> Valu
 fn keep_polling(node: &Arc<Observer>, overview: &Arc<Overview>) {
     let mut watch = overview.0.lock();
     watch.looked = Some(Instant::now());
-    for other in node.membership.config.nodes().map(|(place, _)| place) {
+    for other in node.membership.current().nodes().map(|(place, _)| place) {
         watch.last_heard.entry(other).or_insert_with(|| {
             tokio::spawn(follow(node.clone(), overview.clone(), other));
             LastHeard::Awaited
@@ -79,7 +79,8 @@ async fn follow(node: Arc<Observer>, overview: Arc<Overview>, other: NodeId) {
         let heard = answer.ok().and_then(Result::ok).map_or(LastHeard::Down, |it| LastHeard::Up(it.into()));
         {
             let mut watch = overview.0.lock();
-            if watch.looked.is_none_or(|looked| looked.elapsed() > LINGER) {
+            if watch.looked.is_none_or(|looked| looked.elapsed() > LINGER) || !node.membership.contains(other)
+            {
                 return drop(watch.last_heard.remove(&other));
             }
             watch.last_heard.insert(other, heard);
@@ -130,11 +131,11 @@ fn describe(node: &Observer, overview: &Overview) -> Value {
         statuses.map(|status| status.recent.latency).sum()
     };
     let quantiles = |latency: LatencyHistogram| json!({ "p50_us": latency.quantile_us(0.5), "p99_us": latency.quantile_us(0.99) });
-    let shards = (0..).zip(&config.shards).map(|(shard, members)| {
+    let shards = (0..).zip(&config.shards).filter(|(_, members)| !members.removed).map(|(shard, members)| {
         let nodes = (0..).zip(&members.nodes).map(|(replica, member)| {
             json!({ "id": member.id, "client": member.client, "status": status_of(shard, replica) })
         });
-        json!({ "nodes": nodes.collect::<Vec<_>>(), "latency": quantiles(latency_of(shard)) })
+        json!({ "id": shard, "nodes": nodes.collect::<Vec<_>>(), "latency": quantiles(latency_of(shard)) })
     });
     json!({
         "cluster": config.cluster,

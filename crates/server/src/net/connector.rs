@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skein_config::{ClusterId, NodeConfig};
+use skein_data::Roster;
 use skein_protocol::{Generation, NodeId};
 use skein_trust::{Channel, Keys, PeerIdentity, Port, Stream};
 use socket2::{SockRef, TcpKeepalive};
@@ -47,6 +48,9 @@ const LAST_SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a learner asks its predecessor for replacements. That is several times while the predecessor drains.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A server that is turned away with these words ends.
+const REMOVED: &str = "this server's shard has been removed";
+
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -70,7 +74,7 @@ pub(crate) enum Purpose {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     cluster: ClusterId,
-    /// The numbers of shards and of replicas, on which the meaning of every message depends.
+    /// The numbers of founding shards and of replicas, on which the meaning of every message depends.
     shape: (usize, usize),
     pub from: NodeId,
     to: NodeId,
@@ -142,7 +146,7 @@ impl Connector {
     }
 
     fn shape(&self) -> (usize, usize) {
-        (self.membership.config.shards.len(), self.membership.config.replicas())
+        (self.membership.config.founding_shards().into(), self.membership.config.replicas())
     }
 
     /// As [`open`](Self::open), for a connection that leaves the runtime.
@@ -177,6 +181,9 @@ impl Connector {
             };
             send(&mut stream, &[&MAGIC[..], &line(&hello), &self.encode_successors()].concat()).await?;
             let why = read_line(&mut stream).await?;
+            if why == REMOVED.as_bytes() && !self.is_cut() {
+                self.shutdown.end(Err(Error::Removed));
+            }
             // A node of another cluster or config closes the connection without sending its membership.
             let successors =
                 read_frame(&mut stream).await.map(|successors| self.learn_successors(&successors));
@@ -250,6 +257,16 @@ impl Connector {
         self.announce(|other| other.shard == self.membership.me.shard);
     }
 
+    /// Acts on a change of the replica's list of shards.
+    pub fn follow_roster(&self, roster: &Roster) {
+        self.membership.follow(roster).into_iter().for_each(|node| self.links.post(LinkTask::Replaced(node)));
+        if roster.is_removed(self.membership.me.shard) {
+            self.shutdown.end(Err(Error::Removed));
+        } else if roster.is_closed(self.membership.me.shard) {
+            self.shutdown.shard_leaves.notify_one();
+        }
+    }
+
     /// Ends a server that has been replaced, once its successor no longer needs its answers.
     pub fn end_after_handover(self: &Arc<Self>, error: Error) {
         let connector = self.clone();
@@ -279,17 +296,17 @@ impl Connector {
             Some(hello) if hello.cluster != self.membership.config.cluster => {
                 "it belongs to another cluster; check the addresses"
             }
-            Some(hello)
-                if hello.shape != self.shape()
-                    || hello.to != self.membership.me
-                    || !self.membership.contains(hello.from) =>
-            {
+            Some(hello) if hello.shape != self.shape() || hello.to != self.membership.me => {
                 "its config lists other nodes; give every node the same cluster.toml"
             }
             Some(hello)
                 if self.keys.is_some() && !identity(hello.from, hello.generations.0).is_held_by(&stream) =>
             {
                 "the certificate shown to it is another node's; make this node its own with `skein issue-cert`"
+            }
+            Some(hello) if self.membership.is_removed(hello.from.shard) => REMOVED,
+            Some(hello) if !self.membership.contains(hello.from) => {
+                "it has not heard of this node's shard; it will once it has caught up, if `skein add-shard` has added that"
             }
             Some(hello) => return self.greet_member(hello, &successors, stream).await,
         };
@@ -346,12 +363,15 @@ impl Connector {
 
     /// Exchanges memberships with the nodes that `wanted` selects, and retries each until it is reached.
     pub fn announce(self: &Arc<Self>, wanted: impl Fn(NodeId) -> bool) {
-        let others = self.membership.config.nodes().map(|(node, _)| node);
+        let config = self.membership.current();
+        let others = config.nodes().map(|(node, _)| node);
         for other in others.filter(|&other| other != self.membership.me && wanted(other)) {
             let connector = self.clone();
             self.runtime.spawn(async move {
                 let mut backoff = FIRST_BACKOFF;
-                while connector.is_cut() || connector.open(other, Purpose::Ping).await.is_err() {
+                while connector.membership.contains(other)
+                    && (connector.is_cut() || connector.open(other, Purpose::Ping).await.is_err())
+                {
                     tokio::time::sleep(backoff).await;
                     backoff = MAX_BACKOFF.min(2 * backoff);
                 }

@@ -20,12 +20,27 @@ use crate::replica_handle::Mail;
 /// transferee, and Skein's own client needs half of this time to notice the new leader.
 const HANDOVER: Duration = Duration::from_millis(100);
 
+/// For how long a node of a leaving shard still takes clients, so that load balancers and clients can turn to others first.
+const NOTICE: Duration = Duration::from_secs(2);
+
 const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
 /// Waits for a signal, and then ends the node. `accepting` is the task that accepts clients.
 pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], accepting: JoinHandle<()>) {
-    signalled(&mut signals).await;
+    let leaving = async {
+        node.shutdown.shard_leaves.notified().await;
+        tracing::info!("its shard is leaving the cluster, so it closes its client ports");
+        node.shutdown.begin_draining();
+        sleep(NOTICE).await;
+        close_clients(&node, &accepting).await;
+        node.stats.has_closed_clients.store(true, Relaxed);
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = leaving => {}
+        () = signalled(&mut signals) => {}
+    }
     wind_down(&node, accepting).await;
     node.shutdown.end(Ok(()));
 }
@@ -66,6 +81,10 @@ async fn wind_down(node: &Observer, accepting: JoinHandle<()>) {
         sleep(HANDOVER + Duration::from_micros(4 * node.stats.round_trip_us())).await;
     }
     // Keep accepting until here, because clients may not have learned of the new leader before.
+    close_clients(node, &accepting).await;
+}
+
+async fn close_clients(node: &Observer, accepting: &JoinHandle<()>) {
     accepting.abort();
     let connections = || node.frontends.connections();
     for (closing, timeout) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {

@@ -18,6 +18,8 @@ pub(crate) struct Stats {
     pub loop_stats: Mutex<LoopStats>,
     /// Whether the replica leads its shard. The event loop publishes a change at once.
     pub leads: AtomicBool,
+    /// Its shard is leaving, and it serves no client any more.
+    pub has_closed_clients: AtomicBool,
     /// How many committed blocks the slowest responsive follower has not acked, as the monitor last saw it.
     pub follower_lag_blocks: AtomicU64,
     pub key_samples: hot_keys::Samples,

@@ -79,7 +79,7 @@ impl Scenarios<'_> {
     }
 
     pub(super) fn status(&self) -> Result<ShardStatus, Halt> {
-        Ok(self.cluster.status()?.shards.swap_remove(self.shard.into()))
+        Ok(self.cluster.status()?.shards[self.shard.into()].clone())
     }
 
     /// Waits until all nodes but those that are `down` take part, and the shard has committed a write.

@@ -42,7 +42,9 @@ impl Verdicts {
         let mut ownership = Ownership::new(shard, &self.slots, image.shard_state.clone());
         let run = match part.control() {
             Some(control) => Applied::of(ownership.certify(control, proposed.window, decision.timestamp)),
-            None if ownership.unserved(&part, proposed.timestamp.counter).next().is_some() => {
+            None if ownership.unserved(&part, proposed.timestamp.counter).next().is_some()
+                || (part.flushes() && ownership.has_shards_beyond(&proposed.destinations)) =>
+            {
                 Applied::of(skein_data::Verdict::Moved)
             }
             None => self.certify(&part, proposed.window, decision.timestamp, store),

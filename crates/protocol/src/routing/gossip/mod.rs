@@ -11,6 +11,8 @@
 //!
 //! The state also has the ranges of slots that have moved, which merge by their epochs. News of those goes out at once.
 //!
+//! It has only the version of the roster. A node that hears of a later one asks for it, and so does one that [expects one](expects_roster).
+//!
 //! The leaders are only a hint for clients. Transactions find leaders through the [`Directory`](crate::routing::Directory).
 
 #[cfg(test)]
@@ -22,7 +24,7 @@ use std::sync::Arc;
 use skein_data::{ShardId, SlotMap};
 
 use crate::context::Context;
-use crate::{Ballot, LeaderMap, NodeId, Now, Routing};
+use crate::{Ballot, LeaderMap, NodeId, Now, Routing, Settings};
 
 /// The least time between waves.
 const WAVE_US: u64 = 1_000_000;
@@ -42,6 +44,8 @@ pub(crate) struct Gossip {
     has_news: bool,
     /// Nothing is sent before this, so that a burst of changes travels together.
     quiet_until_us: u64,
+    /// When it next asks for a roster that it expects, and how often it has done so.
+    asking: Option<(u64, usize)>,
 }
 
 impl Gossip {
@@ -50,12 +54,21 @@ impl Gossip {
             wave: 0,
             ballots: vec![Ballot::default(); shards.into()],
             moved: Vec::new(),
+            roster_version: 0,
         });
-        Self { map, slots: None, wave_us: None, active_since_us: 0, has_news: false, quiet_until_us: 0 }
+        Self {
+            map,
+            slots: None,
+            wave_us: None,
+            active_since_us: 0,
+            has_news: false,
+            quiet_until_us: 0,
+            asking: None,
+        }
     }
 
     pub fn ballot(&self, shard: ShardId) -> Ballot {
-        self.map.ballots[usize::from(shard)]
+        self.map.ballots.get(usize::from(shard)).copied().unwrap_or_default()
     }
 
     /// A client wants the map. Returns the monotonic time by which every shard's news should have come, which has passed
@@ -65,7 +78,8 @@ impl Gossip {
             // With the time in it, the wave of a node that has just started is not behind those of the others.
             self.join(self.map.wave.saturating_add(1).max(now.wall_us / WAVE_US), now.monotonic_us);
         }
-        let (timing, hops) = (&cx.timing, cx.settings.slots.shards().next_power_of_two().ilog2() + 1);
+        let (timing, hops) =
+            (&cx.timing, cx.settings.slots.present().count().next_power_of_two().ilog2() + 1);
         self.active_since_us + u64::from(hops) * (timing.probe_us + 2 * timing.sweep_us)
     }
 
@@ -82,7 +96,9 @@ impl Gossip {
     }
 
     pub fn set_own_leader(&mut self, ballot: Option<Ballot>, cx: &Context) {
-        if let Some(ballot) = ballot.filter(|&ballot| ballot > self.ballot(cx.me.shard)) {
+        if let Some(ballot) = ballot.filter(|&ballot| ballot > self.ballot(cx.me.shard))
+            && usize::from(cx.me.shard) < self.map.ballots.len()
+        {
             Arc::make_mut(&mut self.map).ballots[usize::from(cx.me.shard)] = ballot;
             self.has_news |= self.has_wave_within(ACTIVE_US, cx.monotonic_us);
         }
@@ -109,17 +125,48 @@ impl Gossip {
     pub fn flush(&mut self, cx: &mut Context) -> u64 {
         if self.slots.as_ref() != Some(&cx.settings.slots) {
             let moved = self.slots.insert(cx.settings.slots.clone()).moved();
-            self.has_news |= !moved.is_empty();
-            Arc::make_mut(&mut self.map).moved = moved;
+            let map = Arc::make_mut(&mut self.map);
+            (map.moved, map.roster_version) = (moved, cx.settings.slots.roster().version());
+            map.ballots.resize(cx.settings.slots.shards().into(), Ballot::default());
+            self.has_news |= !map.moved.is_empty() || map.roster_version > 0;
+            self.asking = expects_roster(cx).then(|| self.asking.unwrap_or_default());
         }
         if self.has_news && cx.now_us >= self.quiet_until_us {
             (self.has_news, self.quiet_until_us) = (false, cx.now_us + cx.timing.sweep_us);
-            for node in neighbours(cx.me, cx.settings.slots.shards(), cx.settings.replicas) {
-                cx.send(node, Routing::Gossip(self.map.clone()));
+            // The graph is laid over the shards' ranks, since their numbers may have gaps.
+            let shards = Vec::from_iter(cx.settings.slots.present());
+            if let Ok(rank) = shards.binary_search(&cx.me.shard) {
+                let me = NodeId { shard: rank as ShardId, ..cx.me };
+                for node in neighbours(me, shards.len() as u16, cx.settings.replicas) {
+                    let node = NodeId { shard: shards[usize::from(node.shard)], ..node };
+                    cx.send(node, Routing::Gossip(self.map.clone()));
+                }
             }
         }
-        if self.has_news { self.quiet_until_us } else { u64::MAX }
+        self.ask_for_roster(cx).min(if self.has_news { self.quiet_until_us } else { u64::MAX })
     }
+
+    /// Asks one node after the other. Returns when to be called again.
+    fn ask_for_roster(&mut self, cx: &mut Context) -> u64 {
+        let Some((due_us, asked)) = &mut self.asking else { return u64::MAX };
+        if cx.now_us >= *due_us {
+            let Settings { slots, listed_shards, replicas, .. } = &cx.settings;
+            let shards = BTreeSet::from_iter(slots.active().chain(listed_shards.iter().copied()));
+            let (turn, version) = (*asked + usize::from(cx.me.shard), slots.roster().version());
+            let shard = *shards.iter().nth(turn % shards.len()).expect("a cluster has a shard");
+            let replica = ((turn / shards.len() + usize::from(cx.me.replica)) % usize::from(*replicas)) as u8;
+            cx.send(NodeId { shard, replica }, Routing::AskRoster(version));
+            (*due_us, *asked) = (cx.now_us + cx.timing.retry_us, *asked + 1);
+        }
+        *due_us
+    }
+}
+
+/// A shard's log tells it of the changes of the roster only while it is active. So a new shard and a leaving one must ask.
+fn expects_roster(cx: &Context) -> bool {
+    let Settings { slots, listed_shards, .. } = &cx.settings;
+    listed_shards.iter().chain([&cx.me.shard]).any(|&shard| shard >= slots.shards())
+        || slots.roster().leaving.contains(&cx.me.shard)
 }
 
 /// The nodes that `me` gossips with. Each of them has `me` as a neighbour too.

@@ -225,7 +225,7 @@ impl Peers {
     }
 
     fn send(&mut self, to: NodeId, message: Message, now_us: u64) {
-        if self.connector.is_cut_from(to) || !self.connector.membership.contains(to) {
+        if self.connector.is_cut_from(to) {
             return;
         }
         match self.links.get_mut(&to) {
@@ -246,6 +246,7 @@ impl Peers {
                 }
                 framer.push(&message);
             }
+            _ if !self.connector.membership.contains(to) => self.unsent.push((to, message)),
             Some(Link::Dialling(waiting)) if waiting.len() < DIALLING_MESSAGES => waiting.push(message),
             Some(Link::Dialling(_)) => self.unsent.push((to, message)),
             Some(Link::Down { redial_us }) if now_us < *redial_us => self.unsent.push((to, message)),

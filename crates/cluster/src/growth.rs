@@ -1,0 +1,124 @@
+//! Adding shards, from a cluster's folder.
+//!
+//! The shards agree on the addition first. Only then does the folder list the new nodes, and issue their certificates. So of two
+//! operators with copies of the folder, the loser holds nothing with which a server could pass for one of the winner's.
+
+use std::collections::HashSet;
+use std::fs::{File, TryLockError};
+use std::io::{Read, Seek, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use skein_config::{Config, ShardConfig};
+use skein_data::{RosterChange, ShardId};
+
+use crate::error::Context;
+use crate::{Authority, Error, RemoteCluster, addresses, folder, issue_certificate};
+
+/// It is locked while a command adds shards. From the proposal until the end it has their numbers, for a command that resumes.
+const NOTE: &str = "adding-shards";
+
+/// One command's turn to add shards from a folder.
+#[derive(Debug)]
+pub struct Growth {
+    dir: PathBuf,
+    note: File,
+    cluster: RemoteCluster,
+    /// The shards that an interrupted command has proposed, or else none, at the next number.
+    begun: Range<usize>,
+}
+
+impl Growth {
+    /// Asks the running cluster for its shards. Fails if another command has the turn.
+    pub fn begin(dir: &Path) -> Result<Self, Error> {
+        let (mut cluster, path) = (RemoteCluster::load(dir)?, dir.join(NOTE));
+        let opened = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        let (mut note, mut text) = (opened.while_trying_to("open", &path)?, String::new());
+        match note.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(Error::BeingResized(dir.to_owned())),
+            locked => locked.map_err(Into::into).while_trying_to("lock", &path)?,
+        }
+        note.read_to_string(&mut text).while_trying_to("read", &path)?;
+        if cluster.refresh(crate::ClusterStatus::TIMEOUT)?.nodes().all(|node| node.status.is_none()) {
+            return Err(Error::NotResized("no node answers, and the cluster must be running".to_owned()));
+        }
+        let next = cluster.config.shards.len();
+        let noted =
+            text.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+        let is_left = |noted: &Range<usize>| {
+            cluster.config.shards.get(noted.clone()).is_some_and(|it| it.iter().all(|it| !it.removed))
+        };
+        Ok(Self { dir: dir.to_owned(), note, begun: noted.filter(is_left).unwrap_or(next..next), cluster })
+    }
+
+    /// Goes back to the number that a list of founders was made for, if that has been taken since. The command then finds out by whom.
+    pub fn resume_for(&mut self, founders: &[u8]) {
+        let (list, config) = (String::from_utf8_lossy(founders), &self.cluster.config);
+        let words = HashSet::<_>::from_iter(list.split(|c: char| c.is_whitespace() || c == ','));
+        let mut added = usize::from(config.founding_shards())..config.shards.len();
+        if let Some(first) =
+            added.find(|&shard| !config.shards[shard].removed && words.contains(&*addresses::name(shard, 0)))
+        {
+            self.begun = first..first;
+        }
+    }
+
+    /// The config to which the new shards must be appended.
+    pub fn base(&self) -> Config {
+        let mut config = self.cluster.config.clone();
+        config.shards.truncate(self.begun.start);
+        config
+    }
+
+    /// The shards that have the numbers which an interrupted command has proposed. They may be another operator's.
+    pub fn interrupted(&self) -> &[ShardConfig] {
+        &self.cluster.config.shards[self.begun.clone()]
+    }
+
+    /// Has the cluster add the shards that `planned` has beyond the [base](Self::base), and writes their files. Returns their numbers.
+    pub fn commit(&mut self, planned: &Config) -> Result<Range<ShardId>, Error> {
+        planned.validate()?;
+        let ids = self.begun.start..planned.shards.len();
+        let (first, new) = (ids.start as ShardId, &planned.shards[ids.clone()]);
+        self.write_note(&format!("{ids:?}"))?;
+        self.cluster.resize(&RosterChange::Add(first, new.iter().map(ShardConfig::describe).collect()))?;
+        let live = &self.cluster.config;
+        let has_won = live
+            .shards
+            .get(ids.clone())
+            .is_some_and(|added| added.iter().zip(new).all(|(a, b)| a.origin == b.origin));
+        let config = update_folder(&self.dir, live)?;
+        if !has_won {
+            self.write_note("")?;
+            return Err(Error::AddedByOther(first));
+        }
+        if folder::is_locked(&self.dir, &config) {
+            for node in config.shards[ids.clone()].iter().flat_map(|shard| &shard.nodes) {
+                issue_certificate(&Authority::at(&self.dir), &config, &node.id)?;
+            }
+        }
+        Ok(first..ids.end as ShardId)
+    }
+
+    /// Ends the turn, so that the next command adds other shards.
+    pub fn finish(mut self) -> Result<(), Error> {
+        self.write_note("")
+    }
+
+    fn write_note(&mut self, text: &str) -> Result<(), Error> {
+        let note = &mut self.note;
+        let written = note.rewind().and_then(|()| note.write_all(text.as_bytes()));
+        written
+            .and_then(|()| note.set_len(text.len() as u64))
+            .and_then(|()| note.sync_all())
+            .while_trying_to("write", &self.dir.join(NOTE))
+    }
+}
+
+/// Gives the config in `dir` the list of shards that `live` has, and returns it.
+pub fn update_folder(dir: &Path, live: &Config) -> Result<Config, Error> {
+    folder::edit(dir, |config| {
+        config.catch_up(live);
+        Ok(config.clone())
+    })
+}
