@@ -143,7 +143,7 @@ pub enum Event {
     /// As leader, it has run a single-shard transaction before replicating it. That counts only once a majority holds
     /// the entry.
     RanAhead(TxnId, Timestamp),
-    /// As leader, it has amended a script with steps on these further keys. There it may follow a later timestamp.
+    /// As leader, it has amended a script with steps on these further keys.
     TookKeys(TxnId, Vec<Key>),
     /// As leader, it has delivered a transaction.
     Delivered(TxnId, Timestamp),

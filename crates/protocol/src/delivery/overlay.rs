@@ -104,10 +104,16 @@ impl Overlay {
 
     /// The name alone is hashed in one step, and the spaces are too few to crowd the table.
     #[inline]
-    fn hash(&self, key: &Key) -> u32 {
+    pub fn hash(&self, key: &Key) -> u32 {
         let mut hasher = self.hasher.build_hasher();
         hasher.write(&key.name);
         hasher.finish() as u32
+    }
+
+    /// The hash of a row's key.
+    #[inline]
+    pub fn hash_of(&self, row: RowId) -> u32 {
+        self.rows[row].hash
     }
 
     #[inline]

@@ -167,9 +167,9 @@ impl History {
         self.expiring.insert(id, call);
     }
 
-    pub fn on_controlling(&mut self, id: TxnId) {
-        self.has_moves = true;
-        self.calls.iter_mut().for_each(|call| call.may_meet_move |= call.reply.is_none());
+    pub fn on_controlling(&mut self, id: TxnId, may_move: bool) {
+        self.has_moves |= may_move;
+        self.calls.iter_mut().for_each(|call| call.may_meet_move |= may_move && call.reply.is_none());
         self.controls.insert(id);
     }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod abandoned;
 pub(crate) mod agreement;
+pub(crate) mod changes;
 mod deletions;
 pub(crate) mod durability;
 pub(crate) mod genuineness;
@@ -61,6 +62,8 @@ pub enum Invariant {
     Tokens,
     /// A key with a lifetime does not end early, is not seen late, and leaves nothing behind.
     Lifetimes,
+    /// A reader gets every change once, in an order that rebuilds the data, and a mark respects real time.
+    Changes,
     /// Only a transaction's destinations and its delegate hear of it.
     Genuineness,
     /// Once the faults stop, everything finishes.
@@ -118,6 +121,10 @@ pub(crate) use ensure;
 pub(crate) struct Checkers {
     pub abandoned: Abandoned,
     pub agreement: Agreement,
+    /// `None` unless the run has a reader.
+    pub changes: Option<changes::Changes>,
+    /// The attempts at marks, which may be given up like reads.
+    marks: Vec<TxnId>,
     pub finality: Finality,
     pub genuineness: Genuineness,
     pub history: History,
@@ -134,6 +141,8 @@ impl Checkers {
         Self {
             abandoned: Abandoned::new(settings),
             agreement: Agreement::default(),
+            changes: None,
+            marks: Vec::new(),
             finality: Finality::default(),
             genuineness: Genuineness::new(settings.slots.clone()),
             history: History::default(),
@@ -218,10 +227,17 @@ impl Checkers {
                 self.genuineness.on_multicast(*id, *ticket);
                 self.history.on_multicast(*id, *ticket)
             }
-            Event::Marked(..) => Ok(()),
+            Event::Marked(_, counter) => {
+                self.changes
+                    .iter_mut()
+                    .zip(counter)
+                    .for_each(|(changes, &counter)| changes.on_marked(counter));
+                Ok(())
+            }
             Event::Controlling(id, control) => {
                 self.genuineness.on_controlling(*id, control);
-                self.history.on_controlling(*id);
+                self.history.on_controlling(*id, !control.is_mark());
+                self.marks.extend(control.is_mark().then_some(*id));
                 Ok(())
             }
             Event::Expiring(id, transaction) => {
@@ -245,10 +261,6 @@ impl Checkers {
                 self.history.on_ran_ahead(*id, *timestamp);
                 Ok(())
             }
-            Event::TookKeys(id, keys) => {
-                self.order.on_took_keys(*id, keys);
-                Ok(())
-            }
             // No simulated fault makes an unsafe recovery lose a commit, so nothing may be skipped.
             Event::Skipped(id, _) => Err(Violation {
                 invariant: Invariant::StableVerdicts,
@@ -259,6 +271,7 @@ impl Checkers {
             | Event::OtherDiskFilled
             | Event::LogRegression(_)
             | Event::Moved(_)
+            | Event::TookKeys(..)
             | Event::Superseded
             | Event::Diverged(_)
             | Event::Promoted
@@ -269,7 +282,8 @@ impl Checkers {
     }
 
     pub fn is_read(&self, id: TxnId) -> bool {
-        self.history.ticket(id).is_some_and(|ticket| !self.history.calls[ticket as usize].writes())
+        self.marks.contains(&id)
+            || self.history.ticket(id).is_some_and(|ticket| !self.history.calls[ticket as usize].writes())
     }
 
     /// A follower may be the first to know, by applying what its leader ran at once.

@@ -1,8 +1,7 @@
-//! Conflicting transactions take effect in the order of their final timestamps; under total order, all do. The exception is a key
-//! that a script has taken in its turn.
+//! Conflicting transactions take effect in the order of their final timestamps; under total order, all do.
 
 use skein_data::{Claim, Key, Map, ShardId, Timestamp};
-use skein_protocol::{Delivery, Settings, TxnId};
+use skein_protocol::{Delivery, Settings};
 
 use super::{CheckResult, Invariant, ensure};
 
@@ -10,7 +9,6 @@ pub(crate) struct Order {
     /// Each shard's last timestamp, under total order.
     last: Option<Vec<Timestamp>>,
     keys: Map<(ShardId, Key), Latest>,
-    taken: Map<TxnId, Vec<Key>>,
 }
 
 /// The largest timestamp delivered with each kind of claim on one key.
@@ -25,11 +23,7 @@ impl Order {
     pub fn new(settings: &Settings) -> Self {
         let is_total = settings.order == skein_protocol::Order::Total;
         let last = is_total.then(|| vec![Timestamp::default(); settings.slots.shards().into()]);
-        Self { last, keys: Map::default(), taken: Map::default() }
-    }
-
-    pub fn on_took_keys(&mut self, id: TxnId, keys: &[Key]) {
-        self.taken.entry(id).or_default().extend_from_slice(keys);
+        Self { last, keys: Map::default() }
     }
 
     pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery) -> CheckResult {
@@ -53,7 +47,7 @@ impl Order {
                 Claim::Write => (*read.max(count).max(write), write),
             };
             ensure!(
-                rival < timestamp || self.taken.get(&id).is_some_and(|taken| taken.contains(&key)),
+                rival < timestamp,
                 Invariant::Order,
                 "{id:?} at {timestamp:?} comes after {rival:?} on {key:?}"
             );

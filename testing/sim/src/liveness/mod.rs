@@ -55,7 +55,8 @@ pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     if liveness.world.rng.percent(25) {
         liveness.wait_for(settled::check_forgotten)?;
     }
-    liveness.world.check_history()
+    liveness.world.check_history()?;
+    liveness.world.check_changes(nemesis.tick_us)
 }
 
 /// Makes a true confirmation where a replica waits for one beside a disk that really is lost.

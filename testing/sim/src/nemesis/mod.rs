@@ -5,6 +5,7 @@
 //! replica proposes, votes, saves or takes a rare branch, either by chance or as the next step of a [fault
 //! sequence](sequences).
 
+mod changes;
 mod collections;
 mod config;
 mod disks;
@@ -126,6 +127,8 @@ enum Action {
     Confirm(ShardId),
     /// An order to move slots, perhaps those of this node's shard.
     Move(Option<NodeId>),
+    Tick(NodeId),
+    Mark(NodeId),
 }
 
 impl TriggerRate {
@@ -224,14 +227,19 @@ impl Nemesis {
             reactions_to_moves: 0,
             rng,
         };
-        match theme {
-            Theme::Drawn => {}
-            Theme::Lifetimes => nemesis.favor_lifetimes(),
-            Theme::Contention => nemesis.favor_contention(),
-        }
+        nemesis.favor(theme);
         nemesis.plan_moves(seed, theme);
         nemesis.plan_at_random(scale, &world);
+        nemesis.plan_reading(seed, &mut world);
         (world, nemesis)
+    }
+
+    fn favor(&mut self, theme: Theme) {
+        match theme {
+            Theme::Drawn => {}
+            Theme::Lifetimes => self.favor_lifetimes(),
+            Theme::Contention => self.favor_contention(),
+        }
     }
 
     fn favor_lifetimes(&mut self) {
@@ -388,6 +396,8 @@ impl Nemesis {
             Action::Mount(node) => self.mount(node, world),
             Action::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
             Action::Move(source) => self.order_move(source, world),
+            Action::Tick(node) => world.tick(node),
+            Action::Mark(node) => world.make_mark(node),
             Action::Confirm(shard) => self.confirm(shard, world),
             Action::SetDiskAside(node) => self.set_disk_aside(node, world),
             Action::RestoreDisk(node, disk) => self.restore_disk(node, *disk, world),

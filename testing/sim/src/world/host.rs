@@ -35,6 +35,7 @@ impl World {
 
     pub(super) fn carry_out(&mut self, node: NodeId, effect: Effect) -> CheckResult {
         self.check_sealing(node, &effect)?;
+        self.checkers.changes.iter_mut().try_for_each(|changes| changes.on_effect(node, &effect))?;
         let effect = if self.has_real_storage() { self.give_real_disk(node, effect)? } else { Some(effect) };
         let Some(effect) = effect else { return Ok(()) };
         match effect {
@@ -202,6 +203,9 @@ impl World {
                 self.checkers.history.mortal.extend(mortal.map(|(key, _)| key.clone()));
                 let asked = self.checkers.history.asked(delivery.id);
                 self.checkers.watches.on_delivery(delivery, asked, &writes, &process.store.data)?;
+                if let Some(changes) = &mut self.checkers.changes {
+                    changes.on_delivery(node.shard, delivery, &writes, &process.store.data);
+                }
             }
             process.store.write(writes);
             if let Some(snapshot) = process.key_snapshots.get_mut(&delivery.id) {

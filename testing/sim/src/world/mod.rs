@@ -4,6 +4,7 @@
 //! them to the checkers. It starts nothing by itself. The nemesis, or a directed test, submits requests and injects faults
 //! between calls of [`World::step`].
 
+mod changes;
 mod conditions;
 mod cpu;
 mod founding;
@@ -152,6 +153,8 @@ enum Input {
     },
     Walk(ScanChunk),
     Move(MoveOrder),
+    Tick(skein_protocol::Tick),
+    Mark,
     Export(u64, Export),
     /// From real disk threads.
     Disk(skein_disk::Event),

@@ -297,6 +297,11 @@ impl World {
                     replica.handle_walked(&chunk, data.walk(&chunk.walk, end, now_ms));
                 }
             }
+            Input::Tick(tick) => replica.tick(tick),
+            Input::Mark => {
+                let shards = replica.slot_map().active().collect();
+                replica.make_mark(shards);
+            }
             Input::Move(order) => _ = replica.move_slots(order),
             Input::Export(number, export) => {
                 replica.handle_exported(number, saved.unwrap_or_default().export(&export))

@@ -5,6 +5,7 @@ mod absences;
 mod backlogs;
 mod batches;
 mod cached_rows;
+mod changes;
 mod clock_skew;
 mod cluster;
 mod complaints;

@@ -10,6 +10,7 @@ use crate::delivery::overlay::{Layered, Overlay, RowId};
 impl Conflicts {
     /// Says whether a lock is a script's, which lets it pass delivered scripts.
     pub fn set_script(&mut self, id: LockId, is_script: bool) {
+        self.overtaken.is_needed |= is_script;
         let lock = &mut self.locks[id];
         if std::mem::replace(&mut lock.is_script, is_script) != is_script && lock.is_cross_shard {
             for (row, _) in lock.claims.iter().filter(|(_, claim)| *claim == Claim::Write) {
@@ -55,13 +56,14 @@ impl Conflicts {
     }
 
     /// Whether a script that is about to be delivered may write a key for which it has not waited. Nothing may be ahead of it there,
-    /// and nothing may have had a vote, which would not have seen the write.
+    /// and nothing behind it may have had a vote or been delivered, which would not have seen the write.
     pub fn may_take(&self, id: LockId, row: Option<RowId>, cx: &mut Context) -> bool {
         let lists =
             row.and_then(|row| self.queues.get(row)).map(|it| [&it.readers, &it.counters, &it.writers]);
         let others = lists.into_iter().flatten().flat_map(|list| list.locks()).filter(|&other| other != id);
         let yields = |other: &Lock| {
-            other.is_delivered || (other.floor > self.locks[id].floor && other.voted_up_to.is_none())
+            let is_later = other.floor > self.locks[id].floor;
+            if other.is_delivered { !is_later } else { is_later && other.voted_up_to.is_none() }
         };
         !self.has_flush()
             && !self.has_slot_lock()

@@ -1,0 +1,146 @@
+//! What replicas record is all that a feed or a backup needs, in a run that has a reader.
+//!
+//! The checker takes each change from the first replica that applies it, and the stretches from all. From those it makes the frames
+//! that any replica would send, for a real [`Merge`](skein_changes::Merge).
+
+mod reader;
+mod replay;
+
+use std::collections::BTreeMap;
+
+use skein_data::{Change, Records, ShardId, View, Write};
+use skein_protocol::{Delivery, Effect, Index, NodeId, Stretch};
+
+use self::reader::Log;
+use super::history::History;
+use super::{CheckResult, Invariant, ensure};
+use crate::rng::Rng;
+
+#[derive(Default)]
+pub(crate) struct Changes {
+    logs: BTreeMap<ShardId, Log>,
+    /// The block and the counter of each shard's deliveries, whether or not they have changed anything.
+    deliveries: BTreeMap<ShardId, Vec<(Index, u64)>>,
+    /// Where each machine's last stretch has ended.
+    ends: BTreeMap<NodeId, Index>,
+    marks: Vec<u64>,
+}
+
+impl Changes {
+    /// Called once for each delivery of each shard, before `store` has its writes.
+    pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery, writes: &[Write], store: &impl View) {
+        self.deliveries.entry(shard).or_default().push((delivery.index, delivery.decision.timestamp.counter));
+        let change = delivery.change(&delivery.proposed.part.unpack(), writes, store);
+        self.logs.entry(shard).or_default().changes.extend(change);
+    }
+
+    /// No simulated tick ever lapses, so a shard that has begun to record goes on, on every replica and after every restart.
+    pub fn on_effect(&mut self, machine: NodeId, effect: &Effect) -> CheckResult {
+        let stretches = &mut self.logs.entry(machine.shard).or_default().stretches;
+        let is_recorded = |index: Index| stretches.iter().any(|stretch| stretch.to.index < index);
+        match effect {
+            Effect::Apply { stretch: Some(stretch), .. } => {
+                ensure!(
+                    stretch.origin != Default::default(),
+                    Invariant::Changes,
+                    "{machine:?} records without an origin"
+                );
+                self.ends.insert(machine, stretch.to.index);
+                stretches.push(**stretch);
+            }
+            Effect::Apply { index, .. } => {
+                ensure!(
+                    !is_recorded(*index),
+                    Invariant::Changes,
+                    "{machine:?} does not record block {index}"
+                );
+            }
+            Effect::Checkpoint(checkpoint) => {
+                let index = checkpoint.position.index;
+                let holds = !is_recorded(index) || self.ends.get(&machine) == Some(&index);
+                ensure!(
+                    holds,
+                    Invariant::Changes,
+                    "a restart of {machine:?} would leave a gap before block {index}"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn on_marked(&mut self, counter: u64) {
+        self.marks.push(counter);
+    }
+
+    /// The largest counter of any change.
+    pub fn latest(&self) -> u64 {
+        self.logs
+            .values()
+            .flat_map(|log| &log.changes)
+            .map(|change| change.timestamp.counter)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Whether the shard has resolved all changes so far.
+    pub fn has_resolved(&self, shard: ShardId) -> bool {
+        let latest = self.latest();
+        self.logs.get(&shard).is_some_and(|log| log.stretches.iter().any(|it| it.resolved >= latest))
+    }
+
+    /// Checks a run that has settled, in which every shard [has resolved](Self::has_resolved) all. `stores` has each shard's records.
+    pub fn check(
+        &self,
+        founding_shards: ShardId,
+        stores: &[&Records],
+        history: &History,
+        rng: &mut Rng,
+    ) -> CheckResult {
+        for (shard, deliveries) in &self.deliveries {
+            for Stretch { to, resolved, .. } in &self.logs[shard].stretches {
+                let fits = |&&(index, counter): &&_| {
+                    if index > to.index { counter > *resolved } else { counter <= to.highest }
+                };
+                let stray = deliveries.iter().find(|delivery| !fits(delivery));
+                ensure!(
+                    stray.is_none(),
+                    Invariant::Changes,
+                    "shard {shard} has resolved {resolved} at {to:?}, but delivers {stray:?}"
+                );
+            }
+        }
+        let mut all: Vec<(ShardId, &Change)> = self
+            .logs
+            .iter()
+            .flat_map(|(&shard, log)| log.changes.iter().map(move |change| (shard, change)))
+            .collect();
+        all.sort_by_key(|&(shard, change)| (change.timestamp, shard));
+        replay::check(&all, stores)?;
+        reader::check(&self.logs, founding_shards, &all, rng)?;
+        self.check_marks(&all, history)
+    }
+
+    /// No change is behind a mark without one that was answered before it was asked for.
+    fn check_marks(&self, all: &[(ShardId, &Change)], history: &History) -> CheckResult {
+        let changing = history.calls.iter().filter_map(|call| {
+            let timestamp = call.decided?.timestamp;
+            all.binary_search_by_key(&timestamp, |(_, change)| change.timestamp)
+                .ok()
+                .map(|_| (timestamp.counter, call))
+        });
+        for mark in &self.marks {
+            let (behind, ahead): (Vec<_>, Vec<_>) =
+                changing.clone().partition(|(counter, _)| counter <= mark);
+            let last_asked = behind.iter().map(|(counter, call)| (call.asked, counter)).max();
+            let first_answered = ahead.iter().map(|(counter, call)| (call.answered, counter)).min();
+            let holds = first_answered.is_none() || last_asked < first_answered;
+            ensure!(
+                holds,
+                Invariant::Changes,
+                "the mark at {mark} has {last_asked:?} without {first_answered:?}"
+            );
+        }
+        Ok(())
+    }
+}

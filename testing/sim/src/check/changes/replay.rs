@@ -1,0 +1,60 @@
+//! Replaying all changes in the order of their timestamps gives what the stores hold, both by their rows and by their edits.
+
+use std::collections::BTreeMap;
+
+use skein_data::{Blob, Change, EditOp, Key, MapStore, Records, ShardId, Space, parse_integer};
+
+use crate::check::{CheckResult, Invariant, ensure};
+
+pub(super) fn check(all: &[(ShardId, &Change)], stores: &[&Records]) -> CheckResult {
+    // A collection's commands need a server, so here it only has to exist.
+    let (mut rows, mut keys) = (Records::new(), BTreeMap::<Blob, Option<Blob>>::new());
+    for parts in all.chunk_by(|one, next| one.1.timestamp == next.1.timestamp) {
+        if parts.iter().any(|(_, change)| change.flushes) {
+            rows.write(vec![(Key::all(), None)]);
+            keys.clear();
+        }
+        for (_, change) in parts {
+            for (key, row) in change.rows() {
+                let record = row.after(rows.get(&key), change.timestamp);
+                rows.write(vec![(key, record)]);
+            }
+            change.edits.iter().for_each(|edit| apply(&mut keys, edit.key.clone(), &edit.op));
+        }
+    }
+    let stored = || stores.iter().copied().flatten();
+    for (key, record) in stored().filter(|(key, _)| matches!(key.space, Space::Data | Space::Token)) {
+        let pages = record.value.collection().into_iter().flat_map(|collection| collection.page_keys(key));
+        for key in pages.chain([key.clone()]) {
+            // A move shifts deadlines.
+            let show = |records: &Records| {
+                records.get(&key).map(|it| (it.value.clone(), it.version, it.deadline_ms.is_some()))
+            };
+            let (replayed, held) = (show(&rows), stores.iter().find_map(|store| show(store)));
+            ensure!(
+                replayed == held,
+                Invariant::Changes,
+                "the rows make {key:?} {replayed:?}, but it is {held:?}"
+            );
+        }
+    }
+    let held = stored().filter(|(key, _)| key.space == Space::Data);
+    let held = BTreeMap::from_iter(held.map(|(key, record)| (key.name.clone(), record.string().cloned())));
+    let extra = rows.keys().find(|key| key.space == Space::Data && !held.contains_key(&key.name));
+    ensure!(extra.is_none(), Invariant::Changes, "the rows keep {extra:?}");
+    ensure!(keys == held, Invariant::Changes, "the edits make {keys:?}, but there are {held:?}");
+    Ok(())
+}
+
+fn apply(keys: &mut BTreeMap<Blob, Option<Blob>>, key: Blob, op: &EditOp) {
+    let old = keys.remove(&key).flatten();
+    let new = match op {
+        EditOp::Set { value, .. } => Some(value.clone()),
+        EditOp::Add(by) => {
+            Some(old.and_then(|old| parse_integer(&old)).unwrap_or(0).wrapping_add(*by).to_string().into())
+        }
+        EditOp::Delete => return,
+        EditOp::Command { .. } => old,
+    };
+    keys.insert(key, new);
+}
