@@ -189,6 +189,7 @@ impl Node {
                     session.slow_script_ran(ticket, *script);
                     continue;
                 }
+                Request::Wait { .. } => unreachable!("the client has no blocking commands"),
                 Request::FindLeaders => {
                     session.leaders_found(ticket, self);
                     continue;

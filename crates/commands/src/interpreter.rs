@@ -230,6 +230,15 @@ impl Interpreter {
         let mut plan = Box::<Plan>::default();
         plan.visible_shard = self.client.visible_shard.map(|shard| (shard, node.slot_map().clone()));
         let shape = planner(&mut plan)?;
+        if let Some(parse) = command.waits {
+            plan.waiting = parse(args)?.map(Box::new);
+            if plan.waiting.is_some() && self.tag.is_some() {
+                return Err(Error::Misplaced(
+                    command.name.to_ascii_uppercase(),
+                    "with ASYNC, where it cannot block",
+                ));
+            }
+        }
         Ok(Work::Run(plan, ReplyFormat::Command(shape)))
     }
 

@@ -3,7 +3,9 @@
 use std::hash::{BuildHasher, RandomState};
 
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Blob, Key, Op, ShardId, SlotMap, Step, Token, TokenUse, Transaction, parse_integer};
+use skein_data::{
+    Blob, Key, Op, Output, ShardId, SlotMap, Step, StreamId, Token, TokenUse, Transaction, parse_integer,
+};
 
 use crate::Args;
 use crate::error::Error;
@@ -23,6 +25,23 @@ pub(crate) struct Plan {
     skipped_positions: usize,
     /// Set for a script's calls, which must draw the same elements when the script is run again.
     pub seed: Option<u64>,
+    pub waiting: Option<Box<Waiting>>,
+}
+
+/// How a blocking command waits.
+pub(crate) struct Waiting {
+    /// With 0 it has no limit.
+    pub timeout_ms: u64,
+    pub goal: Goal,
+}
+
+pub(crate) enum Goal {
+    /// To pop from the first of these keys that exists.
+    Pop { keys: Vec<Blob>, pop: Op, output: fn(Blob, Output) -> Output },
+    /// That its plan moves an element out of this list.
+    Move(Blob),
+    /// That its plan finds up to `limit` entries of each stream. `$` and `+` name no id to come after.
+    Read { after: Vec<Option<StreamId>>, limit: u64 },
 }
 
 impl Plan {

@@ -176,7 +176,7 @@ impl ReplyFormat {
             Self::Command(Shape::Scan(_, filter)) => filter.size_bytes(),
             Self::Command(Shape::Keys(scan)) => scan.size_bytes(),
             Self::Command(Shape::Watch(keys)) => size_of_val(&keys[..]),
-            Self::Command(Shape::Stream(StreamShape::Read { keys, .. })) => size_of_val(&keys[..]),
+            Self::Command(Shape::Stream(StreamShape::Read(keys))) => size_of_val(&keys[..]),
             Self::Command(_) => 0,
         }
     }

@@ -2,7 +2,6 @@
 
 use skein_data::{Blob, Output};
 
-use crate::error::Error;
 use crate::resp::Writer;
 
 /// The items in the output of [`StreamOp::Info`](skein_data::StreamOp::Info), as Redis names them.
@@ -17,11 +16,7 @@ const INFO_NAMES: [&str; 6] = [
 
 pub(crate) enum StreamShape {
     /// The keys whose outputs have entries, with those.
-    Read {
-        keys: Box<[Blob]>,
-        /// The client wants to wait if there are none.
-        blocks: bool,
-    },
+    Read(Box<[Blob]>),
     /// The outputs are the stream's figures, its first entry and its last.
     Info,
     /// The outputs are the stream's figures and its first entries.
@@ -41,12 +36,9 @@ impl StreamShape {
             out.bulk("recorded-first-entry-id").bulk(first_id.map_or(&b"0-0"[..], |id| id))
         };
         match self {
-            Self::Read { keys, blocks } => {
+            Self::Read(keys) => {
                 let all = keys.iter().zip(outputs).map(|(key, (_, entries))| (&key[..], entries));
                 match &Vec::from_iter(all.filter(|(_, entries)| !entries.items().is_empty()))[..] {
-                    [] if *blocks => out.error(&Error::Invalid(
-                        "there is no entry yet, and XREAD cannot wait for one; poll without BLOCK",
-                    )),
                     [] => out.null_array(),
                     found => out.named_outputs(found),
                 }

@@ -11,6 +11,7 @@ use skein_protocol::Refusal;
 use crate::eviction::Activity;
 use crate::host::Permit;
 use crate::memory::Reservation;
+use crate::open_wait::OpenWait;
 use crate::open_walk::OpenWalk;
 use crate::read_ahead::{Chunk, ReadAhead};
 use crate::socket::Socket;
@@ -59,6 +60,8 @@ pub(crate) struct Client<S> {
     pub answer_bytes: usize,
     /// The walks that have got a page, until the session asks for the next or does not.
     pub walks: Vec<(RequestId, Box<OpenWalk>)>,
+    /// Set from a command's first wait until its reply.
+    pub wait: Option<Box<OpenWait>>,
     read_ahead: ReadAhead,
     stamps: Stamps,
     /// What the injected delay still holds.
@@ -92,6 +95,7 @@ impl<S: Socket> Client<S> {
             answers: VecDeque::new(),
             answer_bytes: 0,
             walks: Vec::new(),
+            wait: None,
             read_ahead: ReadAhead::default(),
             stamps: Stamps::new(opened_us),
             delayed_output_bytes: 0,
@@ -179,6 +183,15 @@ impl<S: Socket> Client<S> {
             self.session.has_commands() || self.read_ahead.size_bytes() > 0 || self.socket.is_readable();
         let may_renew = has_more && !self.session.is_proxied();
         self.stamps.on_reply(now_us, || may_renew.then(|| self.socket.progress())?);
+    }
+
+    pub fn has_gone(&self) -> bool {
+        self.input_ended || self.socket.has_hung_up()
+    }
+
+    /// A time at which it had not closed, unless that close has been read.
+    pub fn open_us(&self) -> u64 {
+        self.stamps.next_us()
     }
 
     /// See [`Stamps::limit_begins_us`]. The stamp is renewed first.

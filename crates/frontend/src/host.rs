@@ -8,6 +8,7 @@ use skein_commands::{NodeInfo, SlowScript};
 use skein_data::Walk;
 use skein_protocol::Ticket;
 
+use crate::open_wait::WaitChange;
 use crate::socket::Socket;
 
 /// Held by a new connection until its first answer. An overloaded node lets only so many in at once.
@@ -43,6 +44,10 @@ pub trait Host {
 
     /// Tells the replica that nobody will ask for this rest of a walk.
     fn stop_walk(&mut self, rest: Walk);
+
+    /// Tells the replica what connections [wait for](skein_protocol::Replica::handle_wait), in this order.
+    /// [`Clients::on_woken`](crate::Clients::on_woken) may follow.
+    fn wait(&mut self, changes: Vec<WaitChange>);
 
     /// Ends a socket's output and its events. Its input is left unread.
     fn shut_down(&mut self, socket: &mut Self::Socket) -> io::Result<()>;

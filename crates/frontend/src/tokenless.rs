@@ -26,9 +26,9 @@ impl TokenlessWrites {
         self.in_flight += 1;
     }
 
-    pub fn on_ended(&mut self, is_refused: bool, now_us: u64) {
+    pub fn on_ended(&mut self, has_no_effect: bool, now_us: u64) {
         self.in_flight -= 1;
-        if !is_refused {
+        if !has_no_effect {
             self.answered_us = Some(now_us);
         }
     }

@@ -1,6 +1,6 @@
 //! What a replica asks of its host.
 
-use skein_data::{Answer, Control, Due, Export, Key, Timestamp, Transaction, Walk};
+use skein_data::{Answer, Control, Due, Export, Key, Timestamp, Transaction, WaiterId, Walk};
 
 use crate::{
     Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, MoveError,
@@ -136,6 +136,8 @@ pub enum Event {
     Moved(Result<MoveReport, MoveError>),
     /// The [mark](crate::Replica::make_mark) with this number has been made at this counter, or has failed. This is always reported.
     Marked(u64, Option<u64>),
+    /// These [waiters](crate::Replica::handle_wait) should try again.
+    Woken(Vec<WaiterId>),
     /// It has learned a final timestamp.
     Final(TxnId, Timestamp),
     /// It has learned an outcome.

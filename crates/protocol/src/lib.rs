@@ -14,6 +14,7 @@
 //! - `delegate` sends out the parts that `prepared` has split a client's transaction into, and waits for its outcome.
 //! - `time` has the timers, and the clock by which keys expire.
 //! - `active_expiry` has the delegate expire keys that nobody touches.
+//! - `waiters` keeps leaders told of the clients that are blocked on their keys.
 //! - `routing` finds each shard's leader.
 //! - `replica` wires them together.
 //! - `admission` is where a host keeps its clients' requests until the replica has time for them.
@@ -42,6 +43,7 @@ mod settings;
 mod status;
 mod time;
 mod transfer_reason;
+mod waiters;
 mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};

@@ -261,6 +261,9 @@ impl EventLoop {
                 self.leaders_found_us = self.leaders_found_us.min(self.replica.survey_leaders(clock::now()))
             }
             Mail::WalkStopped(walk) => self.replica.handle_walk_stopped(&walk),
+            Mail::Waits(changes) => {
+                changes.into_iter().for_each(|(waiter, keys)| self.replica.handle_wait(waiter, keys))
+            }
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
             Mail::Initialize(origin, reply) => match self.replica.initialize(origin) {
                 Some(origin) => self.initializations.push((origin, reply)),
@@ -313,6 +316,7 @@ impl EventLoop {
                     ));
                 }
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
+                Effect::Report(Event::Woken(waiters)) => self.handles.frontends.wake(waiters),
                 Effect::Report(Event::Recovered) => {
                     tracing::info!("caught up with its peers");
                     if membership.trust_folder() {

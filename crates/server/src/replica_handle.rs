@@ -47,6 +47,8 @@ pub(crate) enum Mail {
     LeaderNeeded,
     /// A client will not ask for the rest of this walk.
     WalkStopped(Walk),
+    /// Clients have begun to wait for keys, or have ceased to.
+    Waits(Vec<skein_frontend::WaitChange>),
     /// A peer has answered a liveness check.
     Alive {
         asked_us: u64,

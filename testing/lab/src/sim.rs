@@ -35,6 +35,9 @@ pub struct Args {
     /// Have clients speak RESP to real frontends, and give up on their connections, while nodes fail
     #[arg(long, conflicts_with_all = ["load", "reach_all", "storage", "lifetimes"])]
     sessions: bool,
+    /// Run workers that block on queues, through real frontends
+    #[arg(long, conflicts_with_all = ["sessions", "load", "reach_all", "storage", "lifetimes"])]
+    queues: bool,
     /// Play only the runs that also move slots. The seeds then count those
     #[arg(long, conflicts_with_all = ["load", "sessions"])]
     moves: bool,
@@ -83,6 +86,7 @@ impl Args {
 fn play(seed: u64, args: &Args) -> skein_sim::Run {
     let seed = args.true_seed(seed);
     match (args.lifetimes, args.storage) {
+        _ if args.queues => skein_sim::run_queues(seed),
         _ if args.sessions => skein_sim::run_sessions(seed),
         (true, storage) => skein_sim::run_lifetimes(seed, storage),
         (false, true) => skein_sim::run_storage(seed),
@@ -94,6 +98,7 @@ fn play_one(seed: u64, args: &Args) -> anyhow::Result<()> {
     let (mut out, trace) = (BufWriter::new(io::stdout()), args.trace);
     let run = match (args.lifetimes, args.storage) {
         _ if !trace => Ok(play(seed, args)),
+        _ if args.queues => skein_sim::trace_queues(seed, &mut out),
         _ if args.sessions => skein_sim::trace_sessions(seed, &mut out),
         (true, storage) => skein_sim::trace_lifetimes(args.true_seed(seed), storage, &mut out),
         (false, true) => skein_sim::trace_storage(args.true_seed(seed), &mut out),
@@ -147,6 +152,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
             (args.moves, "--moves "),
             (storage, "--storage "),
             (args.sessions, "--sessions "),
+            (args.queues, "--queues "),
             (true, "--trace"),
         ]
         .map(|(is_set, option)| if is_set { option } else { "" })

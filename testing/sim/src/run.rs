@@ -10,6 +10,7 @@ use crate::check::{CheckResult, Invariant, Violation};
 use crate::coverage::Coverage;
 use crate::load::{Family, Load, Report};
 use crate::nemesis::{AMPLE_MARGIN_BYTES, Disks, Nemesis, Theme};
+use crate::sessions::queues::Queues;
 use crate::sessions::workload::Workload;
 use crate::world::{TraceLine, World};
 
@@ -79,6 +80,12 @@ pub fn run_sessions(seed: u64) -> Run {
     play(seed, &mut world, |world| workload.play(world))
 }
 
+/// Runs the queue run of `seed`, whose sessions block.
+pub fn run_queues(seed: u64) -> Run {
+    let (mut world, queues) = Queues::draw(seed);
+    play(seed, &mut world, |world| queues.play(world))
+}
+
 /// Runs `seed`, and writes down its cluster and all that happens to it.
 pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     trace_on(Disks::Model, Theme::Drawn, seed, out)
@@ -103,6 +110,12 @@ pub fn trace_lifetimes(seed: u64, storage: bool, out: &mut impl Write) -> io::Re
 pub fn trace_sessions(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     let (world, workload) = Workload::draw(seed);
     play_traced(seed, world, 1_000, |world| workload.play(world), out)
+}
+
+/// The same for its queue run.
+pub fn trace_queues(seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    let (world, queues) = Queues::draw(seed);
+    play_traced(seed, world, 1_000, |world| queues.play(world), out)
 }
 
 fn trace_on(disks: Disks, theme: Theme, seed: u64, out: &mut impl Write) -> io::Result<Run> {

@@ -61,32 +61,49 @@ pub(super) fn end(word: &[u8], [first, last]: [&str; 2]) -> Result<End, Error> {
     }
 }
 
-/// `LMPOP` and `ZMPOP`: `numkeys key [key ...] end [COUNT count]`. The output is the key, followed by what was popped.
-pub(super) fn pop_first_nonempty<'a>(
-    args: Args<'a>,
-    ends: [&str; 2],
-    pop: fn(End, u64) -> Op,
-    shape: Shape,
-) -> Parsed<'a> {
-    let count = at_least(1, args[0], "numkeys should be greater than 0")?;
-    let Some((keys, [side, options @ ..])) = args[1..].split_at_checked(count as usize) else {
-        return Err(Error::Syntax);
-    };
-    let side = end(side, ends)?;
-    let count = match options {
-        [] => 1,
-        [option, count] if is(option, "COUNT") => at_least(1, count, "count should be greater than 0")?,
-        _ => return Err(Error::Syntax),
-    };
-    Ok(Procedure::new(shape, move |data| {
-        for key in keys {
-            let popped = data.read(key, pop(side, count))?;
-            if !popped.items().is_empty() {
-                return Ok(Output::Array(vec![Output::String(value(key)), popped]));
+/// A pop from the first of several keys that has elements.
+pub(super) struct MultiPop<'a> {
+    pub keys: Args<'a>,
+    pub pop: Op,
+    /// Puts the key together with what was popped.
+    pub output: fn(Blob, Output) -> Output,
+    pub shape: Shape,
+}
+
+impl<'a> MultiPop<'a> {
+    /// `LMPOP` and `ZMPOP`: `numkeys key [key ...] end [COUNT count]`.
+    pub fn parse(
+        args: Args<'a>,
+        ends: [&str; 2],
+        pop: fn(End, u64) -> Op,
+        shape: Shape,
+    ) -> Result<Self, Error> {
+        let count = at_least(1, args[0], "numkeys should be greater than 0")?;
+        let Some((keys, [side, options @ ..])) = args[1..].split_at_checked(count as usize) else {
+            return Err(Error::Syntax);
+        };
+        let side = end(side, ends)?;
+        let count = match options {
+            [] => 1,
+            [option, count] if is(option, "COUNT") => at_least(1, count, "count should be greater than 0")?,
+            _ => return Err(Error::Syntax),
+        };
+        let output = |key, popped| Output::Array(vec![Output::String(key), popped]);
+        Ok(Self { keys, pop: pop(side, count), output, shape })
+    }
+
+    pub fn into_procedure(self) -> Procedure<'a> {
+        let Self { keys, pop, output, shape } = self;
+        Procedure::new(shape, move |data| {
+            for key in keys {
+                let popped = data.read(key, pop.clone())?;
+                if !popped.items().is_empty() {
+                    return Ok(output(value(key), popped));
+                }
             }
-        }
-        Ok(Output::Nil)
-    }))
+            Ok(Output::Nil)
+        })
+    }
 }
 
 /// Parses a decimal number or an infinity.

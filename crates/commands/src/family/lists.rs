@@ -2,7 +2,7 @@
 
 use skein_data::{End, ListOp, Output, Search};
 
-use super::collections::{Parsed, Planned, at_least, end, one, pop_count, pop_first_nonempty, values};
+use super::collections::{MultiPop, Parsed, Planned, at_least, end, one, pop_count, values};
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, integer, is, value};
@@ -121,7 +121,11 @@ pub fn ltrim(plan: &mut Plan, args: Args) -> Planned {
 }
 
 pub fn lmpop(args: Args<'_>) -> Parsed<'_> {
-    pop_first_nonempty(args, ENDS, |end, count| ListOp::Pop(end, count).into(), Shape::NullableArray)
+    multi_pop(args).map(MultiPop::into_procedure)
+}
+
+pub(super) fn multi_pop(args: Args<'_>) -> Result<MultiPop<'_>, Error> {
+    MultiPop::parse(args, ENDS, |end, count| ListOp::Pop(end, count).into(), Shape::NullableArray)
 }
 
 /// `LMOVE source destination LEFT | RIGHT LEFT | RIGHT`

@@ -2,6 +2,7 @@
 
 pub(crate) mod algebra;
 pub(crate) mod bits;
+pub(crate) mod blocking;
 pub(crate) mod cluster;
 mod collections;
 pub(crate) mod conditions;

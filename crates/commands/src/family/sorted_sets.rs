@@ -2,9 +2,7 @@
 
 use skein_data::{AddIf, Boundary, Contents, End, Output, RangeQuery, Score, SortedSetOp, Span, ValueType};
 
-use super::collections::{
-    Parsed, Planned, any_float, float, one, pop_count, pop_first_nonempty, random, values,
-};
+use super::collections::{MultiPop, Parsed, Planned, any_float, float, one, pop_count, random, values};
 use super::scan::ScanOptions;
 use crate::Args;
 use crate::error::Error;
@@ -236,7 +234,11 @@ pub fn zpopmax(plan: &mut Plan, args: Args) -> Planned {
 }
 
 pub fn zmpop(args: Args<'_>) -> Parsed<'_> {
-    pop_first_nonempty(
+    multi_pop(args).map(MultiPop::into_procedure)
+}
+
+pub(super) fn multi_pop(args: Args<'_>) -> Result<MultiPop<'_>, Error> {
+    MultiPop::parse(
         args,
         ["MIN", "MAX"],
         |end, count| SortedSetOp::Pop(end, count).into(),

@@ -35,12 +35,12 @@ struct AddOptions {
 }
 
 /// The arguments of `XREAD`.
-struct Read<'a> {
+pub(super) struct Read<'a> {
     keys: Args<'a>,
-    ids: Args<'a>,
-    limit: u64,
+    pub ids: Args<'a>,
+    pub limit: u64,
     /// 0 means for ever.
-    block_ms: Option<u64>,
+    pub block_ms: Option<u64>,
 }
 
 fn id(word: &[u8]) -> Result<StreamId, Error> {
@@ -182,7 +182,7 @@ fn bound(
 
 impl<'a> Read<'a> {
     /// `[COUNT count] [BLOCK ms] STREAMS key [key ...] id [id ...]`
-    fn parse(mut args: Args<'a>) -> Result<Self, Error> {
+    pub fn parse(mut args: Args<'a>) -> Result<Self, Error> {
         let (mut limit, mut block_ms) = (u64::MAX, None);
         let complaint = loop {
             args = match args {
@@ -224,7 +224,7 @@ pub fn keys_to_read(args: Args<'_>) -> Result<Args<'_>, Error> {
 
 /// It has one step for each key. The step for `$` outputs the id that this stands for, and no entries.
 pub fn xread(plan: &mut Plan, args: Args) -> Planned {
-    let Read { keys, ids, limit, block_ms } = Read::parse(args)?;
+    let Read { keys, ids, limit, .. } = Read::parse(args)?;
     for (key, after) in keys.iter().zip(ids) {
         let op = match *after {
             b"$" => StreamOp::LastId,
@@ -240,7 +240,7 @@ pub fn xread(plan: &mut Plan, args: Args) -> Planned {
     }
     let keys =
         plan.steps()[plan.steps().len() - keys.len()..].iter().map(|step| step.key.name.clone()).collect();
-    Ok(Shape::Stream(StreamShape::Read { keys, blocks: block_ms.is_some() && !plan.is_block }))
+    Ok(Shape::Stream(StreamShape::Read(keys)))
 }
 
 /// `XSETID key last-id [ENTRIESADDED count] [MAXDELETEDID id]`

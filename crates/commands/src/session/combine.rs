@@ -110,7 +110,9 @@ impl<'a> Combination<'a> {
         self.offered += 1;
         let (plan, format) = match work {
             Work::Reply(_) => return true,
-            Work::Run(plan, format) if !plan.is_empty() && !plan.walks() => (plan, format),
+            Work::Run(plan, format) if !plan.is_empty() && !plan.walks() && plan.waiting.is_none() => {
+                (plan, format)
+            }
             _ => return false,
         };
         let unit = Traits::of(plan, format);

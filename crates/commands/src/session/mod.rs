@@ -1,18 +1,20 @@
 //! The state machine of one client connection: which request runs next, and when to stop reading.
 
+mod blocked;
 mod combine;
 mod overdue;
 mod pace;
 mod pages;
 mod pipeline;
 mod scripts;
+mod waiting;
 mod warming;
 mod watches;
 mod window;
 
 use std::fmt::Display;
 
-use skein_data::{Answer, Map, Output, ShardId};
+use skein_data::{Answer, AwaitedKey, Map, Output, ShardId};
 
 use self::pages::Pages;
 use self::pipeline::Pipeline;
@@ -56,6 +58,13 @@ pub enum Request {
     RunSlow(Box<SlowScript>),
     /// Look up each shard's leader, and call [`Session::leaders_found`].
     FindLeaders,
+    /// Call [`Session::end_wait`] once one of the keys may have what is wanted. Doing so too early is harmless.
+    Wait {
+        /// There may be none.
+        keys: Vec<AwaitedKey>,
+        /// The monotonic time at which the wait ends anyway.
+        until_us: u64,
+    },
 }
 
 /// An `ASYNC` unit that the node is working on.
@@ -339,6 +348,7 @@ impl Session {
     /// Notes that a [`Request::Run`] is about to be [completed](Self::complete) with a refusal by a shard whose disks are full.
     pub fn on_full_shard(&mut self, id: RequestId) {
         self.scripts.on_full_shard(id);
+        self.stop_blocking(id);
     }
 
     /// Notes that a [`Request::Run`] is about to be refused, and has [lapsed](Attempt::lapse_us).

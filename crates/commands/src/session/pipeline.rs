@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use skein_data::{Answer, Rejection, Warm};
 
 use super::Request;
+use super::blocked::{Blocked, Unanswered};
 use super::combine::{Combination, Combined};
 use super::overdue::{Delay, Started};
 use super::watches::{Watches, invites_resend};
@@ -71,6 +72,8 @@ pub(super) struct Pipeline {
     watch_sent_us: u64,
     /// Set from the start of an entry that runs alone while others wait, until the next one starts.
     started: Option<Started>,
+    /// Set while the entry at the front is a blocking command that has started.
+    pub blocked: Option<Box<Blocked>>,
 }
 
 impl Pipeline {
@@ -174,6 +177,19 @@ impl Pipeline {
                 return None;
             };
             let mut out = entry.writer(output);
+            if let Some(blocked) = &mut self.blocked {
+                match blocked.next_request(node.monotonic_us()) {
+                    Ok(request) => {
+                        self.running = 1;
+                        return Some(request);
+                    }
+                    Err(Unanswered::TimedOut) => out.null_array(),
+                    Err(Unanswered::Refused(refusal)) => out.error(&refusal),
+                };
+                self.blocked = None;
+                self.pop();
+                continue;
+            }
             match &mut entry.work {
                 Work::Reply(text) | Work::Quit(text) => _ = out.raw(text),
                 Work::Unwatch(text) => {
@@ -198,6 +214,11 @@ impl Pipeline {
                         None if plan.is_empty() => {
                             format.read_time(|| node.unix_us());
                             format.write_commit(&[], &mut out);
+                        }
+                        None if plan.waiting.is_some() => {
+                            self.blocked =
+                                Blocked::new(std::mem::take(plan), node.monotonic_us()).map(Box::new);
+                            continue;
                         }
                         None => {
                             let request = self.start(node);
@@ -250,6 +271,13 @@ impl Pipeline {
 
     pub fn complete(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
         let entries = std::mem::take(&mut self.running);
+        if let Some(blocked) = &mut self.blocked {
+            if let Some(answer) = blocked.on_answer(answer) {
+                self.blocked = None;
+                self.answer_first(&answer, output);
+            }
+            return;
+        }
         match answer {
             Ok(answer @ Answer::Committed(outputs)) if entries > 1 => {
                 self.window.on_answered(answer.size_bytes());
@@ -279,6 +307,12 @@ impl Pipeline {
                 retried.for_each(|entry| entry.is_last = true);
             }
         }
+    }
+
+    /// Only the blocked command gets the new stamp. It alone was meant to wait.
+    pub fn end_wait(&mut self, stamp_us: u64) {
+        self.running = 0;
+        self.queue[0].stamp_us = stamp_us;
     }
 
     pub fn write_topology(&mut self, node: &dyn NodeInfo, output: &mut Buffer) {

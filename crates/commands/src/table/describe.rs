@@ -67,6 +67,7 @@ fn write_info(command: &Command, out: &mut Writer) {
     let flags = [
         ("write", command.writes),
         ("readonly", !command.writes && !may_write && command.keys != Keys::None),
+        ("blocking", command.waits.is_some()),
         (
             "movablekeys",
             matches!(
@@ -86,6 +87,7 @@ fn write_info(command: &Command, out: &mut Writer) {
         Keys::FirstTwo => (1, 2, 1),
         Keys::All => (1, -1, 1),
         Keys::AllButFirst => (2, -1, 1),
+        Keys::AllButLast => (1, -2, 1),
         Keys::Pairs => (1, -1, 2),
     };
     // There are no ACL categories, tips, key specifications or subcommands. Clients find the keys from the three
@@ -109,6 +111,7 @@ fn write_keys(command: &Command, args: Args, out: &mut Writer) -> Result<(), Err
         Keys::None | Keys::All => args.to_vec(),
         Keys::First => args[..1].to_vec(),
         Keys::AllButFirst => args[1..].to_vec(),
+        Keys::AllButLast => args[..args.len() - 1].to_vec(),
         Keys::FirstTwo => args[..2].to_vec(),
         Keys::Pairs => args.iter().copied().step_by(2).collect(),
         Keys::Counted => counted(1)?.to_vec(),

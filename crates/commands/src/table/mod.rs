@@ -8,6 +8,7 @@ use skein_data::Rights;
 
 use crate::Args;
 use crate::error::Error;
+use crate::family::blocking::{self, Forms, WaitParser};
 use crate::family::scripts::{self, Call};
 use crate::family::{
     Context, algebra, bits, cluster, conditions, connection, copy, dump, expiry, hashes, inspect, keys,
@@ -71,6 +72,7 @@ pub(crate) enum Keys {
     Counted,
     FirstTwo,
     AllButFirst,
+    AllButLast,
     /// As many as the first argument says, after it.
     CountedFirst,
     /// The first argument, and then as for `Counted`.
@@ -91,6 +93,8 @@ pub(crate) struct Command {
     pub needs: Option<Rights>,
     pub scope: Scope,
     pub action: Action,
+    /// Only a blocking command has one.
+    pub waits: Option<WaitParser>,
     pub summary: &'static str,
 }
 
@@ -104,7 +108,17 @@ impl Command {
             }
             _ => Rights::ReadOnly,
         });
-        Self { name, arity, keys: Keys::None, writes: false, needs, scope: Scope::Anywhere, action, summary }
+        Self {
+            name,
+            arity,
+            keys: Keys::None,
+            writes: false,
+            needs,
+            scope: Scope::Anywhere,
+            action,
+            waits: None,
+            summary,
+        }
     }
 
     const fn reads(self, keys: Keys) -> Self {
@@ -131,6 +145,10 @@ impl Command {
         Self { scope, ..self }
     }
 
+    const fn waits(self, parser: WaitParser) -> Self {
+        Self { waits: Some(parser), ..self }
+    }
+
     pub fn check_arity(&self, words: usize) -> Result<(), Error> {
         let wanted = usize::from(self.arity.unsigned_abs());
         if words == wanted || (self.arity < 0 && words > wanted) {
@@ -149,6 +167,10 @@ const fn procedure(name: &'static str, arity: i8, parser: ProcedureParser, summa
     Command::new(name, arity, Action::Procedure(parser), summary)
 }
 
+const fn waiting(name: &'static str, arity: i8, forms: Forms, summary: &'static str) -> Command {
+    procedure(name, arity, forms.at_once, summary).waits(forms.waiting)
+}
+
 const fn local(name: &'static str, arity: i8, local: Local, summary: &'static str) -> Command {
     Command::new(name, arity, Action::Local(local), summary)
 }
@@ -165,7 +187,7 @@ const fn control(name: &'static str, arity: i8, control: Control, summary: &'sta
 /// Commands in the groups of Redis's documentation.
 #[rustfmt::skip]
 pub(crate) static GROUPS: &[(&str, &[Command])] = {
-    use {Control::*, Keys::{All, AllButFirst, CountedFirst, First, FirstAndCounted, FirstTwo, Pairs, Second, Streams}, Scope::*};
+    use {Control::*, Keys::{All, AllButFirst, AllButLast, Counted, CountedFirst, First, FirstAndCounted, FirstTwo, Pairs, Second, Streams}, Scope::*};
     &[
         ("string", &[
             data("get", 2, strings::get, "Returns a key's value.").reads(First),
@@ -236,6 +258,11 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             procedure("lmove", 5, lists::lmove, "Moves an element from one list to another.").writes(FirstTwo),
             procedure("rpoplpush", 3, lists::rpoplpush, "Moves a last element to a list's front.").writes(FirstTwo),
             procedure("lmpop", -4, lists::lmpop, "Pops from the first list that has elements.").writes(CountedFirst),
+            waiting("blpop", -3, blocking::BLPOP, "Pops a first element, or waits for one.").writes(AllButLast),
+            waiting("brpop", -3, blocking::BRPOP, "Pops a last element, or waits for one.").writes(AllButLast),
+            waiting("blmove", 6, blocking::BLMOVE, "As LMOVE, but waits for an element.").writes(FirstTwo),
+            waiting("brpoplpush", 4, blocking::BRPOPLPUSH, "As RPOPLPUSH, but waits for an element.").writes(FirstTwo),
+            waiting("blmpop", -5, blocking::BLMPOP, "As LMPOP, but waits for an element.").writes(Counted),
         ]),
         ("set", &[
             data("scard", 2, sets::scard, "Counts the members.").reads(First),
@@ -281,6 +308,9 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("zpopmin", -2, sorted_sets::zpopmin, "Removes and returns the lowest members.").writes(First),
             data("zpopmax", -2, sorted_sets::zpopmax, "Removes and returns the highest members.").writes(First),
             procedure("zmpop", -4, sorted_sets::zmpop, "Pops from the first key that has members.").writes(CountedFirst),
+            waiting("bzpopmin", -3, blocking::BZPOPMIN, "Pops a lowest member, or waits for one.").writes(AllButLast),
+            waiting("bzpopmax", -3, blocking::BZPOPMAX, "Pops a highest member, or waits for one.").writes(AllButLast),
+            waiting("bzmpop", -5, blocking::BZMPOP, "As ZMPOP, but waits for a member.").writes(Counted),
             procedure("zrangestore", -5, sorted_sets::zrangestore, "Stores a range.").writes(FirstTwo),
             procedure("zunion", -3, algebra::zunion, "Returns the union of sorted sets.").reads(CountedFirst),
             procedure("zinter", -3, algebra::zinter, "Returns the intersection of sorted sets.").reads(CountedFirst),
@@ -294,7 +324,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("xlen", 2, streams::xlen, "Counts the entries.").reads(First),
             data("xrange", -4, streams::xrange, "Returns the entries between two ids.").reads(First),
             data("xrevrange", -4, streams::xrevrange, "Returns the entries between two ids, newest first.").reads(First),
-            data("xread", -4, streams::xread, "Returns the entries after an id in each of several streams.").reads(Streams),
+            data("xread", -4, streams::xread, "Returns the entries after an id in each of several streams.").reads(Streams).waits(blocking::xread),
             data("xinfo", -2, streams::xinfo, "Describes a stream.").reads(Second),
             data("xadd", -5, streams::xadd, "Appends an entry, and returns its id.").writes(First),
             data("xtrim", -4, streams::xtrim, "Removes the oldest entries.").writes(First),

@@ -80,6 +80,7 @@ impl Memory {
                 script.run(self);
                 session.slow_script_ran(id, *script);
             }
+            Request::Wait { .. } => session.abandon_wait(id),
             Request::FindLeaders => session.leaders_found(id, self),
         }
     }

@@ -10,7 +10,8 @@
 //! - `lock`: new connections must log in, as the name of a role and with the password `secret`;
 //! - `name: slots FIRST LAST`: the connection has come in at the port for cluster-mode clients;
 //! - `trace`: from now on, show each transaction that leaves the session;
-//! - `hold`: from now on, answer nothing until `name: release REQUEST`.
+//! - `hold`: from now on, answer nothing until `name: release REQUEST`;
+//! - `name: wake`: end the wait of a blocked command.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -29,6 +30,7 @@ struct Stage {
     tracing: bool,
     holding: bool,
     held: BTreeMap<(String, RequestId), Request>,
+    waits: BTreeMap<String, RequestId>,
 }
 
 impl Runner for Stage {
@@ -64,6 +66,11 @@ impl Runner for Stage {
                 self.memory.answer(self.sessions.get_mut(&name).ok_or("no such connection")?, id, request);
                 return Ok(self.converse(name, ""));
             }
+            "wake" => {
+                let id = self.waits.remove(&name).ok_or("it does not wait")?;
+                self.sessions.get_mut(&name).ok_or("no such connection")?.end_wait(id, 0);
+                return Ok(self.converse(name, ""));
+            }
             pipeline => return Ok(self.converse(name, &(pipeline.replace(" ; ", "\r\n") + "\r\n"))),
         }
         Ok(String::new())
@@ -80,7 +87,10 @@ impl Stage {
             if self.tracing {
                 lines.push(format!("(request {}: {})", id.0, describe(&request)));
             }
-            if self.holding {
+            if let Request::Wait { .. } = request {
+                self.waits.insert(name.clone(), id);
+                lines.push("(blocked)".into());
+            } else if self.holding {
                 self.held.insert((name.clone(), id), request);
             } else {
                 self.memory.answer(session, id, request);
@@ -99,6 +109,7 @@ fn describe(request: &Request) -> String {
     let transaction = match request {
         Request::Run(attempt) => &attempt.transaction,
         Request::RunSlow(_) => return "run a slow script".into(),
+        Request::Wait { keys, .. } => return format!("wait for {keys:?}"),
         Request::FindLeaders => return "find the leaders".into(),
     };
     let token = transaction.token.iter().map(|token| format!("{:?} {:?}", token.key, token.purpose));
@@ -116,6 +127,7 @@ macro_rules! transcripts {
 }
 
 transcripts!(
+    blocking,
     hashes,
     inspect,
     scores,

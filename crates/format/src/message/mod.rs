@@ -16,7 +16,7 @@ pub use self::group::{
     Ack, Append, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
 };
 pub use self::notice::{Contention, Notice};
-pub use self::request::{Horizon, Request, TurnStep};
+pub use self::request::{Horizon, Request, TurnStep, Wait};
 pub use self::routing::{Complaint, LeaderMap, Routing};
 use crate::{Epochs, Origin, TimeReading, TxnId};
 
@@ -119,6 +119,7 @@ impl Message {
             | Self::Notice(Notice::AskRelease(_)) => "forget",
             Self::Routing(Routing::Missing(_) | Routing::Following(_))
             | Self::Health(Health::PassedOn(..)) => "complaint",
+            Self::Request(Request::Await(_)) | Self::Notice(Notice::Ready(_)) => "wait",
             Self::Routing(Routing::Gossip(_)) => "gossip",
             Self::Routing(_) => "directory",
             Self::Health(Health::DiskFull | Health::SmallMargin(_))

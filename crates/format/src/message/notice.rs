@@ -1,7 +1,7 @@
 //! What a leader tells a delegate besides outcomes.
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Key, SlotRange};
+use skein_data::{Key, SlotRange, WaiterId};
 
 use crate::TxnId;
 
@@ -24,6 +24,8 @@ pub enum Notice {
     Moved(TxnId, Vec<SlotRange>),
     /// The delegate's script with this number has its turn at the key.
     Turn(Key, u64),
+    /// A key that these clients [wait](crate::Wait) at has something for them.
+    Ready(Vec<WaiterId>),
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

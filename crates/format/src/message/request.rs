@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::Key;
+use skein_data::{Blob, Key, WaiterId, Want};
 
 use crate::{Destinations, OriginTag, PreparedPart, Tick, TimeLimit, TxnId};
 
@@ -41,8 +41,21 @@ pub enum Request {
     Ended(Vec<TxnId>),
     /// From a delegate: about the turn at this key of its script with this number.
     Turn(Key, u64, TurnStep),
+    /// From a delegate: about its blocked clients.
+    Await(Vec<Wait>),
     /// From a replica of the same shard, whose changes somebody reads.
     Tick(Tick),
+}
+
+/// A blocked client waits at a key, or does so no longer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Wait {
+    /// The client.
+    pub waiter: WaiterId,
+    /// The key's name.
+    pub key: Blob,
+    /// `None` ends the wait.
+    pub want: Option<Want>,
 }
 
 /// What a delegate says about a script's [turn](skein_data::script::Turn).

@@ -44,7 +44,8 @@ impl<H: Host> Clients<H> {
         if let Completion::Reply(reply) = &completion {
             self.count(reply, client, wait_us, now_us);
             if let Some(client) = self.find(client).filter(|_| is_tokenless_write) {
-                client.tokenless.on_ended(reply.is_err(), now_us);
+                let is_fruitless = |answer| client.session.is_fruitless(request_id, answer);
+                client.tokenless.on_ended(reply.as_ref().map_or(true, is_fruitless), now_us);
             }
             if reply.is_err() && time_lapse_us.is_some_and(|at_us| now_us >= at_us) {
                 self.find(client).into_iter().for_each(|client| client.session.on_lapsed(request_id));

@@ -27,6 +27,10 @@ impl<H: Host> Clients<H> {
             }
         }
         for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            // A blocked command tries again, to find out whether the node can still serve it.
+            if self.clients[key].wait.as_ref().is_some_and(|wait| now_us > wait.since_us + MAX_WAIT_US) {
+                self.on_woken(self.clients[key].serial);
+            }
             let client = &mut self.clients[key];
             if is_draining
                 || client.refused_us.is_some_and(|refused_us| now_us < refused_us + REFUSAL_MEMORY_US)

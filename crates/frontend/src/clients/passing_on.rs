@@ -52,6 +52,9 @@ impl<H: Host> Clients<H> {
         let mut taken_up_us = pending.arrived_us;
         if request.writes_without_token() {
             let client = client.as_mut().filter(|client| client.tokenless.may_start())?;
+            if client.wait.is_some() && client.has_gone() {
+                return None;
+            }
             if let Some(stamp_us) = pending.stamp_us {
                 client.on_polled(self.polled_us);
                 taken_up_us = taken_up_us.min(client.limit_begins_us(stamp_us, now_us)?);

@@ -100,6 +100,11 @@ impl Stamps {
         self.next_us = self.next_us.max(at_us.saturating_sub(lag_us));
     }
 
+    /// The stamp of the next unread byte.
+    pub fn next_us(&self) -> u64 {
+        self.next_us
+    }
+
     /// There is input, and the node has no room for it.
     pub fn on_held_back(&mut self) {
         self.is_held_back = true;

@@ -8,7 +8,7 @@ mod wiring;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use skein_data::{Due, Output, ShardId, ShardState, Verdict, View, Walk, WalkResult};
+use skein_data::{AwaitedKey, Due, Output, ShardId, ShardState, Verdict, View, WaiterId, Walk, WalkResult};
 
 use crate::active_expiry::ActiveExpiry;
 use crate::context::Context;
@@ -20,6 +20,7 @@ use crate::learner::Learner;
 use crate::mover::Mover;
 use crate::routing::{Directory, Gossip};
 use crate::time::Stopwatch;
+use crate::waiters::Waiters;
 use crate::{
     Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
 };
@@ -46,6 +47,7 @@ pub struct Replica {
     delegate: Delegate,
     active_expiry: ActiveExpiry,
     mover: Mover,
+    waiters: Waiters,
     /// The last committed state of slots that the hints have been given.
     shard_state: Arc<ShardState>,
     /// Present only while the replica leads and has applied the log that it inherited.
@@ -103,6 +105,7 @@ impl Replica {
             delegate: Delegate::default(),
             active_expiry: ActiveExpiry::default(),
             mover: Mover::default(),
+            waiters: Waiters::default(),
             shard_state: Arc::default(),
             scheduler: None,
             leader_queue: Lanes::new(),
@@ -137,6 +140,12 @@ impl Replica {
     /// A client will not ask for this rest of a walk. This is only a hint, without which the walk's snapshots are kept for some seconds.
     pub fn handle_walk_stopped(&mut self, walk: &Walk) {
         self.delegate.leave_snapshots(walk, walk.end, &self.cx);
+    }
+
+    /// A client waits for these keys from now on, or for nothing. An [`Event::Woken`](crate::Event::Woken) says when it should try again.
+    /// After that attempt the host must call this again, or the next waiter is woken late.
+    pub fn handle_wait(&mut self, waiter: WaiterId, keys: Vec<AwaitedKey>) {
+        self.waiters.set(waiter, keys, &self.cx);
     }
 
     /// Whether it has so much under way at this shard that the host had better keep further requests waiting.
@@ -347,9 +356,12 @@ impl Replica {
             || !self.cx.outbox.is_empty()
             || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping);
         let sweep_us = if needs_sweeping { self.sweep_us } else { u64::MAX };
-        let scheduler_us = self.scheduler.as_ref().map_or(u64::MAX, |leader| leader.wake_us(&self.cx));
+        let scheduler_us = self
+            .scheduler
+            .as_ref()
+            .map_or(u64::MAX, |leader| leader.wake_us(&self.cx).min(leader.awaited.wake_us()));
         let wake_us = self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us).min(gossip_us);
-        self.stopwatch.set_alarm(wake_us)
+        self.stopwatch.set_alarm(wake_us.min(self.waiters.wake_us()))
     }
 
     fn is_replaying(&self) -> bool {

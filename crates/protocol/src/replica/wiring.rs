@@ -64,6 +64,7 @@ impl Replica {
                 let is_peer = peer.shard == cx.me.shard;
                 if is_peer
                     || self.delegate.needs_sweeping()
+                    || !self.waiters.is_empty()
                     || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping)
                 {
                     self.directory.lose(peer, cx);
@@ -129,6 +130,7 @@ impl Replica {
             Notice::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
             Notice::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
             Notice::Turn(key, request) => self.delegate.on_turn(from, key, request, &mut self.directory, cx),
+            Notice::Ready(waiters) => self.waiters.on_ready(waiters, cx),
             Notice::Outdated(id) => self.delegate.on_outdated(id, cx),
             Notice::Moved(id, hints) => self.delegate.on_moved(id, &hints, cx),
             Notice::Contended(id, contention) => {
@@ -271,6 +273,7 @@ impl Replica {
                 // Parts first: a status query that overtook its part would get the transaction refused.
                 delegate.on_leader_found(shard, env.directory, env.cx);
                 scheduler.iter_mut().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
+                self.waiters.on_leader_found(shard, env.cx);
             }
             if let Some(scheduler) = scheduler {
                 scheduler.catch_up(self.apply_queue.applied(), &mut env);
@@ -300,6 +303,8 @@ impl Replica {
             self.active_expiry.advance(scheduler.as_mut(), delegate, env.cx);
             self.mover.advance(scheduler.as_mut(), delegate, &mut env);
             delegate.advance(env.directory, env.cx);
+            scheduler.iter_mut().for_each(|scheduler| scheduler.wake_waiters(store, env.cx));
+            self.waiters.advance(env.directory, env.cx);
             if self.cx.loopback.is_empty() {
                 return;
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use skein_commands::SlowScript;
-use skein_data::{ShardId, SlotMap};
+use skein_data::{ShardId, SlotMap, WaiterId};
 use skein_frontend::{ClientMemory, Closing, Completion, Reply};
 use skein_protocol::{Refusal, Ticket};
 use tokio::sync::watch;
@@ -93,9 +93,18 @@ impl Frontends {
 
     pub(super) fn admit_parked(&self, now_us: u64) {
         while let Some((newcomer, permit)) = self.newcomers.admit(now_us) {
-            let mailbox = &self.mailboxes[newcomer.serial as usize % self.count()];
-            mailbox.post(FrontendMail::Accepted(Box::new(newcomer), permit));
+            self.mailbox_of(newcomer.serial).post(FrontendMail::Accepted(Box::new(newcomer), permit));
         }
+    }
+
+    /// That of the frontend which has the connection with this serial number.
+    fn mailbox_of(&self, serial: u64) -> &Mailbox<FrontendMail> {
+        &self.mailboxes[serial as usize % self.count()]
+    }
+
+    /// Has these blocked clients try again.
+    pub fn wake(&self, waiters: Vec<WaiterId>) {
+        waiters.into_iter().for_each(|waiter| self.mailbox_of(waiter).post(FrontendMail::Woken(waiter)));
     }
 
     /// Passes each reply to the frontend that its request came from.

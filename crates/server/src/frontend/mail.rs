@@ -1,6 +1,6 @@
 //! What a frontend can be told.
 
-use skein_data::{ShardId, SlotMap};
+use skein_data::{ShardId, SlotMap, WaiterId};
 use skein_frontend::{Closing, Completion, Permit, Reply};
 use skein_protocol::Ticket;
 
@@ -10,6 +10,8 @@ use super::newcomers::Newcomer;
 pub(crate) enum FrontendMail {
     Accepted(Box<Newcomer>, Permit),
     Replies(Vec<(Ticket, Reply)>),
+    /// A blocked client should try again.
+    Woken(WaiterId),
     /// A slow script has run, or was refused.
     SlowScript(Ticket, Completion),
     /// The published stats now have the leader of each shard.

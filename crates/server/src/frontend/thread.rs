@@ -7,7 +7,7 @@ use skein_commands::script::{Attempt, ScriptHost};
 use skein_commands::{NodeInfo, SlowScript};
 use skein_data::Walk;
 use skein_disk::Prefetcher;
-use skein_frontend::{Accepted, Clients, Host, Permit, Settings};
+use skein_frontend::{Accepted, Clients, Host, Permit, Settings, WaitChange};
 use skein_protocol::Ticket;
 
 use super::frontends::{Frontends, split_ticket, ticket};
@@ -81,6 +81,10 @@ impl Host for FrontendHost {
 
     fn stop_walk(&mut self, rest: Walk) {
         self.sessions.replica.mailbox.post(Mail::WalkStopped(rest));
+    }
+
+    fn wait(&mut self, changes: Vec<WaitChange>) {
+        self.sessions.replica.mailbox.post(Mail::Waits(changes));
     }
 
     fn shut_down(&mut self, socket: &mut Socket) -> io::Result<()> {
@@ -181,6 +185,7 @@ impl Frontend {
             FrontendMail::SlowScript(ticket, completion) => {
                 clients.finish(split_ticket(ticket).1, completion, now_us)
             }
+            FrontendMail::Woken(waiter) => clients.on_woken(waiter),
             FrontendMail::Close(closing) => clients.close(closing),
             FrontendMail::NotReady { is_draining } => clients.on_not_ready(is_draining, now_us),
             FrontendMail::Failed(shards) => clients.on_failed(shards),

@@ -272,6 +272,7 @@ impl Checkers {
             | Event::LogRegression(_)
             | Event::Moved(_)
             | Event::TookKeys(..)
+            | Event::Woken(_)
             | Event::Superseded
             | Event::Diverged(_)
             | Event::Promoted

@@ -9,7 +9,7 @@ use std::time::Duration;
 use skein_commands::script::{Attempt, HotKeys, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Session, SlowScript};
 use skein_data::{Map, ShardId, SlotMap, Walk};
-use skein_frontend::{Accepted, ClientMemory, Clients, Completion, Host, Permit, Settings};
+use skein_frontend::{Accepted, ClientMemory, Clients, Completion, Host, Permit, Settings, WaitChange};
 use skein_protocol::{NodeId, Now, Status, Ticket};
 
 use super::SharedTcp;
@@ -29,6 +29,7 @@ struct Node {
     attempts: Rc<RefCell<Map<Ticket, Attempt>>>,
     slow_scripts: Vec<(Ticket, Box<SlowScript>)>,
     stopped_walks: Vec<Walk>,
+    waits: Vec<WaitChange>,
     wants_leaders: bool,
 }
 
@@ -60,6 +61,7 @@ impl Frontend {
             attempts: Default::default(),
             slow_scripts: Vec::new(),
             stopped_walks: Vec::new(),
+            waits: Vec::new(),
             wants_leaders: false,
         };
         let settings =
@@ -81,17 +83,21 @@ impl Frontend {
         let Some(now) = world.clocks_if_awake(self.node) else { return };
         let ready = self.accepted.iter().filter(|(_, tcp)| tcp.borrow_mut().take_event());
         let ready = Vec::from_iter(ready.map(|&(key, _)| key));
-        let has_reply = self.submitted.iter().any(|&(_, call)| world.reply(call).is_some());
+        let woken = world.take_woken(self.node);
+        let has_reply =
+            !woken.is_empty() || self.submitted.iter().any(|&(_, call)| world.reply(call).is_some());
         let now_us = now.monotonic_us;
         if ready.is_empty() && self.accept_queue.is_empty() && !has_reply && now_us < self.wake_us {
             return;
         }
         let host = self.clients.host();
         (host.now, host.status) = (now, world.status(self.node).expect("it is awake"));
+        host.slots = world.slot_map(self.node).clone();
         ready.into_iter().for_each(|key| self.clients.on_ready(key, NodeSocket::on_ready));
         self.clients.on_polled(now_us);
         self.accept(now_us);
         self.report(world, now_us);
+        woken.into_iter().for_each(|waiter| self.clients.on_woken(waiter));
 
         let attempts = self.clients.host().attempts.clone();
         self.wake_us = self.clients.turn(
@@ -110,6 +116,7 @@ impl Frontend {
         );
         let host = self.clients.host();
         host.stopped_walks.drain(..).for_each(|rest| world.stop_walk(self.node, rest));
+        host.waits.drain(..).for_each(|change| world.wait(self.node, change));
         if host.wants_leaders || !host.slow_scripts.is_empty() {
             self.wake_us = now_us;
         }
@@ -237,6 +244,10 @@ impl Host for Node {
 
     fn stop_walk(&mut self, rest: Walk) {
         self.stopped_walks.push(rest);
+    }
+
+    fn wait(&mut self, changes: Vec<WaitChange>) {
+        self.waits.extend(changes);
     }
 
     fn shut_down(&mut self, socket: &mut NodeSocket) -> io::Result<()> {

@@ -1,14 +1,14 @@
 //! A session run: clients send pipelines and give up in every way, while nodes pause, crash and are cut off.
 
-use skein_data::SlotMap;
-use skein_protocol::{NodeId, Settings};
+use skein_protocol::NodeId;
 
 use super::audit::{self, Operation, Outcome};
+use super::faults::{Faults, any_node, draw_world};
 use super::requests::{self, Request};
 use super::{Connection, Leaving, Sessions};
 use crate::check::{CheckResult, Invariant, Violation, ensure};
 use crate::rng::Rng;
-use crate::world::{Conditions, Device, Topic, World};
+use crate::world::{Topic, World};
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -38,29 +38,22 @@ pub(crate) struct Workload {
     fault_percent: u64,
     clients: Vec<Client>,
     history: Vec<Operation>,
-    /// When each crashed node starts again.
-    restarts: Vec<(u64, NodeId)>,
+    faults: Faults,
 }
 
 impl Workload {
     pub fn draw(seed: u64) -> (World, Self) {
         let mut rng = Rng::new(seed);
-        let mut settings = Settings::new(SlotMap::even(rng.pick(&[1, 2, 3])), 3);
-        settings.run_scripts = Some(skein_commands::script::rerun);
-        let delay_us = rng.pick(&[2_000, 5_000, 10_000]);
-        let conditions =
-            Conditions { jitter_us: delay_us / 4, disk_us: 1_000, ..Conditions::exact(delay_us) };
-        let (world, fault_percent) =
-            (World::new(settings, conditions, 0, rng.any()), rng.pick(&[0, 2, 2, 5]));
-        let (sessions, clients, history, restarts) = Default::default();
-        (world, Self { rng, sessions, fault_percent, clients, history, restarts })
+        let (world, fault_percent) = (draw_world(&mut rng), rng.pick(&[0, 2, 2, 5]));
+        let (sessions, clients, history, faults) = Default::default();
+        (world, Self { rng, sessions, fault_percent, clients, history, faults })
     }
 
     pub fn play(mut self, world: &mut World) -> CheckResult {
         self.sessions.run(world, SECOND_US)?;
         for _ in 0..STEPS {
             if self.rng.percent(self.fault_percent) {
-                self.inject_fault(world);
+                self.faults.inject(&mut self.rng, world);
             }
             let present =
                 Vec::from_iter((0..self.clients.len()).filter(|&at| self.is_present(&self.clients[at])));
@@ -87,8 +80,7 @@ impl Workload {
     }
 
     fn step(&mut self, world: &mut World) -> CheckResult {
-        let now_us = world.now_us();
-        self.restarts.extract_if(.., |(at_us, _)| *at_us <= now_us).for_each(|(_, node)| world.start(node));
+        self.faults.restart_due(world);
         self.sessions.run(world, STEP_US)
     }
 
@@ -101,12 +93,8 @@ impl Workload {
         self.is_present(client) && self.sessions.replies(client.connection).len() < awaited
     }
 
-    fn any_node(&mut self, world: &World) -> NodeId {
-        self.rng.pick(&Vec::from_iter(world.nodes()))
-    }
-
     fn connect(&mut self, world: &mut World) {
-        let node = self.any_node(world);
+        let node = any_node(&mut self.rng, world);
         let connection = self.sessions.connect(world, node);
         let (is_async, is_proxied) = (self.rng.percent(20), self.rng.percent(25));
         if is_proxied {
@@ -165,26 +153,6 @@ impl Workload {
         }
     }
 
-    fn inject_fault(&mut self, world: &mut World) {
-        let (node, for_us) = (self.any_node(world), self.rng.up_to(5 * SECOND_US));
-        let fault = self.rng.pick(&[Fault::Pause, Fault::Pause, Fault::Crash, Fault::Cut, Fault::StallShard]);
-        world.trace(node, Topic::Fault, || format!("{fault:?} for {for_us} us"));
-        match fault {
-            Fault::Pause => world.pause(node, for_us),
-            Fault::Crash => {
-                world.crash(node, 50);
-                self.restarts.push((world.now_us() + for_us, node));
-            }
-            Fault::Cut => world.nodes().filter(|&other| other != node).for_each(|other| {
-                world.cut(node, other, for_us);
-                world.cut(other, node, for_us);
-            }),
-            Fault::StallShard => {
-                world.replicas_of(node.shard).for_each(|it| world.stall(it, Device::Log, for_us))
-            }
-        }
-    }
-
     /// Waits until every client that has stayed has its replies, and then reads all keys.
     fn settle(&mut self, world: &mut World) -> CheckResult<Vec<Vec<usize>>> {
         let mut reader = None;
@@ -205,7 +173,7 @@ impl Workload {
                 && step % 10 == 0
                 && !self.clients.iter().any(|it| self.is_waiting(it) || is_open(it))
             {
-                let node = self.any_node(world);
+                let node = any_node(&mut self.rng, world);
                 let connection = *reader.insert(self.sessions.connect(world, node));
                 self.sessions.send(connection, &requests::read_all(KEYS));
             }
@@ -215,13 +183,4 @@ impl Workload {
             evidence: "a client still waits after two minutes".into(),
         })
     }
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Fault {
-    Pause,
-    Crash,
-    Cut,
-    /// The logs of all its replicas stall.
-    StallShard,
 }

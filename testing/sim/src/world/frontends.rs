@@ -1,6 +1,8 @@
 //! What a node's real [frontend](crate::sessions) needs of the world.
 
 use skein_commands::script::Attempt;
+use skein_data::WaiterId;
+use skein_frontend::WaitChange;
 use skein_protocol::{NodeId, Now, Prepared, Ticket};
 
 use super::{Input, Topic, World, trace};
@@ -15,6 +17,14 @@ impl World {
     /// `None` while the node's process is paused.
     pub(crate) fn clocks_if_awake(&self, node: NodeId) -> Option<Now> {
         (self.machine(node).paused_until_us <= self.now_us).then(|| self.clocks(node))
+    }
+
+    pub(crate) fn wait(&mut self, node: NodeId, change: WaitChange) {
+        self.input(0, node, Input::Wait(change));
+    }
+
+    pub(crate) fn take_woken(&mut self, node: NodeId) -> Vec<WaiterId> {
+        self.woken.extract_if(.., |(at, _)| *at == node).map(|(_, waiter)| waiter).collect()
     }
 
     /// Submits the `request` that a frontend has made of `attempt`. `None` if there is no room for it.

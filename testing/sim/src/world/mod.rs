@@ -79,6 +79,8 @@ pub struct World {
     /// The requests with scripts, between their runs.
     executions: Map<Ticket, Execution>,
     move_results: Vec<Result<MoveReport, MoveError>>,
+    /// The blocked clients whose frontends have yet to hear that they are woken.
+    woken: Vec<(NodeId, skein_data::WaiterId)>,
     /// Those of the attempts that are on their way to their replicas.
     script_runs: Map<Ticket, skein_data::script::ScriptRun>,
     /// Each chunk of a walk takes this much longer.
@@ -128,6 +130,7 @@ enum Input {
     Request(Ticket, Transaction),
     RunScripts(Ticket),
     WalkStopped(Walk),
+    Wait(skein_frontend::WaitChange),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     Arriving(NodeId, Option<TxnId>),
@@ -205,6 +208,7 @@ impl World {
             event_queue: EventQueue::new(),
             executions: Map::default(),
             move_results: Vec::new(),
+            woken: Vec::new(),
             script_runs: Map::default(),
             walk_delay_us: 0,
             links: vec![Link::default(); count * count],

@@ -4,6 +4,7 @@
 mod absences;
 mod backlogs;
 mod batches;
+mod blocking;
 mod cached_rows;
 mod changes;
 mod clock_skew;

@@ -58,7 +58,7 @@ const MISTAKES: &str = "LPOP none -1, LPOP none x, RPOP none 1 2, LRANGE none x 
     COMMAND GETKEYS LMPOP 2 a b LEFT, COMMAND GETKEYS SMOVE a b c";
 
 impl Dealer {
-    fn collection_command(&mut self, templates: &str) -> String {
+    pub fn collection_command(&mut self, templates: &str) -> String {
         let template = self.pick(templates);
         let filled = template.split(' ').filter_map(|word| match word.split_once('$') {
             Some((sign, name)) => Some(self.collection_word(name))

@@ -1,6 +1,7 @@
 //! Random commands get the same replies from Skein as from a real Redis, but for the differences that
 //! `docs/commands.md` lists. Each allowance here is one of those.
 
+mod blocking;
 mod collections;
 mod lua;
 mod scripts;

@@ -1,0 +1,201 @@
+//! Blocking commands, with real frontends. The keys `b`, `c` and `a` lie on shards 0, 1 and 2.
+
+use std::num::NonZeroUsize;
+
+use skein_data::slot_of;
+use skein_protocol::MoveOrder;
+use skein_sim::sessions::{Connection, Leaving, Sessions};
+
+use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+
+/// Enough for a push, a wake-up and a pop. It is far less than any timer that makes up for a lost wake-up.
+const SOON_MS: u64 = 60;
+
+struct Stage {
+    cluster: TestCluster,
+    sessions: Sessions,
+}
+
+impl Stage {
+    fn new() -> TestResult<Self> {
+        Ok(Self { cluster: TestCluster::with_delay(settings(3), 1_000)?, sessions: Sessions::default() })
+    }
+
+    fn run(&mut self, ms: u64) -> TestResult {
+        Ok(self.sessions.run(&mut self.cluster.world, ms * 1_000)?)
+    }
+
+    fn send(&mut self, to: &str, command: &str) -> TestResult<Connection> {
+        let connection = self.sessions.connect(&self.cluster.world, node(to)?);
+        self.sessions.send(connection, &format!("{command}\r\n"));
+        self.run(SOON_MS).map(|()| connection)
+    }
+
+    fn expect(&self, connection: Connection, texts: &[&str]) -> TestResult {
+        let replies = self.sessions.replies(connection);
+        ensure(replies.iter().map(|reply| &reply.text).eq(texts), replies)
+    }
+
+    fn push_reaches(&mut self, worker: Connection, extra_ms: u64) -> TestResult {
+        self.send("s1c", "RPUSH b x")?;
+        self.run(extra_ms)?;
+        self.expect(worker, &["*2 $1 b $1 x"])
+    }
+}
+
+#[test]
+fn no_queue_seed_fails_and_they_replay() {
+    let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary = skein_sim::sweep(0..60, NonZeroUsize::new(jobs).unwrap(), skein_sim::run_queues, |_| {});
+    assert_eq!(summary.failures, []);
+    let traced = std::thread::spawn(|| skein_sim::trace_queues(1, &mut Vec::new()).unwrap());
+    assert_eq!(skein_sim::run_queues(1), traced.join().unwrap());
+}
+
+#[test]
+fn waiters_of_all_nodes_are_served_in_their_order_and_the_others_sleep_on() -> TestResult {
+    let mut stage = Stage::new()?;
+    let far = stage.send("s2b", "BLPOP a b 0")?;
+    let near = stage.send("s0a", "BLPOP b 0")?;
+    stage.run(10_000)?;
+    stage.push_reaches(far, 0)?;
+    stage.push_reaches(near, 0)
+}
+
+#[test]
+fn a_push_between_the_attempt_and_the_wait_is_not_missed() -> TestResult {
+    for after_ms in (0..12).step_by(2) {
+        let mut stage = Stage::new()?;
+        let (worker, producer) = (stage.send("s2b", "DEL b")?, stage.send("s0a", "DEL b")?);
+        stage.sessions.send(worker, "BLPOP b 0\r\n");
+        stage.run(after_ms)?;
+        stage.sessions.send(producer, "RPUSH b x\r\n");
+        stage.run(SOON_MS)?;
+        stage.expect(worker, &[":0", "*2 $1 b $1 x"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wake_up_that_is_not_used_goes_to_the_next_waiter() -> TestResult {
+    let mut stage = Stage::new()?;
+    let (first, second) = (stage.send("s2b", "BLPOP a b 0")?, stage.send("s1b", "BLPOP b 0")?);
+    stage.send("s1c", "MULTI\r\nRPUSH a y\r\nRPUSH b x\r\nEXEC")?;
+    stage.expect(first, &["*2 $1 a $1 y"])?;
+    stage.expect(second, &["*2 $1 b $1 x"])
+}
+
+#[test]
+fn a_client_that_has_gone_takes_nothing_and_runs_nothing_more() -> TestResult {
+    for leaving in [Leaving::Closes, Leaving::HalfCloses, Leaving::ClosesTls] {
+        let mut stage = Stage::new()?;
+        let (gone, next) = (stage.send("s2b", "BLPOP b 0\r\nRPUSH b y")?, stage.send("s1b", "BLPOP b 0")?);
+        stage.sessions.leave(gone, leaving);
+        stage.push_reaches(next, 0)?;
+        stage.expect(gone, &[])?;
+        ensure(leaving == Leaving::Closes || stage.sessions.has_ended(gone), leaving)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_that_leaves_between_its_look_and_its_pop_takes_nothing() -> TestResult {
+    let mut stage = Stage::new()?;
+    let gone = stage.send("s1b", "BLPOP a b 0")?;
+    stage.cluster.world.hold(node("s2a")?, node("s1b")?, 80_000);
+    stage.send("s1c", "RPUSH b x")?;
+    stage.sessions.leave(gone, Leaving::HalfCloses);
+    stage.run(500)?;
+    let reader = stage.send("s1c", "LLEN b")?;
+    stage.expect(reader, &[":1"])
+}
+
+#[test]
+fn the_waiters_of_a_dead_node_hold_up_the_others_only_once() -> TestResult {
+    let mut stage = Stage::new()?;
+    (0..5).try_for_each(|_| stage.send("s2b", "BLPOP b 0").map(drop))?;
+    let alive = stage.send("s1b", "BLPOP b 0")?;
+    stage.cluster.world.crash(node("s2b")?, 0);
+    stage.push_reaches(alive, 300)
+}
+
+#[test]
+fn a_new_leader_is_told_of_the_waiters_at_once() -> TestResult {
+    let mut stage = Stage::new()?;
+    let worker = stage.send("s2b", "BLPOP b 0")?;
+    stage.cluster.world.kill(node("s0a")?, 0);
+    stage.cluster.world.hint_lost(node("s2b")?, node("s0a")?, 1_000);
+    stage.send("s1c", "LLEN b")?;
+    stage.run(600)?;
+    stage.push_reaches(worker, 0)
+}
+
+#[test]
+fn a_leader_that_falls_silent_is_noticed() -> TestResult {
+    let mut stage = Stage::new()?;
+    let worker = stage.send("s2b", "BLPOP b 0")?;
+    stage.cluster.world.pause(node("s0a")?, 60_000_000);
+    stage.send("s1c", "LLEN b")?;
+    stage.run(3_000)?;
+    stage.push_reaches(worker, 0)
+}
+
+#[test]
+fn a_lost_wake_up_is_made_up_for_within_a_second() -> TestResult {
+    let mut stage = Stage::new()?;
+    let worker = stage.send("s2b", "BLPOP b 0")?;
+    stage.cluster.world.cut(node("s0a")?, node("s2b")?, 100_000);
+    stage.push_reaches(worker, 1_000)
+}
+
+#[test]
+fn a_waiter_follows_its_key_to_another_shard_at_once() -> TestResult {
+    let mut stage = Stage::new()?;
+    let worker = stage.send("s2b", "BLPOP b 0")?;
+    let order = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 1, bytes_per_s: 1 << 30 };
+    stage.cluster.world.move_slots(node("s0a")?, order);
+    stage.run(300)?;
+    ensure(matches!(stage.cluster.world.move_results(), [Ok(_)]), stage.cluster.world.move_results())?;
+    stage.push_reaches(worker, 0)
+}
+
+#[test]
+fn a_timeout_waits_for_the_attempt_that_is_under_way() -> TestResult {
+    let mut stage = Stage::new()?;
+    stage.send("s2b", "RPUSH b x")?;
+    ["s0a", "s0b", "s0c"].iter().try_for_each(|from| {
+        stage.cluster.world.hold(node(from)?, node("s2b")?, 40_000);
+        TestResult::Ok(())
+    })?;
+    let worker = stage.send("s2b", "BLPOP b 0.001\r\nBLPOP b 0.2")?;
+    stage.run(150)?;
+    stage.expect(worker, &["*2 $1 b $1 x"])?;
+    stage.run(SOON_MS)?;
+    stage.expect(worker, &["*2 $1 b $1 x", "*-1"])
+}
+
+#[test]
+fn an_entry_wakes_every_reader_that_it_is_new_to() -> TestResult {
+    let mut stage = Stage::new()?;
+    let readers = [
+        stage.send("s2b", "XREAD BLOCK 0 STREAMS b $")?,
+        stage.send("s1b", "XREAD BLOCK 0 STREAMS a b 0 4")?,
+    ];
+    let later = stage.send("s1b", "XREAD BLOCK 0 STREAMS b 5")?;
+    stage.send("s1c", "XADD b 5 f v")?;
+    readers.iter().try_for_each(|&it| stage.expect(it, &["*1 *2 $1 b *1 *2 $3 5-0 *2 $1 f $1 v"]))?;
+    stage.expect(later, &[])
+}
+
+#[test]
+fn a_node_that_is_cut_off_lets_its_waiters_go() -> TestResult {
+    let (mut stage, lonely) = (Stage::new()?, node("s2b")?);
+    let worker = stage.send("s2b", "BLPOP b 0")?;
+    for other in stage.cluster.world.nodes().filter(|&other| other != lonely) {
+        stage.cluster.world.cut(lonely, other, 60_000_000);
+        stage.cluster.world.cut(other, lonely, 60_000_000);
+    }
+    stage.run(8_000)?;
+    stage.expect(worker, &[])?;
+    ensure(stage.sessions.has_ended(worker), "it is still connected")
+}
