@@ -6,6 +6,7 @@
 extern crate skein_terminal;
 
 mod check;
+mod fleet;
 mod fuzz;
 mod program;
 mod sim;
@@ -23,6 +24,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Record what clients see while real nodes fail, and check it against the promises
     Check(check::Args),
+    /// Simulate the booking benchmark on noisy machines, and print its waits in milliseconds
+    Fleet(fleet::Args),
     /// Flood real nodes with legal commands of extreme sizes, and check that other clients are still served
     Fuzz(fuzz::Args),
     /// Run the protocol on a simulated network, disk and clock, under faults drawn from seeds
@@ -32,6 +35,7 @@ enum Command {
 fn main() -> ExitCode {
     skein_terminal::run(|| match Command::parse() {
         Command::Check(args) => check::run(args),
+        Command::Fleet(args) => fleet::run(args),
         Command::Fuzz(args) => fuzz::run(args),
         Command::Sim(args) => sim::run(args),
     })

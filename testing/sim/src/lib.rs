@@ -11,6 +11,7 @@
 //!   minority of its disks stay bad.
 //! - `power_cut` ends some of those runs, with damage on all of a shard's disks.
 //! - `load` replaces the nemesis in a load run: steady traffic, one fault, and bounds on the recovery.
+//! - [`fleet`] replaces it in a fleet run, which measures the waits of bookings on noisy machines.
 //! - [`sessions`] replaces it in a session run, where clients speak RESP to the nodes' real frontends.
 //! - `run` and `sweep` run one seed and many, and `expected` lists the load seeds that are known to fail.
 
@@ -21,6 +22,7 @@ mod enum_with_all;
 mod event_queue;
 mod expected;
 mod fault;
+pub mod fleet;
 mod liveness;
 mod load;
 mod nemesis;

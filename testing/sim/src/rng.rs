@@ -26,6 +26,16 @@ impl Rng {
         chance > 0 && self.0.u64(..100) < chance
     }
 
+    /// A number above 0, and up to 1.
+    pub fn fraction(&mut self) -> f64 {
+        1.0 - self.0.f64()
+    }
+
+    /// A draw from the exponential distribution. Platforms may round it differently.
+    pub fn exponential(&mut self, mean: u64) -> u64 {
+        (-self.fraction().ln() * mean as f64) as u64
+    }
+
     pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.index(choices.len())]
     }

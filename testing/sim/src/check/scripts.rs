@@ -89,7 +89,14 @@ pub(super) fn declines_alike(steps: &[Step], answer: &Answer, state: &Records) -
     if !steps.iter().any(|step| matches!(step.op, Op::Require(_))) {
         return true;
     }
-    let modelled = Model::new(state, Timestamp::default()).run(steps).0;
+    // The model copies its state, which is too slow for a run with many keys.
+    let needs_only_its_key = |step: &Step| match &step.op {
+        Op::Require(condition) => !matches!(condition, Condition::Field(_) | Condition::Unchanged(_)),
+        op => matches!(op, Op::Set(_) | Op::Add(_)),
+    };
+    let record = |step: &Step| Some((step.key.clone(), state.get(&step.key)?.clone()));
+    let named = steps.iter().all(needs_only_its_key).then(|| steps.iter().filter_map(record).collect());
+    let modelled = Model::new(named.as_ref().unwrap_or(state), Timestamp::default()).run(steps).0;
     modelled == *answer || !(is_decline(&modelled) || is_decline(answer))
 }
 

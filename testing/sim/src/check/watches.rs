@@ -53,7 +53,8 @@ impl Watches {
                 delivery.id
             );
         }
-        let flushed = before.keys().filter(|_| writes.iter().any(|(key, _)| key.space == Space::All));
+        let flushes = writes.iter().any(|(key, _)| key.space == Space::All);
+        let flushed = before.keys().take_while(|_| flushes);
         for key in writes.iter().map(|(key, _)| key).chain(flushed).filter(|key| key.space == Space::Data) {
             let written = self.written.entry(key.clone()).or_default();
             *written = asked.max(*written);

@@ -386,13 +386,13 @@ impl Clients {
     }
 }
 
-fn key_on(shard: ShardId, name: &str, slots: &SlotMap) -> Key {
+pub(crate) fn key_on(shard: ShardId, name: &str, slots: &SlotMap) -> Key {
     let mut names = (0..).map(|salt| format!("{{{name}.{salt}}}"));
     Key::data(names.find(|name| slots.shard_of(name.as_bytes()) == shard).expect("names never end"))
 }
 
 /// A transaction with a token, which lives with its first key.
-fn once(number: usize, steps: Vec<(Key, Op)>) -> Transaction {
+pub(crate) fn once(number: usize, steps: Vec<(Key, Op)>) -> Transaction {
     let key = Key::token(format!("{}{number}", String::from_utf8_lossy(&steps[0].0.name)));
     let token = Token { key, sent_ms: None, purpose: TokenUse::Once { fingerprint: 0 } };
     Transaction { token: Some(token), ..transaction(steps) }

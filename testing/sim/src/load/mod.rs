@@ -12,6 +12,7 @@ use skein_data::ShardId;
 use skein_protocol::NodeId;
 
 use self::clients::Clients;
+pub(crate) use self::clients::{key_on, once};
 use self::report::Period;
 pub use self::report::Report;
 pub use self::scenario::Family;

@@ -136,6 +136,10 @@ impl World {
     }
 
     fn start_device(&mut self, node: NodeId, device: Device) {
+        if let (Device::Log, Some(noise)) = (device, &mut self.noise) {
+            let took_us = noise.save_us(node, self.now_us);
+            return self.schedule(took_us, node, Local::Done(device));
+        }
         let slowness_us = self.machine(node).slowness_us;
         let Self { conditions, rng, .. } = self;
         let work_us = match device {
@@ -179,7 +183,10 @@ impl World {
             self.triggers.push((node, Trigger::Milestone(Milestone::SavedClock)));
         }
         self.trace(node, Topic::Disk, || trace::save(&save));
-        Some(Input::Saved(save.done()))
+        Some(Input::Saved(match &mut self.noise {
+            Some(noise) => save.done().written_in(noise.machine(node).write_us),
+            None => save.done(),
+        }))
     }
 
     pub(super) fn apply_to_model(

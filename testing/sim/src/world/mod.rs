@@ -15,6 +15,7 @@ mod machine;
 mod memory;
 mod moves;
 mod network;
+mod noise;
 mod predecessor;
 mod revert;
 mod scripts;
@@ -36,6 +37,8 @@ pub use self::conditions::Conditions;
 pub(crate) use self::cpu::{Cpu, Meter};
 pub(crate) use self::machine::Machine;
 use self::network::Link;
+pub use self::noise::Hosts;
+pub(crate) use self::noise::Noise;
 pub use self::revert::MachineImage;
 use self::storage::{HostCall, Storage};
 pub use self::trace::{Topic, TraceLine};
@@ -53,6 +56,8 @@ const MAX_EVENTS: u64 = 5_000_000;
 pub struct World {
     pub(crate) settings: Settings,
     pub(crate) conditions: Conditions,
+    /// Only in a fleet run. It overrides the conditions' delays of messages and saves.
+    pub(crate) noise: Option<Noise>,
     pub(crate) rng: Rng,
     pub(crate) machines: Vec<Machine>,
     pub(crate) checkers: Checkers,
@@ -192,6 +197,7 @@ impl World {
             rollback_tolerances: vec![settings.rollback_tolerance.min(settings.replicas / 2); shards],
             settings,
             conditions,
+            noise: None,
             rng: Rng::new(seed),
             machines: std::iter::repeat_with(Machine::new).take(count + shards).collect(),
             coverage: if storage.is_some() { Coverage::with_storage() } else { Coverage::default() },

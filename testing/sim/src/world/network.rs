@@ -145,7 +145,10 @@ impl World {
             let late_us = self.rng.up_to(2 * self.conditions.straggle_us);
             self.dispatch(late_us, from, to, message.clone());
         }
-        let transit_us = self.conditions.transit_us(link, message.kind(), &mut self.rng);
+        let transit_us = match &mut self.noise {
+            Some(noise) => noise.transit_us(from, to, self.now_us),
+            None => self.conditions.transit_us(link, message.kind(), &mut self.rng),
+        };
         let sending_us = self.transmit(from, to, &message);
         self.dispatch(sending_us + transit_us + self.links[link].extra_us, from, to, message);
     }

@@ -150,6 +150,14 @@ impl World {
     }
 
     fn begin_turn(&mut self, node: NodeId) -> CheckResult {
+        let lateness_us = match self.noise.as_mut().map(|noise| noise.machine(node).wake_loop(self.now_us)) {
+            Some(Ok(late_us)) => Some(late_us),
+            Some(Err(wakes_us)) => {
+                self.set_alarm(node, wakes_us);
+                return Ok(());
+            }
+            None => self.conditions.lateness_us,
+        };
         let (now, cpu, mut work) = (self.clocks(node), self.conditions.cpu, Work::default());
         for _ in 0..self.process(node).inputs.len() {
             match self.process(node).inputs.pop_front().expect("the inputs were just counted") {
@@ -166,7 +174,6 @@ impl World {
         let (now_us, true_wall_us) = (self.now_us, self.true_wall_us());
         let is_full = self.now_us < self.machine(node).full_until_us;
         let small_margin_bytes = self.machine(node).small_margin_bytes;
-        let lateness_us = self.conditions.lateness_us;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();
         lateness_us.into_iter().for_each(|late_us| replica.handle_woken(late_us));
@@ -196,14 +203,19 @@ impl World {
         (process.alarm_us, work.steps) = (alarm_us, replica.steps() - earlier_steps);
         process.slots = replica.slot_map().clone();
         let effects: Vec<_> = std::iter::from_fn(|| replica.poll_effect()).collect();
+        let nap_us = replica.batching_delay_us();
         drop(replica);
         effects.iter().filter(|effect| !is_report(effect)).for_each(|effect| work.add_effect(effect));
         self.take_marks(node);
         self.checkers.tokens.on_effects(&effects, began_us);
 
-        let took_us = cpu.duration_us(&work);
+        let [mut took_us, mut busy_us] = [cpu.duration_us(&work); 2];
+        if let Some(machine) = self.noise.as_mut().map(|noise| noise.machine(node)) {
+            (took_us, busy_us) = (machine.stretched_us(took_us), busy_us * machine.slowdown);
+            machine.nap(nap_us, self.now_us);
+        }
         if cpu.reports_busy_time {
-            self.process(node).replica.borrow_mut().handle_busy(took_us);
+            self.process(node).replica.borrow_mut().handle_busy(busy_us);
         }
         self.meter.add(Turn { node, began_us: self.now_us, took_us, work });
         if took_us == 0 {

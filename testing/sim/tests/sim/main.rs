@@ -21,6 +21,7 @@ mod expiry;
 mod failover;
 mod fairness;
 mod five;
+mod fleet;
 mod floods;
 mod forecasts;
 mod forks;

@@ -1,0 +1,182 @@
+//! Fleet runs, which measure the waits of [bookings](riders) on noisy machines.
+//!
+//! A seed fixes how each host treats its machine, so two builds can be compared on the same bad luck. All the checkers watch as well.
+
+mod riders;
+
+use std::fmt;
+use std::ops::Range;
+
+use skein_data::SlotMap;
+use skein_protocol::{Mark, NodeId, Settings};
+
+use self::riders::{Booking, Riders};
+use crate::check::{Violation, serializability};
+use crate::rng::Rng;
+pub use crate::world::Hosts;
+use crate::world::{Conditions, Noise, World};
+
+const MS: u64 = 1_000;
+const SECOND: u64 = 1_000 * MS;
+
+/// By then a new cluster has its leaders.
+const BOOT_US: u64 = 500 * MS;
+/// By then the links are open, and the waits begin to count.
+const WARM_US: u64 = SECOND;
+
+/// A fleet run.
+#[derive(Clone, Copy, Debug)]
+pub struct Fleet {
+    /// At least four. Each has three replicas, and shard 0 is the busiest.
+    pub shards: u16,
+    /// Bookings a second.
+    pub rate: u64,
+    /// For how long they arrive.
+    pub duration_us: u64,
+    /// How bad the machines are.
+    pub hosts: Hosts,
+    /// It comes a third into the run.
+    pub fault: Option<FleetFault>,
+}
+
+/// What can happen in a fleet run, beyond the noise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FleetFault {
+    /// The machine of the busiest leader becomes ten times slower.
+    SlowLeader,
+    /// That of one of its followers does.
+    SlowFollower,
+    /// One replica of each shard dies, and a third of the leaders among them. Their connections stay open.
+    LostZone,
+    /// One leader after another is told to give way, five a second.
+    Transfers,
+}
+
+/// How a fleet run went.
+#[derive(Clone, Debug)]
+pub struct FleetReport {
+    /// The waits of all bookings from the fault on, or throughout if there is none.
+    pub all: Waits,
+    /// The cross-shard ones among them.
+    pub cross_shard: Waits,
+    /// The longest that some shard took to commit a booking that came after the fault.
+    pub commits_again_us: u64,
+    /// How many requests were refused.
+    pub refusals: u64,
+    /// How often each rare branch was taken in that time.
+    pub marks: Vec<(Mark, u64)>,
+}
+
+/// Sorted waits. That of a booking with no answer is `u64::MAX`.
+#[derive(Clone, Debug)]
+pub struct Waits(Vec<u64>);
+
+impl FleetFault {
+    /// Each with its name on the command line.
+    pub const NAMED: [(&str, Self); 4] = [
+        ("slow-leader", Self::SlowLeader),
+        ("slow-follower", Self::SlowFollower),
+        ("lost-zone", Self::LostZone),
+        ("transfers", Self::Transfers),
+    ];
+
+    fn inject(self, span_us: Range<u64>, riders: &mut Riders, world: &mut World) -> Result<(), Violation> {
+        let shards = world.settings.slots.shards();
+        match self {
+            Self::SlowLeader | Self::SlowFollower => {
+                let leader = world.leader(0).map_or(0, |leader| leader.replica);
+                let node = NodeId { shard: 0, replica: (leader + u8::from(self == Self::SlowFollower)) % 3 };
+                world.noise.iter_mut().for_each(|noise| noise.machine(node).slowdown = 10);
+            }
+            Self::LostZone => {
+                for node in (0..shards).map(|shard| NodeId { shard, replica: (shard % 3) as u8 }) {
+                    world.crash(node, 0);
+                    riders.on_crash(node, world);
+                }
+            }
+            Self::Transfers => {
+                for (at_us, shard) in span_us.step_by(200 * MS as usize).zip((0..shards).cycle()) {
+                    riders.run_until(at_us, world)?;
+                    world.leader(shard).inspect(|&leader| world.transfer_leadership(leader));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Fleet {
+    /// Plays it. It fails only if a checker does, and never for being slow.
+    pub fn run(&self, seed: u64) -> Result<FleetReport, Violation> {
+        let mut rng = Rng::new(Rng::new(seed).any());
+        let world = &mut self.cluster(&mut rng);
+        world.run_until(BOOT_US)?;
+        let span_us = WARM_US + self.fault.map_or(0, |_| self.duration_us / 3)..WARM_US + self.duration_us;
+        let riders = &mut Riders::new(self.rate, span_us.end, world, rng);
+        riders.run_until(span_us.start, world)?;
+        let earlier_marks = world.coverage.marks;
+        self.fault.map_or(Ok(()), |fault| fault.inject(span_us.clone(), riders, world))?;
+        riders.run_until(span_us.end + SECOND / 2, world)?;
+        serializability::check_without_search(&world.checkers.history)?;
+
+        let bookings = || riders.bookings.iter().filter(|booking| booking.arrived_us >= span_us.start);
+        let first_commit_us = |shard| {
+            let answers_us =
+                bookings().filter(|it| it.shards.contains(&shard)).filter_map(|it| it.answered_us);
+            answers_us.min().map_or(u64::MAX, |at_us| at_us - span_us.start)
+        };
+        let count = |mark: Mark| world.coverage.marks[mark as usize] - earlier_marks[mark as usize];
+        Ok(FleetReport {
+            all: Waits::of(bookings()),
+            cross_shard: Waits::of(bookings().filter(|booking| booking.shards[0] != booking.shards[1])),
+            commits_again_us: (0..self.shards).map(first_commit_us).max().unwrap_or(0),
+            refusals: riders.refusals,
+            marks: Mark::ALL.iter().map(|&mark| (mark, count(mark))).collect(),
+        })
+    }
+
+    fn cluster(&self, rng: &mut Rng) -> World {
+        let usual = Settings::new(SlotMap::even(self.shards), 3);
+        let settings = Settings { timing: usual.timing.avoiding_slow_leaders(), ..usual };
+        // These serve for the store, and for checks of a silent leader.
+        let conditions = Conditions::exact(MS).with_disk_latency(MS / 2).with_real_processors();
+        let mut world = World::new(settings, conditions, 10_000 * SECOND, rng.any());
+        (world.noise, world.max_events) = (Some(Noise::new(self.hosts, world.nodes(), rng)), u32::MAX.into());
+        world
+    }
+}
+
+impl FleetReport {
+    /// How often this branch was taken.
+    pub fn count(&self, mark: Mark) -> u64 {
+        self.marks[mark as usize].1
+    }
+}
+
+impl Waits {
+    fn of<'a>(bookings: impl Iterator<Item = &'a Booking>) -> Self {
+        let mut waits_us =
+            Vec::from_iter(bookings.map(|it| it.answered_us.map_or(u64::MAX, |us| us - it.arrived_us)));
+        waits_us.sort_unstable();
+        Self(waits_us)
+    }
+
+    /// The wait that so many in a thousand stay within.
+    pub fn us(&self, per_mille: usize) -> u64 {
+        self.0.get(self.0.len().saturating_sub(1) * per_mille / 1_000).copied().unwrap_or(0)
+    }
+}
+
+impl fmt::Display for FleetReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { all, cross_shard, .. } = self;
+        let times_us = [all.us(500), all.us(990), cross_shard.us(990), all.us(999), self.commits_again_us];
+        for (name, us) in ["p50", "p99", "cross", "p99.9", "again"].into_iter().zip(times_us) {
+            match us {
+                u64::MAX => write!(f, "{name}=never ")?,
+                us => write!(f, "{name}={:.1} ", us as f64 / 1e3)?,
+            }
+        }
+        write!(f, "elections={} refusals={}", self.count(Mark::Elected), self.refusals)
+    }
+}

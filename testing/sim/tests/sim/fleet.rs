@@ -1,0 +1,24 @@
+//! Bookings on noisy machines. All times are simulated.
+
+use skein_sim::fleet::{Fleet, FleetFault, Hosts};
+
+use crate::cluster::{TestResult, ensure};
+
+const HOSTS: Hosts = Hosts { steal_percent: 7, sync_us: 200 };
+const FLEET: Fleet = Fleet { shards: 6, rate: 1_500, duration_us: 3_000_000, hosts: HOSTS, fault: None };
+
+#[test]
+fn steal_and_slow_syncs_each_lengthen_the_tail() -> TestResult {
+    let p99_us = |steal_percent, sync_us| {
+        let fleet = Fleet { hosts: Hosts { steal_percent, sync_us }, duration_us: 1_000_000, ..FLEET };
+        fleet.run(0).map(|report| report.all.us(990))
+    };
+    let [quiet_us, stolen_us, slow_us] = [p99_us(0, 200)?, p99_us(15, 200)?, p99_us(0, 4_000)?];
+    ensure(stolen_us.min(slow_us) > 3 * quiet_us / 2, [quiet_us, stolen_us, slow_us])
+}
+
+#[test]
+fn every_shard_commits_within_a_second_of_the_loss_of_a_zone() -> TestResult {
+    let report = Fleet { fault: Some(FleetFault::LostZone), ..FLEET }.run(0)?;
+    ensure(report.commits_again_us < 1_000_000 && report.all.us(1_000) < 1_000_000, report.to_string())
+}
