@@ -11,6 +11,7 @@ use skein_data::{ShardId, slot_of};
 use smallvec::SmallVec;
 
 use crate::budget::RetryBudget;
+use crate::by_shard::ByShard;
 use crate::route::{Request, Route};
 use crate::script::ScriptEncoding;
 use crate::{ClusterMap, Command, Credentials, Error, Outcome, Reply, Token, Transaction};
@@ -39,7 +40,7 @@ pub struct Client {
 #[derive(Debug)]
 struct Shared {
     map: ClusterMap,
-    shards: Vec<Shard>,
+    shards: ByShard<Shard>,
     /// Random, so that no two clients make up the same token.
     name: u128,
     tokens_made: AtomicU64,
@@ -49,6 +50,12 @@ struct Shared {
 struct Shard {
     route: OnceLock<Route>,
     budget: RetryBudget,
+}
+
+impl Default for Shard {
+    fn default() -> Self {
+        Self { route: OnceLock::new(), budget: RetryBudget::full() }
+    }
 }
 
 impl Client {
@@ -67,11 +74,10 @@ impl Client {
 
     /// A client with connections of its own, opened on the runtime that first needs them.
     pub fn new(map: ClusterMap) -> Self {
-        let shards = (0..map.shards()).map(|_| Shard { route: OnceLock::new(), budget: RetryBudget::full() });
         // The standard hasher's keys come from the system, whereas `fastrand` starts from the clock.
         let random = || u128::from(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0));
         let name = random() << 64 | random();
-        let shared = Shared { shards: shards.collect(), map, name, tokens_made: AtomicU64::new(0) };
+        let shared = Shared { shards: ByShard::default(), map, name, tokens_made: AtomicU64::new(0) };
         Self { shared: Arc::new(shared), retry_timeout: DEFAULT_RETRY_TIMEOUT }
     }
 
@@ -164,10 +170,10 @@ impl Client {
     }
 
     fn shard(&self, shard: ShardId) -> &Shard {
-        &self.shared.shards[usize::from(shard)]
+        self.shared.shards.get(shard)
     }
 
-    /// The distinct owners of `slots`, the first slot's first; shard 0 if there are none.
+    /// The distinct owners of `slots`, the first slot's first; that of slot 0 if there are none.
     fn shards_of(&self, slots: impl IntoIterator<Item = u16>) -> SmallVec<[ShardId; 8]> {
         let mut shards = SmallVec::new();
         for shard in slots.into_iter().map(|slot| self.map().owner(slot)) {
@@ -176,7 +182,7 @@ impl Client {
             }
         }
         if shards.is_empty() {
-            shards.push(0);
+            shards.push(self.map().owner(0));
         }
         shards
     }

@@ -48,6 +48,7 @@
 //! off and retries as long as the *budgets* of the request's shards allow.
 
 mod budget;
+mod by_shard;
 mod client;
 mod command;
 mod connection;

@@ -1,23 +1,77 @@
 //! Which shard owns which slots, and where its replicas are.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicU16,
+    Ordering::{Acquire, Release},
+};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skein_data::{SLOTS, ShardId, slot_of};
 
+use crate::by_shard::ByShard;
 use crate::{Command, Connection, Credentials, Error, Reply};
 
 /// How long one seed gets to give the map before the next is tried.
 const SEED_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The cluster as one node described it. Clones are cheap. While a client uses one, they all follow the slots that move.
+/// A shard of which no node has been linked for this long may have been removed. Most failovers are over sooner.
+const REMOVAL_SUSPECTED_AFTER: Duration = Duration::from_millis(250);
+
+/// The cluster as one node described it. Clones are cheap. While a client uses one, they all follow the slots that move, and
+/// the shards that are added.
 #[derive(Clone, Debug)]
 pub struct ClusterMap {
     owners: Arc<[AtomicU16]>,
-    shards: Arc<[Arc<[String]>]>,
+    shards: Arc<Shards>,
+    /// The node that gave the map. It may be a load balancer, and outlast every shard.
+    seed: Arc<str>,
     credentials: Option<Credentials>,
+}
+
+#[derive(Debug, Default)]
+struct Shards {
+    /// Every shard below this has its replicas.
+    count: AtomicU16,
+    replicas: ByShard<OnceLock<Arc<[String]>>>,
+}
+
+/// A reply to `CLUSTER SHARDS`.
+struct Listing {
+    owners: Vec<ShardId>,
+    /// A shard that has left has none.
+    replicas: Vec<Arc<[String]>>,
+}
+
+impl Listing {
+    async fn ask(node: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
+        let mut connection = Connection::open_as(node, credentials).await?;
+        let reply = connection.call(&[Command::new("CLUSTER").arg("SHARDS").arg("STANDALONE")]).await?;
+        Self::parse(&reply).ok_or(Error::Unexpected(reply))
+    }
+
+    /// It must leave no slot out.
+    fn parse(reply: &Reply) -> Option<Self> {
+        let (mut owners, mut replicas) = (vec![None; SLOTS.into()], Vec::new());
+        for (id, shard) in (0..SLOTS).zip(items(reply)?) {
+            let nodes: Arc<[_]> =
+                items(field(shard, "nodes")?)?.iter().map(parse_address).collect::<Option<_>>()?;
+            for range in items(field(shard, "slots")?)?.chunks(2) {
+                let &[Reply::Integer(first), Reply::Integer(last)] = range else { return None };
+                owners
+                    .get_mut(first.try_into().ok()?..=last.try_into().ok()?)?
+                    .fill((!nodes.is_empty()).then_some(id));
+            }
+            replicas.push(nodes);
+        }
+        Some(Self { owners: owners.into_iter().collect::<Option<_>>()?, replicas })
+    }
+
+    /// The nodes that stand in for those of a shard that has left. Any node serves any key.
+    fn stand_ins(&self) -> &Arc<[String]> {
+        &self.replicas[usize::from(self.owners[0])]
+    }
 }
 
 impl ClusterMap {
@@ -37,8 +91,15 @@ impl ClusterMap {
         };
         let mut failure = unreached("an empty list of nodes", io::ErrorKind::InvalidInput);
         for seed in seeds {
-            match tokio::time::timeout(SEED_TIMEOUT, Self::ask(seed.as_ref(), credentials)).await {
-                Ok(Ok(map)) => return Ok(map),
+            match tokio::time::timeout(SEED_TIMEOUT, Listing::ask(seed.as_ref(), credentials)).await {
+                Ok(Ok(listing)) => {
+                    let (owners, seed) =
+                        ((0..SLOTS).map(|_| AtomicU16::new(0)).collect(), seed.as_ref().into());
+                    let map =
+                        Self { owners, shards: Arc::default(), seed, credentials: credentials.cloned() };
+                    map.take_in(&listing);
+                    return Ok(map);
+                }
                 Ok(Err(error)) => failure = error,
                 Err(_) => failure = unreached(seed.as_ref(), io::ErrorKind::TimedOut),
             }
@@ -46,9 +107,9 @@ impl ClusterMap {
         Err(failure)
     }
 
-    /// How many shards there are.
+    /// How many shard numbers there are. Those of removed shards count, and have no slots.
     pub fn shards(&self) -> u16 {
-        self.shards.len() as u16
+        self.shards.count.load(Acquire)
     }
 
     /// The shard on which `key` lives.
@@ -67,46 +128,68 @@ impl ClusterMap {
     }
 
     pub(crate) fn owner(&self, slot: u16) -> ShardId {
-        self.owners[usize::from(slot)].load(Relaxed)
+        self.owners[usize::from(slot)].load(Acquire)
     }
 
-    /// A shard's client ports, the likely leader's first.
+    /// A shard's client ports, the likely leader's first. For one that had been removed, they are another's.
     pub fn replicas(&self, shard: ShardId) -> &Arc<[String]> {
-        &self.shards[usize::from(shard)]
+        self.shards.replicas.get(shard).get().expect("the map has this shard")
     }
 
-    async fn ask(seed: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
-        let mut connection = Connection::open_as(seed, credentials).await?;
-        let reply = connection.call(&[Command::new("CLUSTER").arg("SHARDS").arg("STANDALONE")]).await?;
-        Self::parse(&reply, credentials.cloned()).ok_or(Error::Unexpected(reply))
-    }
-
-    /// Reads `CLUSTER SHARDS`, which must leave no slot out.
-    fn parse(reply: &Reply, credentials: Option<Credentials>) -> Option<Self> {
-        let (mut owners, mut shards) = (vec![None; SLOTS.into()], Vec::new());
-        for (id, shard) in (0..).zip(items(reply)?) {
-            for range in items(field(shard, "slots")?)?.chunks(2) {
-                let &[Reply::Integer(first), Reply::Integer(last)] = range else { return None };
-                owners.get_mut(first.try_into().ok()?..=last.try_into().ok()?)?.fill(Some(id));
-            }
-            let replicas: Arc<[_]> =
-                items(field(shard, "nodes")?)?.iter().map(parse_address).collect::<Option<_>>()?;
-            shards.push(Some(replicas).filter(|replicas| !replicas.is_empty())?);
+    fn take_in(&self, listing: &Listing) {
+        for (shard, replicas) in (0..).zip(&listing.replicas) {
+            let replicas = if replicas.is_empty() { listing.stand_ins() } else { replicas };
+            self.shards.replicas.get(shard).get_or_init(|| replicas.clone());
         }
-        let owners = owners.into_iter().map(|owner| owner.map(AtomicU16::new)).collect::<Option<_>>()?;
-        Some(Self { owners, shards: shards.into(), credentials })
+        self.shards.count.fetch_max(listing.replicas.len() as u16, Release);
+        self.owners.iter().zip(&listing.owners).for_each(|(slot, &owner)| slot.store(owner, Release));
     }
 
-    /// Takes in the owners that `INFO` lists, as in `0-99=1,100-16383=0`. A wrong one costs only a hop.
-    pub(crate) fn set_owners(&self, list: &str) {
+    async fn refresh(&self, node: &str) -> Option<Listing> {
+        let asked = tokio::time::timeout(SEED_TIMEOUT, Listing::ask(node, self.credentials())).await;
+        asked.ok()?.ok().inspect(|listing| self.take_in(listing))
+    }
+
+    /// Asks other shards' nodes, ever less often, until one says that `shard` has left. Returns the nodes to use instead.
+    pub(crate) async fn await_removal(&self, shard: ShardId) -> Arc<[String]> {
+        let mut pause = REMOVAL_SUSPECTED_AFTER;
+        loop {
+            tokio::time::sleep(pause).await;
+            pause = SEED_TIMEOUT.min(2 * pause);
+            let others = (0..self.shards())
+                .filter(|&other| other != shard)
+                .flat_map(|other| self.replicas(other).iter());
+            let mut nodes = Vec::from_iter(others.map(String::as_str).chain([&*self.seed]));
+            fastrand::shuffle(&mut nodes);
+            for node in nodes {
+                match self.refresh(node).await {
+                    Some(listing)
+                        if listing.replicas.get(usize::from(shard)).is_some_and(|it| it.is_empty()) =>
+                    {
+                        return listing.stand_ins().clone();
+                    }
+                    Some(_) => break,
+                    None => {}
+                }
+            }
+        }
+    }
+
+    /// Takes in the owners that `INFO` lists, as in `0-99=1,100-16383=0`. A wrong one costs only a hop. If any is a new shard,
+    /// the map is fetched from `node`, in the background.
+    pub(crate) fn set_owners(&self, list: &str, node: &str) {
         let parse = |run: &str| {
             let (slots, owner) = run.split_once('=')?;
             let (first, last) = slots.split_once('-')?;
             let owner = owner.parse().ok().filter(|&owner| owner < self.shards())?;
             Some((self.owners.get(first.parse().ok()?..=last.parse().ok()?)?, owner))
         };
+        if list.split(',').any(|run| parse(run).is_none()) {
+            let (map, node) = (self.clone(), node.to_owned());
+            tokio::spawn(async move { drop(map.refresh(&node).await) });
+        }
         for (slots, owner) in list.split(',').filter_map(parse) {
-            slots.iter().for_each(|slot: &AtomicU16| slot.store(owner, Relaxed));
+            slots.iter().for_each(|slot: &AtomicU16| slot.store(owner, Release));
         }
     }
 }

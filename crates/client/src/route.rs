@@ -78,7 +78,7 @@ impl Route {
         let (inbox, arrivals) = mpsc::channel(MAX_REQUESTS);
         let (announce, linked) = watch::channel(replicas[0].clone());
         tokio::spawn(
-            RouteTask { map: Some(map.clone()), ..RouteTask::new(replicas, credentials, announce) }
+            RouteTask { map: Some((map.clone(), shard)), ..RouteTask::new(replicas, credentials, announce) }
                 .run(arrivals),
         );
         Self { inbox, linked }
@@ -103,8 +103,8 @@ const TOO_MANY: &str = "this client has too many requests in flight to the shard
 type Search = Pin<Box<dyn Future<Output = Found> + Send>>;
 
 struct RouteTask {
-    /// It is told of the slots that move.
-    map: Option<ClusterMap>,
+    /// The map, which is told of the slots that move, and the route's shard.
+    map: Option<(ClusterMap, ShardId)>,
     /// What it was last told.
     owners: String,
     replicas: Arc<[String]>,
@@ -228,7 +228,7 @@ impl RouteTask {
             self.replicas = replicas;
         }
         if let Some(owners) = link.status.owners.take().filter(|owners| *owners != self.owners) {
-            self.map.iter().for_each(|map| map.set_owners(&owners));
+            self.map.iter().for_each(|(map, _)| map.set_owners(&owners, &link.address));
             self.owners = owners;
         }
         if !link.status.leads {
@@ -281,8 +281,18 @@ impl RouteTask {
             (None, Some(ballot)) => Goal::Reconnect { ballot },
             (None, None) => Goal::First,
         };
-        self.search
-            .get_or_insert_with(|| Box::pin(search(self.replicas.clone(), self.credentials.clone(), goal)));
+        self.search.get_or_insert_with(|| {
+            let at_home = search(self.replicas.clone(), self.credentials.clone(), goal);
+            let elsewhere = self.map.clone().filter(|_| self.link.is_none()).map(async |(map, shard)| {
+                search(map.await_removal(shard).await, map.credentials().cloned(), Goal::First).await
+            });
+            Box::pin(async {
+                tokio::select! {
+                    found = at_home => found,
+                    found = if_some(elsewhere) => found,
+                }
+            })
+        });
     }
 
     fn unlink(&mut self) {

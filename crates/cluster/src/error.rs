@@ -120,6 +120,8 @@ pub enum Error {
          still need more shards, start again"
     )]
     AddedByOther(ShardId),
+    #[error("shard {0} is unavailable; see `skein status`, and repeat the command once it serves")]
+    ShardUnavailable(ShardId),
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]

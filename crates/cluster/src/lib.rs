@@ -8,6 +8,7 @@
 //! All calls are blocking, have timeouts, and may be made from any thread.
 
 mod addresses;
+pub mod balance;
 mod confirmation;
 mod deploy;
 mod error;

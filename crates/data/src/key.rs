@@ -135,13 +135,19 @@ impl fmt::Debug for Key {
     }
 }
 
-/// The slot of a key or token. Only the first `{tag}` counts, if there is one and it is not empty.
+/// The slot of a key or token.
 pub fn slot_of(name: &[u8]) -> u16 {
+    crc16::State::<crc16::XMODEM>::calculate(tag_of(name)) % SLOTS
+}
+
+/// The part of a name that decides its slot: what is in the first `{tag}`, if there is one and it is not empty, or else all.
+#[inline]
+pub fn tag_of(name: &[u8]) -> &[u8] {
     let tag = name.iter().position(|&byte| byte == b'{').and_then(|open| {
         let rest = &name[open + 1..];
         rest.iter().position(|&byte| byte == b'}').filter(|&length| length > 0).map(|length| &rest[..length])
     });
-    crc16::State::<crc16::XMODEM>::calculate(tag.unwrap_or(name)) % SLOTS
+    tag.unwrap_or(name)
 }
 
 #[cfg(test)]

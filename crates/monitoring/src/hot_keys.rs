@@ -4,9 +4,9 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use skein_data::{Key, ShardId, SlotMap, Transaction};
+use skein_data::{Key, ShardId, SlotMap, Space, Transaction, slot_of, tag_of};
 
 /// One request in this many is sampled.
 const ONE_IN: u32 = 32;
@@ -37,6 +37,20 @@ pub struct HotKey {
     pub writes_per_s: f64,
 }
 
+/// How much one node's clients ask for one slot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SlotLoad {
+    /// The slot.
+    pub slot: u16,
+    /// How many samples the estimate rests on.
+    pub samples: u32,
+    /// The uses of its keys. A request counts once for each.
+    pub keys_per_s: f64,
+    /// Its most used tag, escaped and cut short, if that has several samples.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tag: Option<String>,
+}
+
 /// The keys of the recently sampled requests.
 #[derive(Default)]
 pub struct Samples(Mutex<VecDeque<Sample>>);
@@ -45,6 +59,8 @@ struct Sample {
     at_us: u64,
     name: Box<[u8]>,
     shard: ShardId,
+    /// A walk or a flush has none.
+    slot: Option<u16>,
     writes: bool,
 }
 
@@ -81,19 +97,43 @@ impl Samples {
             if steps[..at].iter().all(|earlier| earlier.key != step.key) {
                 let writes = steps[at..].iter().any(|later| later.key == step.key && later.op.writes());
                 let (name, shard) = (shortened(&step.key).into(), slots.shard_of(&step.key.name));
-                samples.push_back(Sample { at_us, name, shard, writes });
+                let slot = (step.key.space != Space::All).then(|| slot_of(&step.key.name));
+                samples.push_back(Sample { at_us, name, shard, slot, writes });
             }
         }
         let excess = samples.len().saturating_sub(MAX_SAMPLES);
         samples.drain(..excess);
     }
 
-    /// The hot keys, the hottest first.
-    pub fn hottest(&self, now_us: u64) -> Vec<HotKey> {
+    /// The recent samples, and the rate that each stands for.
+    fn recent(&self, now_us: u64) -> (MutexGuard<'_, VecDeque<Sample>>, f64) {
         let mut samples = self.0.lock();
         while samples.pop_front_if(|sample| sample.at_us + WINDOW_US < now_us).is_some() {}
         let span_us = samples.front().map_or(0, |first| now_us.saturating_sub(first.at_us));
-        let weight = f64::from(ONE_IN) * 1e6 / span_us.max(100_000) as f64;
+        (samples, f64::from(ONE_IN) * 1e6 / span_us.max(100_000) as f64)
+    }
+
+    /// The load on each slot that has a sample.
+    pub fn by_slot(&self, now_us: u64) -> Vec<SlotLoad> {
+        let (samples, weight) = self.recent(now_us);
+        let mut tags =
+            Vec::from_iter(samples.iter().filter_map(|it| Some((it.slot?, tag_of(&it.name).to_vec()))));
+        drop(samples);
+        tags.sort_unstable();
+        let load = |same_slot: &[(u16, Vec<u8>)]| {
+            let most = same_slot.chunk_by(|a, b| a == b).max_by_key(|same| same.len());
+            let tag = most
+                .filter(|most| most.len() >= MIN_SAMPLES as usize)
+                .map(|most| most[0].1.escape_ascii().to_string());
+            let (slot, samples) = (same_slot[0].0, same_slot.len() as u32);
+            SlotLoad { slot, samples, keys_per_s: f64::from(samples) * weight, tag }
+        };
+        tags.chunk_by(|a, b| a.0 == b.0).map(load).collect()
+    }
+
+    /// The hot keys, the hottest first.
+    pub fn hottest(&self, now_us: u64) -> Vec<HotKey> {
+        let (samples, weight) = self.recent(now_us);
         let mut counts = HashMap::<_, [u32; 2]>::new();
         for Sample { name, shard, writes, .. } in samples.iter() {
             counts.entry((name, *shard)).or_default()[usize::from(*writes)] += 1;

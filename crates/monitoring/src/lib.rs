@@ -4,10 +4,12 @@
 
 pub mod dashboard;
 pub mod hot_keys;
+mod imbalance;
 pub mod latency;
 mod status;
 pub mod warnings;
 
-pub use hot_keys::HotKey;
+pub use hot_keys::{HotKey, SlotLoad};
+pub use imbalance::{Imbalance, Peak};
 pub use latency::LatencyHistogram;
 pub use status::{Follower, NodeStatus, Recent, ShardList, StuckTransaction};

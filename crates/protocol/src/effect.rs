@@ -134,6 +134,8 @@ pub enum Event {
     Controlling(TxnId, Box<Control>),
     /// Its [order](crate::Replica::move_slots) has ended. This is always reported.
     Moved(Result<MoveReport, MoveError>),
+    /// This request gets no reply, for its outcome has gone with a removed shard. Its client must be disconnected. This is always reported.
+    Unanswerable(Ticket),
     /// The [mark](crate::Replica::make_mark) with this number has been made at this counter, or has failed. This is always reported.
     Marked(u64, Option<u64>),
     /// These [waiters](crate::Replica::handle_wait) should try again.

@@ -27,6 +27,8 @@ pub enum Refusal {
     DiskTooSmall(ShardId),
     /// It needs data that is damaged at this shard's leader, and that no peer has supplied in time. Only a host says this.
     Damaged(ShardId),
+    /// Not a refusal, and never told: it is [unanswerable](crate::Event::Unanswerable). Only a host says this.
+    OutcomeLost,
 }
 
 impl fmt::Display for Refusal {
@@ -47,6 +49,7 @@ impl fmt::Display for Refusal {
                 )
             }
             Self::Damaged(shard) => write!(f, "a key on shard {shard} is damaged, and waits for a repair"),
+            Self::OutcomeLost => f.write_str("the outcome is unknown"),
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
             Self::NoSnapshot => f.write_str(
                 "keys expired just as their snapshot was taken, or a shard has lost it; SCAN needs no snapshot",

@@ -299,6 +299,19 @@ impl EventLoop {
         }
     }
 
+    fn on_moved(
+        moved: &mut Option<oneshot::Sender<Result<MoveReport, MoveError>>>,
+        result: Result<MoveReport, MoveError>,
+    ) {
+        match result {
+            Ok(MoveReport { last, rows, bytes, pause_us }) => {
+                tracing::info!(last, rows, bytes, pause_us, "moved slots")
+            }
+            Err(error) => tracing::info!("moved no slots: {error}"),
+        }
+        moved.take().into_iter().for_each(|reply| _ = reply.send(result));
+    }
+
     fn carry_out_effects(&mut self, now_us: u64) {
         let (membership, mut replies) = (&self.handles.connector.membership, Vec::new());
         while let Some(effect) = self.replica.poll_effect() {
@@ -317,6 +330,9 @@ impl EventLoop {
                 }
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
                 Effect::Report(Event::Woken(waiters)) => self.handles.frontends.wake(waiters),
+                Effect::Report(Event::Unanswerable(ticket)) => {
+                    replies.push((ticket, Err(Refusal::OutcomeLost)))
+                }
                 Effect::Report(Event::Recovered) => {
                     tracing::info!("caught up with its peers");
                     if membership.trust_folder() {
@@ -344,15 +360,7 @@ impl EventLoop {
                 Effect::Report(Event::SteppedDown(ballot)) => {
                     tracing::info!(ballot = ballot.number(), "stepped down")
                 }
-                Effect::Report(Event::Moved(result)) => {
-                    match result {
-                        Ok(MoveReport { last, rows, bytes, pause_us }) => {
-                            tracing::info!(last, rows, bytes, pause_us, "moved slots")
-                        }
-                        Err(error) => tracing::info!("moved no slots: {error}"),
-                    }
-                    self.moved.take().into_iter().for_each(|reply| _ = reply.send(result));
-                }
+                Effect::Report(Event::Moved(result)) => Self::on_moved(&mut self.moved, result),
                 Effect::Report(Event::Marked(number, at)) => answer_mark(&mut self.marking, number, at),
                 Effect::Report(Event::DiskLoss(loss)) => tracing::warn!("{loss}"),
                 Effect::Report(Event::OtherDiskFilled) => tracing::warn!(

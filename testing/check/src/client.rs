@@ -208,7 +208,8 @@ impl<'a> Client<'a> {
             Some((_, node)) => node.clone(),
             None => {
                 let config = self.context.config();
-                let shard = self.rng.choice(&config.shards)?;
+                let shard =
+                    self.rng.choice(Vec::from_iter(config.shards.iter().filter(|shard| !shard.removed)))?;
                 self.rng.choice(&shard.nodes)?.clone()
             }
         };

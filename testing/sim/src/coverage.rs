@@ -144,7 +144,8 @@ impl Observation {
                 | Refusal::NoSnapshot
                 | Refusal::Outdated
                 | Refusal::Late
-                | Refusal::Damaged(_),
+                | Refusal::Damaged(_)
+                | Refusal::OutcomeLost,
             ) => Self::RefusedBlocked,
         }
     }

@@ -15,6 +15,8 @@ mod init;
 mod issue_cert;
 mod move_slots;
 mod node;
+mod rebalance;
+mod remove_shard;
 mod replace;
 mod status;
 mod unsafe_recover;
@@ -65,6 +67,10 @@ pub enum Command {
     Node(node::Args),
     /// Add shards without slots to a running cluster
     AddShard(add_shard::Args),
+    /// Move a shard's slots to the others, and take it out of the cluster
+    RemoveShard(remove_shard::Args),
+    /// Even out the shards' data and recent load, moving as little as it can
+    Rebalance(rebalance::Args),
     /// Move slots, with their keys, to another shard, while the cluster keeps serving
     Move(move_slots::Args),
     /// Replace a node by a new server, while the cluster keeps serving
@@ -96,6 +102,8 @@ impl Command {
             Self::IssueCert(args) => issue_cert::run(args),
             Self::Node(args) => node::run(args),
             Self::AddShard(args) => add_shard::run(args),
+            Self::RemoveShard(args) => remove_shard::run(args),
+            Self::Rebalance(args) => rebalance::run(args),
             Self::Move(args) => move_slots::run(args),
             Self::Replace(args) => replace::run(args),
             Self::ConfirmNotRestored(args) => confirm_not_restored::run(args),

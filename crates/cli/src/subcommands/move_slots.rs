@@ -1,10 +1,12 @@
 //! `skein move`
 
 use std::ops::RangeInclusive;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
+use skein_cluster::balance::Transfer;
 use skein_cluster::{ClusterStatus, Error, MoveOrder, MoveReport, RemoteCluster, ShardStatus};
 use skein_data::{MoveId, SLOTS, ShardId};
 
@@ -27,7 +29,13 @@ pub struct Args {
     /// The shard that is to have them
     #[arg(long, value_name = "SHARD")]
     to: ShardId,
-    /// The most that is copied in a second
+    #[command(flatten)]
+    pace: Pace,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Pace {
+    /// The most that one shard copies to another in a second
     #[arg(long, value_name = "BYTES", default_value = "32MB", value_parser = parse_rate)]
     rate: u64,
 }
@@ -45,19 +53,56 @@ fn parse_rate(text: &str) -> Result<u64, String> {
     rate.map(|rate| rate.0).ok_or_else(|| "give a size of at least 1MB".to_owned())
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    let target = args.target.find()?;
-    let (cluster, to) = (&target.remote().refreshed()?, args.to);
-    let shards = cluster.config.shards.len();
+pub fn run(Args { target, slots, to, pace }: Args) -> anyhow::Result<()> {
+    let cluster = target.find()?.remote().refreshed()?;
+    let (shards, began) = (cluster.config.shards.len(), Instant::now());
     ensure!(usize::from(to) < shards, "there is no shard {to}; the last is {}", shards - 1);
-    let (began, mut bytes) = (Instant::now(), 0);
-    let (mut advanced_at, mut last_seen) = (began, None);
+    let (bytes, took) = (transfer(&cluster, &slots, to, pace)?, began.elapsed());
+    wait_for_leftovers(&cluster, &slots).context("the slots have moved")?;
+    let (first, last) = slots.into_inner();
+    say!("Shard {to} has slots {first}-{last}. Copied {} in {:.1} s.", ByteSize(bytes), took.as_secs_f64());
+    Ok(())
+}
+
+/// Makes these moves, at once where they have no shard in common. Returns the bytes that were copied.
+pub fn carry_out(cluster: &RemoteCluster, mut plan: Vec<Transfer>, pace: Pace) -> anyhow::Result<u64> {
+    let ((done, ends), mut busy, mut result) = (mpsc::channel(), Vec::new(), Ok(0));
+    std::thread::scope(|scope| {
+        loop {
+            let is_free = |it: &Transfer| !busy.contains(&it.from) && !busy.contains(&it.to);
+            if let Some(at) = plan.iter().position(is_free).filter(|_| result.is_ok()) {
+                let (Transfer { slots, from, to, .. }, done) = (plan.remove(at), done.clone());
+                busy.extend([from, to]);
+                scope.spawn(move || drop(done.send(([from, to], transfer(cluster, &slots, to, pace)))));
+            } else if busy.is_empty() {
+                return result;
+            } else {
+                let (shards, copied) = ends.recv()?;
+                busy.retain(|shard| !shards.contains(shard));
+                result = result.and_then(|bytes| Ok(bytes + copied?));
+            }
+        }
+    })
+}
+
+/// Gives the slots to the shard `to`, from wherever they are. Returns the bytes that were copied.
+fn transfer(
+    cluster: &RemoteCluster,
+    slots: &RangeInclusive<u16>,
+    to: ShardId,
+    pace: Pace,
+) -> anyhow::Result<u64> {
+    let whole = MoveOrder { first: *slots.start(), last: *slots.end(), to, bytes_per_s: pace.rate };
+    let (mut advanced_at, mut last_seen, mut bytes) = (Instant::now(), None, 0);
     loop {
         let status = cluster.status(ClusterStatus::TIMEOUT)?;
-        let next = next_order(&status, &args);
+        let target = status.shards.get(to.into()).filter(|shard| !shard.is_leaving);
+        let target = target
+            .with_context(|| format!("shard {to} is leaving or has been removed, and takes no slots"))?;
+        let next = next_order(&status, whole);
         let outcome = match next {
             Some((source, order)) => give(cluster, source, order).map(|report| bytes += report.bytes),
-            None if status.shards[usize::from(to)].is_serving() => break,
+            None if target.is_serving() => return Ok(bytes),
             // Without it, nobody may know that the slots have since gone elsewhere.
             None => Err(Failure::Passing(format!("shard {to} is unavailable"))),
         };
@@ -77,10 +122,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
         }
     }
-    let (took, (first, last)) = (began.elapsed(), args.slots.clone().into_inner());
-    wait_for_leftovers(cluster, &args.slots).context("the slots have moved")?;
-    say!("Shard {to} has slots {first}-{last}. Copied {} in {:.1} s.", ByteSize(bytes), took.as_secs_f64());
-    Ok(())
 }
 
 enum Failure {
@@ -89,12 +130,11 @@ enum Failure {
 }
 
 /// For the first of the slots that the target lacks, and those that follow it on the same shard.
-fn next_order<'a>(status: &'a ClusterStatus, args: &Args) -> Option<(&'a ShardStatus, MoveOrder)> {
-    let sources = status.shards.iter().filter(|shard| shard.id != args.to);
+fn next_order(status: &ClusterStatus, whole: MoveOrder) -> Option<(&ShardStatus, MoveOrder)> {
+    let sources = status.shards.iter().filter(|shard| shard.id != whole.to);
     let orders = sources.flat_map(|shard| {
         shard.slots.iter().map(move |&[first, last]| {
-            let (first, last) = (first.max(*args.slots.start()), last.min(*args.slots.end()));
-            (shard, MoveOrder { first, last, to: args.to, bytes_per_s: args.rate })
+            (shard, MoveOrder { first: first.max(whole.first), last: last.min(whole.last), ..whole })
         })
     });
     orders.filter(|(_, order)| order.first <= order.last).min_by_key(|(_, order)| order.first)
@@ -102,7 +142,7 @@ fn next_order<'a>(status: &'a ClusterStatus, args: &Args) -> Option<(&'a ShardSt
 
 /// The move from `source` to the shard `to` that is under way.
 fn move_at(source: &ShardStatus, to: ShardId) -> Option<MoveId> {
-    let moving = source.leader()?.status.as_ref()?.moving?;
+    let moving = source.moving()?;
     (moving.handover.to == to && !moving.is_sealed).then_some(moving.id).filter(|_| source.is_serving())
 }
 
@@ -128,7 +168,7 @@ fn give(cluster: &RemoteCluster, source: &ShardStatus, order: MoveOrder) -> Resu
 }
 
 /// Waits until the former owners have deleted their copies, unless they are unavailable. They would go on by themselves.
-fn wait_for_leftovers(cluster: &RemoteCluster, slots: &RangeInclusive<u16>) -> anyhow::Result<()> {
+pub fn wait_for_leftovers(cluster: &RemoteCluster, slots: &RangeInclusive<u16>) -> anyhow::Result<()> {
     let overlaps = |first, last| first <= *slots.end() && *slots.start() <= last;
     loop {
         std::thread::sleep(PAUSE);

@@ -36,7 +36,8 @@ pub fn run(args: QueryArgs) -> anyhow::Result<()> {
         .shards
         .iter()
         .flat_map(|shard| shard.nodes.iter().chain(&shard.learners).map(|node| row(shard, node)));
-    print(&format!("{}\n{}{}", table(HEADINGS, rows), warnings(&status), summary(&status)))
+    let uneven = String::from_iter(status.imbalance.advice.iter().map(|advice| format!("{advice}\n")));
+    print(&format!("{}\n{uneven}{}{}", table(HEADINGS, rows), warnings(&status), summary(&status)))
 }
 
 fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {

@@ -1,13 +1,15 @@
 //! `skein add-shard`, `remove-shard` and `rebalance`, on real processes.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use skein_cluster::resp::Reply;
+use skein_client::Client;
+use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Fault, LocalCluster};
 
 use crate::deployment::Deployment;
 use crate::harness::{
-    Cluster, SKEIN, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
+    Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
 };
 use crate::limits::restart_all;
 
@@ -18,6 +20,28 @@ impl Cluster {
         let said = succeeds(&mut skein(self.local.dir(), words));
         self.local = LocalCluster::open(self.local.dir()).unwrap().with_program(SKEIN);
         said
+    }
+
+    fn write_keys(&self, keys: usize) {
+        for first in (0..keys).step_by(100) {
+            let pairs =
+                String::from_iter((first..first + 100).map(|number| format!(" key{number} {number:01000}")));
+            assert_eq!(self.ask("s0a", &[format!("MSET{pairs}")]), ok());
+        }
+    }
+
+    /// What a cluster-mode client with a fresh map counts.
+    fn count_by_masters(&self) -> i64 {
+        let Reply::Text(lines) = self.ask(self.ids()[0], &["CLUSTER NODES"]) else { panic!("it is text") };
+        let masters = lines.lines().filter(|line| line.contains("master") && !line.ends_with("connected"));
+        let count = |line: &str| {
+            let address = line.split([' ', '@']).nth(1).unwrap().parse().unwrap();
+            match Connection::open(&address, TIMEOUT).unwrap().call("DBSIZE").unwrap() {
+                Reply::Integer(count) => count,
+                other => panic!("{other:?}"),
+            }
+        };
+        masters.map(count).sum()
     }
 }
 
@@ -111,4 +135,108 @@ fn of_two_operators_of_a_locked_deployment_one_adds_the_shard_and_old_servers_ne
         assert_eq!(deployment.ask(id, "GET {b}seat"), text("ann"));
         assert!(format!("{:?}", deployment.ask(id, "CLUSTER SLOTS")).contains("127.0.0.6"));
     }
+
+    deployment.kill(&["s0b"]);
+    succeeds(&mut deployment.skein(&format!("remove-shard --dir {winner} 0")));
+    let stale = format!("node --config {loser}/cluster.toml --keys prod/keys --id s0b --data s0b");
+    deployment.spawn("s0b", deployment.skein(&stale));
+    for id in ["s0a", "s0b", "s0c"] {
+        eventually("a removed node to end", || {
+            deployment.servers.get_mut(id).unwrap().0.try_wait().unwrap().is_some()
+        });
+        assert!(
+            fs::read_to_string(deployment.path(&format!("{id}.log"))).unwrap().contains("has been removed")
+        );
+    }
+    assert_eq!(deployment.ask("s1b", "GET {b}seat"), text("ann"));
+    assert!(deployment.status().is_healthy());
+}
+
+#[test]
+fn a_client_and_a_node_that_was_down_outlast_every_shard_that_they_knew() {
+    let mut cluster = Cluster::start(2);
+    cluster.write_keys(1_000);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let connect = || {
+        runtime
+            .block_on(Client::connect([cluster.node("s0a").client.to_string()]))
+            .unwrap()
+            .with_retry_timeout(TIMEOUT)
+    };
+    let (client, idle) = (connect(), connect());
+    runtime.block_on(idle.set("{b}seat", "ann")).unwrap();
+    let seat = |client: &Client| runtime.block_on(client.get("{b}seat")).unwrap().unwrap();
+
+    cluster.fault(Fault::Kill, "s1c");
+    cluster.resize("add-shard");
+    cluster.resize("remove-shard 0");
+    assert!(cluster.local.pid("s0a").is_none());
+    cluster.fault(Fault::Restart, "s1c");
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask("s1c", &["GET {b}seat"]), text("ann"));
+    assert_eq!(cluster.count_by_masters(), 1_001);
+    assert_eq!(seat(&idle), "ann");
+    eventually("the client to follow", || seat(&client) == "ann" && client.map().shard_of(b"{b}") == 2);
+
+    cluster.resize("remove-shard 1");
+    runtime.block_on(client.set("{a}seat", "bob")).unwrap();
+    assert!(cluster.resize("remove-shard 1").contains("has been removed"));
+    fails_saying(&mut skein(cluster.local.dir(), "remove-shard 2"), "is the only one");
+    fails_saying(&mut skein(cluster.local.dir(), "remove-shard 3"), "there is no shard 3");
+    fails_saying(&mut skein(cluster.local.dir(), "move --slots 1 --to 0"), "has been removed");
+    restart_all(&cluster);
+    assert_eq!((cluster.slots(), cluster.count_by_masters()), (vec![vec![[0, 16383]]], 1_002));
+    assert_eq!(cluster.ask("s2b", &["FLUSHALL"]), ok());
+}
+
+#[test]
+fn a_shard_is_removed_under_load_without_its_folder_and_the_folder_still_works() {
+    let cluster = Cluster::start(3);
+    let load = cluster.load();
+    let address = cluster.node("s1b").client.to_string();
+    succeeds(std::process::Command::new(SKEIN).args(["remove-shard", "--connect", &address, "1"]));
+    load.follow(&cluster.local.remote().refreshed().unwrap().config);
+    cluster.audit(load);
+    cluster.wait_until(|status| {
+        status.nodes().flat_map(|it| &it.status).all(|it| it.remembered_transactions == 0)
+    });
+    cluster.local.stop().unwrap();
+    let status = cluster.local.start().unwrap();
+    assert_eq!(Vec::from_iter(status.shards.iter().map(|shard| shard.id)), [0, 2]);
+}
+
+#[test]
+fn rebalancing_fills_a_new_shard_once_and_names_a_hot_tag() {
+    let mut cluster = Cluster::start(2);
+    cluster.write_keys(30_000);
+    cluster.resize("add-shard");
+    let before = cluster.slots();
+    assert!(cluster.resize("rebalance --dry-run").contains("Would move") && cluster.slots() == before);
+
+    let mut slow = skein(cluster.local.dir(), "rebalance --rate 1MB").spawn().unwrap();
+    cluster.wait_until(|status| status.shards[2].moving().is_some());
+    fails_saying(&mut skein(cluster.local.dir(), "rebalance"), "another command is moving slots");
+    slow.kill().and_then(|()| slow.wait()).unwrap();
+    cluster.resize("rebalance");
+    for slots in cluster.slots() {
+        let count: u16 = slots.iter().map(|[first, last]| last - first + 1).sum();
+        assert!((4_800..6_100).contains(&count), "{:?}", cluster.slots());
+    }
+    assert_eq!(cluster.count_by_masters(), 30_000);
+
+    let (is_over, before) = (AtomicBool::new(false), cluster.slots());
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            let (mut connection, began) = (cluster.connect("s0b"), std::time::Instant::now());
+            while !is_over.load(Relaxed) && began.elapsed() < TIMEOUT {
+                connection.call(&format!("GET seat:{{express}}:{}", fastrand::u16(..))).unwrap();
+            }
+        });
+        eventually("the hot tag", || {
+            succeeds(&mut skein(cluster.local.dir(), "rebalance")).contains("The tag {express}")
+        });
+        is_over.store(true, Relaxed);
+        reader.join().unwrap();
+    });
+    assert_eq!(cluster.slots(), before);
 }

@@ -39,6 +39,17 @@ fn a_flush_that_was_acknowledged_just_before_the_kill_takes_effect() {
     upgrade("flushed", 0);
 }
 
+#[test]
+fn a_cluster_that_was_killed_under_load_can_gain_and_lose_a_shard() {
+    for archive in archives("killed").unwrap() {
+        let mut upgraded = Upgraded::open(&archive, 0);
+        upgraded.cluster.resize("add-shard");
+        upgraded.cluster.resize("remove-shard 1");
+        restart_all(&upgraded.cluster);
+        upgraded.check();
+    }
+}
+
 fn upgrade(name: &str, clock_offset_s: i64) {
     let archives = archives(name).unwrap();
     assert!(!archives.is_empty());

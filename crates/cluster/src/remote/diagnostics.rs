@@ -63,7 +63,7 @@ impl RemoteCluster {
     }
 
     /// Sends a request to every node. One refusal fails the whole query, because the others would refuse it too.
-    fn query_all<A: DeserializeOwned, T>(
+    pub(super) fn query_all<A: DeserializeOwned, T>(
         &self,
         path: &str,
         label: impl Fn(&str, ShardId, A) -> T,

@@ -11,6 +11,7 @@ pub mod resp;
 mod shards;
 mod status;
 mod turn;
+mod usage;
 
 use std::io::ErrorKind;
 use std::path::Path;

@@ -27,6 +27,11 @@ impl RemoteCluster {
                 RosterChange::Leave(id) | RosterChange::Remove(id) => {
                     let (shard, is_first_step) =
                         (status.shards.get(id.into()), *change == RosterChange::Leave(id));
+                    if shard.is_some_and(|shard| !shard.slots.is_empty()) {
+                        return Err(Error::NotResized(format!(
+                            "another command has moved slots to shard {id}"
+                        )));
+                    }
                     (shard.is_none_or(|shard| shard.is_leaving && is_first_step), shard)
                 }
             };

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
-use skein_data::{Roster, ShardId};
-use skein_monitoring::{NodeStatus, ShardList};
+use skein_data::{Move, Roster, ShardId};
+use skein_monitoring::{Imbalance, NodeStatus, ShardList};
 use skein_protocol::{NodeId, Role};
 
 use super::{RemoteCluster, Shards};
@@ -33,6 +33,8 @@ pub struct ClusterStatus {
     pub cluster: ClusterId,
     /// Its shards, but for those that have been removed.
     pub shards: Shards<ShardStatus>,
+    /// The shards that stand out.
+    pub imbalance: Imbalance,
     /// What is wrong in its config, or in the credentials that reached it. Each node has its own warnings too.
     pub warnings: Vec<String>,
 }
@@ -185,7 +187,8 @@ impl ClusterStatus {
         for (slots, owner) in map.runs().filter(|&(_, owner)| !config.shards[usize::from(owner)].removed) {
             shards[usize::from(owner)].slots.push([*slots.start(), *slots.end()]);
         }
-        let mut status = Self { cluster: config.cluster, shards, warnings: zone_warnings(config) };
+        let imbalance = Imbalance::among(shards.iter().filter_map(|shard| shard.leader()?.status.as_ref()));
+        let mut status = Self { cluster: config.cluster, shards, imbalance, warnings: zone_warnings(config) };
         let leaving = status.latest_list().map(|(_, list)| list.leaving.clone()).unwrap_or_default();
         for ShardStatus { id, is_leaving, .. } in
             status.shards.iter_mut().filter(|it| leaving.contains(&it.id))
@@ -243,6 +246,11 @@ impl ShardStatus {
     /// The replica that leads under the shard's highest ballot.
     pub fn leader(&self) -> Option<&NodeReport> {
         self.nodes.iter().find(|node| node.role == Some(Role::Leader))
+    }
+
+    /// The move that it takes part in.
+    pub fn moving(&self) -> Option<Move> {
+        self.leader()?.status.as_ref()?.moving
     }
 
     /// Whether it has a leader, and a majority of active replicas.

@@ -36,6 +36,11 @@ impl<H: Host> Clients<H> {
     /// Ends any request that has a ticket.
     pub fn finish(&mut self, ticket: Ticket, completion: Completion, now_us: u64) {
         let pending = self.tickets.remove(ticket as usize);
+        if matches!(completion, Completion::Reply(Err(Refusal::OutcomeLost)))
+            && self.find(pending.client).is_some()
+        {
+            self.clients.remove(pending.client.0);
+        }
         if matches!(completion, Completion::Reply(Err(Refusal::Overloaded))) {
             self.on_overloaded(&pending, now_us);
         }

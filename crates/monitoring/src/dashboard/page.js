@@ -16,6 +16,7 @@ const bytes = (size) => (size < 2 ** 30 ? `${(size / 2 ** 20).toFixed(0)} MiB` :
 
 const histories = new WeakMap();
 let shards = [];
+const numbered = (id, among = shards) => among.find((shard) => shard.id === id);
 /** The shard that the user has picked, if any. */
 let picked = null;
 
@@ -26,7 +27,7 @@ function make(tag, className, ...children) {
 }
 
 /** Works out roles, as `skein status` does: only the highest ballot leads. */
-function interpret({ nodes, latency }, id) {
+function interpret({ id, slots, nodes, latency }) {
   const highest = Math.max(...nodes.map(({ status }) => status?.ballot ?? 0));
   for (const node of nodes) {
     const deposed = node.status?.role === "leader" && node.status.ballot < highest;
@@ -44,7 +45,7 @@ function interpret({ nodes, latency }, id) {
   const lags = able.map(({ lag }) => lag).filter((lag) => lag != null);
   const lag = lags.length > 0 ? Math.max(...lags) : null;
   const rate = serves ? leader.status.recent.applied_per_s : 0;
-  return { id, nodes, latency, able, serves, rate, lag };
+  return { id, slots, nodes, latency, able, serves, rate, lag, leader };
 }
 
 const causesOf = ({ status }) => status?.warnings.filter((warning) => !warning.is_symptom) ?? [];
@@ -98,7 +99,7 @@ function drawTiles(latency) {
 
 function addCard({ id, nodes }) {
   const card = find("#card").content.firstElementChild.cloneNode(true);
-  find(".number", card).textContent = id;
+  find(".number", card).textContent = card.dataset.shard = id;
   find(".chips", card).append(...nodes.map((_, replica) => make("i", "chip", "abcde"[replica])));
   card.onclick = () => {
     picked = picked === id ? null : id;
@@ -108,7 +109,7 @@ function addCard({ id, nodes }) {
 }
 
 function drawCard(shard, busiest) {
-  const card = find("#shards").children[shard.id] ?? addCard(shard);
+  const card = find(`#shards [data-shard="${shard.id}"]`) ?? addCard(shard);
   card.className = `card ${shard.severity}`;
   shard.nodes.forEach(({ id, client, role }, replica) => {
     Object.assign(find(".chips", card).children[replica], { className: `chip ${role}`, title: `${id} at ${client}: ${role}` });
@@ -136,12 +137,12 @@ const DETAILS = {
 /** Shows the picked shard, or else the one that is worst off. */
 function drawDetail() {
   const withSeverity = (severity) => shards.find((shard) => shard.severity === severity);
-  const { id, nodes } = shards[picked] ?? withSeverity("bad") ?? withSeverity("warn") ?? shards[0];
+  const { id, slots, nodes } = numbered(picked) ?? withSeverity("bad") ?? withSeverity("warn") ?? shards[0];
   const row = (name, cell) => make("tr", "", make("th", "", name), ...nodes.map((node) => make("td", "", cell(node))));
   const rows = Object.entries(DETAILS).map(([name, cell]) => row(name, (node) => (node.status ? cell(node) : "")));
-  find("#detail h2").textContent = `Shard ${id}`;
+  find("#detail h2").textContent = `Shard ${id}, with ${count(slots)} slots`;
   find("#detail table").replaceChildren(row("", (node) => node.id), row("Role", (node) => node.role), ...rows);
-  [...find("#shards").children].forEach((card, at) => card.setAttribute("aria-pressed", at === id));
+  [...find("#shards").children].forEach((card) => card.setAttribute("aria-pressed", Number(card.dataset.shard) === id));
 }
 
 const withCode = (text) => text.split("`").map((piece, at) => (at % 2 ? make("code", "", piece) : piece));
@@ -172,6 +173,18 @@ function drawVerdict() {
   else say("good", "Healthy: all shards are available");
 }
 
+function movesOf({ id, leader }) {
+  const { first, last, from, to } = leader?.status.moving?.handover ?? {};
+  if (from === id) return [`Slots ${first}–${last} are moving from shard ${from} to ${to}.`];
+  return leader?.status.shards.leaving.includes(id) ? [`Shard ${id} is being removed.`] : [];
+}
+
+function drawBalance({ advice }) {
+  const lines = [...shards.flatMap(movesOf), ...(advice ? [advice] : [])];
+  find("#balance ul").replaceChildren(...lines.map((line) => make("li", "", ...withCode(line))));
+  find("#balance").hidden = lines.length === 0;
+}
+
 function say(severity, verdict) {
   find("#head").className = severity;
   if (find("#verdict").textContent !== verdict) find("#verdict").textContent = verdict;
@@ -188,8 +201,8 @@ function changeOf(before, now, shard) {
 
 function noteChanges(earlier) {
   const list = find("#events ol");
-  const changes = earlier.flatMap(({ id, nodes }) =>
-    nodes.map((before, replica) => [shards[id].nodes[replica], changeOf(before, shards[id].nodes[replica], id)]),
+  const changes = shards.flatMap(({ id, nodes }) =>
+    (numbered(id, earlier)?.nodes ?? []).map((before, replica) => [nodes[replica], changeOf(before, nodes[replica], id)]),
   );
   // Within one poll, the old leader went down before the new one was elected.
   changes.sort(([one], [other]) => (one.role === "leader") - (other.role === "leader"));
@@ -206,9 +219,11 @@ function draw(overview) {
   find("#where").textContent = `cluster ${overview.cluster}, as seen from ${overview.viewer}`;
   find("#shards").classList.toggle("many", shards.length > MANY_SHARDS);
   const busiest = Math.max(...shards.map((shard) => shard.rate));
+  [...find("#shards").children].filter((card) => !numbered(Number(card.dataset.shard))).forEach((card) => card.remove());
   shards.forEach((shard) => drawCard(shard, busiest));
   drawTiles(overview.latency);
   drawVerdict();
+  drawBalance(overview.imbalance);
   drawDetail();
   noteChanges(earlier);
 }

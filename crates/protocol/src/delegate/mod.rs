@@ -487,6 +487,7 @@ impl Delegate {
         if cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch {
             (self.release_us, self.unreleased) = (cx.now_us + cx.timing.forget_us, 0);
             self.has_large_unreleased = false;
+            self.end_unanswerable(cx);
             self.release(directory, cx);
             self.renew_snapshots(directory, cx);
         }

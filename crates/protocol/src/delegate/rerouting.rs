@@ -11,7 +11,7 @@ use super::continuations::Requester;
 use super::quotas::Footprint;
 use super::{Delegate, Job};
 use crate::context::Context;
-use crate::{Mark, PreparedPart, TxnId};
+use crate::{Event, Mark, PreparedPart, TxnId};
 
 impl Delegate {
     /// The attempt is refused only by its outcome, since the leader that abandons it may yet be deposed.
@@ -19,6 +19,31 @@ impl Delegate {
         cx.learn_slots(hints);
         if let Some(attempt) = self.attempt_mut(id, cx) {
             attempt.is_misrouted = true;
+        }
+    }
+
+    /// Ends the writes that were sent only to shards which have since been removed. This node was cut off for all the time that those
+    /// were leaving, and now nobody knows the outcomes.
+    pub(super) fn end_unanswerable(&mut self, cx: &mut Context) {
+        if cx.settings.slots.roster().removed.is_empty() {
+            return;
+        }
+        cx.count_steps(self.sent.len());
+        let lost = self
+            .sent
+            .iter()
+            .filter(|(_, it)| it.job.writes && it.job.shards().all(|shard| cx.is_removed(shard)));
+        let mut lost = Vec::from_iter(lost.filter_map(|(&sequence, attempt)| match attempt.job.requester {
+            Requester::Client(ticket) => Some((sequence, ticket)),
+            _ => None,
+        }));
+        lost.sort_unstable();
+        for (sequence, ticket) in lost {
+            if let Some(mut job) = self.finish(self.id(sequence, cx), None, cx) {
+                self.lines.end(&mut job);
+                self.quotas.leave(job.footprint);
+                cx.report(Event::Unanswerable(ticket));
+            }
         }
     }
 

@@ -47,6 +47,8 @@ pub(crate) async fn serve(
         .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))
         .route("/turn/{action}/{command}", post(turn::serve))
         .route("/move/{first}/{last}/{to}/{bytes_per_s}", post(moves::serve))
+        .route("/slots/load", get(moves::loads))
+        .route("/slots/bytes", post(moves::sizes))
         .route("/resize", post(moves::resize))
         .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))

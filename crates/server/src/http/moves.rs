@@ -1,4 +1,4 @@
-//! The requests with which an operator has a leader give slots to another shard, or change the list of shards.
+//! The requests with which an operator measures slots, has a leader give them to another shard, or changes the list of shards.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use skein_config::Config;
 use skein_data::RosterChange;
+use skein_monitoring::SlotLoad;
 use skein_protocol::{MoveError, MoveOrder, MoveReport};
 use tokio::sync::oneshot;
 
@@ -37,6 +38,22 @@ pub(super) async fn resize(
     let (reply, replied) = oneshot::channel();
     node.event_loop.post(Mail::Resize(change, reply));
     replied.await.unwrap_or(Err(MoveError::NotLeader)).map_err(explain)
+}
+
+/// What this node's clients have asked of each slot lately.
+pub(super) async fn loads(State(node): State<Arc<Observer>>) -> Json<Vec<SlotLoad>> {
+    Json(node.stats.key_samples.by_slot(crate::clock::monotonic_us()))
+}
+
+/// The size of each slot in this node's store. That takes thousands of reads, so only an admin may ask.
+pub(super) async fn sizes(State(node): State<Arc<Observer>>) -> Result<Json<Vec<u64>>, (StatusCode, String)> {
+    let store = node.store.get().cloned().ok_or(explain(MoveError::NotLeader))?;
+    let sizes =
+        tokio::task::spawn_blocking(move || store.bytes_by_slot().map_err(|error| error.to_string())).await;
+    sizes
+        .unwrap_or_else(|error| Err(error.to_string()))
+        .map(Json)
+        .map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))
 }
 
 fn explain(error: MoveError) -> (StatusCode, String) {

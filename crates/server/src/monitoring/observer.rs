@@ -29,6 +29,8 @@ pub(crate) struct Observer {
     pub frontends: Arc<Frontends>,
     pub stats: Arc<Stats>,
     pub disk: Arc<DiskState>,
+    /// It is set once the store has been opened.
+    pub store: std::sync::OnceLock<skein_storage::Reader>,
     pub shutdown: Shutdown,
     /// The first end among its certificates, if it is locked.
     pub expiry: Option<Expiry>,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use skein_protocol::NodeId;
+use skein_protocol::{NodeId, Role};
 use skein_trust::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,7 +19,7 @@ use super::observer::Observer;
 use crate::net::connector::Purpose;
 use crate::net::length_prefix;
 use crate::stats::latency::LatencyHistogram;
-use skein_monitoring::NodeStatus;
+use skein_monitoring::{Imbalance, NodeStatus};
 
 const INTERVAL: Duration = Duration::from_millis(400);
 
@@ -122,6 +122,7 @@ pub(crate) async fn answer(node: Arc<Observer>, mut stream: Stream) -> io::Resul
 
 fn describe(node: &Observer, overview: &Overview) -> Value {
     let (config, watch) = (node.membership.current(), overview.0.lock());
+    let map = node.stats.loop_stats.lock().slots.clone();
     let status_of = |shard, replica| match watch.last_heard.get(&NodeId { shard, replica }) {
         Some(LastHeard::Up(status)) => Some(status),
         _ => None,
@@ -135,9 +136,15 @@ fn describe(node: &Observer, overview: &Overview) -> Value {
         let nodes = (0..).zip(&members.nodes).map(|(replica, member)| {
             json!({ "id": member.id, "client": member.client, "status": status_of(shard, replica) })
         });
-        json!({ "id": shard, "nodes": nodes.collect::<Vec<_>>(), "latency": quantiles(latency_of(shard)) })
+        let slots: usize = map.iter().flat_map(|map| map.slots(shard)).map(|slots| slots.len()).sum();
+        json!({ "id": shard, "slots": slots, "nodes": Vec::from_iter(nodes), "latency": quantiles(latency_of(shard)) })
+    });
+    let leaders = config.shard_ids().filter_map(|shard| {
+        let statuses = (0..config.replicas() as u8).filter_map(|replica| status_of(shard, replica));
+        statuses.filter(|status| status.role == Role::Leader).max_by_key(|status| status.ballot)
     });
     json!({
+        "imbalance": Imbalance::among(leaders.map(Box::as_ref)),
         "cluster": config.cluster,
         "viewer": node.membership.own().id,
         "latency": quantiles((0..config.shards.len() as u16).map(latency_of).sum()),

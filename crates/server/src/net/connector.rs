@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use skein_config::{ClusterId, NodeConfig};
 use skein_data::Roster;
-use skein_protocol::{Generation, NodeId};
+use skein_protocol::{Generation, NodeId, Role};
 use skein_trust::{Channel, Keys, PeerIdentity, Port, Stream};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncReadExt;
@@ -345,10 +345,24 @@ impl Connector {
 
     /// Called once the node listens. A successor announces itself, unless it is still a learner.
     pub fn join(self: &Arc<Self>) {
+        self.runtime.spawn(self.clone().ask_if_removed());
         if self.membership.is_learner() {
             self.runtime.spawn(self.clone().follow_predecessor());
         } else if self.membership.own().generation > 0 {
             self.announce(|_| true);
+        }
+    }
+
+    /// A node that was down when its shard was removed would wait for its peers for ever. Any other shard's node tells it.
+    async fn ask_if_removed(self: Arc<Self>) {
+        for turn in usize::from(self.membership.me.shard) * self.membership.config.replicas().. {
+            tokio::time::sleep(MAX_BACKOFF).await;
+            let (config, own) = (self.membership.current(), self.membership.me.shard);
+            let others =
+                Vec::from_iter(config.nodes().map(|(node, _)| node).filter(|node| node.shard != own));
+            let is_recovering = self.stats.loop_stats.lock().role() == Role::Recovering;
+            let Some(other) = others.into_iter().cycle().nth(turn).filter(|_| is_recovering) else { return };
+            self.open(other, Purpose::Ping).await.ok();
         }
     }
 

@@ -104,6 +104,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
         disk: host.state.clone(),
         shutdown,
         expiry: keys.as_deref().and_then(Keys::expiry),
+        store: Default::default(),
         report: Default::default(),
         readers: Default::default(),
     });
@@ -117,14 +118,14 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
-    let time_note = TimeNote::start(dir.clone());
-    start_threads(&host, (replica, time_note), disk, reader.clone(), keys.clone(), pollers, inboxes)?;
+    let (time_note, store) = (TimeNote::start(dir.clone()), observer.store.get_or_init(|| reader));
+    start_threads(&host, (replica, time_note), disk, store.clone(), keys.clone(), pollers, inboxes)?;
 
     let accepting =
         tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
-    let files = FileWatch::start(reader.clone(), folder, dir.quarantine())?;
+    let files = FileWatch::start(store.clone(), folder, dir.quarantine())?;
     tokio::spawn(monitor::run(observer.clone(), files));
-    tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
+    tokio::spawn(ports::accept_peers(peers, host, store.clone(), observer.clone()));
     connector.join();
     tokio::spawn(stopping::on_signal(observer.clone(), signals, accepting));
     let result = ended.recv().await.unwrap_or(Ok(()));

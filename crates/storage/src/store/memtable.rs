@@ -255,6 +255,13 @@ impl Memtable {
         Some((buffer, hiding))
     }
 
+    /// Calls `visit` with all rows, holding one stripe's lock at a time. Of one key's rows the newest comes first.
+    pub fn visit(&self, mut visit: impl FnMut(Row<'_>)) {
+        for stripe in &self.stripes {
+            stripe.0.lock().newest_first().flat_map(Rows::iter).for_each(|(row, _)| visit(row));
+        }
+    }
+
     /// Calls `visit` with the rows of a space that were written after `since`, the last checkpoint, and make up its state at
     /// `until`, a write that is complete. Of one key's rows the newest comes last.
     ///

@@ -37,6 +37,7 @@ mod rows;
 mod run;
 mod scrub;
 mod shared;
+mod sizes;
 mod snapshot;
 mod sorted_rows;
 mod table;

@@ -234,6 +234,10 @@ impl Checkers {
                     .for_each(|(changes, &counter)| changes.on_marked(counter));
                 Ok(())
             }
+            Event::Unanswerable(ticket) => {
+                self.history.calls[*ticket as usize].hung_up = true;
+                Ok(())
+            }
             Event::Controlling(id, control) => {
                 self.genuineness.on_controlling(*id, control);
                 self.history.on_controlling(*id, !control.is_mark());

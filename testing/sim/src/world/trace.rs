@@ -214,6 +214,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Marked(_, counter) => format!("has made a mark at {counter:?}"),
         Event::Controlling(id, control) => format!("multicasts {id:?}: {control:?}"),
         Event::Woken(waiters) => format!("wakes its clients {waiters:?}"),
+        Event::Unanswerable(ticket) => format!("hangs up on #{ticket}"),
         Event::Moved(result) => format!("ends its order: {result:?}"),
         Event::Final(id, timestamp) => format!("knows the final timestamp of {id:?}: {timestamp:?}"),
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),

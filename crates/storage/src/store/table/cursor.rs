@@ -30,6 +30,31 @@ pub(in crate::store) struct Cursor {
     pub prefix: SortPrefix,
 }
 
+impl Table {
+    /// The size of all its blocks.
+    pub(in crate::store) fn blocks_bytes(&self) -> u64 {
+        self.ends.last().map_or(0, |&end| end.into())
+    }
+
+    /// The name of the row that lies about `offset` bytes into its blocks, and by what factor that block is compressed.
+    pub(in crate::store) fn row_near(&self, offset: usize) -> Result<(Vec<u8>, f64), Error> {
+        let block = self.ends.partition_point(|&end| end as usize <= offset);
+        let (span, mut buffer) = (self.span(block), Buffer::new());
+        let mut packed = vec![0; span.len()];
+        self.read_at(&mut packed, span.start as u64)?;
+        let mut rest = self.unpack(self.checked(block, &packed)?, &mut buffer)?;
+        let (factor, after) =
+            (rest.len() as f64 / span.len() as f64, rest.len() * (span.end - 1 - offset) / span.len());
+        loop {
+            let (name, _) = encoding::take_row(&mut rest)
+                .ok_or_else(|| Error::corrupt(&self.file.path, "a row cannot be decoded"))?;
+            if rest.len() <= after {
+                return Ok((name.to_vec(), factor));
+            }
+        }
+    }
+}
+
 impl Cursor {
     /// A cursor at the first row that is not before `from`, if there is one.
     pub fn at(mut tables: Vec<Arc<Table>>, space: Space, from: SortPrefix) -> Result<Option<Self>, Error> {

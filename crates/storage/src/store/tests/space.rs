@@ -111,3 +111,26 @@ fn deletion_records_go_once_they_are_below_the_floor() {
     eventually("a compaction", || (0..900).all(|number| rig.reader.get(&key(number)).unwrap().is_none()));
     assert!((900..=1_000).all(|number| rig.reader.get(&key(number)).unwrap().is_some()));
 }
+
+#[test]
+fn the_sizes_of_slots_follow_what_is_alive_in_tables_and_in_memory() {
+    let mut rig = Rig::new(1 << 20);
+    let write = |tag: &str, numbers: std::ops::Range<u64>, is_set: bool| {
+        let each = |number| {
+            (Key::data(format!("{{{tag}}}{number}")), is_set.then(|| record(number, VALUE_BYTES as usize)))
+        };
+        numbers.map(each).collect()
+    };
+    for (tag, count) in [("large", 600), ("small", 200), ("deleted", 200)] {
+        rig.writer.write(write(tag, 0..count, true));
+    }
+    rig.checkpoint(0);
+    rig.settle();
+    rig.writer.write(write("deleted", 0..200, false));
+    rig.writer.write(write("small", 100..300, true));
+    let sizes = rig.reader.bytes_by_slot().unwrap();
+    for (tag, count) in [("large", 600), ("small", 300), ("deleted", 0)] {
+        let bytes = sizes[usize::from(skein_data::slot_of(tag.as_bytes()))];
+        assert!(bytes.abs_diff(count * VALUE_BYTES) <= count * VALUE_BYTES / 10, "{tag} has {bytes}");
+    }
+}

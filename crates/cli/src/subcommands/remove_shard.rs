@@ -1,0 +1,80 @@
+//! `skein remove-shard`
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use skein_cluster::{ClusterStatus, NodeStatus, RemoteCluster, Target, update_folder};
+use skein_data::{RosterChange, ShardId};
+
+use super::move_slots::{Pace, carry_out};
+use crate::options::TargetArgs;
+
+/// How long the leaving shard's nodes get to send their clients away, and other nodes to fetch the outcomes that it still has.
+const FAREWELL: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: TargetArgs,
+    /// The shard's number. No later shard gets it
+    shard: ShardId,
+    #[command(flatten)]
+    pace: Pace,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (target, id) = (args.target.find()?, args.shard);
+    let mut cluster = target.remote().clone();
+    let status = cluster.refresh(ClusterStatus::TIMEOUT)?;
+    let listed =
+        cluster.config.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
+    let nodes = Vec::from_iter(listed.nodes.iter().map(|node| node.id.clone())).join(", ");
+    if !listed.removed {
+        drain(&cluster, &status, id, args.pace)?;
+        cluster.resize(&RosterChange::Leave(id))?;
+        say_err!("Shard {id} has no slots, and sends its clients away.\n");
+        wait_for_farewell(&cluster, id)?;
+        cluster.resize(&RosterChange::Remove(id))?;
+    }
+    if let Some(dir) = &args.target.dir {
+        update_folder(dir, &cluster.config)?;
+    }
+    if let Target::Local(local) = target {
+        local.stop_shard(id)?;
+        say!("Shard {id} has been removed. The data folders of {nodes} can be deleted.");
+    } else {
+        say!(
+            "Shard {id} has been removed, and its nodes end. Disable the services of {nodes}, and delete their data."
+        );
+    }
+    Ok(())
+}
+
+fn drain(cluster: &RemoteCluster, status: &ClusterStatus, id: ShardId, pace: Pace) -> anyhow::Result<()> {
+    let mut others = status.shards.iter().filter(|shard| shard.id != id && !shard.is_leaving).peekable();
+    ensure!(
+        others.peek().is_some(),
+        "shard {id} is the only one, and its slots could go nowhere; add another first"
+    );
+    if let Some(down) = others.find(|shard| !shard.is_serving()) {
+        return Err(skein_cluster::Error::ShardUnavailable(down.id).into());
+    }
+    if !status.shards[id.into()].slots.is_empty() {
+        carry_out(cluster, cluster.usage(status)?.drain(id), pace)?;
+    }
+    Ok(())
+}
+
+/// A node that is down never says that it has its outcomes, so this does not wait for ever.
+fn wait_for_farewell(cluster: &RemoteCluster, id: ShardId) -> anyhow::Result<()> {
+    let (began, is_done) =
+        (Instant::now(), |it: &NodeStatus| it.has_closed_clients && it.remembered_transactions == 0);
+    while began.elapsed() < FAREWELL {
+        let status = cluster.status(ClusterStatus::TIMEOUT)?;
+        if status.nodes().flat_map(|node| &node.status).filter(|node| node.shard == id).all(is_done) {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}

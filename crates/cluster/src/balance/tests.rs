@@ -1,0 +1,108 @@
+use skein_data::{SLOTS, SlotMap};
+
+use super::*;
+
+const SHARD_BYTES: u64 = 1_000_000_000;
+
+/// `founding` shards with even data, and empty ones up to `shards`. Each of `samples` draws its slot.
+fn measured(
+    founding: u16,
+    shards: u16,
+    samples: u32,
+    mut draw: impl FnMut(&mut fastrand::Rng) -> u16,
+) -> Usage {
+    let (map, mut rng) = (SlotMap::even(founding), fastrand::Rng::with_seed(1));
+    let bytes = SHARD_BYTES * u64::from(founding) / u64::from(SLOTS);
+    let mut slots = Vec::from_iter((0..SLOTS).map(|slot| SlotUsage {
+        owner: map.owner(slot),
+        bytes,
+        ..SlotUsage::default()
+    }));
+    for _ in 0..samples {
+        let slot = &mut slots[usize::from(draw(&mut rng))];
+        (slot.samples, slot.keys_per_s) = (slot.samples + 1, slot.keys_per_s + 3.2);
+    }
+    Usage { slots, shards: (0..shards).collect() }
+}
+
+fn anywhere(rng: &mut fastrand::Rng) -> u16 {
+    rng.u16(..SLOTS)
+}
+
+/// The most data, the least data and the most load of any shard, as parts of the mean.
+fn extremes(usage: &Usage) -> [f64; 3] {
+    let all = Vec::from_iter(usage.shards.iter().map(|&shard| usage.of(shard)).filter(|it| it.0 > 0));
+    let parts = |values: Vec<f64>| {
+        let mean = values.iter().sum::<f64>() / values.len() as f64;
+        values.into_iter().map(move |value| value / mean)
+    };
+    let data = || parts(all.iter().map(|it| it.1 as f64).collect());
+    [
+        data().fold(0.0, f64::max),
+        data().fold(9.0, f64::min),
+        parts(all.iter().map(|it| it.2).collect()).fold(0.0, f64::max),
+    ]
+}
+
+/// Checks that the plan evens the shards out for good, and returns its moves and the shards' worth of data that it copies.
+#[track_caller]
+fn evened(usage: &Usage) -> (usize, f64) {
+    let plan = usage.rebalance();
+    let after = usage.after(&plan);
+    let [most, least, load] = extremes(&after);
+    assert!(most < 1.1 && least > 0.9 && load < 1.15, "{most} {least} {load}");
+    assert!(after.shards.iter().all(|&shard| after.of(shard).0 > 0));
+    assert_eq!(after.rebalance(), []);
+    (plan.len(), plan.iter().map(|it| it.bytes).sum::<u64>() as f64 / SHARD_BYTES as f64)
+}
+
+#[test]
+fn an_even_cluster_is_left_alone_however_few_its_samples() {
+    for samples in [0, 50, 1_000, 5_000, 100_000] {
+        assert_eq!(measured(8, 8, samples, anywhere).rebalance(), []);
+    }
+}
+
+#[test]
+fn new_shards_are_filled_by_few_moves_of_little_more_than_they_need() {
+    for (founding, shards, samples) in
+        [(1, 2, 0), (8, 12, 0), (8, 12, 50_000), (60, 61, 300_000), (60, 110, 300_000)]
+    {
+        let (moves, copied) = evened(&measured(founding, shards, samples, anywhere));
+        let needed = f64::from(founding) * f64::from(shards - founding) / f64::from(shards);
+        println!("{founding} to {shards}: {moves} moves, {:.3} of the least", copied / needed);
+        assert!(moves <= 2 * usize::from(shards) && copied < 1.05 * needed, "{moves} moves of {copied}");
+    }
+}
+
+#[test]
+fn busy_tags_on_one_shard_are_spread_without_its_other_data() {
+    let usage = measured(8, 8, 50_000, |rng| if rng.bool() { 31 * rng.u16(..64) } else { anywhere(rng) });
+    let (moves, copied) = evened(&usage);
+    println!("{moves} moves of {copied:.3}");
+    assert!(moves < 100 && copied < 0.2 && usage.hot_spots().is_empty(), "{moves} moves of {copied}");
+}
+
+#[test]
+fn a_lone_hot_slot_is_named_and_not_passed_around() {
+    let usage = measured(4, 4, 50_000, |_| 77);
+    assert_eq!((usage.hot_spots(), usage.rebalance()), (vec![(77, 1.0)], vec![]));
+
+    let usage = measured(4, 4, 50_000, |rng| if rng.bool() { 77 } else { anywhere(rng) });
+    let after = usage.after(&usage.rebalance());
+    assert!(after.slots[77].owner == 0 && after.of(0).2 < usage.of(0).2 && after.hot_spots().len() == 1);
+    assert_eq!(after.rebalance(), []);
+}
+
+#[test]
+fn a_drained_shard_fills_the_lightest_others_and_nothing_else_moves() {
+    for (shards, targets) in [(5, vec![0, 1, 3, 4]), (6, vec![5])] {
+        let usage = measured(5, shards, 0, anywhere);
+        let plan = usage.drain(2);
+        let mut takers = Vec::from_iter(plan.iter().filter(|it| it.slots.len() > 1).map(|it| it.to));
+        takers.sort_unstable();
+        let after = usage.after(&plan);
+        assert!(takers == targets && plan.iter().all(|it| it.from == 2), "{plan:?}");
+        assert!(after.of(2).0 == 0 && extremes(&after)[0] < 1.01);
+    }
+}
