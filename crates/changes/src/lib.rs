@@ -51,8 +51,9 @@ impl Directory {
         shard < self.shards && !self.nodes.contains_key(&shard)
     }
 
-    /// The nodes that hold the shard's changes.
+    /// The nodes that hold the shard's changes. Those of removed shards are with the first that is left.
     pub fn holders(&self, shard: ShardId) -> &[String] {
-        self.nodes.get(&shard).map_or(&[], Vec::as_slice)
+        let heirs = self.nodes.values().next().filter(|_| self.is_removed(shard));
+        self.nodes.get(&shard).or(heirs).map_or(&[], Vec::as_slice)
     }
 }

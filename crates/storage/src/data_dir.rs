@@ -178,7 +178,7 @@ impl DataDir {
 
     /// Opens its change log.
     pub fn change_log(&self) -> crate::ChangeLog {
-        crate::ChangeLog::open(&self.path)
+        crate::ChangeLog::open(self.path.join(crate::change_log::FOLDER))
     }
 
     /// Its reserve of disk space.

@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 
 use anyhow::ensure;
 use skein_client::feed::{Cursor, Event, Feed, Source};
+use skein_cluster::RemoteCluster;
 use skein_data::MAX_PATTERN_BYTES;
 use skein_terminal::interrupt::Interrupt;
 
@@ -33,13 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.pattern.as_ref().is_none_or(|it| it.len() <= MAX_PATTERN_BYTES),
         "--match takes at most {MAX_PATTERN_BYTES} bytes"
     );
-    let target = args.target.find()?;
-    let cluster = target.remote();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(async {
-        let mut source =
-            Source::at(cluster.config.nodes().map(|(_, node)| &node.http), cluster.credentials.clone())
-                .await?;
+    with_source(args.target.find()?.remote(), async |mut source| {
         if let Some(name) = &args.name {
             source = source.named(name)?;
         }
@@ -52,7 +47,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         let feed = args.pattern.iter().fold(Feed::new(source.read(cursor)), Feed::matching);
         follow(feed, first).await
-    });
+    })
+}
+
+/// Runs `work` on the cluster's changes.
+pub(super) fn with_source<T>(
+    cluster: &RemoteCluster,
+    work: impl AsyncFnOnce(Source) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let source = Source::at(cluster.config.nodes().map(|(_, node)| &node.http), cluster.credentials.clone());
+    let result = runtime.block_on(async { work(source.await?).await });
     // Dropping it would wait for name lookups, which have no timeout.
     runtime.shutdown_background();
     result

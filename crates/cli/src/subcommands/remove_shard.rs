@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use skein_cluster::{ClusterStatus, NodeStatus, RemoteCluster, Target, update_folder};
 use skein_data::{RosterChange, ShardId};
 
+use super::feed::with_source;
 use super::move_slots::{Pace, carry_out};
 use crate::options::TargetArgs;
 
@@ -34,6 +35,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster.resize(&RosterChange::Leave(id))?;
         say_err!("Shard {id} has no slots, and sends its clients away.\n");
         wait_for_farewell(&cluster, id)?;
+        with_source(&cluster, async |source| Ok(source.hand_over(id).await?))
+            .context("cannot save its recent changes for feeds and backups")?;
         cluster.resize(&RosterChange::Remove(id))?;
     }
     if let Some(dir) = &args.target.dir {

@@ -11,6 +11,7 @@ mod contention;
 mod deployment;
 mod disks;
 mod failover;
+mod feed;
 mod folders;
 mod foreign;
 mod founding;

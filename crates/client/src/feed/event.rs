@@ -65,7 +65,7 @@ impl Feed {
         Ok(events)
     }
 
-    /// The transactions of a pipeline may have been committed as one batch. Each gets its own event.
+    /// Pipelined transactions with tokens or conditions may have been committed as one batch. Each gets its own event.
     fn split(&self, commit: Commit, events: &mut Vec<Event>) {
         let (cursor, flushes) = (commit.cursor.clone(), commit.flushes());
         let mut edits = commit.into_edits();

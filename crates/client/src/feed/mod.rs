@@ -24,6 +24,7 @@
 
 mod error;
 mod event;
+mod hand_over;
 mod reader;
 mod replicas;
 mod source;

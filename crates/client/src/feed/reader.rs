@@ -203,7 +203,8 @@ impl Poller {
         let (earlier, heard) = self.last;
         // A replica that falls behind shows in the shard's time, which passes more slowly in its frames.
         let keeps_up = || 2 * u128::from(last.now_ms.abs_diff(earlier.now_ms)) >= heard.elapsed().as_millis();
-        if !want.is_past(last.to) && (body.len() as u64 >= ENOUGH_BYTES || keeps_up()) {
+        let is_over = !last.has_slots && self.shared.nodes.directory().is_removed(self.replicas.shard);
+        if is_over || (!want.is_past(last.to) && (body.len() as u64 >= ENOUGH_BYTES || keeps_up())) {
             (self.last, self.trouble, self.replicas.failures) = ((last, Instant::now()), None, 0);
         } else if heard.elapsed() > STALLED_AFTER {
             return Err(Miss::Passing("it commits nothing".to_owned()));

@@ -36,7 +36,7 @@ pub(super) struct Nodes {
     directory: Mutex<Arc<Directory>>,
 }
 
-async fn call(
+pub(super) async fn call(
     connection: &mut Option<HttpConnection>,
     (address, credentials): (&str, Option<&Credentials>),
     (method, path, body): (Method, &str, Bytes),

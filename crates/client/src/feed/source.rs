@@ -17,7 +17,7 @@ use super::replicas::{Miss, Nodes, Replicas};
 use crate::{Command, Connection, Credentials};
 
 /// How long a start waits for a node or a shard that does not answer.
-const START_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const START_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The next seed is asked too if the earlier ones have not answered by then.
 const SEED_DELAY: Duration = Duration::from_millis(50);

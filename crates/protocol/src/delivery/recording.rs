@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use skein_data::ShardState;
+use skein_data::{Ownership, ShardState};
 
 use super::{Entry, Env, Scheduler, TxnTable};
 use crate::context::Context;
@@ -81,7 +81,11 @@ impl Recording {
         }
         let state = &table.shard_state;
         if !self.slots.as_ref().is_some_and(|known| Arc::ptr_eq(known, state)) {
-            next.has_slots = cx.founding_slots.with_all(&state.moved).slots(cx.me.shard).next().is_some();
+            next.has_slots = Ownership::new(cx.me.shard, &cx.founding_slots, ShardState::clone(state))
+                .map()
+                .slots(cx.me.shard)
+                .next()
+                .is_some();
             self.slots = Some(state.clone());
         }
         (next.origin, next.now_ms, next.unix_ms) =

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Path, State};
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use skein_changes::{Directory, Head, Want, is_reader_name};
@@ -13,6 +14,7 @@ use skein_data::ShardId;
 use skein_protocol::{Role, Stretch, Tick};
 use skein_storage::ChangeLog;
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::clock;
@@ -25,6 +27,8 @@ const TICK_AGAIN: (Duration, u32) = (Duration::from_millis(250), 60);
 /// How often it looks whether its tick has been applied.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
+const MAX_FILE_BYTES: usize = 1 << 30;
+
 type Failure = (StatusCode, &'static str);
 
 pub(super) fn routes() -> Router<Arc<Observer>> {
@@ -33,6 +37,11 @@ pub(super) fn routes() -> Router<Arc<Observer>> {
         .route("/changes/{cluster}/{shard}/tick/{at_least}", post(tick))
         .route("/changes/{cluster}/{shard}/mark/{shards}", post(mark))
         .route("/changes/{cluster}/{shard}/read/{above}/{after}/{at_least}/{reader}/{position}", get(read))
+        .route("/changes/{cluster}/{shard}/file/{number}", get(file))
+        .route(
+            "/inherit/{cluster}/{shard}/{number}",
+            post(inherit).layer(DefaultBodyLimit::max(MAX_FILE_BYTES)),
+        )
 }
 
 fn encoded(value: &impl serde::Serialize) -> Vec<u8> {
@@ -65,6 +74,51 @@ fn log_of(node: &Observer, cluster: u64, shard: ShardId) -> Result<Arc<ChangeLog
     let has_recovered = node.stats.loop_stats.lock().role() != Role::Recovering;
     let log = node.disk.changes.get().filter(|_| has_recovered);
     log.cloned().ok_or((StatusCode::SERVICE_UNAVAILABLE, "this node is recovering\n"))
+}
+
+/// The same, or the log that it has inherited from a removed shard.
+async fn any_log_of(node: &Observer, cluster: u64, shard: ShardId) -> Result<Arc<ChangeLog>, Failure> {
+    let is_removed = || node.membership.current().shards.get(usize::from(shard)).is_some_and(|it| it.removed);
+    if shard == node.membership.me.shard || !is_removed() {
+        return log_of(node, cluster, shard);
+    }
+    let own = log_of(node, cluster, node.membership.me.shard)?;
+    spawn_blocking(move || own.inherited(shard))
+        .await
+        .ok()
+        .flatten()
+        .ok_or((StatusCode::GONE, "they are gone\n"))
+}
+
+/// The next file of a log and then its number, or nothing after the last.
+async fn file(
+    State(node): State<Arc<Observer>>,
+    Path((cluster, shard, number)): Path<(u64, ShardId, u64)>,
+) -> Result<Vec<u8>, Failure> {
+    let log = any_log_of(&node, cluster, shard).await?;
+    let Some((number, mut contents)) = on_disk(move || log.file_from(number)).await? else {
+        return Ok(Vec::new());
+    };
+    contents.extend(number.to_le_bytes());
+    Ok(contents)
+}
+
+async fn inherit(
+    State(node): State<Arc<Observer>>,
+    Path((cluster, shard, number)): Path<(u64, ShardId, u64)>,
+    contents: Bytes,
+) -> Result<(), Failure> {
+    let own = log_of(&node, cluster, node.membership.me.shard)?;
+    on_disk(move || own.inherit(shard, number, &contents)).await
+}
+
+async fn on_disk<T: Send + 'static>(
+    work: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+) -> Result<T, Failure> {
+    let result = spawn_blocking(work).await.unwrap_or_else(|error| Err(error.into()));
+    result
+        .inspect_err(|error| tracing::warn!(%error, "cannot copy a change log"))
+        .or(Err((StatusCode::SERVICE_UNAVAILABLE, "its disk has failed\n")))
 }
 
 /// Answers once a tick that was logged after the request came has been applied here.
@@ -102,10 +156,10 @@ async fn mark(
     log_of(&node, cluster, shard)?;
     let shards: Option<Vec<ShardId>> = list.split(',').map(|shard| shard.parse().ok()).collect();
     let shards = shards.filter(|shards| shards.is_sorted_by(|one, next| one < next));
-    let (shards, known) =
-        (shards.ok_or((StatusCode::BAD_REQUEST, "list the shards in order\n"))?, directory(&node));
-    if shards.iter().any(|&shard| known.is_removed(shard)) {
-        return Err((StatusCode::GONE, "one of these shards has been removed\n"));
+    let shards = shards.ok_or((StatusCode::BAD_REQUEST, "list the shards in order\n"))?;
+    let map = node.stats.loop_stats.lock().slots.clone();
+    if map.is_some_and(|map| shards.iter().any(|&shard| shard < map.shards() && !map.is_active(shard))) {
+        return Err((StatusCode::GONE, "one of these shards is being removed\n"));
     }
     let (reply, replied) = oneshot::channel();
     node.event_loop.post(Mail::Mark(shards, reply));
@@ -127,20 +181,22 @@ async fn read(
         u64,
     )>,
 ) -> Result<(StatusCode, Vec<u8>), Failure> {
-    let log = log_of(&node, cluster, shard)?;
+    let log = any_log_of(&node, cluster, shard).await?;
     if !is_reader_name(&reader) {
         return Err((StatusCode::BAD_REQUEST, "that cannot name a reader\n"));
     }
     let (reached, now_us) = (log.reached(), clock::monotonic_us());
     node.readers.note(reader, position, now_us);
-    if node.readers.needs_tick(at_least, reached.map_or(0, |last| last.to.highest), now_us) {
+    if shard == node.membership.me.shard
+        && node.readers.needs_tick(at_least, reached.map_or(0, |last| last.to.highest), now_us)
+    {
         post_tick(&node, at_least, 0);
     }
     let no_blocks = || reached.map(|last| Head::encode(Stretch { from: last.to, ..last }, &[]));
     let want = Want { above, after };
     let frames = match reached {
         Some(last) if want.is_past(last.to) => Some(Vec::new()),
-        _ => tokio::task::spawn_blocking(move || log.read(want)).await.ok().and_then(Result::ok),
+        _ => spawn_blocking(move || log.read(want)).await.ok().and_then(Result::ok),
     };
     let status = if frames.is_some() { StatusCode::OK } else { StatusCode::GONE };
     let body = frames.filter(|frames| !frames.is_empty()).or_else(no_blocks);

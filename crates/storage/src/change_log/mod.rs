@@ -3,12 +3,17 @@
 //! No commit depends on it. It is synced only before a checkpoint is saved, since a restart applies the log from there and so writes
 //! the rest again, to a new file. Any failure leaves a gap, and readers then turn to another replica.
 
-use std::collections::VecDeque;
+mod inherited;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use skein_changes::{ENOUGH_BYTES, Head, Want};
+use skein_data::ShardId;
 use skein_env::fs::{self, File};
 use skein_env::sync::Mutex;
 use skein_format::{Edge, Stretch};
@@ -28,6 +33,7 @@ pub struct ChangeLog {
     state: Mutex<State>,
     /// Only the writer uses it.
     open_file: Mutex<Option<(u64, File)>>,
+    inherited: Mutex<BTreeMap<ShardId, inherited::Inherited>>,
 }
 
 /// The change log lacks some of what a reader wants.
@@ -75,10 +81,12 @@ fn read_head(file: &File, offset: u64, file_bytes: u64) -> Option<(Head, u64)> {
 }
 
 impl ChangeLog {
-    /// Finds the files in the node's folder `data`. It makes none before the first [`append`](Self::append).
-    pub(crate) fn open(data: &Path) -> Self {
+    /// Finds the files in `folder`. It makes nothing before the first [`append`](Self::append).
+    pub(crate) fn open(folder: PathBuf) -> Self {
         let state = State { room_bytes: u64::MAX, keep_ms: u64::MAX, ..State::default() };
-        let log = Self { folder: data.join(FOLDER), state: state.into(), open_file: None.into() };
+        let log =
+            Self { folder, state: state.into(), open_file: None.into(), inherited: BTreeMap::new().into() };
+        log.find_inherited();
         let mut numbers = files::numbers(&log.folder).unwrap_or_default();
         numbers.sort_unstable();
         for number in numbers {
@@ -97,7 +105,7 @@ impl ChangeLog {
     }
 
     fn path(&self, number: u64) -> PathBuf {
-        files::numbered(&self.folder, number, "changes")
+        files::numbered(&self.folder, number, FOLDER)
     }
 
     /// Adds a frame with these encoded changes, or leaves a gap.
@@ -188,6 +196,7 @@ impl ChangeLog {
         let obsolete = std::mem::take(&mut state.obsolete);
         drop(state);
         obsolete.into_iter().for_each(|number| files::remove(&self.path(number)));
+        self.trim_inherited(if room_bytes == 0 { 0 } else { keep_ms });
     }
 
     /// The last stretch that this process has applied, while the shard records.
@@ -230,14 +239,18 @@ impl ChangeLog {
         Ok(frames)
     }
 
-    fn find_frames(&self, number: u64, bytes: u64) {
+    /// Indexes a file, and returns its last stretch.
+    fn find_frames(&self, number: u64, bytes: u64) -> Option<Stretch> {
+        let mut last = None;
         let (file, mut ends, mut offset) = (File::open(self.path(number)).ok(), Vec::new(), 0);
         while let Some((head, frame_bytes)) = file.as_ref().and_then(|file| read_head(file, offset, bytes)) {
             offset += frame_bytes;
             ends.push((head.stretch.to, offset));
+            last = Some(head.stretch);
         }
         if let Some(segment) = self.state.lock().segments.iter_mut().find(|it| it.number == number) {
             segment.ends = Some(ends);
         }
+        last
     }
 }

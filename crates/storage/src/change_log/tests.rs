@@ -1,0 +1,87 @@
+use skein_changes::Frame;
+use skein_env::sim::{Disk, Fill};
+
+use super::*;
+
+/// Block `index`, which has the timestamp `10 * index` and is logged after as many seconds.
+fn block(index: u64) -> Stretch {
+    let edge = |index| Edge { index, highest: 10 * index };
+    Stretch { from: edge(index - 1), to: edge(index), now_ms: 1_000 * index, ..Stretch::default() }
+}
+
+/// The blocks that a reader gets after this one.
+fn read_all(log: &ChangeLog, mut after: u64) -> Result<Vec<u64>, Gap> {
+    let mut blocks = Vec::new();
+    while let Some(frame) = Frame::take(&mut &log.read(Want { above: 0, after })?[..]) {
+        after = frame.stretch.to.index;
+        blocks.push(after);
+    }
+    Ok(blocks)
+}
+
+#[test]
+fn a_restart_writes_a_torn_end_again_and_a_snapshot_leaves_a_gap() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = ChangeLog::open(folder.path().into());
+    (1..=5).for_each(|index| log.append(block(index), &[]));
+    let bytes = fs::read(log.path(0)).unwrap();
+    fs::write(log.path(0), &bytes[..bytes.len() - 3]).unwrap();
+
+    let log = ChangeLog::open(folder.path().into());
+    (4..=6).for_each(|index| log.append(block(index), &[]));
+    assert_eq!(read_all(&log, 0), Ok(vec![1, 2, 3, 4, 5, 6]));
+    log.append(block(9), &[]);
+    assert_eq!([read_all(&log, 5), read_all(&log, 8)], [Err(Gap), Ok(vec![9])]);
+    assert!(
+        log.read(Want { above: 80, after: 0 }).is_ok() && log.read(Want { above: 79, after: 0 }).is_err()
+    );
+}
+
+#[test]
+fn it_keeps_its_time_unless_it_lacks_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = ChangeLog::open(folder.path().into());
+    for index in 1..=200 {
+        log.append(block(index), &[]);
+        log.trim(60_000, u64::MAX);
+    }
+    assert_eq!(
+        [read_all(&log, 139).map(|blocks| blocks.len()), read_all(&log, 130).map(|_| 0)],
+        [Ok(61), Err(Gap)]
+    );
+    log.trim(60_000, log.bytes() / 2);
+    assert_eq!([read_all(&log, 180).is_ok(), read_all(&log, 160).is_ok()], [true, false]);
+    log.trim(60_000, 0);
+    log.append(block(201), &[]);
+    assert_eq!((read_all(&log, 200), fs::read_dir(folder.path()).unwrap().count()), (Err(Gap), 0));
+}
+
+#[test]
+fn a_write_that_fails_is_a_gap() {
+    let disk = Disk::new("/changes", 0);
+    disk.mount();
+    let log = ChangeLog::open(disk.root().join(FOLDER));
+    log.append(block(1), &[]);
+    disk.set_fill(Some(Fill::Leaving(0)));
+    log.append(block(2), &[0; 100_000]);
+    disk.set_fill(None);
+    log.append(block(3), &[]);
+    assert_eq!([read_all(&log, 0), read_all(&log, 2)], [Err(Gap), Ok(vec![3])]);
+}
+
+#[test]
+fn an_inherited_log_outlasts_a_restart_but_not_its_time() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [leaving, heir] = folders.each_ref().map(|folder| ChangeLog::open(folder.path().into()));
+    (3..=4).for_each(|index| leaving.append(block(index), &[]));
+    let (number, contents) = leaving.file_from(0).unwrap().unwrap();
+    heir.inherit(7, number, &contents).unwrap();
+    assert!(leaving.file_from(number + 1).unwrap().is_none());
+
+    let heir = ChangeLog::open(folders[1].path().into());
+    heir.trim(600_000, u64::MAX);
+    let log = heir.inherited(7).unwrap();
+    assert_eq!([read_all(&log, 1), read_all(&log, 2)], [Err(Gap), Ok(vec![3, 4])]);
+    heir.trim(0, u64::MAX);
+    assert!(ChangeLog::open(folders[1].path().into()).inherited(7).is_none());
+}
