@@ -19,6 +19,7 @@ jobs:
         with: { go-version: "1.26", cache: false }
       - uses: actions/setup-node@v4
         with: { node-version: 20 }
+      - uses: mamba-org/setup-micromamba@v2
       - run: rustup toolchain install
       - uses: Swatinem/rust-cache@v2
       - run: .ci/run

@@ -193,6 +193,9 @@ impl Merge {
             }
             return Ok(None);
         };
+        if first.restores {
+            return Err(NewOrigin);
+        }
         if let Some(target) =
             first.flip.map(|flip| flip.to).filter(|target| !self.shards.contains_key(target))
         {

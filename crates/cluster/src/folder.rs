@@ -18,9 +18,10 @@ pub const CONFIG_FILE: &str = "cluster.toml";
 const ADMIN: &str = "admin";
 
 /// One user for each role, so that nobody needs more rights than they use.
-const FIRST_USERS: [(&str, Rights); 4] = [
+const FIRST_USERS: [(&str, Rights); 5] = [
     (ADMIN, Rights::Admin),
     ("app", Rights::ReadWrite),
+    ("backup", Rights::Backup),
     ("reader", Rights::ReadOnly),
     ("monitor", Rights::Monitor),
 ];

@@ -132,7 +132,7 @@ impl Op {
             Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
             Self::Inspect(_) => true,
             // A full shard must still be able to give slots away.
-            Self::Control(control) => !matches!(control.action, ControlOp::Load { .. }),
+            Self::Control(control) => !matches!(control.action, ControlOp::Load { .. } | ControlOp::Fill(..)),
             Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
             _ => false,
         }

@@ -34,6 +34,8 @@ pub struct DiskState {
     pub changes: OnceLock<Arc<ChangeLog>>,
     /// For how long that keeps changes. The host sets it.
     pub keep_changes_ms: AtomicU64,
+    /// The store, if the host serves backups from it.
+    pub store: OnceLock<skein_storage::Reader>,
 }
 
 impl DiskState {

@@ -17,6 +17,7 @@ mod history;
 mod ids;
 mod message;
 mod part;
+mod piece;
 mod prefetched;
 mod save;
 mod stretch;
@@ -37,6 +38,7 @@ pub use ids::{
 };
 pub use message::*;
 pub use part::{AnnouncedReplies, OtherParts, Packed, PreparedPart};
+pub use piece::{PieceFrame, PieceSource};
 pub use prefetched::{Prefetched, PrefetchedView};
 pub use save::{Receipt, Save};
 pub use stretch::{Edge, Stretch, Tick};

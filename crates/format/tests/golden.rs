@@ -18,6 +18,9 @@ fn every_type_is_encoded_as_its_golden_file_says() {
         .stored::<Part>()
         .stored::<TxnTable>()
         .stored::<Outcome>()
+        // Backups hold these.
+        .stored::<skein_data::Change>()
+        .stored::<skein_format::PieceSource>()
         .sent::<Message>()
         .check("tests/golden");
 }

@@ -91,6 +91,8 @@ pub struct NodeStatus {
     pub moved_slots: Vec<SlotRange>,
     /// The move that its shard takes part in.
     pub moving: Option<Move>,
+    /// How far its shard is in being filled from a backup.
+    pub restore: skein_data::RestoreStage,
     /// The slots whose rows its shard has yet to delete.
     pub leftovers: Vec<Leftovers>,
     /// Its work in the last half second.

@@ -136,7 +136,7 @@ pub enum Event {
     Moved(Result<MoveReport, MoveError>),
     /// This request gets no reply, for its outcome has gone with a removed shard. Its client must be disconnected. This is always reported.
     Unanswerable(Ticket),
-    /// The [mark](crate::Replica::make_mark) with this number has been made at this counter, or has failed. This is always reported.
+    /// The mark or [other control](crate::Replica::run_for_tool) with this number has committed at this counter, or has failed. This is always reported.
     Marked(u64, Option<u64>),
     /// These [waiters](crate::Replica::handle_wait) should try again.
     Woken(Vec<WaiterId>),

@@ -1,6 +1,7 @@
 //! Each subcommand has a file of its own, with its arguments and its printing.
 
 mod add_shard;
+mod backup;
 mod bench;
 mod bootstrap;
 mod confirm_not_restored;
@@ -18,6 +19,7 @@ mod node;
 mod rebalance;
 mod remove_shard;
 mod replace;
+mod restore;
 mod status;
 mod unsafe_recover;
 mod up;
@@ -49,6 +51,16 @@ pub enum Command {
     Hot(QueryArgs),
     /// Copy the keys of an RDB file, of JSON lines, or of a running Redis, Valkey or Skein into a cluster
     Import(import::Args),
+    /// Print all keys as they are at one moment, a line of JSON each
+    Export(backup::ExportArgs),
+    /// Back up a cluster to a folder or to S3, while it keeps serving
+    Backup(backup::Args),
+    /// Fill a new cluster from a backup
+    Restore(restore::Args),
+    /// Read all backups in a place, and show what they can restore
+    VerifyBackup(backup::VerifyArgs),
+    /// Delete old backups
+    PruneBackup(backup::PruneArgs),
     /// Print every transaction that changes anything as a line of JSON, in a serial order, until stopped
     Feed(feed::Args),
     /// Inject or remove a fault on one node of a cluster on this machine
@@ -93,6 +105,11 @@ impl Command {
             Self::Stuck(args) => diagnostics::stuck(args),
             Self::Hot(args) => diagnostics::hot(args),
             Self::Import(args) => import::run(args),
+            Self::Export(args) => backup::export(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Restore(args) => restore::run(args),
+            Self::VerifyBackup(args) => backup::verify(args),
+            Self::PruneBackup(args) => backup::prune(args),
             Self::Feed(args) => feed::run(args),
             Self::Fault(args) => fault::run(args),
             Self::Format(args) => format::run(args),

@@ -59,6 +59,12 @@ impl Cluster {
         cluster
     }
 
+    /// Takes charge of a cluster that a command has started in `scratch`.
+    pub fn adopt(local: LocalCluster, ports: Ports, scratch: TempDir) -> Self {
+        let local = local.with_program(SKEIN);
+        Self { _guard: local.guard().unwrap(), local, _ports: ports, scratch }
+    }
+
     pub fn ids(&self) -> Vec<&str> {
         self.local.config().nodes().map(|(_, node)| node.id.as_str()).collect()
     }

@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "in a test's helper too, a panic is the right way to fail")]
 
 mod access;
+mod backup;
 mod bench;
 mod commands;
 mod contention;

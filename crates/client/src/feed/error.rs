@@ -14,7 +14,7 @@ pub enum FeedError {
     Gap(ShardId),
     /// A shard has been recovered by force since the cursor was made, and may have lost transactions that were read.
     #[error(
-        "a shard was recovered by force since this cursor, and may have lost commits; copy the data anew, and start without a cursor"
+        "since this cursor the cluster was restored, or a shard was recovered by force and may have lost commits; copy the data anew, and start without a cursor"
     )]
     NewOrigin,
     /// The cursor is another cluster's. A restored cluster is another one too.

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::executor::format_integer;
 use crate::{
-    Blob, Control, ControlOp, Handover, Key, Part, Record, Space, Timestamp, TokenWindow, Value, Verdict,
-    Version, View, Write,
+    Blob, Control, ControlOp, Handover, Key, Part, Record, RestoreStage, Space, Timestamp, TokenWindow,
+    Value, Verdict, Version, View, Write,
 };
 
 /// What one transaction, or one batch, has changed on one shard. The rows that a move copies and deletes are no change.
@@ -31,6 +31,8 @@ pub struct Change {
     pub flushes: bool,
     /// It has given these slots to another shard, whose epoch for them is the timestamp. Both shards record that.
     pub flip: Option<Handover>,
+    /// It has ended a restore, whose rows are in no change. No reader can go on from before it.
+    pub restores: bool,
     /// What it has done to keys, in order.
     pub edits: Vec<Edit>,
     /// The writes that do not follow from the edits.
@@ -113,6 +115,9 @@ impl Change {
             ..Self::default()
         };
         if let Some(Control { handover, action }) = part.control() {
+            if matches!(action, ControlOp::Restore { next: RestoreStage::Restored(_), .. }) {
+                return edits::is_applied(verdicts).then_some(Self { restores: true, ..change });
+            }
             let flips = matches!(action, ControlOp::Flip { .. }) && edits::is_applied(verdicts);
             return flips.then_some(Self { flip: Some(*handover), ..change });
         }

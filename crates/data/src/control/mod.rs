@@ -1,5 +1,6 @@
 //! The steps of a move of slots.
 
+mod restore;
 mod rows;
 
 use std::ops::RangeInclusive;
@@ -7,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::restore::{Moment, RestoreStage};
 pub use self::rows::{Export, Exported, Rows, RowsBuilder};
 use crate::{MapChanges, ShardId, Timestamp};
 
@@ -93,6 +95,18 @@ pub enum ControlOp {
     Resize(Arc<MapChanges>, Vec<ShardId>),
     /// At `handover.from`: takes a roster that has been decided. Only a shard that is new, leaving or has lost commits needs that.
     AdoptRoster(Arc<MapChanges>),
+    /// At all shards: takes a restore to its next stage, and outputs its counter.
+    Restore {
+        /// All shards.
+        shards: Vec<ShardId>,
+        /// The stage.
+        next: RestoreStage,
+        /// The backup may lack the tokens that were sent before this.
+        token_floor_ms: u64,
+    },
+    /// At `handover.to`: stores rows of the moment that it is being filled with, and outputs its counter. Their deadlines are Unix times. A
+    /// moment has one record for each key, so any fill may be repeated. Keys must come no later than their pages.
+    Fill(Moment, Rows),
 }
 
 impl Control {
@@ -109,6 +123,34 @@ impl Control {
         matches!(self.action, ControlOp::Mark(_))
     }
 
+    /// A [stage](ControlOp::Restore) of a restore.
+    pub fn restore(shards: Vec<ShardId>, next: RestoreStage, token_floor_ms: u64) -> Self {
+        Self { action: ControlOp::Restore { shards, next, token_floor_ms }, ..Self::mark(Vec::new()) }
+    }
+
+    /// A [fill](ControlOp::Fill) with rows of these slots.
+    pub fn fill(shard: ShardId, slots: RangeInclusive<u16>, moment: Moment, rows: Rows) -> Self {
+        let handover = Handover { first: *slots.start(), last: *slots.end(), from: shard, to: shard };
+        Self { handover, action: ControlOp::Fill(moment, rows) }
+    }
+
+    /// Whether a tool has asked for it, and waits for its counter.
+    pub fn is_for_a_tool(&self) -> bool {
+        matches!(self.action, ControlOp::Mark(_) | ControlOp::Restore { .. } | ControlOp::Fill(..))
+    }
+
+    /// Whether it is a step of a restore that every replica can run. Those come from outside.
+    pub fn is_sound_restore(&self) -> bool {
+        match &self.action {
+            ControlOp::Restore { shards, next, token_floor_ms } => {
+                shards.is_sorted_by(|a, b| a < b)
+                    && *self == Self::restore(shards.clone(), *next, *token_floor_ms)
+            }
+            ControlOp::Fill(_, rows) => rows.are_records_of(self.handover.slots()),
+            _ => false,
+        }
+    }
+
     /// Its destinations.
     pub fn shards(&self) -> Vec<ShardId> {
         let Handover { from, to, .. } = self.handover;
@@ -117,6 +159,8 @@ impl Control {
             ControlOp::AdoptRoster(_) => vec![from],
             ControlOp::Load { .. } => vec![to],
             ControlOp::Mark(ref shards) | ControlOp::Resize(_, ref shards) => shards.clone(),
+            ControlOp::Restore { ref shards, .. } => shards.clone(),
+            ControlOp::Fill(..) => vec![to],
             ControlOp::Cancel(_, shard) => vec![shard],
             ControlOp::Seal(_) | ControlOp::Drop { .. } | ControlOp::Adopt(_) => vec![from],
         }
@@ -129,6 +173,7 @@ impl Control {
         match self.action {
             ControlOp::Seal(_) | ControlOp::Adopt(_) => Some(self.handover.slots()),
             ControlOp::Mark(_) => Some(self.handover.slots()),
+            ControlOp::Restore { .. } => Some(self.handover.slots()),
             ControlOp::Cancel(_, shard) if shard == self.handover.from => Some(self.handover.slots()),
             _ => None,
         }
@@ -137,7 +182,9 @@ impl Control {
     /// The rows that it writes or deletes.
     pub fn rows(&self) -> Option<&Rows> {
         match &self.action {
-            ControlOp::Load { rows, .. } | ControlOp::Drop { rows, .. } => Some(rows),
+            ControlOp::Load { rows, .. } | ControlOp::Drop { rows, .. } | ControlOp::Fill(_, rows) => {
+                Some(rows)
+            }
             _ => None,
         }
     }

@@ -37,6 +37,20 @@ impl Rows {
         };
         (0..self.count).map(next).collect()
     }
+
+    /// Whether they can be unpacked, and are all keys, tokens and pages of these slots.
+    pub(super) fn are_records_of(&self, slots: RangeInclusive<u16>) -> bool {
+        let check = |rest, _| {
+            let ((key, record), rest) = postcard::take_from_bytes::<(Key, Option<Record>)>(rest).ok()?;
+            let is_named = match key.space {
+                Space::Data | Space::Token => true,
+                Space::Page => key.name.len() >= size_of::<u32>(),
+                _ => false,
+            };
+            (is_named && record.is_some() && slots.contains(&key.moves_with()?)).then_some(rest)
+        };
+        (0..self.count).try_fold(&self.packed[..], check).is_some_and(<[u8]>::is_empty)
+    }
 }
 
 impl fmt::Debug for Rows {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Control, ControlOp, Handover, Key, MoveId, Part, Rejection, Roster, ShardId, SlotMap, SlotRange,
-    Timestamp, TokenWindow, Verdict, slot_of,
+    Control, ControlOp, Handover, Key, MoveId, Part, Rejection, RestoreStage, Roster, ShardId, SlotMap,
+    SlotRange, Timestamp, TokenWindow, Verdict, slot_of,
 };
 
 /// What a shard's log says about slots. The default is that of a cluster in which none has ever moved. This is a stored format.
@@ -23,6 +23,8 @@ pub struct ShardState {
     pub token_floor_ms: u64,
     /// The cluster's shards.
     pub roster: Arc<Roster>,
+    /// How far it is in being filled from a backup.
+    pub restore: RestoreStage,
 }
 
 /// A move, as one of its two shards knows it.
@@ -86,6 +88,9 @@ impl Ownership {
 
     /// The slots from `slot` on that are served and have its epoch, unless it is not served.
     pub fn served_from(&self, slot: u16) -> Option<SlotRange> {
+        if self.state.restore.is_closed() {
+            return None;
+        }
         let range = Some(*self.map.range_of(slot)).filter(|range| range.owner == self.shard)?;
         let last = match self.sealed() {
             Some(sealed) if sealed.contains(&slot) => return None,
@@ -102,7 +107,9 @@ impl Ownership {
         let keys = part.claimed_keys().filter(move |&key: &&Key| last.replace(key) != Some(key));
         let is_unserved =
             move |&slot: &u16| self.served_from(slot).is_none_or(|it| it.epoch.counter >= clock);
-        keys.map(|key| slot_of(&key.name)).filter(is_unserved)
+        // A flush names no key, and would remove what a restore has loaded so far.
+        let flushed = (self.state.restore.is_closed() && part.flushes()).then_some(0);
+        keys.map(|key| slot_of(&key.name)).filter(is_unserved).chain(flushed)
     }
 
     /// Whether a part that arrives now may run here.
@@ -157,6 +164,17 @@ impl Ownership {
         let named = |id: &MoveId| self.state.moving.filter(|moving| moving.id == *id);
         let fits = match action {
             ControlOp::Mark(_) => true,
+            ControlOp::Restore { shards, next, .. } => {
+                self.state.restore.leads_to(*next)
+                    && self.state.moving.is_none()
+                    && !self.has_shards_beyond(shards)
+            }
+            ControlOp::Fill(moment, _) => {
+                self.state.restore == RestoreStage::Filling(*moment)
+                    && self.map.has(&slots, handover.to)
+                    && self.owns(slots)
+            }
+            ControlOp::Begin | ControlOp::Resize(..) if self.state.restore.is_closed() => false,
             ControlOp::Resize(next, _) if next.roster.is_closed(self.shard) && !self.is_empty() => false,
             ControlOp::Resize(next, _) | ControlOp::AdoptRoster(next) => {
                 self.state.roster.version() < next.roster.version()
@@ -216,6 +234,10 @@ impl Ownership {
                 self.map = self.map.with_roster(&next.roster);
                 self.learn(&self.news_in(&self.map.with_all(&next.moved)).1);
             }
+            ControlOp::Restore { next, token_floor_ms, .. } => {
+                (state.restore, state.token_floor_ms) = (next, token_floor_ms.max(state.token_floor_ms))
+            }
+            ControlOp::Fill(..) => {}
             ControlOp::Drop { ends, .. } => {
                 state.leftovers.retain(|left| Some(*left) != ends.map(|id| Leftovers { id, first, last }))
             }

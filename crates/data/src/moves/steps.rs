@@ -17,6 +17,9 @@ impl Control {
     pub fn outputs(&self, window: TokenWindow, timestamp: Timestamp) -> Vec<(u32, Output)> {
         match self.action {
             ControlOp::Begin | ControlOp::Mark(_) => vec![(0, Output::Integer(timestamp.counter as i64))],
+            ControlOp::Restore { .. } | ControlOp::Fill(..) => {
+                vec![(0, Output::Integer(timestamp.counter as i64))]
+            }
             ControlOp::Load { .. } => vec![(0, Output::Integer(window.now_ms as i64))],
             _ => Vec::new(),
         }
@@ -25,7 +28,11 @@ impl Control {
     /// What it writes if it commits. The dates of loaded rows become those of this shard.
     pub(crate) fn writes(&self, window: TokenWindow) -> Vec<Write> {
         let mut writes = self.rows().map(Rows::unpack).unwrap_or_default();
-        let ControlOp::Load { shift_ms, .. } = self.action else { return writes };
+        let shift_ms = match self.action {
+            ControlOp::Load { shift_ms, .. } => shift_ms,
+            ControlOp::Fill(..) => window.offset_ms,
+            _ => return writes,
+        };
         let mut entries = Vec::new();
         for (key, record) in &mut writes {
             let Some(date) = record.as_mut().and_then(|record| record.deadline_ms.as_mut()) else { continue };

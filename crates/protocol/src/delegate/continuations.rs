@@ -215,7 +215,7 @@ impl Delegate {
                 self.leave_snapshots(&walker.walk, walker.walk.end, cx);
                 cx.emit(Effect::Reply(walker.ticket, result));
             }
-            Requester::Mover(number) if job.parts[0].1.control().is_some_and(Control::is_mark) => {
+            Requester::Mover(number) if job.parts[0].1.control().is_some_and(Control::is_for_a_tool) => {
                 let counter = match &result {
                     Ok(Answer::Committed(outputs))
                         if let [(_, Output::Integer(counter)), ..] = outputs[..] =>

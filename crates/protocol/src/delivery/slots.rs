@@ -9,7 +9,8 @@
 use std::sync::Arc;
 
 use skein_data::{
-    Applied, Control, ControlOp, MoveId, Ownership, Part, ShardId, SlotRange, Timestamp, Verdict, Write,
+    Applied, Control, ControlOp, MoveId, Ownership, Part, RestoreStage, ShardId, SlotRange, Timestamp,
+    Verdict, Write,
 };
 
 use super::certify::Run;
@@ -179,6 +180,7 @@ impl Scheduler {
         let Slots { bypassed, applied, awaiting_store, .. } = &mut self.slots;
         let needs_rows = |control: &Control| match &control.action {
             ControlOp::Load { rows, .. } => rows.is_empty(),
+            ControlOp::Restore { next, .. } => !next.is_closed(),
             ControlOp::Flip { .. } | ControlOp::Adopt(_) => control.handover.to == cx.me.shard,
             _ => false,
         };
@@ -254,6 +256,10 @@ impl Scheduler {
                 self.overlay.reload(control.handover.slots(), slots.bypassed);
             }
             ControlOp::Adopt(_) if is_target => self.overlay.reload(control.handover.slots(), slots.bypassed),
+            ControlOp::Restore { next: RestoreStage::Restored(_), token_floor_ms: floor_ms, .. } => {
+                self.timekeeper.raise_floor(floor_ms);
+                self.overlay.reload(0..=skein_data::SLOTS - 1, slots.bypassed);
+            }
             _ if control.rows().is_some_and(|rows| !rows.is_empty()) => slots.bypassed = index,
             _ => {}
         }

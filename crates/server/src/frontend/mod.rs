@@ -18,6 +18,7 @@ mod slow_scripts;
 mod tests;
 mod thread;
 
+pub(crate) use self::slow_scripts::lower_priority;
 pub(crate) use skein_frontend::Closing;
 
 pub(crate) use self::frontends::Frontends;

@@ -146,7 +146,7 @@ fn work(shared: &Mutex<Pool>) {
 }
 
 /// Lets the node's other threads go first when cores are short. Only on Linux does a thread have a priority of its own.
-fn lower_priority() {
+pub(crate) fn lower_priority() {
     #[cfg(target_os = "linux")]
     {
         use rustix::process::{getpid, getpriority_process, setpriority_process};

@@ -116,6 +116,11 @@ impl Collector for Metrics {
 }
 
 fn encode_readers(encoder: &mut DescriptorEncoder, node: &Observer) -> fmt::Result {
+    let help =
+        "The Unix time that the latest backup reaches; 0 if none has reported since this node started.";
+    let backup =
+        encoder.encode_descriptor("skein_backup_timestamp_seconds", help, None, MetricType::Gauge)?;
+    ConstGauge::new((node.stats.backup_ms.load(Relaxed) / 1_000) as i64).encode(backup)?;
     let help = "How far a feed or a backup was behind when it last asked this node, and the time since.";
     let mut lags = encoder.encode_descriptor("skein_feed_lag_seconds", help, None, MetricType::Gauge)?;
     for (reader, lag_us) in

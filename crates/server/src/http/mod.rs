@@ -1,6 +1,7 @@
 //! The HTTP port, for operators and their tools.
 
 mod auth;
+mod backup;
 mod changes;
 mod dashboard;
 mod metrics;
@@ -35,6 +36,7 @@ pub(crate) async fn serve(
 ) {
     let router = dashboard::routes()
         .merge(changes::routes())
+        .merge(backup::routes())
         .route("/status", get(async |State(node): State<Arc<Observer>>| Json(node.status())))
         .route("/config", get(async |State(node): State<Arc<Observer>>| Json(node.membership.current())))
         .route(probes::READINESS, get(probes::readiness))

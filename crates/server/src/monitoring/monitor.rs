@@ -126,6 +126,13 @@ impl Monitor {
 fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     let mut warnings = Vec::new();
     let mut note = |kind, text| warnings.push(Warning::new(kind, text));
+    if node.stats.loop_stats.lock().shard_state.restore.is_closed() {
+        note(
+            "restoring",
+            "serves no keys until `skein restore` has finished; if that was interrupted, run it again"
+                .to_owned(),
+        );
+    }
     match node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.waiting.as_ref()) {
         Some(waiting) => note("recovering", node.membership.explain(waiting)),
         _ if report.has_leader => {}

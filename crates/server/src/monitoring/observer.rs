@@ -86,6 +86,7 @@ impl Observer {
             has_closed_clients: self.stats.has_closed_clients.load(Relaxed),
             remembered_transactions: replica.remembered_transactions as u64,
             moving: loop_stats.shard_state.moving,
+            restore: loop_stats.shard_state.restore,
             leftovers: loop_stats.shard_state.leftovers.clone(),
             waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),
             learner: if let Some(Waiting::Learner(state)) = replica.waiting { Some(state) } else { None },

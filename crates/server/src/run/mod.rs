@@ -192,6 +192,7 @@ fn open(
     let force_apply = ForceApply::read(path)
         .map_err(|cause| Error::OperatorFile { path: folder.full_path(path), cause })?;
     let disk = Disk::start(&host, dir, log, reader.clone(), writer, reserve, force_apply)?;
+    host.state().store.get_or_init(|| reader.clone());
     Ok((replica, disk, reader))
 }
 

@@ -23,6 +23,8 @@ pub(crate) struct Stats {
     /// How many committed blocks the slowest responsive follower has not acked, as the monitor last saw it.
     pub follower_lag_blocks: AtomicU64,
     pub key_samples: hot_keys::Samples,
+    /// The Unix time that a backup has last said it reaches, or 0.
+    pub backup_ms: std::sync::atomic::AtomicU64,
 }
 
 impl Stats {

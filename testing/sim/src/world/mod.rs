@@ -168,6 +168,7 @@ enum Input {
     Disk(skein_disk::Event),
     /// The disk threads have queued requests for admission.
     Admitted,
+    Restore(Box<skein_data::Control>),
 }
 
 impl World {

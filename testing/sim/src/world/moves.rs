@@ -13,6 +13,12 @@ impl World {
         self.input(0, node, Input::Move(order));
     }
 
+    /// Has the node run a step of a restore.
+    pub fn restore(&mut self, node: NodeId, step: skein_data::Control) {
+        self.checkers.genuineness.on_move_ordered();
+        self.input(0, node, Input::Restore(Box::new(step)));
+    }
+
     /// Makes the chunks of walks that begin from now on take this much longer.
     pub fn delay_walks(&mut self, by_us: u64) {
         self.walk_delay_us = by_us;

@@ -315,6 +315,7 @@ impl World {
                 let shards = replica.slot_map().active().collect();
                 replica.make_mark(shards);
             }
+            Input::Restore(step) => _ = replica.run_for_tool(*step),
             Input::Move(order) => _ = replica.move_slots(order),
             Input::Export(number, export) => {
                 replica.handle_exported(number, saved.unwrap_or_default().export(&export))

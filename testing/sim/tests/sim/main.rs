@@ -41,6 +41,7 @@ mod packets;
 mod preferred_leader;
 mod readiness;
 mod refusing;
+mod restores;
 mod rolling;
 mod rota;
 mod script;

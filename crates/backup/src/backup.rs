@@ -1,0 +1,359 @@
+//! Taking a backup, and following the cluster afterwards.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use skein_client::feed::{Batch, Cursor, FeedError, Reader, Source};
+use skein_cluster::RemoteCluster;
+use skein_data::Timestamp;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::archive::{Archive, Chain, Label, RunId, Span};
+use crate::base::Copier;
+use crate::nodes::{Nodes, PATIENCE};
+use crate::place::Place;
+use crate::progress::Progress;
+use crate::{replay, upkeep};
+
+/// A segment ends at this size.
+const SEGMENT_BYTES: usize = 8 << 20;
+
+/// How often a following backup saves what it has read. The loss of the whole cluster loses about this much, and the time of a save.
+const SAVE_EVERY: Duration = Duration::from_millis(400);
+
+/// How often it tells the nodes how far it is.
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+/// How long one that is told to stop waits for the last changes.
+const LAST_CHANGES_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A chain ends once it is this old, or its changes are larger than this and than its base. That bounds the work of a restore, and lets old
+/// changes be pruned.
+const CHAIN_LIMITS: (Duration, u64) = (Duration::from_secs(24 * 3_600), 1 << 30);
+
+/// A cluster, and the place for its backups.
+pub struct Backup {
+    nodes: Nodes,
+    source: Source,
+    place: Place,
+    progress: Progress,
+}
+
+fn is_long(chain: &Chain) -> bool {
+    Duration::from_millis(chain.span.to_ms - chain.span.from_ms) > CHAIN_LIMITS.0
+        || chain.change_bytes > chain.base_bytes.max(CHAIN_LIMITS.1)
+}
+
+/// Why only a new base can help, if that is so.
+fn reason_for_base(error: &anyhow::Error) -> Option<&'static str> {
+    match error.downcast_ref()? {
+        FeedError::Gap(_) => {
+            Some("the cluster no longer has all changes since the last backup; see `keep_changes`")
+        }
+        FeedError::NewOrigin => {
+            Some("the cluster was restored, or recovered by force, since the last backup")
+        }
+        _ => None,
+    }
+}
+
+impl Backup {
+    /// Finds the cluster.
+    pub async fn new(cluster: &RemoteCluster, place: Place, progress: Progress) -> Result<Self> {
+        let seeds = cluster.config.nodes().map(|(_, node)| &node.http);
+        let source = Source::at(seeds, cluster.credentials.clone()).await?;
+        Ok(Self { nodes: Nodes::new(cluster), source, place, progress })
+    }
+
+    /// Takes one backup. It adds to the last one if it can, unless it `is_full`.
+    pub async fn take(&self, is_full: bool) -> Result<Span> {
+        Ok(self.first_run(is_full).await?.chain.span)
+    }
+
+    /// Takes a backup, calls `on_restorable`, and goes on archiving until `stop`.
+    pub async fn follow(
+        mut self,
+        is_full: bool,
+        on_restorable: impl FnOnce(Span),
+        stop: impl Future<Output = ()>,
+    ) -> Result<Span> {
+        self.source = self.source.named("backup")?;
+        let mut stop = pin!(stop);
+        let mut run = tokio::select! {
+            run = self.first_run(is_full) => run?,
+            () = &mut stop => bail!("interrupted before this backup could be restored"),
+        };
+        on_restorable(run.chain.span);
+        loop {
+            let is_due = is_long(&run.chain) || !self.place.has(&run.chain.base().base()).await?;
+            // The old chain goes on until the new one can be restored, so that no moment is lost.
+            let next = async {
+                let next = if is_due {
+                    self.new_base().await
+                } else {
+                    sleep(REPORT_EVERY).await;
+                    None
+                };
+                Some(next)
+            };
+            let next = async {
+                tokio::select! {
+                    next = next => next,
+                    () = &mut stop => None,
+                }
+            };
+            match run.save_during(next).await {
+                Ok(Some(Some(next))) => run = next,
+                Ok(Some(None)) => drop(tokio::spawn(report(self.nodes.clone(), run.chain.span.to_ms))),
+                Ok(None) => break,
+                Err(error) => {
+                    let Some(reason) = reason_for_base(&error) else { return Err(error) };
+                    self.progress.say(&format!("Some moments cannot be restored: {reason}."));
+                    run = tokio::select! {
+                        run = self.finished_run(None) => run?,
+                        () = &mut stop => return Err(error),
+                    };
+                }
+            }
+        }
+        match timeout(LAST_CHANGES_TIMEOUT, self.source.mark()).await {
+            Ok(Ok(mark)) => run.finish(mark).await?,
+            _ => self.progress.say("The cluster does not answer, so its last changes may be missing."),
+        }
+        Ok(run.chain.span)
+    }
+
+    /// A failure is only reported, for the old chain still serves.
+    async fn new_base(&self) -> Option<Run> {
+        let result = self.finished_run(None).await;
+        if let Err(error) = &result {
+            self.progress.say(&format!("A new base has failed, and will be tried again: {error:#}"));
+            sleep(REPORT_EVERY).await;
+        }
+        result.ok()
+    }
+
+    async fn first_run(&self, is_full: bool) -> Result<Run> {
+        let archive = Archive::of_cluster(&self.place, self.nodes.id()).await?;
+        if let Some(last) = archive.latest().filter(|chain| !is_full && !is_long(chain)) {
+            let reason = match self.check_presence(&archive, last).await {
+                Err(error) => format!("{error:#}"),
+                Ok(()) => match self.finished_run(Some(last)).await {
+                    Err(error) if let Some(reason) = reason_for_base(&error) => reason.to_owned(),
+                    result => return result,
+                },
+            };
+            self.progress.say(&format!("This backup cannot be incremental: {reason}."));
+        }
+        self.finished_run(None).await
+    }
+
+    async fn check_presence(&self, archive: &Archive, chain: &Chain) -> Result<()> {
+        archive.choose(None)?;
+        let mut missing = chain.objects(&self.place).await?;
+        for (run, _) in &chain.links {
+            self.place
+                .objects(&run.folder())
+                .await?
+                .iter()
+                .for_each(|it| _ = missing.remove(it.location.as_ref()));
+        }
+        missing.first().map_or(Ok(()), |name| bail!("{name} is missing"))
+    }
+
+    /// A run that the place's label and the nodes know of.
+    async fn finished_run(&self, parent: Option<&Chain>) -> Result<Run> {
+        let id = RunId::new();
+        let run = self.run(id, parent).await;
+        if let Ok(run) = &run {
+            Label { cluster: self.nodes.id(), latest: Some(id) }.save(&self.place).await?;
+            report(self.nodes.clone(), run.chain.span.to_ms).await;
+        } else {
+            // If this fails too, pruning deletes it.
+            _ = upkeep::delete(&self.place, &[id]).await;
+        }
+        run
+    }
+
+    /// Archives up to a new mark: from the end of `parent`, or else from a new base.
+    pub(crate) async fn run(&self, id: RunId, parent: Option<&Chain>) -> Result<Run> {
+        let Self { nodes, source, place, progress } = self;
+        place.put(&id.head(), &None::<Chain>).await?;
+        let cursor: Cursor = match parent {
+            Some(parent) => parent.cursor.parse()?,
+            None => source.now().await?,
+        };
+        ensure!(cursor.cluster() == nodes.id(), "another cluster answers at this one's addresses");
+        let keep_tokens_ms = nodes.cluster.config.keep_tokens.as_millis() as u64;
+        let mut chain =
+            parent.cloned().unwrap_or(Chain { cluster: nodes.id(), keep_tokens_ms, ..Chain::default() });
+        chain.links.push((id, 0));
+        let (resolved, mut base_bytes) = (cursor.timestamp().counter, chain.base_bytes);
+        let mut run = Run::new(self, id, chain, cursor);
+        let mark = run.read_during(async {
+            if parent.is_none() {
+                let progress = progress.begin("Copying all data");
+                base_bytes =
+                    Copier { nodes: nodes.clone(), place: place.clone(), run: id, resolved, progress }
+                        .copy()
+                        .await?;
+            } else {
+                progress.say("Copying the changes since the last backup");
+            }
+            anyhow::Ok(source.mark().await?)
+        });
+        let mark = mark.await??;
+        run.chain.base_bytes = base_bytes;
+        run.finish(mark).await?;
+        Ok(run)
+    }
+}
+
+/// Tells the nodes, for their metrics. Those that miss it hear of the next backup.
+async fn report(nodes: Nodes, to_ms: u64) {
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    let Ok(status) = nodes.status().await else { return };
+    let (nodes, path) = (&nodes, &format!("/backup/{}/reaches/{to_ms}", nodes.id()));
+    let mut reports = Vec::new();
+    for node in status.nodes().filter(|node| node.status.is_some()) {
+        reports.push(timeout(TIMEOUT, async move { nodes.link(node).await?.post(path, Bytes::new()).await }));
+    }
+    join_all(reports).await;
+}
+
+/// Appends the cluster's changes to a chain.
+pub(crate) struct Run {
+    id: RunId,
+    pub chain: Chain,
+    place: Place,
+    progress: Progress,
+    reader: Reader,
+    /// What has been read, and is in no segment yet.
+    segment: Vec<u8>,
+    /// How far it has read, and when it got there.
+    cursor: (Cursor, Instant),
+    /// The same as a Unix time.
+    read_ms: u64,
+    /// The latest time of any transaction so far.
+    latest_ms: u64,
+    /// The shards whose delay the user has been told of.
+    delayed: BTreeSet<u16>,
+}
+
+impl Run {
+    fn new(backup: &Backup, id: RunId, chain: Chain, cursor: Cursor) -> Self {
+        let (segment, read_ms, latest_ms, delayed) = Default::default();
+        let (place, progress, reader) =
+            (backup.place.clone(), backup.progress.clone(), backup.source.read(cursor.clone()));
+        Self {
+            id,
+            chain,
+            place,
+            progress,
+            reader,
+            segment,
+            cursor: (cursor, Instant::now()),
+            read_ms,
+            latest_ms,
+            delayed,
+        }
+    }
+
+    /// Takes in the next batch, within half a second.
+    async fn read(&mut self) -> Result<()> {
+        let Batch { commits, cursor, unix_ms, .. } = self.reader.next().await?;
+        for commit in commits {
+            self.latest_ms = self.latest_ms.max(replay::time_of(&commit.parts));
+            skein_format::encode(&&commit.parts[..], &mut self.segment);
+        }
+        if cursor != self.cursor.0 {
+            (self.cursor, self.read_ms) = ((cursor, Instant::now()), unix_ms.max(self.read_ms));
+        }
+        for (shard, reason) in self.reader.delays().iter().filter(|(shard, _)| !self.delayed.contains(shard))
+        {
+            self.progress.say(&format!("Waiting for shard {shard}: {reason}"));
+        }
+        self.delayed = self.reader.delays().keys().copied().collect();
+        if self.segment.len() >= SEGMENT_BYTES { self.end_segment().await } else { Ok(()) }
+    }
+
+    async fn end_segment(&mut self) -> Result<()> {
+        let (segment, (_, count)) =
+            (std::mem::take(&mut self.segment), self.chain.links.last_mut().expect("it has its own"));
+        if !segment.is_empty() {
+            self.chain.change_bytes += segment.len() as u64;
+            self.place.put_encoded(&self.id.segment(*count), segment).await?;
+            *count += 1;
+        }
+        Ok(())
+    }
+
+    /// Makes the chain restorable up to `last`, which is at `to_ms`.
+    async fn save(&mut self, last: Timestamp, to_ms: u64) -> Result<()> {
+        self.end_segment().await?;
+        let Span { from_ms, to_ms: saved_ms } = self.chain.span;
+        self.chain.span =
+            Span { from_ms: if from_ms == 0 { to_ms } else { from_ms }, to_ms: to_ms.max(saved_ms) };
+        (self.chain.last, self.chain.cursor) = (last, self.cursor.0.to_string());
+        self.place.put(&self.id.head(), &Some(&self.chain)).await
+    }
+
+    /// Reads until `work` is done.
+    async fn read_during<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        repeat_during(work, async || self.read().await).await
+    }
+
+    /// The same, and it keeps saving.
+    async fn save_during<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let mut due = Instant::now() + SAVE_EVERY;
+        let step = async || {
+            self.read().await?;
+            if Instant::now() >= due {
+                due = Instant::now() + SAVE_EVERY;
+                self.save_news().await?;
+            }
+            Ok(())
+        };
+        let result = repeat_during(work, step).await?;
+        self.save_news().await.map(|()| result)
+    }
+
+    async fn save_news(&mut self) -> Result<()> {
+        let last = self.cursor.0.timestamp();
+        if last > self.chain.last { self.save(last, self.read_ms).await } else { Ok(()) }
+    }
+
+    /// Reads up to a mark, and ends the chain there.
+    async fn finish(&mut self, mark: Timestamp) -> Result<()> {
+        while self.cursor.0.timestamp() < mark || self.read_ms == 0 {
+            self.read().await?;
+            ensure!(
+                self.cursor.1.elapsed() < PATIENCE,
+                "gave up after waiting {} s for a shard",
+                PATIENCE.as_secs()
+            );
+        }
+        self.save(mark, self.read_ms.max(self.latest_ms)).await
+    }
+}
+
+/// Runs both side by side until `work` is done or a step fails. No step is cut short, so none need be safe to cancel.
+async fn repeat_during<T>(
+    work: impl Future<Output = T>,
+    mut step: impl AsyncFnMut() -> Result<()>,
+) -> Result<T> {
+    let is_done = std::cell::Cell::new(false);
+    let steps = async {
+        while !is_done.get() {
+            step().await?;
+            tokio::task::yield_now().await;
+        }
+        anyhow::Ok(())
+    };
+    let work = async { Ok((work.await, is_done.set(true)).0) };
+    Ok(tokio::try_join!(work, steps)?.0)
+}

@@ -1,0 +1,153 @@
+//! Copying a base: every slot once, from a follower of whichever shard has it just then.
+
+use anyhow::{Context, Result};
+use skein_cluster::{NodeReport, Role};
+use skein_format::PieceFrame;
+use tokio::task::JoinSet;
+
+use crate::archive::{Piece, RunId};
+use crate::nodes::{Nodes, Patience};
+use crate::place::Place;
+use crate::progress::Progress;
+
+/// How many objects of one shard may be on their way to the place.
+const UPLOADS: usize = 4;
+
+#[derive(Clone)]
+pub(crate) struct Copier {
+    pub nodes: Nodes,
+    pub place: Place,
+    pub run: RunId,
+    /// The run archives the changes after this counter.
+    pub resolved: u64,
+    pub progress: Progress,
+}
+
+/// What has been copied of the slots that one shard had at the start.
+#[derive(Default)]
+struct Share {
+    pieces: Vec<Piece>,
+    bytes: u64,
+    uploads: JoinSet<Result<()>>,
+    /// The objects of the attempt at the next piece.
+    objects: u32,
+    /// How many attempts have ended.
+    attempt: u32,
+}
+
+impl Share {
+    async fn await_uploads(&mut self, until_left: usize) -> Result<()> {
+        while self.uploads.len() > until_left {
+            self.uploads.join_next().await.expect("there is one")??;
+        }
+        Ok(())
+    }
+}
+
+impl Copier {
+    /// Returns the base's uncompressed size.
+    pub async fn copy(&self) -> Result<u64> {
+        let status = self.nodes.status().await?;
+        let mut shares = JoinSet::from_iter(
+            status.shards.iter().map(|shard| self.clone().copy_share(shard.slots.clone())),
+        );
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        while let Some(share) = shares.join_next().await {
+            let share = share??;
+            pieces.extend(share.pieces);
+            bytes += share.bytes;
+        }
+        pieces.sort_by_key(|piece| piece.first);
+        self.place.put(&self.run.base(), &pieces).await?;
+        Ok(bytes)
+    }
+
+    async fn copy_share(self, ranges: Vec<[u16; 2]>) -> Result<Share> {
+        let (mut share, mut node) = (Share::default(), None);
+        for [mut first, last] in ranges {
+            while first <= last {
+                let piece = self.copy_piece([first, last], &mut node, &mut share).await?;
+                first = piece.last + 1;
+                share.pieces.push(piece);
+            }
+        }
+        share.await_uploads(0).await?;
+        Ok(share)
+    }
+
+    /// Begins with `node`, and leaves there the one that has served.
+    async fn copy_piece(
+        &self,
+        slots @ [first, _]: [u16; 2],
+        node: &mut Option<NodeReport>,
+        share: &mut Share,
+    ) -> Result<Piece> {
+        let (mut patience, mut failed) = (Patience::default(), Vec::new());
+        loop {
+            if node.is_none() {
+                *node = self.choose(first, &failed).await?;
+            }
+            let attempt = match node {
+                Some(node) => self.attempt(node, slots, share).await?,
+                None => Err(anyhow::anyhow!("no replica of its shard is active")),
+            };
+            let (objects, ended) = (std::mem::take(&mut share.objects), share.attempt);
+            share.attempt += 1;
+            let Err(error) = attempt else { return attempt };
+            failed.extend(node.take().map(|node| node.id));
+            share.await_uploads(0).await?;
+            for number in 0..objects {
+                self.place.delete(&self.run.rows(first, ended, number)).await?;
+            }
+            patience.bear(error).await.with_context(|| format!("cannot copy slot {first}"))?;
+        }
+    }
+
+    /// The replica of the slot's owner that has failed least, and of those a follower.
+    async fn choose(&self, slot: u16, failed: &[String]) -> Result<Option<NodeReport>> {
+        let status = self.nodes.status().await?;
+        let owners = status
+            .shards
+            .iter()
+            .filter(|it| it.slots.iter().any(|&[first, last]| (first..=last).contains(&slot)));
+        let active = owners.flat_map(|shard| &shard.nodes).filter(|node| node.is_active());
+        let rank = |node: &&NodeReport| {
+            (failed.iter().filter(|id| **id == node.id).count(), node.role == Some(Role::Leader))
+        };
+        Ok(active.min_by_key(rank).cloned())
+    }
+
+    /// The outer error is the place's, and the inner one the node's.
+    async fn attempt(
+        &self,
+        node: &NodeReport,
+        slots @ [first, _]: [u16; 2],
+        share: &mut Share,
+    ) -> Result<Result<Piece>> {
+        let mut stream = match self.nodes.piece(node, slots, self.resolved).await {
+            Ok(stream) => stream,
+            Err(error) => return Ok(Err(error)),
+        };
+        loop {
+            let rows = match stream.next().await {
+                Ok(PieceFrame::Rows(rows)) => rows,
+                Ok(PieceFrame::End { last, source }) => {
+                    return Ok(Ok(Piece {
+                        first,
+                        last,
+                        source,
+                        attempt: share.attempt,
+                        objects: share.objects,
+                    }));
+                }
+                Err(error) => return Ok(Err(error)),
+            };
+            share.bytes += rows.cost().bytes;
+            self.progress.advance(rows.cost().bytes).await;
+            share.await_uploads(UPLOADS - 1).await?;
+            let (place, name) = (self.place.clone(), self.run.rows(first, share.attempt, share.objects));
+            share.uploads.spawn(async move { place.put(&name, &rows).await });
+            share.objects += 1;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Requests to a cluster's nodes, and patience with their failures.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::Method;
+use hyper::body::Incoming;
+use skein_client::HttpConnection;
+use skein_cluster::{ClusterStatus, Error, NodeReport, RemoteCluster};
+use skein_format::PieceFrame;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long a command goes on while nothing succeeds.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long one node may be silent.
+const SILENCE: Duration = Duration::from_secs(20);
+
+/// How long to wait after a failure, and how old a status may be.
+const PAUSE: Duration = Duration::from_millis(200);
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A cluster, and the last status of it. Clones share that.
+#[derive(Clone)]
+pub(crate) struct Nodes {
+    pub cluster: Arc<RemoteCluster>,
+    known: Arc<Mutex<Known>>,
+}
+
+struct Known {
+    cluster: RemoteCluster,
+    status: Option<(Instant, Arc<ClusterStatus>)>,
+}
+
+impl Nodes {
+    pub fn new(cluster: &RemoteCluster) -> Self {
+        Self {
+            cluster: cluster.clone().into(),
+            known: Arc::new(Known { cluster: cluster.clone(), status: None }.into()),
+        }
+    }
+
+    pub fn id(&self) -> u64 {
+        self.cluster.config.cluster.0
+    }
+
+    pub async fn status(&self) -> Result<Arc<ClusterStatus>> {
+        let mut known = self.known.lock().await;
+        if let Some((_, status)) = known.status.as_ref().filter(|(taken, _)| taken.elapsed() < PAUSE) {
+            return Ok(status.clone());
+        }
+        let mut cluster = known.cluster.clone();
+        let ask = move || cluster.refresh(STATUS_TIMEOUT).map(|status| (cluster, Arc::new(status)));
+        let (cluster, status) = tokio::task::spawn_blocking(ask).await??;
+        *known = Known { cluster, status: Some((Instant::now(), status.clone())) };
+        Ok(status)
+    }
+
+    pub async fn link(&self, node: &NodeReport) -> Result<Link> {
+        let address = node.http.to_string();
+        let connection =
+            from(node, HttpConnection::open(&address, self.cluster.credentials.as_ref())).await?;
+        Ok(Link { node: node.clone(), connection })
+    }
+
+    /// Asks for a piece that begins with the first of `slots`, and has all changes up to the counter `resolved`.
+    pub async fn piece(
+        &self,
+        node: &NodeReport,
+        [first, last]: [u16; 2],
+        resolved: u64,
+    ) -> Result<PieceStream> {
+        let (mut link, path) =
+            (self.link(node).await?, format!("/backup/{}/piece/{first}/{last}/{resolved}", self.id()));
+        Ok(PieceStream {
+            body: link.send(Method::GET, &path, Bytes::new()).await?,
+            link,
+            received: Vec::new(),
+        })
+    }
+}
+
+/// Waits for a node, and names it in any error.
+async fn from<T, E: Into<anyhow::Error>>(
+    node: &NodeReport,
+    work: impl Future<Output = Result<T, E>>,
+) -> Result<T> {
+    let result =
+        timeout(SILENCE, work).await.map_or_else(|_| Err(anyhow!("timed out")), |it| it.map_err(Into::into));
+    result.with_context(|| format!("{} at {}", node.id, node.http))
+}
+
+pub(crate) struct Link {
+    node: NodeReport,
+    connection: HttpConnection,
+}
+
+impl Link {
+    async fn send(&mut self, method: Method, path: &str, body: Bytes) -> Result<Incoming> {
+        let (head, body) = from(&self.node, self.connection.send(method, path, body)).await?.into_parts();
+        if head.status.is_success() {
+            return Ok(body);
+        }
+        let (address, reason) = (self.node.http.clone(), self.text(body).await?);
+        bail!(match head.status.is_client_error() {
+            true => Error::Refused { address, reason: format!("{reason} ({})", head.status) },
+            false => Error::Unavailable { address, reason },
+        })
+    }
+
+    async fn text(&self, body: Incoming) -> Result<String> {
+        Ok(String::from_utf8_lossy(&from(&self.node, body.collect()).await?.to_bytes()).trim().to_owned())
+    }
+
+    pub async fn post(&mut self, path: &str, body: Bytes) -> Result<String> {
+        let body = self.send(Method::POST, path, body).await?;
+        self.text(body).await
+    }
+}
+
+pub(crate) struct PieceStream {
+    link: Link,
+    body: Incoming,
+    received: Vec<u8>,
+}
+
+impl PieceStream {
+    pub async fn next(&mut self) -> Result<PieceFrame> {
+        loop {
+            if let Some(frame) = PieceFrame::take(&mut self.received) {
+                return Ok(frame?);
+            }
+            let more =
+                async { anyhow::Ok(self.body.frame().await.context("it stopped sending; see its log")??) };
+            self.received
+                .extend_from_slice(&from(&self.link.node, more).await?.into_data().unwrap_or_default());
+        }
+    }
+}
+
+/// Since when something has kept failing.
+#[derive(Default)]
+pub(crate) struct Patience(Option<Instant>);
+
+impl Patience {
+    /// Pauses before the next attempt, unless the error is final or has lasted too long.
+    pub async fn bear(&mut self, error: anyhow::Error) -> Result<()> {
+        if matches!(error.downcast_ref(), Some(Error::Refused { .. })) {
+            return Err(error);
+        } else if self.0.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+            return Err(error.context(format!("gave up after {} s", PATIENCE.as_secs())));
+        }
+        sleep(PAUSE).await;
+        Ok(())
+    }
+}

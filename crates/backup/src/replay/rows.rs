@@ -1,0 +1,138 @@
+//! One piece's rows, with the changes that it lacks.
+
+use std::collections::HashMap;
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use skein_data::{Cost, Key, Record, Row, Rows, Space, Timestamp, Version, Write};
+
+use super::{Replay, to_unix_time};
+use crate::archive::{Piece, RunId};
+
+/// About how much is returned at a time.
+const BATCH_BYTES: u64 = 256 << 10;
+
+/// Every key gets this version, which no later write can repeat. No `WATCH` outlasts a restore.
+const VERSION: Version = Version { latest: Timestamp { counter: 1, shard: 0 }, adds: 0 };
+
+/// A row, and its slot.
+pub(crate) type SlotRow = (u16, Key, Record);
+
+/// They come slot by slot, and in each slot keys come first. Deadlines are Unix times.
+pub(crate) struct PieceRows {
+    replay: Arc<Replay>,
+    piece: Piece,
+    objects: BoxStream<'static, Result<Vec<Write>>>,
+    base: Peekable<std::vec::IntoIter<Write>>,
+    /// The slot after the one that is being read.
+    next_slot: u16,
+    changes: Changes,
+}
+
+/// What all of a slot's changes add up to.
+#[derive(Default)]
+struct Changes {
+    is_flushed: bool,
+    keys: HashMap<Key, Row>,
+    /// Tokens and pages.
+    others: HashMap<Key, Row>,
+}
+
+impl Changes {
+    fn of(&mut self, key: &Key) -> &mut HashMap<Key, Row> {
+        if key.space == Space::Data { &mut self.keys } else { &mut self.others }
+    }
+
+    fn add(&mut self, key: Key, row: Row) {
+        if key.space == Space::All {
+            self.is_flushed = true;
+            self.keys.clear();
+            return self.others.retain(|key, _| !key.space.is_flushed());
+        }
+        let sum = match (self.of(&key).get(&key), row) {
+            (Some(Row::Add(earlier)), Row::Add(by)) => Row::Add(earlier.wrapping_add(by)),
+            (Some(Row::Write(old)), row) => Row::Write(row.after(old.as_ref(), VERSION.latest)),
+            (_, row) => row,
+        };
+        self.of(&key).insert(key, sum);
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    rows: Vec<SlotRow>,
+    bytes: u64,
+}
+
+impl Batch {
+    fn push(&mut self, slot: u16, key: Key, record: Option<Record>) {
+        let Some(mut record) = record else { return };
+        if key.space == Space::Data {
+            record.version = VERSION;
+        }
+        self.bytes += Cost::of(&key, Some(&record)).total_bytes();
+        self.rows.push((slot, key, record));
+    }
+
+    /// Takes the changes of rows that the base does not have.
+    fn push_new(&mut self, slot: u16, changes: &mut HashMap<Key, Row>) {
+        for (key, row) in std::mem::take(changes) {
+            self.push(slot, key, row.after(None, VERSION.latest));
+        }
+    }
+}
+
+impl PieceRows {
+    pub fn new(replay: Arc<Replay>, piece: Piece) -> Self {
+        let place = replay.place.clone();
+        let objects = stream::iter(piece.names(RunId(replay.moment.run))).map(move |name| {
+            let place = place.clone();
+            async { tokio::spawn(async move { Ok(place.get::<Rows>(&name).await?.unpack()) }).await? }
+        });
+        let (objects, base) = (objects.buffered(2).boxed(), Vec::new().into_iter().peekable());
+        Self { replay, piece, objects, base, next_slot: piece.first, changes: Changes::default() }
+    }
+
+    /// The next rows, or `None` at the end.
+    pub async fn next(&mut self) -> Result<Option<Vec<SlotRow>>> {
+        let mut batch = Batch::default();
+        while batch.bytes < BATCH_BYTES {
+            if self.base.peek().is_none()
+                && let Some(rows) = self.objects.try_next().await?
+            {
+                self.base = rows.into_iter().peekable();
+            }
+            let slot = self.next_slot.wrapping_sub(1);
+            if let Some((key, record)) = self.base.next_if(|(key, _)| key.moves_with() == Some(slot)) {
+                self.merge(slot, key, record, &mut batch);
+                continue;
+            }
+            batch.push_new(slot, &mut self.changes.keys);
+            batch.push_new(slot, &mut self.changes.others);
+            if self.next_slot > self.piece.last {
+                break;
+            }
+            self.changes = Changes::default();
+            self.replay.spill.read(self.next_slot, |key, row| self.changes.add(key, row))?;
+            self.next_slot += 1;
+        }
+        Ok(Some(batch.rows).filter(|rows| !rows.is_empty()))
+    }
+
+    fn merge(&mut self, slot: u16, key: Key, mut record: Option<Record>, batch: &mut Batch) {
+        if key.space != Space::Data && !self.changes.keys.is_empty() {
+            batch.push_new(slot, &mut self.changes.keys);
+        }
+        if key.space == Space::Deletion || (self.changes.is_flushed && key.space.is_flushed()) {
+            return;
+        }
+        record.iter_mut().for_each(|record| to_unix_time(&key, record, self.piece.source.offset_ms));
+        if let Some(row) = self.changes.of(&key).remove(&key) {
+            record = row.after(record.as_ref(), VERSION.latest);
+        }
+        batch.push(slot, key, record);
+    }
+}

@@ -1,0 +1,166 @@
+//! A model of three shards that write, flush and move slots, while pieces are taken from them at random times.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use skein_data::{
+    Handover, ListOp, MapStore, Op, Part, Records, RowsBuilder, Step, Token, TokenUse, TokenWindow, Value,
+    apply_alone, slot_of,
+};
+
+use super::*;
+use crate::archive::RunId;
+
+const SHARDS: ShardId = 3;
+
+/// One in each of the four ranges of slots.
+const TAGS: [&str; 4] = ["b", "c", "d", "a"];
+const RANGE_SLOTS: u16 = SLOTS / TAGS.len() as u16;
+
+#[derive(Default)]
+struct Model {
+    /// Each shard's rows, and the length of its log.
+    shards: [(Records, u64); SHARDS as usize],
+    /// Each range's owner and epoch.
+    ranges: [(ShardId, Timestamp); TAGS.len()],
+    clock: u64,
+    commits: BTreeMap<Timestamp, Parts>,
+}
+
+fn range_of(key: &Key) -> Option<usize> {
+    key.moves_with().map(|slot| (slot / RANGE_SLOTS).into())
+}
+
+fn slots_of(range: usize) -> (u16, u16) {
+    (range as u16 * RANGE_SLOTS, (range as u16 + 1) * RANGE_SLOTS - 1)
+}
+
+impl Model {
+    fn tick(&mut self) -> Timestamp {
+        self.clock += 1;
+        Timestamp { counter: self.clock, shard: 0 }
+    }
+
+    fn log(&mut self, shard: ShardId, mut change: Change) {
+        self.shards[usize::from(shard)].1 += 1;
+        change.index = self.shards[usize::from(shard)].1;
+        self.commits.entry(change.timestamp).or_default().push((shard, change));
+    }
+
+    fn deliver(&mut self, shard: ShardId, key: &Key, op: Op, token: Option<Token>, timestamp: Timestamp) {
+        let part = Part { steps: vec![Step { position: 0, key: key.clone(), op }], token, ..Part::default() };
+        let (store, window) = (&mut self.shards[usize::from(shard)].0, TokenWindow::default());
+        let applied = apply_alone(&part, window, timestamp, store);
+        let change = Change::of(&part, (window, timestamp), &[applied.verdict], &applied.writes, store);
+        store.write(applied.writes);
+        change.into_iter().for_each(|change| self.log(shard, change));
+    }
+
+    fn flip(&mut self, range: usize, to: ShardId, timestamp: Timestamp) {
+        let ((from, _), (first, last)) =
+            (std::mem::replace(&mut self.ranges[range], (to, timestamp)), slots_of(range));
+        let rows = Vec::from_iter(
+            self.shards[usize::from(from)].0.extract_if(.., |key, _| range_of(key) == Some(range)),
+        );
+        self.shards[usize::from(to)].0.extend(rows);
+        let mut change = Change::default();
+        (change.timestamp, change.flip) = (timestamp, Some(Handover { first, last, from, to }));
+        [from, to].into_iter().for_each(|shard| self.log(shard, change.clone()));
+    }
+
+    fn step(&mut self, rng: &mut Rng) {
+        let (range, timestamp) = (rng.usize(..TAGS.len()), self.tick());
+        let (owner, name) = (self.ranges[range].0, |name: &str| format!("{{{}}}{name}", TAGS[range]));
+        let (key, list) = (Key::data(name(&rng.u8(..3).to_string())), Key::data(name("list")));
+        let token = Token {
+            key: Key::token(name(&self.clock.to_string())),
+            sent_ms: None,
+            purpose: TokenUse::Once { fingerprint: 0 },
+        };
+        match rng.u8(..12) {
+            0 => self.deliver(owner, &Key::all(), Op::Flush, None, timestamp),
+            1 => (0..SHARDS).for_each(|shard| self.deliver(shard, &Key::all(), Op::Flush, None, timestamp)),
+            2 | 3 => self.flip(range, (owner + rng.u16(1..SHARDS)) % SHARDS, timestamp),
+            4 => self.deliver(owner, if rng.bool() { &key } else { &list }, Op::Delete, None, timestamp),
+            5 | 6 => {
+                self.deliver(owner, &key, Op::Set(rng.u8(..).to_string().into()), Some(token), timestamp)
+            }
+            7 | 8 => {
+                let elements = vec![vec![rng.u8(..); 500].into(); 40];
+                let push = ListOp::Push { end: skein_data::End::Last, elements, creates: true };
+                self.deliver(owner, &list, push.into(), None, timestamp);
+            }
+            // Adds pass each other.
+            _ => [self.tick(), timestamp]
+                .into_iter()
+                .for_each(|at| self.deliver(owner, &key, Op::Add(rng.i64(1..99)), None, at)),
+        }
+    }
+
+    fn values(&self) -> BTreeMap<Key, Value> {
+        let rows =
+            self.shards.iter().flat_map(|(store, _)| store).filter(|(key, _)| key.space != Space::Deletion);
+        rows.map(|(key, record)| (key.clone(), record.value.clone())).collect()
+    }
+
+    async fn take_piece(&self, range: usize, run: RunId, place: &Place) -> Result<Piece> {
+        let ((shard, epoch), (first, last)) = (self.ranges[range], slots_of(range));
+        let (store, index) = &self.shards[usize::from(shard)];
+        let source = PieceSource { shard, epoch, index: *index, ..PieceSource::default() };
+        let rows = Vec::from_iter(store.iter().filter(|(key, _)| range_of(key) == Some(range)));
+        let objects = rows.chunks(8);
+        let piece = Piece { first, last, source, attempt: 0, objects: objects.len() as u32 };
+        for (name, rows) in piece.names(run).zip(objects) {
+            let mut builder = RowsBuilder::default();
+            rows.iter().for_each(|(key, record)| builder.push(key, Some(record)));
+            place.put(&name, &builder.finish()).await?;
+        }
+        Ok(piece)
+    }
+}
+
+async fn check(seed: u64) -> Result<()> {
+    let (mut model, rng, run) = (Model::default(), &mut Rng::with_seed(seed), RunId(seed));
+    let (place, mut order, mut pieces) = (Place::in_memory(), Vec::from_iter(0..TAGS.len()), Vec::new());
+    rng.shuffle(&mut order);
+    let mut go_on = |model: &mut Model| (0..rng.u8(..12)).for_each(|_| model.step(rng));
+    for range in order {
+        go_on(&mut model);
+        pieces.push(model.take_piece(range, run, &place).await?);
+    }
+    go_on(&mut model);
+    let (last, expected) = (Timestamp { counter: model.clock, shard: 0 }, model.values());
+    go_on(&mut model);
+    pieces.sort_by_key(|piece| piece.first);
+    place.put(&run.base(), &pieces).await?;
+    let mut segment = Vec::new();
+    model.commits.values().for_each(|parts| skein_format::encode(parts, &mut segment));
+    place.put_encoded(&run.segment(0), segment).await?;
+
+    let chain = Chain { links: vec![(run, 1)], ..Chain::default() };
+    let replay =
+        Replay::new(&place, &chain, Cut { last, until_ms: None }, &Progress::new(|_| {}, None)).await?;
+    let mut found = Vec::new();
+    for piece in pieces {
+        let mut rows = PieceRows::new(replay.clone(), piece);
+        while let Some(batch) = rows.next().await? {
+            found.extend(batch);
+        }
+    }
+    assert!(found.is_sorted_by_key(|(slot, key, _)| (*slot, key.space != Space::Data)), "seed {seed}");
+    assert_eq!(found.len(), expected.len(), "seed {seed}");
+    assert!(
+        BTreeMap::from_iter(found.into_iter().map(|(_, key, record)| (key, record.value))) == expected,
+        "seed {seed}"
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn any_pieces_and_the_changes_give_the_rows_of_a_later_moment() -> Result<()> {
+    assert_eq!(TAGS.map(|tag| slot_of(tag.as_bytes()) / RANGE_SLOTS), [0, 1, 2, 3]);
+    for seed in 0..500 {
+        check(seed).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,303 @@
+//! Filling a new cluster with one moment of a backup.
+//!
+//! The cluster serves nothing from before the first row until all its shards have the last: see [`RestoreStage`]. So whatever fails, nobody sees a
+//! part of the data, and the command can be run again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use skein_client::{Command, Connection};
+use skein_cluster::{ClusterStatus, NodeReport, RemoteCluster};
+use skein_data::{Control, Moment, RestoreStage, RowsBuilder, SLOTS, ShardId};
+use skein_format::PieceFrame;
+use tokio::task::JoinSet;
+
+use crate::archive::{Archive, Chain, Piece};
+use crate::nodes::{Link, Nodes, PATIENCE, Patience};
+use crate::place::Place;
+use crate::progress::Progress;
+use crate::replay::{Cut, PieceRows, Replay};
+use crate::upkeep;
+
+/// The size of a fill.
+const FILL_BYTES: usize = 512 << 10;
+
+/// How many pieces are loaded at once for each shard, and in all.
+const LOADERS: (usize, usize) = (6, 96);
+
+const IS_USED: &str =
+    "the cluster has data, or has had some; a restore needs a new one, and has changed nothing";
+
+/// A moment of a backup that has been read in full, and found sound.
+pub struct Restore {
+    archive: Archive,
+    until_ms: Option<u64>,
+    replay: Arc<Replay>,
+    /// The moment as a Unix time.
+    time_ms: u64,
+    progress: Progress,
+}
+
+async fn checked(place: &Place, chain: &Chain, cut: Cut, progress: &Progress) -> Result<Arc<Replay>> {
+    upkeep::check(place, &[chain], progress).await?;
+    Replay::new(place, chain, cut, progress).await
+}
+
+impl Restore {
+    /// Reads the backup of a Unix time, or else the latest.
+    pub async fn prepare(place: &Place, until_ms: Option<u64>, progress: Progress) -> Result<Self> {
+        let archive = Archive::load(place).await?;
+        let chain = archive.choose(until_ms)?;
+        if until_ms.is_none() && archive.unfinished.last() > archive.chains.keys().next_back() {
+            progress
+                .say("A later backup was interrupted, or is still running. The last finished one is used.");
+        }
+        archive.unreadable.values().for_each(|error| progress.say(&format!("Passing over this: {error:#}")));
+        let replay = checked(place, chain, Cut { last: chain.last, until_ms }, &progress).await?;
+        Ok(Self { time_ms: until_ms.unwrap_or(chain.span.to_ms), archive, until_ms, replay, progress })
+    }
+
+    /// How long the cluster that was backed up kept tokens.
+    pub fn keep_tokens(&self) -> Option<Duration> {
+        self.archive.latest().map(|chain| Duration::from_millis(chain.keep_tokens_ms))
+    }
+
+    /// Fills the cluster, and opens it. Returns the moment's Unix time, unless it has finished an earlier command's restore.
+    pub async fn fill(self, cluster: &RemoteCluster) -> Result<Option<u64>> {
+        let mut target = Target::find(Nodes::new(cluster)).await?;
+        let (mut replay, mut time_ms) = (self.replay.clone(), Some(self.time_ms));
+        match stage_of(&target.status) {
+            RestoreStage::Restored(_) | RestoreStage::Declined => bail!(IS_USED),
+            RestoreStage::Never | RestoreStage::Closed => target.claim(replay.moment).await?,
+            RestoreStage::Filling(moment) if moment == replay.moment => {}
+            RestoreStage::Filling(moment) => (replay, time_ms) = (self.resume(moment).await?, None),
+        }
+        let finish = async {
+            target.load(&replay, self.progress.begin("Loading")).await?;
+            target.enter(RestoreStage::Restored(replay.moment), replay.token_floor_ms()).await
+        };
+        finish.await.context("the restore is unfinished, and the cluster serves nothing; run it again")?;
+        Ok(time_ms)
+    }
+
+    /// The backup may have grown since the restore began.
+    async fn resume(&self, moment: Moment) -> Result<Arc<Replay>> {
+        let has_it = |chain: &&Chain| {
+            chain.base().0 == moment.run && chain.last >= moment.last && self.until_ms.is_none()
+        };
+        let chain = self.archive.longest().into_iter().find(has_it).context(
+            "the cluster has a part of another backup or moment; finish that restore, or make a new cluster",
+        )?;
+        self.progress
+            .say("Going on with the moment of the interrupted restore, which is not the backup's latest.");
+        checked(&self.archive.place, chain, Cut { last: moment.last, until_ms: None }, &self.progress).await
+    }
+}
+
+/// The furthest stage that any node has seen committed.
+fn stage_of(status: &ClusterStatus) -> RestoreStage {
+    status.nodes().flat_map(|node| &node.status).map(|status| status.restore).max().unwrap_or_default()
+}
+
+/// The cluster that is being filled.
+struct Target {
+    nodes: Nodes,
+    status: Arc<ClusterStatus>,
+}
+
+impl Target {
+    async fn find(nodes: Nodes) -> Result<Self> {
+        let mut patience = Patience::default();
+        loop {
+            let status = nodes.status().await?;
+            if status.is_serving() {
+                return Ok(Self { nodes, status });
+            }
+            let problem = status.first_problem().unwrap_or_default();
+            let error = anyhow!("start the new cluster's nodes first; {problem}");
+            ensure!(status.nodes().any(|node| node.status.is_some()), error);
+            patience.bear(error).await?;
+        }
+    }
+
+    /// Closes the cluster, and keeps it so if it is empty.
+    async fn claim(&mut self, moment: Moment) -> Result<()> {
+        // This spares a cluster that is in use even the pause.
+        if stage_of(&self.status) == RestoreStage::Never {
+            ensure!(!self.shows_a_key().await?, IS_USED);
+        }
+        let close = Control::restore(self.shards(), RestoreStage::Closed, 0);
+        let closed = Sender::new(&self.nodes).commit(&close).await?;
+        *self = Self::find(self.nodes.clone()).await?;
+        for shard in self.status.shards.iter() {
+            for &slots in &shard.slots {
+                if self.has_rows(shard.id, slots, closed).await? {
+                    self.enter(RestoreStage::Declined, 0).await?;
+                    bail!(IS_USED);
+                }
+            }
+        }
+        self.enter(RestoreStage::Filling(moment), 0).await
+    }
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.status.shards.iter().map(|shard| shard.id).collect()
+    }
+
+    async fn shows_a_key(&self) -> Result<bool> {
+        let ask = async || {
+            let address = leader(&self.nodes, self.shards()[0]).await?.client.to_string();
+            let mut connection =
+                Connection::open_as(&address, self.nodes.cluster.credentials.as_ref()).await?;
+            Ok(connection.call(&[Command::new("RANDOMKEY")]).await?.into_value()?.is_some())
+        };
+        persist(async || tokio::time::timeout(PATIENCE, ask()).await?).await
+    }
+
+    async fn has_rows(&self, shard: ShardId, [mut first, last]: [u16; 2], closed: u64) -> Result<bool> {
+        while first <= last {
+            let ask = async || {
+                self.nodes
+                    .piece(&leader(&self.nodes, shard).await?, [first, last], closed)
+                    .await?
+                    .next()
+                    .await
+            };
+            let PieceFrame::End { last, .. } = persist(ask).await? else { return Ok(true) };
+            first = last + 1;
+        }
+        Ok(false)
+    }
+
+    /// A stage can be entered only once, so after a lost answer only the status tells.
+    async fn enter(&self, stage: RestoreStage, token_floor_ms: u64) -> Result<()> {
+        let step = Bytes::from(postcard::to_stdvec(&Control::restore(self.shards(), stage, token_floor_ms))?);
+        persist(async || match Sender::new(&self.nodes).try_commit(self.shards()[0], step.clone()).await {
+            Err(error) if stage_of(&*self.nodes.status().await?) != stage => Err(error),
+            _ => Ok(()),
+        })
+        .await
+    }
+
+    async fn load(&self, replay: &Arc<Replay>, progress: Progress) -> Result<()> {
+        let mut ranges = vec![(0, 0); SLOTS.into()];
+        for shard in self.status.shards.iter() {
+            shard
+                .slots
+                .iter()
+                .for_each(|&[first, last]| ranges[first.into()..=last.into()].fill((shard.id, last)));
+        }
+        // Every shard's first piece, then every shard's second, and so on.
+        let (mut counts, mut pieces) = (BTreeMap::<_, u32>::new(), replay.pieces.clone());
+        pieces.sort_by_cached_key(|piece| {
+            *counts.entry(ranges[usize::from(piece.first)].0).and_modify(|it| *it += 1).or_default()
+        });
+        let work =
+            Arc::new(Work { replay: replay.clone(), ranges, pieces: Mutex::new(pieces.into()), progress });
+        let count = (LOADERS.0 * self.shards().len()).min(LOADERS.1);
+        let mut loaders = JoinSet::from_iter((0..count).map(|_| work.clone().load(Sender::new(&self.nodes))));
+        while let Some(loaded) = loaders.join_next().await {
+            loaded??;
+        }
+        Ok(())
+    }
+}
+
+async fn persist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let mut patience = Patience::default();
+    loop {
+        match attempt().await {
+            Ok(value) => return Ok(value),
+            Err(error) => patience.bear(error).await?,
+        }
+    }
+}
+
+async fn leader(nodes: &Nodes, shard: ShardId) -> Result<NodeReport> {
+    nodes.status().await?.leader(shard).cloned().with_context(|| format!("shard {shard} has no leader"))
+}
+
+/// What the loaders share.
+struct Work {
+    replay: Arc<Replay>,
+    /// For each slot, its owner and the last slot of its range.
+    ranges: Vec<(ShardId, u16)>,
+    pieces: Mutex<VecDeque<Piece>>,
+    progress: Progress,
+}
+
+impl Work {
+    /// Each fill has committed before the next is sent, so keys arrive before their pages.
+    async fn load(self: Arc<Self>, mut sender: Sender) -> Result<()> {
+        let take = || self.pieces.lock().pop_front();
+        while let Some(piece) = take() {
+            let (mut rows, mut fill, mut first) =
+                (PieceRows::new(self.replay.clone(), piece), RowsBuilder::default(), piece.first);
+            while let Some(batch) = rows.next().await? {
+                for (slot, key, record) in batch {
+                    if fill.bytes() >= FILL_BYTES || slot > self.ranges[usize::from(first)].1 {
+                        self.send(
+                            std::mem::replace(&mut first, slot),
+                            std::mem::take(&mut fill),
+                            &mut sender,
+                        )
+                        .await?;
+                    }
+                    fill.push(&key, Some(&record));
+                }
+            }
+            self.send(first, fill, &mut sender).await?;
+        }
+        Ok(())
+    }
+
+    async fn send(&self, first: u16, fill: RowsBuilder, sender: &mut Sender) -> Result<()> {
+        if fill.bytes() > 0 {
+            let (shard, last) = self.ranges[usize::from(first)];
+            self.progress.advance(fill.bytes() as u64).await;
+            sender.commit(&Control::fill(shard, first..=last, self.replay.moment, fill.finish())).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Sends controls to their shards' leaders, one at a time.
+struct Sender {
+    nodes: Nodes,
+    link: Option<(ShardId, Link)>,
+}
+
+impl Sender {
+    fn new(nodes: &Nodes) -> Self {
+        Self { nodes: nodes.clone(), link: None }
+    }
+
+    /// Repeats a control until it has committed, and returns its counter.
+    async fn commit(&mut self, control: &Control) -> Result<u64> {
+        let (shard, step, mut patience) =
+            (control.shards()[0], Bytes::from(postcard::to_stdvec(control)?), Patience::default());
+        loop {
+            match self.try_commit(shard, step.clone()).await {
+                Ok(counter) => return Ok(counter),
+                Err(error) => patience
+                    .bear(error)
+                    .await
+                    .with_context(|| format!("shard {shard} takes nothing; see `skein status`"))?,
+            }
+        }
+    }
+
+    async fn try_commit(&mut self, shard: ShardId, step: Bytes) -> Result<u64> {
+        let mut link = match self.link.take() {
+            Some((linked, link)) if linked == shard => link,
+            _ => self.nodes.link(&leader(&self.nodes, shard).await?).await?,
+        };
+        let counter = link.post(&format!("/restore/{}", self.nodes.id()), step).await?.parse()?;
+        self.link = Some((shard, link));
+        Ok(counter)
+    }
+}

@@ -1,0 +1,167 @@
+//! Which data a restore or an export has.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use skein_check::unix_ms;
+use skein_cluster::resp::Reply;
+use skein_cluster::{Fault, Spec};
+
+use super::{Place, export, exported};
+use crate::harness::{Cluster, dated, eventually, ok, skein, succeeds, text};
+
+const DEADLINE_MS: i64 = 4_102_444_800_000;
+
+fn write_every_type(cluster: &Cluster, from: u32) {
+    let many = |each: &dyn Fn(u32) -> String| (from..from + 2_000).map(each).collect::<Vec<_>>().join(" ");
+    let writes = [
+        format!("SET string:{from} text"),
+        format!("SET hold:{from} ada PXAT {DEADLINE_MS}"),
+        "ADD sum 7".to_owned(),
+        format!("HSET hash {}", many(&|n| format!("field{n} {n:050}"))),
+        format!("SADD set {}", many(&|n| format!("{n:050}"))),
+        format!("ZADD sorted {}", many(&|n| format!("{n}.5 {n:050}"))),
+        format!("RPUSH list {}", many(&|n| format!("{n:050}"))),
+        format!("PEXPIREAT list {DEADLINE_MS}"),
+    ];
+    let entries = (from + 1..from + 200).map(|n| format!("XADD stream {n}-1 seat {n:050}"));
+    let large = (0..5).map(|n| format!("RPUSH large {}", n.to_string().repeat(1_000_000)));
+    for write in writes.into_iter().chain(entries).chain(large) {
+        assert!(!cluster.ask("s0a", &[write]).is_error(""));
+    }
+}
+
+/// A leader reads its two clocks one after the other, so a deadline can shift a little.
+fn without_jitter(mut keys: BTreeMap<String, Value>) -> BTreeMap<String, Value> {
+    for deadline in keys.values_mut().filter_map(|line| line.get_mut("expires_at_ms")) {
+        assert!(deadline.as_i64().unwrap().abs_diff(DEADLINE_MS) < 500, "{deadline}");
+        *deadline = DEADLINE_MS.into();
+    }
+    keys
+}
+
+/// The last moment that the place can restore.
+fn reach_ms(place: &Place) -> u64 {
+    let said = succeeds(&mut place.command("verify-backup --from"));
+    said.rsplit_once('(').unwrap().1.split(')').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn every_type_comes_back_from_a_restore_and_from_an_export() {
+    let (cluster, place) = (Cluster::start(2), Place::folder());
+    // The shards' time stands still meanwhile, and so differs from Unix time.
+    assert_eq!(cluster.ask("s0a", &["SET gone 1"]), ok());
+    cluster.local.stop().unwrap();
+    cluster.ids().iter().for_each(|id| _ = fs::remove_file(cluster.local.data_dir(id).join("time.note")));
+    sleep(Duration::from_secs(2));
+    cluster.local.start().unwrap();
+
+    write_every_type(&cluster, 0);
+    succeeds(&mut place.backup(&cluster, ""));
+    let rows = || place.files().into_iter().filter(|file| file.parent().unwrap().ends_with("rows")).count();
+    let base = rows();
+    write_every_type(&cluster, 2_000);
+    cluster.ask("s0a", &["DEL gone", "LTRIM list 1500 -1", "SET brief 1 PX 1500"]);
+    succeeds(&mut place.backup(&cluster, ""));
+    assert_eq!(rows(), base);
+    assert!(
+        cluster
+            .ids()
+            .iter()
+            .any(|id| cluster.metric(id, "skein_backup_timestamp_seconds", |_| true)
+                == reach_ms(&place) / 1_000)
+    );
+
+    let restored = place.restore(3, "");
+    for cluster in [&cluster, &restored] {
+        eventually("a key to expire", || cluster.ask("s0a", &["GET brief"]) == Reply::Null);
+    }
+    for read in [
+        "HGETALL hash",
+        "SMEMBERS set",
+        "ZRANGE sorted 0 -1 WITHSCORES",
+        "LRANGE list 0 -1",
+        "XRANGE stream - +",
+        "DBSIZE",
+    ] {
+        assert_eq!(restored.ask("s2a", &[read]), cluster.ask("s0a", &[read]), "{read}");
+    }
+    let keys = without_jitter(export(&cluster, ""));
+    assert_eq!(
+        keys["hold:0"],
+        json!({"key": "hold:0", "type": "string", "value": "ada", "expires_at_ms": DEADLINE_MS})
+    );
+    assert_eq!(keys["sum"], json!({"key": "sum", "type": "string", "value": "14"}));
+    let sizes =
+        ["hash", "set", "sorted", "list", "large"].map(|key| keys[key]["value"].as_array().unwrap().len());
+    assert_eq!(sizes, [4_000, 4_000, 4_000, 2_500, 10]);
+    assert!(without_jitter(export(&restored, "")) == keys);
+    assert!(export(&cluster, "--match s[et]?").keys().eq(["set"]));
+
+    let (imported, file) = (Cluster::start(1), cluster.scratch.path().join("keys.json"));
+    fs::write(&file, exported(&cluster, "")).unwrap();
+    succeeds(skein(imported.local.dir(), "import").arg(file));
+    assert!(without_jitter(export(&imported, "")) == keys);
+    assert_eq!(imported.ask("s0a", &["XRANGE stream - +"]), cluster.ask("s0a", &["XRANGE stream - +"]));
+}
+
+#[test]
+fn a_following_backup_restores_the_second_before_a_flush_and_outlasts_its_cluster() {
+    let (cluster, place) = (Cluster::start(2), Place::folder());
+    let early_ms = unix_ms();
+    let mut following = place.follow(&cluster);
+    let charge = |token| {
+        ["MULTI".to_owned(), dated(format!("ONCE {token}")), "INCR sold".to_owned(), "EXEC".to_owned()]
+    };
+    let (first, second) = (charge("first"), charge("second"));
+    let answer = cluster.ask("s0a", &first);
+    sleep(Duration::from_secs(1));
+    let before_ms = unix_ms();
+    sleep(Duration::from_secs(1));
+    cluster.ask("s0a", &second);
+    assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+    assert_eq!(cluster.ask("s0a", &["SET after 1"]), ok());
+    let after_ms = unix_ms();
+    eventually("the archive", || reach_ms(&place) > after_ms + 1_000);
+    cluster.ids().iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    kill_process(Pid::from_child(&following.0), Signal::TERM).unwrap();
+    assert!(following.0.wait().unwrap().success());
+
+    let before = place.restore(1, &format!("--until {before_ms}"));
+    assert_eq!(before.ask("s0a", &first), answer);
+    assert_eq!(before.ask("s0a", &["MGET sold after"]), Reply::Array(vec![text(1), Reply::Null]));
+    before.ask("s0a", &second);
+    assert_eq!(before.ask("s0a", &["GET sold"]), text(2));
+
+    let latest = place.restore(1, "");
+    assert_eq!(latest.ask("s0a", &first), answer);
+    assert!(export(&latest, "").keys().eq(["after"]));
+    for outside_ms in [early_ms - 1_000, after_ms + 3_600_000] {
+        place.restores_nothing(&format!("--until {outside_ms}"), "--until can restore any moment from");
+    }
+}
+
+#[test]
+fn a_token_that_was_forgotten_before_the_backup_does_not_run_again_where_tokens_are_kept_longer() {
+    let cluster =
+        Cluster::start_like(Spec { keep_tokens: Some(Duration::from_secs(2)), ..Spec::default() }, 1);
+    let charge = |token, key| {
+        ["MULTI".to_owned(), dated(format!("ONCE t{token}")), format!("INCR {key}"), "EXEC".to_owned()]
+    };
+    let (old, mut tokens) = (charge(0, "sold"), 1..);
+    cluster.ask("s0a", &old);
+    eventually("the token to be forgotten", || {
+        cluster.ask("s0a", &charge(tokens.next().unwrap(), "other"));
+        let sent_ms: u64 = old[1].rsplit_once(' ').unwrap().1.parse().unwrap();
+        unix_ms() > sent_ms + 5_000
+    });
+    let (place, target) = (Place::folder(), Cluster::start(1));
+    succeeds(&mut place.backup(&cluster, ""));
+    succeeds(&mut place.restore_into(target.local.dir(), ""));
+    target.ask("s0a", &old);
+    assert_eq!(target.ask("s0a", &["GET sold"]), cluster.ask("s0a", &["GET sold"]));
+}

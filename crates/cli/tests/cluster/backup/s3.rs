@@ -1,0 +1,82 @@
+//! Backups in a SeaweedFS, which speaks S3 and lives for one test.
+
+use std::fs;
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use skein_cluster::Ports;
+
+use super::bookings::survive_faults;
+use super::{Place, Running};
+use crate::harness::{eventually, printed, succeeds};
+
+const USERS: &str = r#"{"identities": [{"name": "skein", "actions": ["Admin"],
+    "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}]}]}"#;
+
+/// `None` if it is not installed.
+fn start_server(place: &mut Place, ports: &Ports) -> Option<Running> {
+    let (folder, port) = (place.scratch.path(), ports.first());
+    fs::write(folder.join("users.json"), USERS).unwrap();
+    let weed = |words: &str| {
+        let mut command = Command::new("weed");
+        command
+            .env_clear()
+            .env("PATH", std::env::var_os("PATH").unwrap())
+            .current_dir(folder)
+            .args(words.split(' '));
+        command
+    };
+    let mut server = weed("-logdir=. server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false");
+    server.args([
+        "-master.peers=none",
+        "-master.volumeSizeLimitMB=256",
+        "-volume.max=32",
+        "-volume.minFreeSpace=0",
+    ]);
+    server.args([
+        "-s3",
+        "-s3.config=users.json",
+        "-s3.port.iceberg=0",
+        "-s3.localSocket=s3.sock",
+        "-filer.localSocket=filer.sock",
+    ]);
+    for (service, port) in ["master", "volume", "filer", "s3"].into_iter().zip((port..).step_by(2)) {
+        server.args([format!("-{service}.port={port}"), format!("-{service}.port.grpc={}", port + 1)]);
+    }
+    let Ok(server) = server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Running) else {
+        assert!(std::env::var_os("CI").is_none(), "SeaweedFS's weed is not installed");
+        return None;
+    };
+    eventually("the server", || std::net::TcpStream::connect(("127.0.0.1", port + 6)).is_ok());
+    eventually("a bucket", || {
+        let mut shell = weed(&format!(
+            "shell -master=127.0.0.1:{port}.{} -filer=127.0.0.1:{}.{}",
+            port + 1,
+            port + 4,
+            port + 5
+        ));
+        let mut shell =
+            shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        shell.stdin.take().unwrap().write_all(b"s3.bucket.create -name backups\n").unwrap();
+        printed(&shell.wait_with_output().unwrap()).contains("created bucket backups")
+    });
+    place.name = "s3://backups/rail/prod".to_owned();
+    place.variables = vec![
+        ("AWS_SECRET_ACCESS_KEY", "test-secret".to_owned()),
+        ("AWS_ACCESS_KEY_ID", "test-key".to_owned()),
+        ("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", port + 6)),
+    ];
+    Some(server)
+}
+
+#[test]
+fn a_bucket_holds_backups_that_are_taken_under_faults() {
+    let (mut place, ports) = (Place::folder(), Ports::reserve(3).unwrap());
+    let Some(_server) = start_server(&mut place, &ports) else { return };
+    place.restores_nothing("", "holds no backup");
+    survive_faults(&place, &[("", 2), ("", 4), ("--full", 1)]);
+    assert!(succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 2"));
+    assert_eq!(succeeds(&mut place.command("verify-backup --from")).matches("It can restore").count(), 1);
+    place.variables[0].1 = "wrong".to_owned();
+    place.restores_nothing("", "403");
+}

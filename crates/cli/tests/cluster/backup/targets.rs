@@ -1,0 +1,88 @@
+//! The clusters that a restore fills, and those that it leaves alone.
+
+use skein_cluster::resp::Reply;
+use skein_cluster::{Fault, Spec};
+use skein_data::RestoreStage;
+
+use super::{Place, Running, export};
+use crate::harness::{Cluster, dated, eventually, fails_saying, ok, skein, succeeds, text};
+
+#[test]
+fn a_cluster_serves_nothing_until_a_restore_has_finished_whatever_is_killed() {
+    let (source, target, place) = (Cluster::start(1), Cluster::start(2), Place::folder());
+    (0..200).for_each(|n| {
+        assert_eq!(source.ask("s0a", &[format!("SET past:{n} {}", "x".repeat(100_000))]), ok())
+    });
+    succeeds(&mut place.backup(&source, ""));
+    let (other, of_target) = (Place::folder(), Place::folder());
+    succeeds(&mut other.backup(&source, ""));
+    succeeds(&mut of_target.backup(&target, ""));
+
+    let slow = Running(place.restore_into(target.local.dir(), "--rate 1MB").spawn().unwrap());
+    target.wait_until(|status| {
+        status.nodes().flat_map(|it| &it.status).all(|it| matches!(it.restore, RestoreStage::Filling(_)))
+    });
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    drop(slow);
+    std::thread::scope(|scope| {
+        for command in [
+            "GET past:1",
+            "SET past:1 y",
+            "DBSIZE",
+            "SCAN 0",
+            "FLUSHALL",
+            "EVAL return(redis.call('GET','past:2')) 0",
+        ] {
+            let mut client = target.connect("s0a");
+            scope.spawn(move || {
+                let reply = client.call(command).unwrap();
+                assert!(reply.is_error("REFUSED"), "{command}: {reply:?}");
+            });
+        }
+    });
+    eventually("a warning", || {
+        succeeds(&mut skein(target.local.dir(), "status")).contains("`skein restore` has finished")
+    });
+    fails_saying(&mut other.restore_into(target.local.dir(), ""), "a part of another backup");
+
+    assert_eq!(source.ask("s0a", &["DEL past:1"]), Reply::Integer(1));
+    succeeds(&mut place.backup(&source, ""));
+    let mut again = Running(place.restore_into(target.local.dir(), "--rate 5MB").spawn().unwrap());
+    for shard in 0..2 {
+        let [leader, ..] = target.replicas(shard);
+        target.fault(Fault::Kill, &leader);
+        target.fault(Fault::Restart, &leader);
+    }
+    assert!(again.0.wait().unwrap().success());
+    assert_eq!(export(&target, "").len(), 200);
+    fails_saying(&mut place.restore_into(target.local.dir(), ""), "has data");
+    // No change has the rows of a restore.
+    assert!(succeeds(&mut of_target.backup(&target, "")).contains("cannot be incremental"));
+}
+
+#[test]
+fn a_cluster_with_a_key_or_only_a_token_is_left_as_it_is() {
+    let (cluster, place) = (Cluster::start(2), Place::folder());
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    succeeds(&mut place.backup(&cluster, ""));
+    fails_saying(&mut place.restore_into(cluster.local.dir(), ""), "has data");
+    fails_saying(&mut place.restore_into(cluster.local.dir(), "--shards 2"), "a cluster already");
+    cluster.ask("s0a", &["MULTI".to_owned(), dated("ONCE cancel"), "DEL seat".to_owned(), "EXEC".to_owned()]);
+    fails_saying(&mut place.restore_into(cluster.local.dir(), ""), "has data");
+    assert_eq!(cluster.ask("s0a", &["DBSIZE"]), Reply::Integer(0));
+}
+
+#[test]
+fn a_locked_cluster_gives_its_rows_only_to_the_backup_role() {
+    let (cluster, place) =
+        (Cluster::start_like(Spec { locked: true, ..Spec::default() }, 1), Place::folder());
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let backup_as = |user: &str| {
+        let mut command = place.command(&format!("backup --connect {} --to", cluster.node("s0a").client));
+        command.arg("--credentials").arg(cluster.local.dir().join(format!("credentials/{user}.toml")));
+        command
+    };
+    fails_saying(&mut backup_as("app"), "backup or admin role");
+    succeeds(&mut backup_as("backup"));
+    assert_eq!(place.restore(2, "--locked").ask("s1a", &["GET seat"]), text("ada"));
+}
