@@ -68,7 +68,12 @@ async fn fill(client: &Client, keys: u64) -> Outcome {
 }
 
 async fn lag_blocks(client: &Client) -> Option<u64> {
-    let info = Connection::open(&client.leader(0)).await.ok()?.call(&[Command::new("INFO")]).await.ok()?;
+    let info = Connection::open(&client.leader(0))
+        .await
+        .ok()?
+        .call(&[Command::new("INFO").arg("skein")])
+        .await
+        .ok()?;
     let Reply::String(info) = info else { return None };
     let (_, rest) = str::from_utf8(&info).ok()?.split_once("skein_lag_blocks:")?;
     rest.lines().next()?.parse().ok()

@@ -189,7 +189,7 @@ impl Node {
                     session.slow_script_ran(ticket, *script);
                     continue;
                 }
-                Request::Wait { .. } => unreachable!("the client has no blocking commands"),
+                Request::Wait { .. } | Request::Survey(_) => unreachable!("the client sends no such command"),
                 Request::FindLeaders => {
                     session.leaders_found(ticket, self);
                     continue;

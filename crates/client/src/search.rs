@@ -145,6 +145,6 @@ async fn ask(
         Some(connection) => connection,
         None => Connection::open_as(address, credentials).await.ok()?,
     };
-    let status = NodeStatus::of(&connection.call(&[Command::new("INFO")]).await.ok()?)?;
+    let status = NodeStatus::of(&connection.call(&[Command::new("INFO").arg("skein")]).await.ok()?)?;
     Some((connection, status))
 }

@@ -32,6 +32,10 @@ impl Block {
         Self { plan: Box::new(plan), queued, fingerprint: Fingerprint::new(), error: None }
     }
 
+    pub fn len(&self) -> usize {
+        self.queued.len()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.plan.size_bytes() + size_of_val(&self.queued[..])
     }

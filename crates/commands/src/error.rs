@@ -67,6 +67,8 @@ pub(crate) enum Error {
     StreamEntryTooLarge,
     #[error("ERR client name is too large: the limit is {MAX_CLIENT_NAME_BYTES} bytes")]
     NameTooLarge,
+    #[error("ERR Unknown client type '{0}'")]
+    UnknownClientType(String),
     #[error("ERR request is too large: the limits are {MAX_WORDS} words and {MAX_REQUEST_BYTES} bytes")]
     RequestTooLarge,
     #[error(

@@ -11,12 +11,14 @@ use crate::block::Block;
 use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Topology;
 use crate::family::connection::Database;
+use crate::family::inquiry::Inquiry;
 use crate::family::{Client, Context, conditions, scripts};
 use crate::limits::MAX_COMMANDS_BEFORE_LOGIN;
 use crate::login::Login;
 use crate::plan::{Plan, is};
 use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Protocol, RawCommand, Writer};
+use crate::survey::SessionRow;
 use crate::table::{self, Action, Command, Control, Local, Scope};
 use crate::{Args, NodeInfo, procedure};
 
@@ -37,6 +39,7 @@ pub(crate) enum Work {
     Run(Box<Plan>, ReplyFormat),
     /// Have the node look up the shards' leaders, then reply with the slot map in this format.
     Topology(Topology),
+    Inquiry(Box<Inquiry>),
     /// Send this reply, and close the connection.
     Quit(Encoded),
     /// Close the connection without a reply.
@@ -50,6 +53,7 @@ impl Work {
             + match self {
                 Self::Reply(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
                 Self::Run(plan, format) => size_of::<Plan>() + plan.size_bytes() + format.size_bytes(),
+                Self::Inquiry(inquiry) => inquiry.size_bytes,
                 Self::FailWatch(_) | Self::Topology(_) | Self::Drop => 0,
             }
     }
@@ -78,6 +82,9 @@ pub(crate) struct Interpreter {
     /// The size of the replies that the interpreter has formatted itself. The session resets it, and charges it to its
     /// budget.
     pub written_bytes: usize,
+    /// How many it has read. The session resets this too.
+    pub commands: u64,
+    pub last_command: &'static str,
 }
 
 impl Interpreter {
@@ -91,6 +98,8 @@ impl Interpreter {
             tag: None,
             commands_before_login: 0,
             written_bytes: 0,
+            commands: 0,
+            last_command: "NULL",
         }
     }
 
@@ -100,6 +109,20 @@ impl Interpreter {
 
     pub fn is_between_units(&self) -> bool {
         self.block.is_none() && self.tag.is_none() && !self.lacks_multi
+    }
+
+    pub fn row(&self) -> SessionRow {
+        let Client { id, name, user, library, protocol, .. } = &self.client;
+        SessionRow {
+            id: *id,
+            name: name.clone(),
+            user: user.as_deref().unwrap_or("default").into(),
+            library: library.as_deref().cloned().unwrap_or_default(),
+            protocol: *protocol as u8,
+            queued: self.block.as_ref().map(Block::len),
+            last_command: self.last_command,
+            ..SessionRow::default()
+        }
     }
 
     pub fn awaits_login(&self) -> bool {
@@ -115,6 +138,7 @@ impl Interpreter {
     pub fn interpret(&mut self, raw: &RawCommand, node: &dyn NodeInfo) -> Option<Unit> {
         let (name, args) = raw.words.split_first().map_or((&[][..], &[][..]), |(name, args)| (*name, args));
         let command = table::find(name);
+        (self.commands, self.last_command) = (self.commands + 1, command.map_or("NULL", |it| it.name));
         self.commands_before_login = if self.awaits_login() { self.commands_before_login + 1 } else { 0 };
         if self.commands_before_login > MAX_COMMANDS_BEFORE_LOGIN {
             return Some(self.protocol_error(ProtocolError::Unauthenticated));
@@ -207,8 +231,12 @@ impl Interpreter {
             (Action::Local(local), None) => match Topology::parse(command.name, args) {
                 Some(topology) => Work::Topology(topology),
                 None => {
-                    let reply = answer(local, &mut self.client, args, node, &mut self.written_bytes)?;
-                    Work::Reply(reply.into())
+                    match Inquiry::parse(command.name, args, &self.client)?.filter(|_| self.tag.is_none()) {
+                        Some(inquiry) => Work::Inquiry(Box::new(inquiry)),
+                        None => Work::Reply(
+                            answer(local, &mut self.client, args, node, &mut self.written_bytes)?.into(),
+                        ),
+                    }
                 }
             },
             (Action::Control(control), _) => return self.control(control, args),

@@ -6,6 +6,8 @@ use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 
 use crate::hot_keys::HotKeys;
 use crate::script_cache::ScriptCache;
+use crate::slow_log::SlowLog;
+use crate::survey::Figures;
 
 /// One node, as clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +73,14 @@ pub trait NodeInfo: ScriptHost {
     /// Each of the node's connections holds a clone of this while its pipeline is [wide](crate::limits::MAX_WINDOW_UNITS).
     /// Without it none becomes wide.
     fn wide_pipelines(&self) -> Option<&Arc<()>> {
+        None
+    }
+    /// What `INFO` says of its work.
+    fn figures(&self) -> Figures {
+        Figures::default()
+    }
+    /// Its slow requests, if it keeps any.
+    fn slow_log(&self) -> Option<&SlowLog> {
         None
     }
     /// More names and values for the `Skein` section of `INFO`.

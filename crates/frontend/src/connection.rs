@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use skein_commands::{RequestId, Session};
+use skein_commands::{ClientRow, RequestId, Session};
 use skein_data::Answer;
 use skein_protocol::Refusal;
 
@@ -64,6 +64,7 @@ pub(crate) struct Client<S> {
     pub wait: Option<Box<OpenWait>>,
     read_ahead: ReadAhead,
     stamps: Stamps,
+    opened_us: u64,
     /// What the injected delay still holds.
     pub delayed_output_bytes: usize,
     pub input_ended: bool,
@@ -98,6 +99,7 @@ impl<S: Socket> Client<S> {
             wait: None,
             read_ahead: ReadAhead::default(),
             stamps: Stamps::new(opened_us),
+            opened_us,
             delayed_output_bytes: 0,
             input_ended: false,
             polling: false,
@@ -183,6 +185,18 @@ impl<S: Socket> Client<S> {
             self.session.has_commands() || self.read_ahead.size_bytes() > 0 || self.socket.is_readable();
         let may_renew = has_more && !self.session.is_proxied();
         self.stamps.on_reply(now_us, || may_renew.then(|| self.socket.progress())?);
+    }
+
+    pub fn row(&self, now_us: u64) -> ClientRow {
+        let [age_s, idle_s] =
+            [self.opened_us, self.stamps.replied_us].map(|at_us| now_us.saturating_sub(at_us) / 1_000_000);
+        ClientRow {
+            addresses: self.socket.addresses(),
+            age_s,
+            idle_s,
+            memory_bytes: self.memory_bytes(),
+            session: self.session.row(),
+        }
     }
 
     pub fn has_gone(&self) -> bool {

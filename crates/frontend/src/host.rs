@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use skein_commands::script::Attempt;
-use skein_commands::{NodeInfo, SlowScript};
+use skein_commands::{NodeInfo, SlowScript, Survey};
 use skein_data::Walk;
 use skein_protocol::Ticket;
 
@@ -41,6 +41,10 @@ pub trait Host {
 
     /// Looks up each shard's leader. [`Clients::on_leaders_found`](crate::Clients::on_leaders_found) must follow.
     fn find_leaders(&mut self);
+
+    /// Starts a survey, with [`Clients::survey`](crate::Clients::survey) of each frontend if it is of connections.
+    /// [`Clients::finish`](crate::Clients::finish) must follow.
+    fn survey(&mut self, ticket: Ticket, survey: Survey);
 
     /// Tells the replica that nobody will ask for this rest of a walk.
     fn stop_walk(&mut self, rest: Walk);

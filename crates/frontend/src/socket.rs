@@ -1,6 +1,7 @@
 //! What a frontend needs of a connection.
 
 use std::io;
+use std::net::SocketAddr;
 
 /// The most that is read from one socket in one turn, so that none can starve the others.
 pub const READ_BYTES: usize = 256 << 10;
@@ -35,6 +36,11 @@ pub trait Socket {
 
     /// Asks the kernel, which takes system calls. `None` if it does not tell.
     fn progress(&self) -> Option<Progress>;
+
+    /// The client's address and the node's, if it has any.
+    fn addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
+        None
+    }
 }
 
 /// How far a connection's two streams have come, in bytes from their starts.

@@ -9,6 +9,14 @@ pub struct ClientTraffic {
     pub connections_opened: u64,
     /// Those that are open now.
     pub connections: usize,
+    /// Those that wait in a blocking command.
+    pub blocked: usize,
+    /// Commands that have been read.
+    pub commands: u64,
+    /// Their size.
+    pub input_bytes: u64,
+    /// That of the replies.
+    pub output_bytes: u64,
     /// Transactions that got an answer.
     pub answered: u64,
     /// Those that got `REFUSED`.
@@ -28,6 +36,10 @@ impl std::iter::Sum for ClientTraffic {
         all.fold(Self::default(), |sum, more| Self {
             connections_opened: sum.connections_opened + more.connections_opened,
             connections: sum.connections + more.connections,
+            blocked: sum.blocked + more.blocked,
+            commands: sum.commands + more.commands,
+            input_bytes: sum.input_bytes + more.input_bytes,
+            output_bytes: sum.output_bytes + more.output_bytes,
             answered: sum.answered + more.answered,
             refused: sum.refused + more.refused,
             stale_scripts: sum.stale_scripts + more.stale_scripts,

@@ -32,6 +32,7 @@ mod frontend;
 mod http;
 #[cfg(target_os = "linux")]
 mod interrupts;
+mod key_counts;
 mod membership;
 mod monitoring;
 mod net;

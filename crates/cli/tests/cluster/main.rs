@@ -55,10 +55,11 @@ mod streams;
 mod surroundings;
 #[cfg(target_os = "linux")]
 mod time;
+#[cfg(target_os = "linux")]
+mod tools;
 mod transactions;
 mod twins;
 mod types;
-#[cfg(target_os = "linux")]
 mod upgrades;
 mod verdicts;
 mod zones;

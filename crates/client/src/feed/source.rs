@@ -38,7 +38,7 @@ impl Source {
         Self::find(seeds, credentials, |seed, credentials| async move {
             let info = async {
                 let mut connection = Connection::open_as(&seed, credentials.as_ref()).await?;
-                connection.call(&[Command::new("INFO")]).await?.into_value()
+                connection.call(&[Command::new("INFO").arg("skein")]).await?.into_value()
             };
             let info = info.await.map_err(|error| Miss::Passing(error.to_string()))?.unwrap_or_default();
             let info = String::from_utf8_lossy(&info);

@@ -103,7 +103,7 @@ fn http_address(
     timeout: Duration,
 ) -> Result<Address, Error> {
     let address = client.clone();
-    match Connection::open_as(client, credentials, timeout).and_then(|mut node| node.call("INFO")) {
+    match Connection::open_as(client, credentials, timeout).and_then(|mut node| node.call("INFO skein")) {
         Ok(Reply::Text(info)) => {
             let found = info.lines().find_map(|line| line.strip_prefix("skein_http:")?.parse().ok());
             found.ok_or(Error::NotSkein(address))

@@ -2,24 +2,33 @@
 
 use skein_data::parse_integer;
 
-use super::{Context, REDIS_VERSION, Subcommands};
-use crate::Args;
+use super::{Client, Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
 use crate::limits::MAX_CLIENT_NAME_BYTES;
 use crate::login::{DEFAULT_USER, Login};
 use crate::plan::{integer, is};
 use crate::resp::{Protocol, Writer};
+use crate::{Args, NodeInfo};
 
 const CLIENT: Subcommands = Subcommands {
     parent: "CLIENT",
     usages: &[
         ("client|id", ""),
         ("client|info", ""),
+        ("client|list", "[TYPE <type> | ID <id> ...]"),
+        ("client|kill", "<ip:port> | (ID | TYPE | ADDR | LADDR | USER | MAXAGE | SKIPME) <value> ..."),
         ("client|getname", ""),
         ("client|setname", "<name>"),
         ("client|setinfo", "<attribute> <value>"),
     ],
 };
+
+fn log_in(client: &mut Client, node: &dyn NodeInfo, user: &[u8], password: &[u8]) -> Result<(), Error> {
+    client
+        .login
+        .attempt(node, user, password)
+        .map(|()| client.user = Some(String::from_utf8_lossy(user).into()))
+}
 
 /// `AUTH [user] password`
 pub fn auth(Context { client, node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
@@ -34,7 +43,7 @@ pub fn auth(Context { client, node, out, .. }: &mut Context, args: Args) -> Resu
         [user, password] => (user, password),
         _ => return Err(Error::Syntax),
     };
-    client.login.attempt(*node, user, password)?;
+    log_in(client, *node, user, password)?;
     out.ok();
     Ok(())
 }
@@ -60,7 +69,7 @@ pub fn hello(context: &mut Context, args: Args) -> Result<(), Error> {
     }
     let Context { client, out, node, .. } = context;
     match credentials {
-        Some((user, password)) => client.login.attempt(*node, user, password)?,
+        Some((user, password)) => log_in(client, *node, user, password)?,
         None => client.login.check_done()?,
     }
     if let Some(name) = name {
@@ -76,18 +85,21 @@ pub fn hello(context: &mut Context, args: Args) -> Result<(), Error> {
 pub fn client(Context { client, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
     match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
         (b"id", []) => out.integer(client.id),
-        (b"info", []) => out.verbatim(&format!(
-            "id={} name={} db=0 resp={}\n",
-            client.id, client.name, client.protocol as u8
-        )),
         (b"getname", []) if client.name.is_empty() => out.null(),
         (b"getname", []) => out.bulk(&client.name),
         (b"setname", [name]) => {
             client.name = client_name(name)?;
             out.ok()
         }
-        // Client libraries send this on every connection. It is accepted and not stored.
-        (b"setinfo", [_, _]) => out.ok(),
+        (b"setinfo", [attribute, value]) => {
+            // Libraries send this on every connection, so what cannot be shown is no error.
+            if let (Some(at), Ok(value)) =
+                (["LIB-NAME", "LIB-VER"].iter().position(|it| is(attribute, it)), client_name(value))
+            {
+                client.library.get_or_insert_default()[at] = value;
+            }
+            out.ok()
+        }
         _ => return CLIENT.fall_back(args[0], out),
     };
     Ok(())

@@ -3,6 +3,7 @@
 pub(crate) mod algebra;
 pub(crate) mod bits;
 pub(crate) mod blocking;
+mod clients;
 pub(crate) mod cluster;
 mod collections;
 pub(crate) mod conditions;
@@ -11,6 +12,7 @@ pub(crate) mod copy;
 pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
+pub(crate) mod inquiry;
 pub(crate) mod inspect;
 pub(crate) mod keys;
 pub(crate) mod lists;
@@ -40,12 +42,24 @@ pub(crate) struct Client {
     pub login: Login,
     /// See [`Plan::visible_shard`](crate::plan::Plan::visible_shard).
     pub visible_shard: Option<ShardId>,
-    name: String,
+    pub name: String,
+    /// `None` until it logs in.
+    pub user: Option<Box<str>>,
+    /// Its name and its version.
+    pub library: Option<Box<[String; 2]>>,
 }
 
 impl Client {
     pub fn new(id: u64, login: Login) -> Self {
-        Self { id, protocol: Protocol::default(), login, visible_shard: None, name: String::new() }
+        Self {
+            id,
+            protocol: Protocol::default(),
+            login,
+            visible_shard: None,
+            name: String::new(),
+            user: None,
+            library: None,
+        }
     }
 
     pub fn reset(&mut self) {

@@ -1,33 +1,134 @@
-//! `INFO` and `CONFIG`. They describe a standalone master, since any node serves any key, and clients that
+//! `INFO`, `SLOWLOG` and `CONFIG`. They describe a standalone master, since any node serves any key, and clients that
 //! hear of a replica or a cluster would route around it.
 
-use skein_data::Glob;
-use skein_data::limits::MAX_VALUE_BYTES;
+use std::cell::LazyCell;
 
-use super::{Context, REDIS_VERSION, Subcommands};
+use skein_data::limits::MAX_VALUE_BYTES;
+use skein_data::{Glob, Rights, ShardId, parse_integer};
+
+use super::{Client, Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
 use crate::plan::is;
+use crate::slow_log::{MAX_SLOW_REQUESTS, SLOW_US, SlowLog, SlowRequest};
+use crate::survey::{Figures, KeyCount};
 use crate::{Args, NodeInfo};
 
 const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|get", "<pattern> ...")] };
+
+const SLOWLOG: Subcommands = Subcommands {
+    parent: "SLOWLOG",
+    usages: &[("slowlog|get", "[<count>]"), ("slowlog|len", ""), ("slowlog|reset", "")],
+};
 
 /// Far more than there are settings.
 const MAX_PATTERNS: usize = 256;
 
 type Fields = Vec<(&'static str, String)>;
 
+const SECTIONS: [&str; 9] =
+    ["Server", "Clients", "Memory", "Persistence", "Stats", "Replication", "Cluster", "Skein", "Keyspace"];
+
+/// How long `INFO` waits for the keys to be counted. Without arguments it often serves as a health check.
+const PATIENCE_US: u64 = 1_000_000;
+const PLAIN_PATIENCE_US: u64 = 100_000;
+
+/// A call of `INFO`.
+pub(super) struct Info {
+    sections: Vec<&'static str>,
+    is_plain: bool,
+    visible_shard: Option<ShardId>,
+}
+
+/// In a block or under `ASYNC` it shows the keys as they were last counted.
 pub fn info(context: &mut Context, args: Args) -> Result<(), Error> {
-    let asked = |name| args.iter().any(|arg| is(arg, name));
-    let everything = args.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
-    let sections = sections(context.node).into_iter().filter(|(name, _)| everything || asked(name));
-    let texts = sections.map(|(name, fields)| {
-        fields.iter().fold(format!("# {name}\r\n"), |text, (name, value)| text + name + ":" + value + "\r\n")
-    });
-    context.out.verbatim(&texts.collect::<Vec<_>>().join("\r\n"));
+    context.out.verbatim(&Info::parse(args, context.client).text(context.node));
     Ok(())
 }
 
-fn sections(node: &dyn NodeInfo) -> [(&'static str, Fields); 5] {
+macro_rules! fields {
+    ($($name:ident: $value:expr),* $(,)?) => { vec![$((stringify!($name), $value.to_string())),*] };
+}
+
+impl Info {
+    pub fn parse(args: Args, client: &Client) -> Self {
+        let asked = |name| args.iter().any(|arg| is(arg, name));
+        let everything = args.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
+        let sections = SECTIONS.into_iter().filter(|name| everything || asked(name)).collect();
+        Self { sections, is_plain: args.is_empty(), visible_shard: client.visible_shard }
+    }
+
+    /// `None` if it needs no count.
+    pub fn patience_us(&self) -> Option<u64> {
+        self.sections.contains(&"Keyspace").then_some(if self.is_plain {
+            PLAIN_PATIENCE_US
+        } else {
+            PATIENCE_US
+        })
+    }
+
+    pub fn text(&self, node: &dyn NodeInfo) -> String {
+        let figures = LazyCell::new(|| node.figures());
+        let uptime_s = node.monotonic_us() / 1_000_000;
+        let fields_of = |section| match section {
+            "Server" => fields![
+                redis_version: REDIS_VERSION,
+                redis_mode: "standalone",
+                process_id: figures.process_id,
+                tcp_port: figures.tcp_port,
+                uptime_in_seconds: uptime_s,
+                uptime_in_days: uptime_s / 86_400,
+            ],
+            "Clients" => fields![
+                connected_clients: figures.connected_clients,
+                maxclients: figures.max_clients,
+                blocked_clients: figures.blocked_clients,
+            ],
+            "Memory" => fields![
+                used_memory: figures.resident_bytes,
+                used_memory_human: format!("{:.2}M", figures.resident_bytes as f64 / f64::from(1 << 20)),
+                used_memory_rss: figures.resident_bytes,
+                total_system_memory: figures.system_memory_bytes,
+                maxmemory: 0,
+                maxmemory_policy: "noeviction",
+            ],
+            "Persistence" => fields![loading: 0],
+            "Stats" => fields![
+                total_connections_received: figures.connections_received,
+                total_commands_processed: figures.commands_processed,
+                instantaneous_ops_per_sec: figures.commands_per_s,
+                total_net_input_bytes: figures.input_bytes,
+                total_net_output_bytes: figures.output_bytes,
+                evicted_keys: 0,
+                evicted_clients: figures.evicted_clients,
+            ],
+            "Replication" => fields![role: "master", connected_slaves: 0],
+            "Cluster" => fields![cluster_enabled: 0],
+            "Skein" => about_skein(node),
+            _ => self.keyspace(&figures),
+        };
+        let texts = self.sections.iter().map(|&name| {
+            fields_of(name)
+                .iter()
+                .fold(format!("# {name}\r\n"), |text, (name, value)| text + name + ":" + value + "\r\n")
+        });
+        texts.collect::<Vec<_>>().join("\r\n")
+    }
+
+    fn keyspace(&self, figures: &Figures) -> Fields {
+        let visible =
+            figures.keys.iter().filter(|(shard, _)| self.visible_shard.is_none_or(|it| it == *shard));
+        let sum = |part: fn(&KeyCount) -> u64| {
+            visible.clone().map(|(_, count)| u128::from(part(count))).sum::<u128>()
+        };
+        let (keys, expiring) = (sum(|count| count.keys), sum(|count| count.expiring));
+        let mean_ms = 1_000 * sum(|count| count.left_s) / expiring.max(1);
+        Vec::from_iter(
+            (keys > 0).then(|| ("db0", format!("keys={keys},expires={expiring},avg_ttl={mean_ms}"))),
+        )
+    }
+}
+
+fn about_skein(node: &dyn NodeInfo) -> Fields {
     let mut skein = vec![
         ("skein_version", env!("CARGO_PKG_VERSION").into()),
         ("skein_node", node.id().into()),
@@ -41,13 +142,34 @@ fn sections(node: &dyn NodeInfo) -> [(&'static str, Fields); 5] {
         skein.push(("skein_slots", runs.collect::<Vec<_>>().join(",")));
     }
     skein.extend(node.extra_info());
-    [
-        ("Server", vec![("redis_version", REDIS_VERSION.into()), ("redis_mode", "standalone".into())]),
-        ("Persistence", vec![("loading", "0".into())]),
-        ("Replication", vec![("role", "master".into()), ("connected_slaves", "0".into())]),
-        ("Cluster", vec![("cluster_enabled", "0".into())]),
-        ("Skein", skein),
-    ]
+    skein
+}
+
+pub fn slowlog(Context { client, node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
+    let empty = SlowLog::default();
+    let (_, entries) = &mut *node.slow_log().unwrap_or(&empty).entries.lock();
+    match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
+        (b"len", []) => _ = out.integer(entries.len()),
+        (b"reset", []) => {
+            client.login.permits("slowlog|reset", Some(Rights::Admin))?;
+            entries.clear();
+            out.ok();
+        }
+        (b"get", count @ ([] | [_])) => {
+            let count =
+                count.first().map_or(Some(10), |word| parse_integer(word)).filter(|count| *count >= -1);
+            let count = count.ok_or(Error::Invalid("count should be greater than or equal to -1"))?;
+            let shown = entries.iter().take(count.try_into().unwrap_or(usize::MAX));
+            out.array(shown.len());
+            for (id, SlowRequest { unix_us, took_us, command, key, address, name }) in shown {
+                out.array(6).integer(*id).integer(unix_us / 1_000_000).integer(*took_us);
+                out.array(1 + key.iter().len()).bulk(command.to_ascii_uppercase());
+                key.iter().fold(&mut *out, |out, key| out.bulk(key)).bulk(address).bulk(name);
+            }
+        }
+        _ => return SLOWLOG.fall_back(args[0], out),
+    }
+    Ok(())
 }
 
 pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
@@ -58,6 +180,7 @@ pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
         return Err(Error::Invalid("too many patterns: the limit is 256"));
     }
     let max_value_bytes = MAX_VALUE_BYTES.to_string();
+    let (slow_us, max_slow_requests) = (SLOW_US.to_string(), MAX_SLOW_REQUESTS.to_string());
     let settings = [
         ("appendfsync", "always"),
         ("appendonly", "yes"),
@@ -66,6 +189,8 @@ pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
         ("maxmemory-policy", "noeviction"),
         ("proto-max-bulk-len", &max_value_bytes),
         ("save", ""),
+        ("slowlog-log-slower-than", &slow_us),
+        ("slowlog-max-len", &max_slow_requests),
         ("timeout", "0"),
     ];
     let patterns: Vec<_> =

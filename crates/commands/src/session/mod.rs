@@ -6,6 +6,7 @@ mod overdue;
 mod pace;
 mod pages;
 mod pipeline;
+mod reporting;
 mod scripts;
 mod waiting;
 mod warming;
@@ -34,6 +35,7 @@ use crate::one_clock::fail_if_two_clocks;
 use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 use crate::script::Attempt;
+use crate::survey::Survey;
 
 /// Formatting a reply takes about as long as copying it this many times.
 const FORMATTING_FACTOR: usize = 4;
@@ -58,6 +60,8 @@ pub enum Request {
     RunSlow(Box<SlowScript>),
     /// Look up each shard's leader, and call [`Session::leaders_found`].
     FindLeaders,
+    /// Find this out, and call [`Session::surveyed`].
+    Survey(Survey),
     /// Call [`Session::end_wait`] once one of the keys may have what is wanted. Doing so too early is harmless.
     Wait {
         /// There may be none.
@@ -73,6 +77,7 @@ struct AsyncUnit {
     protocol: Protocol,
     size_bytes: usize,
     stamp_us: u64,
+    command: &'static str,
     awaited: Awaited,
 }
 
@@ -498,7 +503,12 @@ impl Session {
                 if matches!(work, Work::Quit(_)) {
                     self.phase = Phase::Finishing;
                 }
-                self.pipeline.push(work, protocol, self.reader.stamp_us(), &mut self.output);
+                self.pipeline.push(
+                    (self.interpreter.last_command, work),
+                    protocol,
+                    self.reader.stamp_us(),
+                    &mut self.output,
+                );
             }
         }
         None
@@ -519,7 +529,9 @@ impl Session {
                     Work::Run(_, format) => format.write_commit(&[], out.tag(tag)),
                     Work::Reply(text) | Work::Unwatch(text) => _ = out.tag(tag).raw(&text),
                     Work::FailWatch(error) => _ = out.tag(tag).error(&error),
-                    Work::Topology(_) | Work::Quit(_) | Work::Drop => unreachable!("these never wait here"),
+                    Work::Topology(_) | Work::Inquiry(_) | Work::Quit(_) | Work::Drop => {
+                        unreachable!("these never wait here")
+                    }
                 }
                 return None;
             }
@@ -527,8 +539,17 @@ impl Session {
         let id = self.issue_id();
         self.async_bytes += size_bytes;
         self.async_topology_queries += usize::from(matches!(awaited, Awaited::Leaders(_)));
-        self.async_units
-            .insert(id, AsyncUnit { tag, protocol, size_bytes, stamp_us: self.reader.stamp_us(), awaited });
+        self.async_units.insert(
+            id,
+            AsyncUnit {
+                tag,
+                protocol,
+                size_bytes,
+                stamp_us: self.reader.stamp_us(),
+                awaited,
+                command: self.interpreter.last_command,
+            },
+        );
         Some((id, request))
     }
 }

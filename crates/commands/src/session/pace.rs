@@ -4,7 +4,7 @@ use crate::limits::{MAX_AGE_US, MERGED_SCRIPTS_US};
 
 #[derive(Default)]
 pub(super) struct Pace {
-    began_us: u64,
+    pub began_us: u64,
     attempted_us: u64,
     attempts: u32,
     /// How many of the last attempts in a row have written.

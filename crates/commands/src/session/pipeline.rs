@@ -21,6 +21,7 @@ use crate::interpreter::Work;
 use crate::limits::MAX_MERGED_COMMANDS;
 use crate::reply::{Outputs, ReplyFormat, Shape, take_before};
 use crate::resp::{Buffer, Protocol, Writer};
+use crate::survey::ClientRow;
 
 /// The queue is shrunk to this capacity whenever it is empty.
 const KEPT_ENTRIES: usize = 64;
@@ -28,6 +29,7 @@ const KEPT_ENTRIES: usize = 64;
 const WARMED_ENTRIES: usize = 4;
 
 struct Entry {
+    command: &'static str,
     work: Work,
     protocol: Protocol,
     size_bytes: usize,
@@ -130,7 +132,13 @@ impl Pipeline {
         self.window.restart();
     }
 
-    pub fn push(&mut self, work: Work, protocol: Protocol, stamp_us: u64, output: &mut Buffer) {
+    pub fn push(
+        &mut self,
+        (command, work): (&'static str, Work),
+        protocol: Protocol,
+        stamp_us: u64,
+        output: &mut Buffer,
+    ) {
         if let (Work::Reply(text), true) = (&work, self.queue.is_empty()) {
             return output.tail().extend_from_slice(text);
         }
@@ -138,6 +146,7 @@ impl Pipeline {
         self.size_bytes += size_bytes;
         self.queue.push_back(Entry {
             work,
+            command,
             protocol,
             size_bytes,
             is_last: false,
@@ -172,24 +181,16 @@ impl Pipeline {
             started.charge(self.queue.iter_mut().map(|entry| (&entry.work, &mut entry.delay)), node);
         }
         while self.running == 0 {
+            if self.blocked.is_some()
+                && let Some(request) = self.advance_blocked(node, output)
+            {
+                return Some(request);
+            }
             let Some(entry) = self.queue.front_mut() else {
                 self.window = Window::default();
                 return None;
             };
             let mut out = entry.writer(output);
-            if let Some(blocked) = &mut self.blocked {
-                match blocked.next_request(node.monotonic_us()) {
-                    Ok(request) => {
-                        self.running = 1;
-                        return Some(request);
-                    }
-                    Err(Unanswered::TimedOut) => out.null_array(),
-                    Err(Unanswered::Refused(refusal)) => out.error(&refusal),
-                };
-                self.blocked = None;
-                self.pop();
-                continue;
-            }
             match &mut entry.work {
                 Work::Reply(text) | Work::Quit(text) => _ = out.raw(text),
                 Work::Unwatch(text) => {
@@ -231,10 +232,28 @@ impl Pipeline {
                     }
                 }
                 Work::Topology(_) => return Some(self.start(node)),
+                Work::Inquiry(inquiry) => {
+                    self.running = 1;
+                    return Some(Request::Survey(inquiry.survey.clone()));
+                }
                 Work::Drop => unreachable!("the session disconnects at once"),
             }
             self.pop();
         }
+        None
+    }
+
+    /// The blocked command's next request. If it has none, it is answered.
+    fn advance_blocked(&mut self, node: &dyn NodeInfo, output: &mut Buffer) -> Option<Request> {
+        match self.blocked.as_mut()?.next_request(node.monotonic_us()) {
+            Ok(request) => {
+                self.running = 1;
+                return Some(request);
+            }
+            Err(Unanswered::TimedOut) => _ = self.pop().writer(output).null_array(),
+            Err(Unanswered::Refused(refusal)) => _ = self.pop().writer(output).error(&refusal),
+        }
+        self.blocked = None;
         None
     }
 
@@ -313,6 +332,17 @@ impl Pipeline {
     pub fn end_wait(&mut self, stamp_us: u64) {
         self.running = 0;
         self.queue[0].stamp_us = stamp_us;
+    }
+
+    pub fn first_command(&self) -> &'static str {
+        self.queue.front().map_or("", |entry| entry.command)
+    }
+
+    pub fn write_findings(&mut self, found: Vec<ClientRow>, node: &dyn NodeInfo, output: &mut Buffer) {
+        self.running = 0;
+        let entry = self.pop();
+        let Work::Inquiry(inquiry) = &entry.work else { panic!("this request is no survey") };
+        inquiry.write(found, node, &mut entry.writer(output));
     }
 
     pub fn write_topology(&mut self, node: &dyn NodeInfo, output: &mut Buffer) {

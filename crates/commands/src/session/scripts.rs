@@ -113,6 +113,10 @@ impl Scripts {
         self.paces.get(&id).into_iter().for_each(|pace| Warm::ToWrite.value(pace));
     }
 
+    pub fn began_us(&self, id: RequestId) -> Option<u64> {
+        self.paces.get(&id).map(|pace| pace.began_us)
+    }
+
     fn pace(&mut self, id: RequestId) -> &mut Pace {
         self.paces.get_mut(&id).expect("a script has a pace until it ends")
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
-use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
+use skein_commands::{ClientRow, Member, NodeInfo, Request, RequestId, Session, Survey};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
     Answer, Due, Key, MapStore, Output, Record, Records, RetryReason, Rights, ShardId, SlotMap, Space,
@@ -81,6 +81,11 @@ impl Memory {
                 session.slow_script_ran(id, *script);
             }
             Request::Wait { .. } => session.abandon_wait(id),
+            Request::Survey(survey) => {
+                let own = ClientRow { session: session.row(), ..ClientRow::default() };
+                let is_found = matches!(survey, Survey::Clients(filter) if filter.passes(&own));
+                session.surveyed(id, Vec::from_iter(is_found.then_some(own)), self);
+            }
             Request::FindLeaders => session.leaders_found(id, self),
         }
     }

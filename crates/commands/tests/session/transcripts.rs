@@ -110,6 +110,7 @@ fn describe(request: &Request) -> String {
         Request::Run(attempt) => &attempt.transaction,
         Request::RunSlow(_) => return "run a slow script".into(),
         Request::Wait { keys, .. } => return format!("wait for {keys:?}"),
+        Request::Survey(survey) => return format!("{survey:?}"),
         Request::FindLeaders => return "find the leaders".into(),
     };
     let token = transaction.token.iter().map(|token| format!("{:?} {:?}", token.key, token.purpose));

@@ -1,6 +1,6 @@
 //! How the end of a request gets back to its session.
 
-use skein_commands::{RequestId, SlowScript};
+use skein_commands::{ClientRow, RequestId, SlowScript};
 use skein_data::Answer;
 use skein_protocol::{Refusal, Ticket};
 
@@ -25,6 +25,8 @@ pub enum Completion {
     Reply(Reply),
     /// See [`Host::run_slow`].
     SlowScriptRan(Box<SlowScript>),
+    /// See [`Host::survey`].
+    Surveyed(Vec<ClientRow>),
 }
 
 impl<H: Host> Clients<H> {
@@ -43,6 +45,9 @@ impl<H: Host> Clients<H> {
         }
         if matches!(completion, Completion::Reply(Err(Refusal::Overloaded))) {
             self.on_overloaded(&pending, now_us);
+        }
+        if matches!(&completion, Completion::Reply(reply) if !matches!(reply, Ok(Answer::Stale(_)))) {
+            self.log_if_slow(&pending, now_us);
         }
         let Pending { client, request_id, arrived_us, is_tokenless_write, walk, time_lapse_us, .. } = pending;
         let wait_us = now_us.saturating_sub(arrived_us);
@@ -85,8 +90,9 @@ impl<H: Host> Clients<H> {
     }
 
     fn complete(&mut self, id: ClientId, request_id: RequestId, completion: Completion) {
-        let Some(client) = self.find(id) else { return };
+        let Some(client) = self.clients.get_mut(id.0).filter(|client| client.serial == id.1) else { return };
         match completion {
+            Completion::Surveyed(found) => client.session.surveyed(request_id, found, self.host.node()),
             Completion::Reply(Ok(answer)) if answer.size_bytes() > SMALL_ANSWER_BYTES => {
                 client.answer_bytes += answer.size_bytes();
                 client.answers.push_back((request_id, answer));

@@ -22,6 +22,10 @@ impl Blocked {
         Self { sleepers: Map::default(), alarms: BTreeSet::new(), changes: mpsc::channel() }
     }
 
+    pub fn len(&self) -> usize {
+        self.sleepers.len()
+    }
+
     pub fn due_us(&self) -> u64 {
         self.alarms.first().map_or(u64::MAX, |&(due_us, _)| due_us)
     }

@@ -135,6 +135,8 @@ impl Host for Node {
 
     fn stop_walk(&mut self, _: Walk) {}
 
+    fn survey(&mut self, _: Ticket, _: skein_commands::Survey) {}
+
     fn wait(&mut self, _: Vec<crate::WaitChange>) {}
 
     fn shut_down(&mut self, _: &mut Sink) -> io::Result<()> {

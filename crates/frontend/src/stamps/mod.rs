@@ -60,7 +60,7 @@ pub(crate) struct Stamps {
     samples: VecDeque<(u64, Progress)>,
     /// The last time at which the client's socket is known to have existed.
     alive_us: u64,
-    replied_us: u64,
+    pub replied_us: u64,
     /// When replies last began again after [`MAX_AGE_US`] without any.
     resumed_us: u64,
 }

@@ -1,6 +1,7 @@
 //! A real socket, as a frontend sees it.
 
 use std::io;
+use std::net::SocketAddr;
 
 use skein_frontend::Progress;
 
@@ -10,6 +11,10 @@ use crate::net::tcp_state;
 impl skein_frontend::Socket for Socket {
     fn is_readable(&self) -> bool {
         self.readable
+    }
+
+    fn addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
+        Socket::addresses(self)
     }
 
     fn has_hung_up(&self) -> bool {

@@ -5,11 +5,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use skein_commands::SlowScript;
+use skein_commands::{ClientFilter, ClientRow, SlowScript};
 use skein_data::{ShardId, SlotMap, WaiterId};
 use skein_frontend::{ClientMemory, Closing, Completion, Reply};
 use skein_protocol::{Refusal, Ticket};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use super::mail::FrontendMail;
 use super::newcomers::{Arrival, Newcomer, Newcomers};
@@ -37,7 +37,7 @@ pub(super) fn split_ticket(ticket: Ticket) -> (usize, Ticket) {
 pub(crate) struct Frontends {
     mailboxes: Vec<Mailbox<FrontendMail>>,
     /// Each frontend's counters, as of its last turn.
-    pub(super) traffic: Vec<Mutex<ClientTraffic>>,
+    pub traffic: Arc<[Mutex<ClientTraffic>]>,
     accepted: AtomicU64,
     /// Each open connection holds a clone.
     connection_count: Arc<()>,
@@ -47,6 +47,7 @@ pub(crate) struct Frontends {
     failed: Mutex<Vec<ShardId>>,
     pub(super) memory: Arc<ClientMemory>,
     slow_scripts: SlowScripts,
+    surveying: tokio::sync::Mutex<()>,
 }
 
 impl Frontends {
@@ -61,6 +62,7 @@ impl Frontends {
             newcomers: Newcomers::default(),
             is_cut_off: watch::Sender::new(false),
             failed: Mutex::default(),
+            surveying: Default::default(),
             memory: ClientMemory::new(memory_bytes),
             slow_scripts: SlowScripts::new(memory_bytes),
         }
@@ -127,9 +129,24 @@ impl Frontends {
         let done = move |script: Option<_>| {
             let completion =
                 script.map_or(Completion::Reply(Err(Refusal::Overloaded)), Completion::SlowScriptRan);
-            frontends.mailboxes[split_ticket(ticket).0].post(FrontendMail::SlowScript(ticket, completion));
+            frontends.finish(ticket, completion);
         };
         self.slow_scripts.run(script, host.clone(), Box::new(done));
+    }
+
+    pub(super) fn finish(&self, ticket: Ticket, completion: Completion) {
+        self.mailboxes[split_ticket(ticket).0].post(FrontendMail::Finished(ticket, completion));
+    }
+
+    /// Surveys take turns, so that a flood of them leaves the frontends time for other work.
+    pub(super) async fn survey(&self, filter: ClientFilter) -> Vec<ClientRow> {
+        let (_turn, filter, mut found) = (self.surveying.lock().await, Arc::new(filter), Vec::new());
+        for mailbox in &self.mailboxes {
+            let (reply, rows) = oneshot::channel();
+            mailbox.post(FrontendMail::Survey(filter.clone(), reply));
+            found.extend(rows.await.unwrap_or_default());
+        }
+        found
     }
 
     /// Says that the published stats now have the leader of each shard.

@@ -1,8 +1,12 @@
 //! What a frontend can be told.
 
+use std::sync::Arc;
+
+use skein_commands::{ClientFilter, ClientRow};
 use skein_data::{ShardId, SlotMap, WaiterId};
 use skein_frontend::{Closing, Completion, Permit, Reply};
 use skein_protocol::Ticket;
+use tokio::sync::oneshot;
 
 use super::newcomers::Newcomer;
 
@@ -12,8 +16,10 @@ pub(crate) enum FrontendMail {
     Replies(Vec<(Ticket, Reply)>),
     /// A blocked client should try again.
     Woken(WaiterId),
-    /// A slow script has run, or was refused.
-    SlowScript(Ticket, Completion),
+    /// Another frontend's client, or one of its own, asks about connections.
+    Survey(Arc<ClientFilter>, oneshot::Sender<Vec<ClientRow>>),
+    /// A slow script or a survey has ended.
+    Finished(Ticket, Completion),
     /// The published stats now have the leader of each shard.
     LeadersFound,
     /// Clients are over their memory budget, and another frontend has none of the largest.

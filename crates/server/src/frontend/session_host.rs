@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_commands::script::{HotKeys, ScriptCache, ScriptHost};
-use skein_commands::{Member, NodeInfo, Session};
+use skein_commands::{Figures, Member, NodeInfo, Session, SlowLog};
 use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 use skein_storage::Reader;
 use skein_trust::Keys;
 
 use crate::clock::{monotonic_us, reserve_unix_us, rough_thread_cpu_us, unix_us};
+use crate::key_counts::KeyCounts;
 use crate::membership::Membership;
+use crate::net::open_files;
 use crate::replica_handle::ReplicaHandle;
-use crate::stats::Stats;
+use crate::stats::{ClientTraffic, Stats};
 
 #[derive(Clone)]
 pub(crate) struct SessionHost {
@@ -27,6 +29,10 @@ pub(crate) struct SessionHost {
     /// A script's first run guesses the data from this.
     pub store: Reader,
     pub scripts: Arc<ScriptCache>,
+    pub key_counts: Arc<KeyCounts>,
+    /// Of each frontend.
+    pub traffic: Arc<[parking_lot::Mutex<ClientTraffic>]>,
+    pub runtime: tokio::runtime::Handle,
     /// Each clone of the inner one is a permit, so copies of the host must not make any.
     #[expect(clippy::redundant_allocation, reason = "only the inner one is counted")]
     pub wide_pipelines: Arc<Arc<()>>,
@@ -118,6 +124,32 @@ impl NodeInfo for SessionHost {
             ("skein_replicas", replicas.map(|node| node.client.to_string()).collect::<Vec<_>>().join(",")),
             ("skein_lag_blocks", self.stats.follower_lag_blocks.load(Relaxed).to_string()),
         ]
+    }
+
+    fn figures(&self) -> Figures {
+        let traffic: ClientTraffic = self.traffic.iter().map(|traffic| traffic.lock().clone()).sum();
+        let (resident_bytes, system_memory_bytes) = self.stats.memory.read();
+        Figures {
+            process_id: std::process::id(),
+            tcp_port: self.membership.own().client.port,
+            // A connection is published only after its first turn, in which it may already ask.
+            connected_clients: traffic.connections.max(1),
+            blocked_clients: traffic.blocked,
+            max_clients: open_files::shares().clients,
+            resident_bytes,
+            system_memory_bytes,
+            connections_received: traffic.connections_opened,
+            commands_processed: traffic.commands,
+            commands_per_s: self.stats.commands_per_s.load(Relaxed),
+            input_bytes: traffic.input_bytes,
+            output_bytes: traffic.output_bytes,
+            evicted_clients: traffic.dropped,
+            keys: self.slots.active().filter_map(|shard| Some((shard, self.key_counts.of(shard)?))).collect(),
+        }
+    }
+
+    fn slow_log(&self) -> Option<&SlowLog> {
+        Some(&self.stats.slow_log)
     }
 
     fn scripts(&self) -> &ScriptCache {

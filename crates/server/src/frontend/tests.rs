@@ -15,9 +15,12 @@ use skein_trust::Channel;
 use super::newcomers::{Arrival, Newcomer};
 use super::thread::FrontendHost;
 use super::{Frontends, SessionHost};
+use crate::key_counts::KeyCounts;
 use crate::membership::Membership;
+use crate::net::connector::Connector;
 use crate::net::tcp_state;
 use crate::replica_handle::ReplicaHandle;
+use crate::shutdown::Shutdown;
 use crate::worker::Poller;
 
 type Clients = skein_frontend::Clients<FrontendHost>;
@@ -49,7 +52,13 @@ fn node(folder: &std::path::Path) -> Node {
     let store = dir.load(1 << 26, |_| ()).unwrap().reader;
     let (me, own) = config.find("a").unwrap();
     let membership = Arc::new(Membership::load(me, own.clone(), config.clone(), dir));
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let (links, _entered) = (Poller::new().unwrap().mailbox().0, runtime.enter());
+    let connector = Connector::new(membership.clone(), None, links, Arc::default(), Shutdown::new().0);
     let host = SessionHost {
+        key_counts: KeyCounts::new(Arc::new(connector), Arc::default(), store.clone()),
+        traffic: Arc::default(),
+        runtime: runtime.handle().clone(),
         slots: config.slot_map(),
         membership,
         keys: None,

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use skein_commands::script::{Attempt, ScriptHost};
-use skein_commands::{NodeInfo, SlowScript};
+use skein_commands::{NodeInfo, SlowScript, Survey};
 use skein_data::Walk;
 use skein_disk::Prefetcher;
-use skein_frontend::{Accepted, Clients, Host, Permit, Settings, WaitChange};
+use skein_frontend::{Accepted, Clients, Completion, Host, Permit, Settings, WaitChange};
 use skein_protocol::Ticket;
 
 use super::frontends::{Frontends, split_ticket, ticket};
@@ -77,6 +78,19 @@ impl Host for FrontendHost {
 
     fn find_leaders(&mut self) {
         self.sessions.replica.mailbox.post(Mail::FindLeaders);
+    }
+
+    fn survey(&mut self, request: Ticket, survey: Survey) {
+        let (ticket, frontends, counts) =
+            (ticket(self.number, request), self.frontends.clone(), self.sessions.key_counts.clone());
+        self.sessions.runtime.spawn(async move {
+            let mut found = Vec::new();
+            match survey {
+                Survey::Keys { patience_us } => counts.refresh(Duration::from_micros(patience_us)).await,
+                Survey::Clients(filter) => found = frontends.survey(filter).await,
+            }
+            frontends.finish(ticket, Completion::Surveyed(found));
+        });
     }
 
     fn stop_walk(&mut self, rest: Walk) {
@@ -182,7 +196,8 @@ impl Frontend {
                 replies.iter_mut().for_each(|(ticket, _)| *ticket = split_ticket(*ticket).1);
                 clients.reply_all(replies, now_us);
             }
-            FrontendMail::SlowScript(ticket, completion) => {
+            FrontendMail::Survey(filter, reply) => _ = reply.send(clients.survey(&filter, now_us)),
+            FrontendMail::Finished(ticket, completion) => {
                 clients.finish(split_ticket(ticket).1, completion, now_us)
             }
             FrontendMail::Woken(waiter) => clients.on_woken(waiter),

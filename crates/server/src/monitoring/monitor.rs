@@ -114,6 +114,7 @@ impl Monitor {
         let (earlier, applied_earlier, then_us) =
             std::mem::replace(&mut self.last, (traffic.clone(), applied, now_us));
         let per_s = |count: u64| count * 1_000_000 / (now_us - then_us).max(1);
+        self.node.stats.commands_per_s.store(per_s(traffic.commands - earlier.commands), Relaxed);
         Recent {
             answered_per_s: per_s(traffic.answered - earlier.answered),
             refused_per_s: per_s(traffic.refused - earlier.refused),

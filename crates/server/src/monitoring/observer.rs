@@ -11,7 +11,6 @@ use skein_monitoring::warnings::Warning;
 use skein_protocol::{Mark, Stall, Waiting};
 use skein_storage::Quarantined;
 use skein_trust::Expiry;
-use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::frontend::Frontends;
 use crate::membership::Membership;
@@ -74,7 +73,7 @@ impl Observer {
             id: self.membership.own().id.clone(),
             shard: self.membership.me.shard,
             save_us: self.disk.save_us.load(Relaxed),
-            ..machine()
+            ..machine(&self.stats)
         };
         let loop_stats = self.stats.loop_stats.lock();
         let Some(replica) = &loop_stats.status else { return status };
@@ -117,17 +116,14 @@ impl Observer {
 }
 
 /// A status with only what the operating system knows.
-fn machine() -> NodeStatus {
+fn machine(stats: &Stats) -> NodeStatus {
     let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    let (mut system, pid) = (System::new(), sysinfo::Pid::from_u32(std::process::id()));
-    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
-    let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
+    let (rss_bytes, memory_bytes) = stats.memory.read();
     NodeStatus {
         cpu_us: cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000,
-        rss_bytes: system.process(pid).map_or(0, sysinfo::Process::memory),
+        rss_bytes,
         cores: std::thread::available_parallelism().map_or(0, |cores| cores.get() as u64),
-        memory_bytes: system.total_memory(),
+        memory_bytes,
         ..NodeStatus::default()
     }
 }

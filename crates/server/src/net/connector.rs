@@ -69,6 +69,8 @@ pub(crate) enum Purpose {
     Bulk,
     /// The dialler wants to restart, and asks whether this node could answer its recovery.
     Condition,
+    /// The dialler wants to know how many keys this shard has.
+    KeyCount,
 }
 
 #[derive(Serialize, Deserialize)]

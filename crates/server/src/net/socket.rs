@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -31,6 +32,11 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
+    /// The other side's, and its own.
+    pub fn addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
+        self.stream.peer_addr().ok().zip(self.stream.local_addr().ok())
+    }
+
     pub fn new(
         Channel { tcp, cipher }: Channel,
         registry: &mio::Registry,

@@ -20,6 +20,7 @@ use crate::error::Error;
 use crate::event_loop::{self, EventLoop, Inboxes};
 use crate::folder::DataFolder;
 use crate::frontend::{self, Frontend, FrontendMail, Frontends, SessionHost};
+use crate::key_counts::KeyCounts;
 use crate::membership::Membership;
 use crate::monitoring::files::FileWatch;
 use crate::monitoring::{Observer, monitor};
@@ -119,13 +120,13 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
     };
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
     let (time_note, store) = (TimeNote::start(dir.clone()), observer.store.get_or_init(|| reader));
-    start_threads(&host, (replica, time_note), disk, store.clone(), keys.clone(), pollers, inboxes)?;
+    let readers = (store.clone(), KeyCounts::new(connector.clone(), host.stats.clone(), store.clone()));
+    start_threads(&host, (replica, time_note), disk, readers.clone(), keys.clone(), pollers, inboxes)?;
 
     let accepting =
         tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
-    let files = FileWatch::start(store.clone(), folder, dir.quarantine())?;
-    tokio::spawn(monitor::run(observer.clone(), files));
-    tokio::spawn(ports::accept_peers(peers, host, store.clone(), observer.clone()));
+    tokio::spawn(monitor::run(observer.clone(), FileWatch::start(store.clone(), folder, dir.quarantine())?));
+    tokio::spawn(ports::accept_peers(peers, host, readers, observer.clone()));
     connector.join();
     tokio::spawn(stopping::on_signal(observer.clone(), signals, accepting));
     let result = ended.recv().await.unwrap_or(Ok(()));
@@ -219,7 +220,7 @@ fn start_threads(
     host: &DiskHost,
     (replica, time_note): (Replica, TimeNote),
     disk: Disk,
-    store: Reader,
+    (store, key_counts): (Reader, Arc<KeyCounts>),
     keys: Option<Arc<Keys>>,
     pollers: Pollers,
     (inboxes, frontend_inboxes): (Inboxes, Vec<Inbox<FrontendMail>>),
@@ -238,6 +239,9 @@ fn start_threads(
             replica: host.replica.clone(),
             store,
             scripts,
+            key_counts,
+            traffic: host.frontends.traffic.clone(),
+            runtime: connector.runtime.clone(),
             wide_pipelines: Arc::default(),
         }),
         frontends: host.frontends.clone(),

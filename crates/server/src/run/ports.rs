@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::disk_host::DiskHost;
 use crate::error::Error;
 use crate::frontend::{Arrival, Frontends};
+use crate::key_counts::KeyCounts;
 use crate::monitoring::{Observer, overview};
 use crate::net::LinkTask;
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
@@ -142,14 +143,21 @@ async fn admit_client(
 pub(super) async fn accept_peers(
     listener: TcpListener,
     disk: Arc<DiskHost>,
-    reader: Reader,
+    (reader, counts): (Reader, Arc<KeyCounts>),
     observer: Arc<Observer>,
 ) {
-    preauth::serve(listener, None, |tcp, _| admit_peer(tcp, disk.clone(), reader.clone(), observer.clone()))
-        .await;
+    preauth::serve(listener, None, |tcp, _| {
+        admit_peer(tcp, disk.clone(), (reader.clone(), counts.clone()), observer.clone())
+    })
+    .await;
 }
 
-async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observer: Arc<Observer>) {
+async fn admit_peer(
+    tcp: TcpStream,
+    disk: Arc<DiskHost>,
+    (reader, counts): (Reader, Arc<KeyCounts>),
+    observer: Arc<Observer>,
+) {
     let connector = &disk.connector;
     let admit = async {
         let (hello, stream) = connector.greet(tcp).await?;
@@ -173,6 +181,7 @@ async fn admit_peer(tcp: TcpStream, disk: Arc<DiskHost>, reader: Reader, observe
             Purpose::Repair(origin) => serve(Transfer::Repair(origin), stream)?,
             Purpose::Condition => serve(Transfer::Condition, stream)?,
             Purpose::Status => drop(tokio::spawn(overview::answer(observer, stream))),
+            Purpose::KeyCount => drop(tokio::spawn(counts.answer(stream))),
             Purpose::Ping => {}
         }
         io::Result::Ok(())

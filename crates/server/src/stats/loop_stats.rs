@@ -17,6 +17,8 @@ pub(crate) struct LoopStats {
     pub leaders: Vec<u8>,
     pub slots: Option<SlotMap>,
     pub shard_state: Arc<ShardState>,
+    /// The shard's time.
+    pub time_ms: u64,
     pub peers: PeerTraffic,
 }
 
@@ -30,6 +32,7 @@ impl LoopStats {
             leaders,
             slots: Some(replica.slot_map().clone()),
             shard_state: replica.shard_state().clone(),
+            time_ms: replica.time().map_or(0, |(_, reading)| reading.time_us / 1_000),
             peers,
         }
     }

@@ -1,6 +1,7 @@
 //! The numbers that a node's threads publish, so that reading them never waits for the event loop.
 
 mod loop_stats;
+mod memory;
 mod traffic;
 
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -22,6 +23,9 @@ pub(crate) struct Stats {
     pub has_closed_clients: AtomicBool,
     /// How many committed blocks the slowest responsive follower has not acked, as the monitor last saw it.
     pub follower_lag_blocks: AtomicU64,
+    pub commands_per_s: AtomicU64,
+    pub memory: memory::Memory,
+    pub slow_log: skein_commands::SlowLog,
     pub key_samples: hot_keys::Samples,
     /// The Unix time that a backup has last said it reaches, or 0.
     pub backup_ms: std::sync::atomic::AtomicU64,

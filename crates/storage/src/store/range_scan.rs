@@ -41,6 +41,23 @@ struct SpaceView {
 }
 
 impl KeySnapshot {
+    /// Calls `visit` for each key in these slots, with its deadline.
+    pub fn each_deadline(
+        &self,
+        slots: std::ops::Range<u16>,
+        mut visit: impl FnMut(Option<u64>),
+    ) -> Result<(), Error> {
+        let [mut from, end] =
+            [slots.start, slots.end].map(|slot| SortPrefix(u64::from(slot) << SortPrefix::BITS_IN_SLOT));
+        while from < end {
+            from = self.0.scan_batch([from, end], MAX_ROWS, |_, value| {
+                visit(Some(encoding::deadline_ms(value)).filter(|&at_ms| at_ms < u64::MAX));
+                Ok(true)
+            })?;
+        }
+        Ok(())
+    }
+
     /// As [`Reader::walk`], but leaves out the keys whose deadlines are not after `gone_ms`.
     pub fn walk(
         &self,

@@ -104,7 +104,9 @@ async fn write_all(
 /// How far the slowest follower that is up lags behind the shard's leader, if that says.
 async fn lag_blocks(client: &Client, shard: ShardId) -> Option<u64> {
     let mut connection = Connection::open_as(&client.leader(shard), client.map().credentials()).await.ok()?;
-    let Reply::String(info) = connection.call(&[Command::new("INFO")]).await.ok()? else { return None };
+    let Reply::String(info) = connection.call(&[Command::new("INFO").arg("skein")]).await.ok()? else {
+        return None;
+    };
     str::from_utf8(&info).ok()?.lines().find_map(|line| line.strip_prefix("skein_lag_blocks:"))?.parse().ok()
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skein_commands::script::{Attempt, HotKeys, ScriptCache, ScriptHost};
-use skein_commands::{Member, NodeInfo, Session, SlowScript};
+use skein_commands::{Member, NodeInfo, Session, SlowScript, Survey};
 use skein_data::{Map, ShardId, SlotMap, Walk};
 use skein_frontend::{Accepted, ClientMemory, Clients, Completion, Host, Permit, Settings, WaitChange};
 use skein_protocol::{NodeId, Now, Status, Ticket};
@@ -30,6 +30,7 @@ struct Node {
     slow_scripts: Vec<(Ticket, Box<SlowScript>)>,
     stopped_walks: Vec<Walk>,
     waits: Vec<WaitChange>,
+    surveys: Vec<(Ticket, Survey)>,
     wants_leaders: bool,
 }
 
@@ -62,6 +63,7 @@ impl Frontend {
             slow_scripts: Vec::new(),
             stopped_walks: Vec::new(),
             waits: Vec::new(),
+            surveys: Vec::new(),
             wants_leaders: false,
         };
         let settings =
@@ -117,7 +119,7 @@ impl Frontend {
         let host = self.clients.host();
         host.stopped_walks.drain(..).for_each(|rest| world.stop_walk(self.node, rest));
         host.waits.drain(..).for_each(|change| world.wait(self.node, change));
-        if host.wants_leaders || !host.slow_scripts.is_empty() {
+        if host.wants_leaders || !host.surveys.is_empty() || !host.slow_scripts.is_empty() {
             self.wake_us = now_us;
         }
     }
@@ -144,6 +146,14 @@ impl Frontend {
                 script.run(clients.host());
             }
             clients.finish(ticket, Completion::SlowScriptRan(script), now_us);
+        }
+        for (ticket, survey) in std::mem::take(&mut clients.host().surveys) {
+            let found = if let Survey::Clients(filter) = survey {
+                clients.survey(&filter, now_us)
+            } else {
+                Vec::new()
+            };
+            clients.finish(ticket, Completion::Surveyed(found), now_us);
         }
         if std::mem::take(&mut clients.host().wants_leaders) {
             clients.host().members =
@@ -240,6 +250,10 @@ impl Host for Node {
 
     fn find_leaders(&mut self) {
         self.wants_leaders = true;
+    }
+
+    fn survey(&mut self, ticket: Ticket, survey: Survey) {
+        self.surveys.push((ticket, survey));
     }
 
     fn stop_walk(&mut self, rest: Walk) {
