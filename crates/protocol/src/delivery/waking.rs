@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use skein_data::{Blob, Key, Map, Offer, SlotMap, Space, StreamId, View, WaiterId, Want, Write};
+use skein_data::{Blob, Key, Map, Offer, Space, StreamId, View, WaiterId, Want, Write};
 
 use super::Scheduler;
 use crate::context::Context;
@@ -26,8 +26,6 @@ pub(crate) struct AwaitedKeys {
     to_look_at: Vec<Blob>,
     /// When the patience with each wake-up ends.
     woken: VecDeque<(u64, Blob, Who)>,
-    /// The map under which all keys were this shard's.
-    slots: Option<SlotMap>,
     arrivals: u64,
     tidy_us: u64,
 }
@@ -100,7 +98,10 @@ impl Line {
 impl AwaitedKeys {
     pub fn on_waits(&mut self, from: NodeId, waits: Vec<Wait>, cx: &mut Context) {
         cx.count_steps(waits.len());
-        for Wait { waiter, key, want } in waits {
+        let mut strays = Vec::new();
+        for Wait { waiter, key, mut want } in waits {
+            // Its node has missed the news of a move. An attempt will find the new owner.
+            strays.extend(want.take_if(|_| cx.settings.slots.shard_of(&key) != cx.me.shard).map(|_| waiter));
             let (who, line) = ((from, waiter), self.lines.entry(key.clone()).or_default());
             let is_unchanged = |old: &&mut Waiter| old.due_us.is_none() && Some(old.place.0) == want;
             if let Some(old) = line.waiters.get_mut(&who).filter(is_unchanged) {
@@ -114,6 +115,9 @@ impl AwaitedKeys {
                 line.asleep.insert(place, who);
             }
             line.ask_for_look(&key, &mut self.to_look_at);
+        }
+        if !strays.is_empty() {
+            cx.send(from, Notice::Ready(strays));
         }
     }
 
@@ -157,13 +161,6 @@ impl AwaitedKeys {
 
     fn wake(&mut self, data: &impl View, cx: &mut Context) {
         self.drop_silent(cx);
-        if self.slots.as_ref() != Some(&cx.settings.slots) {
-            self.slots = Some(cx.settings.slots.clone());
-            cx.count_steps(self.lines.len());
-            let moved = self.lines.iter_mut().filter(|(key, _)| has_moved(key, cx));
-            moved.for_each(|(key, line)| line.ask_for_look(key, &mut self.to_look_at));
-            self.to_look_at.sort_unstable();
-        }
         let mut notices = BTreeMap::<NodeId, Vec<WaiterId>>::new();
         for key in self.to_look_at.drain(..) {
             let Some(line) = self.lines.get_mut(&key).filter(|line| !line.waiters.is_empty()) else {
@@ -171,11 +168,7 @@ impl AwaitedKeys {
                 continue;
             };
             line.needs_look = false;
-            let chosen = match has_moved(&key, cx) {
-                // Their attempts will find the new owner.
-                true => line.asleep.values().copied().collect(),
-                false => line.choose(data.get(&Key::data(key.clone())).and_then(|it| Offer::of(&it.value))),
-            };
+            let chosen = line.choose(data.get(&Key::data(key.clone())).and_then(|it| Offer::of(&it.value)));
             cx.count_steps(1 + chosen.len());
             for who in chosen {
                 let waiter = line.waiters.get_mut(&who).expect("whoever sleeps is a waiter");
@@ -186,10 +179,6 @@ impl AwaitedKeys {
         }
         notices.into_iter().for_each(|(node, woken)| cx.send(node, Notice::Ready(woken)));
     }
-}
-
-fn has_moved(key: &[u8], cx: &Context) -> bool {
-    cx.settings.slots.shard_of(key) != cx.me.shard
 }
 
 impl Scheduler {

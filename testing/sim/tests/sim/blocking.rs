@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use skein_data::slot_of;
-use skein_protocol::MoveOrder;
+use skein_protocol::{MoveOrder, NodeId};
 use skein_sim::sessions::{Connection, Leaving, Sessions};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
@@ -34,6 +34,13 @@ impl Stage {
     fn expect(&self, connection: Connection, texts: &[&str]) -> TestResult {
         let replies = self.sessions.replies(connection);
         ensure(replies.iter().map(|reply| &reply.text).eq(texts), replies)
+    }
+
+    fn move_key(&mut self) -> TestResult {
+        let order = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 1, bytes_per_s: 1 << 30 };
+        self.cluster.world.move_slots(node("s0a")?, order);
+        self.run(300)?;
+        ensure(matches!(self.cluster.world.move_results(), [Ok(_)]), self.cluster.world.move_results())
     }
 
     fn push_reaches(&mut self, worker: Connection, extra_ms: u64) -> TestResult {
@@ -152,10 +159,19 @@ fn a_lost_wake_up_is_made_up_for_within_a_second() -> TestResult {
 fn a_waiter_follows_its_key_to_another_shard_at_once() -> TestResult {
     let mut stage = Stage::new()?;
     let worker = stage.send("s2b", "BLPOP b 0")?;
-    let order = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 1, bytes_per_s: 1 << 30 };
-    stage.cluster.world.move_slots(node("s0a")?, order);
-    stage.run(300)?;
-    ensure(matches!(stage.cluster.world.move_results(), [Ok(_)]), stage.cluster.world.move_results())?;
+    stage.move_key()?;
+    stage.push_reaches(worker, 0)
+}
+
+#[test]
+fn a_waiter_whose_node_has_missed_a_move_is_sent_on() -> TestResult {
+    let (mut stage, deaf) = (Stage::new()?, node("s2b")?);
+    let worker = stage.send("s2b", "BLPOP b 0")?;
+    stage.cluster.world.nodes().filter(|it| it.shard != 2).for_each(|from| {
+        (0..3).for_each(|replica| stage.cluster.world.cut(from, NodeId { replica, ..deaf }, 5_000_000));
+    });
+    stage.move_key()?;
+    stage.run(7_000)?;
     stage.push_reaches(worker, 0)
 }
 
