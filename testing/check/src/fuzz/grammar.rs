@@ -125,6 +125,9 @@ pub(super) const COMMANDS: &[&str] = &[
     "COMMAND DOCS ... get",
     "CONFIG GET ... $pattern",
     "INFO; CLUSTER NODES",
+    "SLOWLOG GET $count",
+    "BLPOP $fresh $list 0.01; RPUSH $list ... $field",
+    "BLMOVE $list $list LEFT RIGHT 0.01; BZPOPMIN $fresh 0.01",
     FLUSH,
 ];
 
