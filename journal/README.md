@@ -71,6 +71,8 @@ A few words come up everywhere:
 - [On separate machines](separate-machines.md)
 - [Leaders on starved machines](starved-leaders.md)
 - [One policy for leadership transfers](leadership-policy.md)
+- [A transfer of leadership in one message delay](succession.md)
+- [A noisy fleet on one machine](noisy-fleet.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Idle shards](idle-shards.md)
 - [The slot map without a full mesh](slot-map-gossip.md)

@@ -33,6 +33,12 @@ marks! {
     AwaitedSlowDisks,
     /// A leader transferred its leadership to a follower. Each [reason](crate::TransferReason) has a mark too.
     LeadershipTransferred,
+    /// A follower was told that it may soon be given the leadership.
+    StoodBy,
+    /// A follower that was given the leadership served without waiting for its first round.
+    InheritedCommit,
+    /// It was asked about a part that it lacked, and waited for that to be sent again.
+    HeirAwaitedPart,
     /// A leader transferred its leadership because its node was being stopped or replaced.
     LeaderLeft,
     /// A leader transferred its leadership because a save of its log was overdue.

@@ -273,6 +273,8 @@ pub enum Health {
     DiskFull,
     /// The sender's disk is small, and so the margin of its reserve has only this many bytes.
     SmallMargin(u64),
+    /// From a leader to the follower that may soon succeed it: the ballots of the other shards' leaders that it works with.
+    StandBy(Vec<(skein_data::ShardId, Ballot)>),
 }
 
 /// How good a leader a follower would make. See `group/condition.rs`.

@@ -36,6 +36,8 @@ pub enum Routing {
     AskRoster(u32),
     /// The sender's list of shards, with its owners of the slots.
     Roster(Arc<MapChanges>),
+    /// The sender has led under this ballot, and has just given way to this replica, which takes requests from now on.
+    HandedOver(Ballot, u8),
 }
 
 /// A report from a node that can reach a follower of this shard, but not its leader.

@@ -45,6 +45,8 @@ impl Scheduler {
             env.cx.send(from, Request::TooOld(id));
         } else if self.throttle.holds(id) {
             // It is proposed or rejected when its turn comes.
+        } else if env.group.succession.awaits_parts(env.cx) {
+            env.cx.mark(Mark::HeirAwaitedPart);
         } else if env.cx.is_arriving(id.delegate) && !self.forgetting.is_released(id, env.txn_table) {
             env.cx.send(from, Request::Arriving(id));
             // A delegate that has restarted will never send the part, however long its other messages keep coming.

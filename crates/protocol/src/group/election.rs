@@ -21,6 +21,10 @@ pub(super) struct Candidate {
     prepare_us: u64,
     /// Some peer has promised its ballot, whether that counts or not.
     is_answered: bool,
+    /// The ballot of the leader that has invited it, among three replicas. See [`succession`](super::succession).
+    inviter: Option<Ballot>,
+    /// Its log ends in a block of that ballot, and so does a promiser's in the same one.
+    is_log_shared: bool,
     promises: Promises,
     pub slow_peers: Box<SlowPeers>,
 }
@@ -69,7 +73,7 @@ impl Group {
         follower.leaderless_since_us.get_or_insert(cx.now_us);
         if stands && is_majority(0, cx) {
             self.campaign(cx);
-        } else if stands || self.hard.promised.owner == Some(cx.me.replica) {
+        } else if stands || self.was_last_to_lead(cx) {
             // A former leader asks even if it cannot stand, so that its followers do not take it for a busy one.
             cx.peers().for_each(|peer| cx.send(peer, GroupMessage::PreVote { tail: self.log.tail() }));
         }
@@ -104,24 +108,24 @@ impl Group {
         }
     }
 
-    pub(super) fn on_timeout_now(&mut self, ballot: Ballot, cx: &mut Context) {
-        if ballot == self.hard.promised && self.condition(cx).can_campaign(cx) {
-            self.campaign(cx);
-        }
+    pub(super) fn campaign(&mut self, cx: &mut Context) {
+        self.campaign_under(self.hard.promised.next_for(cx.me.replica, self.boot_id), None, cx);
     }
 
-    pub(super) fn campaign(&mut self, cx: &mut Context) {
+    pub(super) fn campaign_under(&mut self, ballot: Ballot, inviter: Option<Ballot>, cx: &mut Context) {
         assert!(self.incarnation.is_some(), "a replica campaigns before it has recovered");
         assert!(!self.awaiting_snapshot, "a replica campaigns while its log may be replaced");
         cx.mark(Mark::Campaigned);
         if let Phase::Follower(follower) = &self.phase {
             self.detector.on_giving_up(follower.watch);
         }
-        self.hard.promised = self.hard.promised.next_for(cx.me.replica, self.boot_id);
+        self.hard.promised = ballot;
         self.phase = Phase::Candidate(Candidate {
             since_us: cx.now_us,
             prepare_us: 0,
             is_answered: false,
+            inviter: inviter.filter(|_| cx.settings.majority() == 2),
+            is_log_shared: false,
             promises: Promises::new(self.boot_id),
             slow_peers: Box::default(),
         });
@@ -146,6 +150,10 @@ impl Group {
         let is_overdue = cx.now_us - candidate.since_us > patience_us && !awaits_disks;
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
         if candidate.promises.is_complete(cx) && is_saved {
+            if candidate.is_log_shared {
+                cx.mark(Mark::InheritedCommit);
+                self.inherit_commit();
+            }
             self.lead(cx);
         } else if is_overdue || is_hung(candidate.since_us.min(save_began_us), cx) {
             if is_slow || slow_peers.any(cx) {
@@ -177,9 +185,7 @@ impl Group {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(ballot, cx);
-        let promise =
-            Promise { ballot, clock: self.hard.clock, tail: self.log.tail(), call, boot_id: self.boot_id };
-        self.saving.send_after(from, GroupMessage::Promise(promise));
+        self.promise(from, call);
         self.report_slow_save(from, cx);
         let Phase::Follower(follower) = &mut self.phase else {
             unreachable!("two candidates share a ballot")
@@ -192,11 +198,21 @@ impl Group {
         }
     }
 
+    /// Tells `to` of the promised ballot, once that is saved.
+    pub(super) fn promise(&mut self, to: NodeId, call: u64) {
+        let (ballot, clock) = (self.hard.promised, self.hard.clock);
+        let promise = Promise { ballot, clock, tail: self.log.tail(), call, boot_id: self.boot_id };
+        self.saving.send_after(to, GroupMessage::Promise(promise));
+    }
+
     pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {
         let Promise { ballot, clock, tail, call, boot_id } = promise;
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         candidate.is_answered |= ballot == self.hard.promised;
         if ballot == self.hard.promised && tail <= self.log.tail() {
+            candidate.is_log_shared |= tail == self.log.tail() && candidate.inviter == Some(tail.ballot);
+            // The inviter's promise may answer no call.
+            let call = if candidate.inviter.is_some() { candidate.promises.call() } else { call };
             if candidate.promises.note(from, boot_id, call, cx) {
                 candidate.prepare_us = 0;
             }

@@ -16,7 +16,7 @@
 //! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
 //! [`origin`] starts a shard, and [`epochs`] shuts out its former processes. An operator's [`confirmation`] ends a recovery's wait,
 //! and [`sealing`] spares most restarts that.
-//! [`leadership`] is the policy by which a leader gives way, and [`retention`] says how much log is kept.
+//! [`leadership`] is the policy by which a leader gives way, [`succession`] makes that quick, and [`retention`] says how much log is kept.
 
 mod catch_up;
 mod condition;
@@ -40,6 +40,7 @@ mod rollback;
 mod saving;
 mod sealing;
 mod slow_disks;
+mod succession;
 mod timers;
 
 use self::condition::StoreProgress;
@@ -58,6 +59,7 @@ use self::retention::Retention;
 use self::rollback::Witnesses;
 use self::saving::Saving;
 use self::sealing::Sealing;
+use self::succession::Succession;
 use crate::context::Context;
 use crate::{Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, History, Index, NodeId, Stored};
 
@@ -86,6 +88,7 @@ pub(crate) struct Group {
     sealing: Sealing,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,
+    pub succession: Succession,
     // No vote, ack or commit depends on the rest, which others may therefore use directly.
     pub store: StoreProgress,
     pub full_disks: FullDisks,
@@ -133,6 +136,7 @@ impl Group {
             sealing: Sealing::Unsealed,
             disk_loss: None,
             witnesses: Witnesses::default(),
+            succession: Succession::default(),
             retention: Retention::default(),
             detector: Detector::new(),
             leadership: Leadership::default(),

@@ -2,6 +2,7 @@
 
 mod changes;
 mod slots;
+mod succession;
 mod warming;
 mod wiring;
 
@@ -376,9 +377,10 @@ impl Replica {
 
     /// Whether anything waits for [`Replica::handle_applied`]. If not, the host may delay that call.
     pub fn awaits_store(&self) -> bool {
-        let taking_over =
-            self.scheduler.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
+        let taking_over = self.scheduler.is_none()
+            && self.group.serves_from().is_some_and(|index| index <= self.group.commit());
         taking_over
+            || (self.group.is_candidate() && self.apply_queue.applied() < self.group.commit())
             || self
                 .scheduler
                 .as_ref()

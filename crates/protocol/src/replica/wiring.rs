@@ -50,6 +50,9 @@ impl Replica {
                 | Message::Ping(_)
                 | Message::Pong { .. },
             ) => {}
+            // Nor does losing one on which nothing waits.
+            Input::Unsent(to, Message::Routing(Routing::WhoLeads | Routing::HandedOver(..)))
+                if !self.directory.is_waiting_for(to.shard) => {}
             // The link with a predecessor or a successor says nothing about who leads either.
             Input::Unsent(peer, _) | Input::PeerLost(peer) if peer == cx.me => {}
             Input::Unsent(to, message) => {
@@ -120,6 +123,7 @@ impl Replica {
                 self.group.on_complaint(from, complaint, tail, complainant, cx)
             }
             Health::PassedOn(..) => {}
+            Health::StandBy(partners) => self.on_stand_by(partners),
         }
     }
 
@@ -166,6 +170,9 @@ impl Replica {
             }
             Routing::AskRoster(version) => self.compare_rosters(from, version),
             Routing::Roster(map) => cx.learn_map(&map.roster, &map.moved),
+            Routing::HandedOver(ballot, replica) => {
+                self.directory.hand_over(ballot, NodeId { replica, ..from }, cx)
+            }
             Routing::NotLeader(followed) => {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);
@@ -193,7 +200,7 @@ impl Replica {
     fn on_request(&mut self, from: NodeId, request: Request) {
         let cx = &mut self.cx;
         self.group.on_leader_needed(cx);
-        self.directory.hear(from);
+        self.directory.hear_request(from, cx);
         // A serving leader empties this queue before it next sleeps, and delegates' windows bound the writes
         // in it. They do not bound reads, because a delegate gives those up and sends new ones.
         let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
@@ -313,6 +320,7 @@ impl Replica {
 
     /// Starts or stops the scheduler when the leadership changes, and rejects requests that only a leader can serve.
     fn follow_group(&mut self) {
+        self.announce_succession();
         let Self { cx, group, logged, apply_queue, learner, directory, .. } = self;
         self.delegate.set_incarnation(group.incarnation(), cx);
         let start = group.start();
@@ -336,7 +344,8 @@ impl Replica {
             let parts = old.parts_after(group.log().tail().index).filter(|_| group.leads_or_campaigns());
             parts.for_each(|part| self.leader_queue.push(part, false));
         }
-        if let Some(start) = start.filter(|&start| self.scheduler.is_none() && apply_queue.applied() >= start)
+        if let Some(start) =
+            start.filter(|_| self.scheduler.is_none() && Some(apply_queue.applied()) >= group.serves_from())
         {
             directory.confirm(cx.me.shard, group.promised());
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
@@ -358,7 +367,12 @@ impl Replica {
             let mut askers: Vec<_> =
                 std::iter::from_fn(|| self.leader_queue.pop()).map(|(from, _)| from).collect();
             askers.dedup();
-            askers.into_iter().for_each(|asker| cx.send(asker, Routing::NotLeader(group.known_leader())));
+            for asker in askers {
+                group
+                    .handed_over()
+                    .inspect(|&(ballot, heir)| cx.send(asker, Routing::HandedOver(ballot, heir)));
+                cx.send(asker, Routing::NotLeader(group.known_leader()));
+            }
         }
     }
 

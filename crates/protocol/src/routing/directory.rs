@@ -1,6 +1,6 @@
 //! Who leads each shard, as far as this node knows.
 //!
-//! Nothing is broadcast. A node learns of leaders from the messages that it receives anyway. It probes a shard's
+//! Nothing is broadcast. A node learns of leaders from the messages that it receives anyway, and from one that gives way. It probes a shard's
 //! replicas only when it is waiting for that shard and **suspects** its leader.
 //!
 //! A write cannot be refused once it may have reached a leader. So before a node sends one to a shard whose leader it has
@@ -41,9 +41,13 @@ pub(crate) struct Directory {
 struct LeaderEntry {
     /// The highest ballot known to have had a leader.
     ballot: Ballot,
+    /// The replica to which that leader has said that it gives way. It is taken for the leader until it is suspected.
+    heir: Option<u8>,
     state: State,
     /// When that leader was last heard acting as one, on the host's monotonic clock.
     verified_us: Option<u64>,
+    /// When this node last asked the shard for something, or was asked by it.
+    partner_us: Option<u64>,
     /// The origin that a leader of the shard last named.
     origin: Option<OriginTag>,
     /// The shard's time that a leader last named, counted on from when that arrived.
@@ -77,7 +81,8 @@ impl LeaderEntry {
 impl Directory {
     /// The best guess at a shard's leader.
     pub fn leader(&self, shard: ShardId) -> NodeId {
-        NodeId { shard, replica: self.ballot(shard).owner.unwrap_or(0) }
+        let LeaderEntry { ballot, heir, .. } = &self.shards[usize::from(shard)];
+        NodeId { shard, replica: heir.or(ballot.owner).unwrap_or(0) }
     }
 
     /// The highest ballot of a shard that is known to have had a leader.
@@ -136,6 +141,7 @@ impl Directory {
     /// Starts the timeout for a reply from a shard's leader.
     pub fn expect(&mut self, shard: ShardId, cx: &Context) {
         let entry = &mut self.shards[usize::from(shard)];
+        entry.partner_us = Some(cx.now_us);
         if matches!(entry.state, State::Trusted) {
             entry.state = State::Awaited { since_us: cx.now_us };
             self.watched.insert(shard);
@@ -172,8 +178,12 @@ impl Directory {
     pub fn set_own_leader(&mut self, ballot: Option<Ballot>, is_muted: bool, cx: &Context) {
         self.learn(cx.me.shard, ballot.unwrap_or_default());
         self.is_own_muted = is_muted;
-        if !is_muted {
-            self.shards[usize::from(cx.me.shard)].verified_us = ballot.map(|_| cx.monotonic_us);
+        let entry = &mut self.shards[usize::from(cx.me.shard)];
+        let is_recent = |at_us| cx.monotonic_us - at_us < cx.timing.retry_us;
+        let awaits_heir =
+            ballot.is_none() && entry.heir.is_some() && entry.verified_us.is_some_and(is_recent);
+        if !is_muted && !awaits_heir {
+            entry.verified_us = ballot.map(|_| cx.monotonic_us);
         }
     }
 
@@ -294,9 +304,36 @@ impl Directory {
     pub fn learn(&mut self, shard: ShardId, ballot: Ballot) {
         let entry = &mut self.shards[usize::from(shard)];
         if ballot > entry.ballot {
-            *entry = LeaderEntry { ballot, state: State::Trusted, ..*entry };
-            self.found.push(shard);
+            // An heir has been sent everything already.
+            let is_heirs = entry.heir.is_some()
+                && (ballot.owner, ballot.round) == (entry.heir, entry.ballot.round.wrapping_add(1));
+            *entry = LeaderEntry { ballot, heir: None, state: State::Trusted, ..*entry };
+            self.found.extend((!is_heirs).then_some(shard));
         }
+    }
+
+    /// Records that the leader of `ballot` has given way to `heir`. That one's own ballot is not recorded yet: if it failed to be
+    /// elected, the next leader could have a lower one.
+    pub fn hand_over(&mut self, ballot: Ballot, heir: NodeId, cx: &Context) {
+        let entry = &mut self.shards[usize::from(heir.shard)];
+        let is_news = ballot > entry.ballot || ballot == entry.ballot && entry.heir.is_none();
+        if is_news && heir.replica < cx.settings.replicas {
+            *entry = LeaderEntry { ballot, heir: Some(heir.replica), state: State::Trusted, ..*entry };
+            self.found.push(heir.shard);
+        }
+    }
+
+    /// Records a request from another node.
+    pub fn hear_request(&mut self, from: NodeId, cx: &Context) {
+        self.hear(from);
+        self.shards[usize::from(from.shard)].partner_us = Some(cx.now_us);
+    }
+
+    /// The other shards that it has worked with lately.
+    pub fn partners(&self, cx: &Context) -> impl Iterator<Item = ShardId> {
+        let is_recent = |at_us| cx.now_us - at_us < cx.timing.quorum_us;
+        let others = cx.settings.slots.active().filter(|&shard| shard != cx.me.shard);
+        others.filter(move |&shard| self.shards[usize::from(shard)].partner_us.is_some_and(is_recent))
     }
 
     /// Records that messages to `node` have not reached a leader.
@@ -307,7 +344,9 @@ impl Directory {
     }
 
     fn suspect(&mut self, shard: ShardId, is_lost: bool, cx: &mut Context) {
-        match &mut self.shards[usize::from(shard)].state {
+        let entry = &mut self.shards[usize::from(shard)];
+        let is_lost = entry.heir.take().is_some() || is_lost;
+        match &mut entry.state {
             State::Suspected { lost, .. } => *lost |= is_lost,
             state => {
                 *state = State::Suspected { since_us: cx.now_us, probe_us: cx.now_us, lost: is_lost };

@@ -118,6 +118,7 @@ fn is_search(message: &Message) -> bool {
                 | Routing::Holds(..)
                 | Routing::Missing(_)
                 | Routing::Following(_)
+                | Routing::HandedOver(..)
                 | Routing::HigherBallot(_)
         )
     )

@@ -55,6 +55,7 @@ mod slow_leaders;
 mod slow_links;
 mod stalls;
 mod streams;
+mod succession;
 mod surges;
 mod throttle;
 mod time;

@@ -4,9 +4,7 @@ use super::Progress;
 use crate::context::Context;
 use crate::group::leadership::{Advice, Observation, Peer};
 use crate::group::{Group, Phase};
-use crate::{
-    Complaint, Event, Fitness, GroupMessage, Health, Mark, Message, NodeId, Position, Routing, TransferReason,
-};
+use crate::{Complaint, Event, Fitness, Health, Mark, Message, NodeId, Position, Routing, TransferReason};
 
 impl Group {
     pub(in crate::group) fn tick_leader(&mut self, cx: &mut Context) {
@@ -92,16 +90,19 @@ impl Group {
     fn take_advice(&mut self, advice: Advice, cx: &mut Context) {
         match advice {
             Advice::StayAwake => self.leader().heartbeats.on_needed(cx),
+            Advice::Prepare(heir) => {
+                self.leader().heartbeats.on_needed(cx);
+                self.succession.prepare(heir, cx)
+            }
             Advice::Ping(node) => cx.send(node, Message::Ping(cx.now_us)),
             Advice::Transfer(transferee, reason) => {
                 // The transferee needs the whole log to be elected, so send the rest of it now.
                 self.begin_round(cx);
                 cx.peers().for_each(|peer| self.push(peer, &[], cx));
-                cx.send(transferee, GroupMessage::TimeoutNow(self.hard.promised));
                 cx.mark(Mark::LeadershipTransferred);
                 cx.mark(TransferReason::MARKS[reason as usize].1);
                 cx.report(Event::Transferred(transferee, reason));
-                self.step_down(cx);
+                self.give_way(transferee, cx);
             }
         }
     }

@@ -66,6 +66,8 @@ pub(super) struct Peer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Advice {
     Transfer(NodeId, TransferReason),
+    /// A transfer to this follower is likely soon. This includes [`Self::StayAwake`].
+    Prepare(NodeId),
     /// Send frequent heartbeats, because a stall of the preferred leader could fall between those of an idle shard.
     StayAwake,
     /// Find out whether this complainant answers.
@@ -206,23 +208,29 @@ impl Leadership {
             && let Some(to) = seen.best(Fitness::Ready, cx)
         {
             (to, ClockSkew)
-        } else if let Some(to) = self.quicker_peer(seen, cx) {
+        } else if let Some((to, is_due)) = self.quicker_peer(seen, cx) {
+            if !is_due {
+                return Some(Advice::Prepare(to));
+            }
             (to, SlowMachine)
-        } else if self.preferred_well_us(seen, cx)? > self.backoff.wait_us(PreferredLeader, cx) {
-            (NodeId { replica: 0, ..cx.me }, PreferredLeader)
         } else {
-            return Some(Advice::StayAwake);
+            let to = NodeId { replica: 0, ..cx.me };
+            match self.backoff.wait_us(PreferredLeader, cx).checked_sub(self.preferred_well_us(seen, cx)?) {
+                Some(left_us) if left_us > cx.timing.election_us => return Some(Advice::StayAwake),
+                Some(_) => return Some(Advice::Prepare(to)),
+                None => (to, PreferredLeader),
+            }
         };
         self.backoff.start(reason, reason != SlowMachine || self.save_time.is_slowed_by_leading(cx), cx);
         Some(Advice::Transfer(to, reason))
     }
 
-    /// The quickest follower, if one has been much faster than this leader for a while.
-    fn quicker_peer(&mut self, seen: &Observation, cx: &Context) -> Option<NodeId> {
+    /// The quickest follower, if one is much faster than this leader, and whether that has lasted for long enough.
+    fn quicker_peer(&mut self, seen: &Observation, cx: &Context) -> Option<(NodeId, bool)> {
         let quickest = seen.transferees(Fitness::Ready).min_by_key(|peer| peer.save_us);
         let quicker = quickest.filter(|peer| self.save_time.is_far_behind(peer.save_us, cx));
         let has_lasted = self.term.quicker_peer.update(quicker.is_some(), cx) > 2 * cx.timing.election_us;
-        has_lasted.then_some(quicker?.node)
+        Some((quicker?.node, has_lasted))
     }
 
     /// For how long the preferred leader has kept up, if it is a follower that is well.
