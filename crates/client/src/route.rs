@@ -4,9 +4,10 @@
 //! link. It looks for another leader when the link closes, when the node says that it no longer leads, and
 //! when requests have been waiting with no real answer to any of them, which is how a leader that is paused
 //! or cut off shows. Silence only starts the search. The link is kept, and nothing is sent twice, until
-//! another replica claims the lead, so a leader that is merely overloaded gets no resends on top.
+//! another replica claims the lead, so a leader that is merely overloaded gets no resends on top. A node that has given
+//! up the lead still answers what it was sent, so its link is kept a little longer for that.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -65,6 +66,12 @@ struct Pending {
     copies_sent: u32,
 }
 
+impl Pending {
+    fn answer(self, reply: Reply) {
+        let _ = self.caller.send(Response { reply, resent: self.copies_sent > 1 });
+    }
+}
+
 /// The callers' end of a route. The task ends when this is dropped.
 #[derive(Debug)]
 pub(crate) struct Route {
@@ -102,6 +109,14 @@ const TOO_MANY: &str = "this client has too many requests in flight to the shard
 
 type Search = Pin<Box<dyn Future<Output = Found> + Send>>;
 
+/// The link to a former leader, with the requests that it had when the next was found.
+struct FormerLink {
+    link: Link,
+    ids: Vec<u64>,
+    /// Those that are unanswered by then are sent again.
+    deadline: Instant,
+}
+
 struct RouteTask {
     /// The map, which is told of the slots that move, and the route's shard.
     map: Option<(ClusterMap, ShardId)>,
@@ -111,6 +126,7 @@ struct RouteTask {
     credentials: Option<Credentials>,
     linked: watch::Sender<String>,
     link: Option<Link>,
+    former: Option<FormerLink>,
     /// How many links have failed their health check since the last reply.
     links_given_up: u32,
     /// The ballot of the last leader that was linked; `None` before the first link.
@@ -138,6 +154,7 @@ impl RouteTask {
             credentials,
             linked,
             link: None,
+            former: None,
             links_given_up: 0,
             ballot: None,
             search: None,
@@ -156,7 +173,7 @@ impl RouteTask {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let busy = !self.pending.is_empty() || self.search.is_some();
+            let busy = !self.pending.is_empty() || self.search.is_some() || self.former.is_some();
             tokio::select! {
                 count = arrivals.recv_many(&mut batch, MAX_REQUESTS) => {
                     if count == 0 {
@@ -167,6 +184,11 @@ impl RouteTask {
                 transferred = if_some(self.link.as_mut().map(Link::transfer)) => {
                     if transferred.and_then(|()| self.dispatch_replies()).is_err() {
                         self.unlink();
+                    }
+                }
+                transferred = if_some(self.former.as_mut().map(|former| former.link.transfer())) => {
+                    if transferred.and_then(|()| self.dispatch_former_replies()).is_err() {
+                        self.drop_former();
                     }
                 }
                 found = if_some(self.search.as_mut()) => self.relink(found),
@@ -215,7 +237,7 @@ impl RouteTask {
             self.links_given_up = 0;
             answered |= !reply.is_refusal();
             if let Some(pending) = self.pending.remove(&id) {
-                let _ = pending.caller.send(Response { reply, resent: pending.copies_sent > 1 });
+                pending.answer(reply);
             }
         }
         if answered {
@@ -237,7 +259,26 @@ impl RouteTask {
         Ok(())
     }
 
+    fn dispatch_former_replies(&mut self) -> io::Result<()> {
+        let Some(former) = &mut self.former else { return Ok(()) };
+        while let Some((id, reply)) = former.link.next_reply()? {
+            if let Some(pending) = self.pending.remove(&id) {
+                pending.answer(reply);
+            }
+        }
+        self.waiting_since.take_if(|_| self.pending.is_empty());
+        Ok(())
+    }
+
+    fn drop_former(&mut self) {
+        let ids = self.former.take().into_iter().flat_map(|former| former.ids);
+        ids.rev().for_each(|id| self.unsent.push_front(id));
+    }
+
     fn tick(&mut self, now: Instant) {
+        if self.former.as_ref().is_some_and(|former| now >= former.deadline) {
+            self.drop_former();
+        }
         if self.link.as_mut().is_some_and(|link| !link.check(now, self.links_given_up)) {
             self.links_given_up += 1;
             self.unlink();
@@ -308,10 +349,17 @@ impl RouteTask {
         if found.status.leads {
             self.ballot = Some(found.status.ballot);
         }
-        (self.link, self.search) = (Some(Link::new(found, now)), None);
+        self.drop_former();
+        let former = self.link.replace(Link::new(found, now)).filter(|link| !link.status.leads);
+        self.search = None;
         self.waiting_since = (!self.pending.is_empty()).then_some(now);
-        self.unsent = self.pending.keys().copied().collect();
-        self.unsent.make_contiguous().sort_unstable();
+        let mut ids: BTreeSet<_> = self.pending.keys().copied().collect();
+        if let Some(link) = former {
+            self.unsent.retain(|id| ids.remove(id));
+            self.former = Some(FormerLink { link, ids: Vec::from_iter(ids), deadline: now + SILENCE });
+        } else {
+            self.unsent = VecDeque::from_iter(ids);
+        }
     }
 }
 
@@ -328,6 +376,42 @@ mod tests {
     use super::*;
     use crate::Connection;
     use crate::search::NodeStatus;
+
+    #[tokio::test]
+    async fn a_leader_that_has_given_way_gets_a_moment_to_answer_what_it_has() {
+        use tokio::io::AsyncWriteExt;
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let leader = async || {
+            let status = NodeStatus::of(&Reply::String("skein_role:leader\nskein_ballot:1".into())).unwrap();
+            Found { connection: Connection::open(&address).await.unwrap(), status }
+        };
+        let mut task = RouteTask::new([address.clone()].into(), None, watch::channel(String::new()).0);
+        task.relink(leader().await);
+        let [answered, _ignored] = [(); 2].map(|()| {
+            let request = Request { encoded: "PING\r\n".into(), writes: true, deadline: Instant::now() };
+            let (caller, response) = oneshot::channel();
+            task.admit(&mut vec![Pending { request, caller, copies_sent: 0 }]);
+            response
+        });
+        task.send_unsent();
+        task.link.as_mut().unwrap().status.leads = false;
+        task.relink(leader().await);
+        task.send_unsent();
+
+        let (mut node, _) = listener.accept().await.unwrap();
+        node.write_all(b"*2\r\n:0\r\n:7\r\n").await.unwrap();
+        while task.pending.len() > 1 {
+            task.former.as_mut().unwrap().link.transfer().await.unwrap();
+            task.dispatch_former_replies().unwrap();
+        }
+        assert!(matches!(answered.await.unwrap(), Response { reply: Reply::Integer(7), resent: false }));
+        assert_eq!(task.pending[&1].copies_sent, 1);
+        task.tick(Instant::now() + SILENCE);
+        task.send_unsent();
+        assert_eq!(task.pending[&1].copies_sent, 2);
+    }
 
     #[tokio::test]
     async fn an_upload_that_is_too_slow_for_one_link_gets_more_time_on_the_next() {
