@@ -19,7 +19,9 @@ pub(crate) fn settings(membership: &Membership) -> Settings {
         ..usual
     };
     let usual = Settings::new(config.slot_map(), config.replicas() as u8);
+    let mut hosts = std::collections::BTreeSet::new();
     Settings {
+        shares_hosts: !config.nodes().all(|(_, node)| hosts.insert(&node.peer.host)),
         timing: if config.one_machine { usual.timing } else { usual.timing.avoiding_slow_leaders() },
         listed_shards: config.shard_ids().collect(),
         generation: membership.own().generation,

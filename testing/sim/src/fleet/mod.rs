@@ -137,7 +137,8 @@ impl Fleet {
 
     fn cluster(&self, rng: &mut Rng) -> World {
         let usual = Settings::new(SlotMap::even(self.shards), 3);
-        let settings = Settings { timing: usual.timing.avoiding_slow_leaders(), ..usual };
+        let settings =
+            Settings { timing: usual.timing.avoiding_slow_leaders(), shares_hosts: false, ..usual };
         // These serve for the store, and for checks of a silent leader.
         let conditions = Conditions::exact(MS).with_disk_latency(MS / 2).with_real_processors();
         let mut world = World::new(settings, conditions, 10_000 * SECOND, rng.any());

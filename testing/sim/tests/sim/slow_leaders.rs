@@ -74,3 +74,10 @@ fn one_that_is_only_busy_stays() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn one_that_is_just_too_slow_gives_way_only_if_that_lasts() -> TestResult {
+    let moves =
+        moves(16, |at_s, replica, _| if replica == 0 && matches!(at_s, 4 | 8 | 12..) { 7 } else { 3 })?;
+    ensure(matches!(moves[..], [(13..=14, _)]), moves)
+}

@@ -40,6 +40,12 @@ const BLOCKS_ON_THEIR_WAY: u64 = 16;
 const MAX_DOUBLINGS: u32 = 6;
 const WAITS_TO_RESET: u64 = 20;
 
+/// A slow leader gives way once its harm adds up to this many `election_us`.
+const ELECTIONS_OF_HARM: u64 = 4;
+
+/// Where each node has a host of its own, leaders cannot crowd one. So the preferred leader waits this many times as long.
+const WAITS_ON_SEPARATE_HOSTS: u64 = 20;
+
 /// What a leader knows of itself and its followers.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Observation {
@@ -88,7 +94,8 @@ pub(crate) struct Leadership {
 #[derive(Clone, Debug, Default)]
 struct Term {
     wrong_clock: Streak,
-    quicker_peer: Streak,
+    /// The harm that its slowness has done, as a time at 100%, and when that was last added to.
+    harm: Option<(u64, u64)>,
     preferred_is_well: Streak,
     /// A commit index, and the time by which the preferred leader must have acked it.
     goal: (Index, u64),
@@ -215,7 +222,7 @@ impl Leadership {
             (to, SlowMachine)
         } else {
             let to = NodeId { replica: 0, ..cx.me };
-            match self.backoff.wait_us(PreferredLeader, cx).checked_sub(self.preferred_well_us(seen, cx)?) {
+            match self.preferred_wait_us(cx).checked_sub(self.preferred_well_us(seen, cx)?) {
                 Some(left_us) if left_us > cx.timing.election_us => return Some(Advice::StayAwake),
                 Some(_) => return Some(Advice::Prepare(to)),
                 None => (to, PreferredLeader),
@@ -225,12 +232,23 @@ impl Leadership {
         Some(Advice::Transfer(to, reason))
     }
 
-    /// The quickest follower, if one is much faster than this leader, and whether that has lasted for long enough.
+    /// The quickest follower, if this leader has been much slower than that, and whether it is time to give way. The harm is
+    /// summed over time (CUSUM), so a very slow machine is left at once, and a slightly slow one only if that lasts.
     fn quicker_peer(&mut self, seen: &Observation, cx: &Context) -> Option<(NodeId, bool)> {
-        let quickest = seen.transferees(Fitness::Ready).min_by_key(|peer| peer.save_us);
-        let quicker = quickest.filter(|peer| self.save_time.is_far_behind(peer.save_us, cx));
-        let has_lasted = self.term.quicker_peer.update(quicker.is_some(), cx) > 2 * cx.timing.election_us;
-        Some((quicker?.node, has_lasted))
+        let (harm_us, added_us) = self.term.harm.take().unwrap_or((0, cx.now_us));
+        let quickest = seen.transferees(Fitness::Ready).min_by_key(|peer| peer.save_us)?;
+        let more_us =
+            self.save_time.harm_percent(quickest.save_us, cx)? * (cx.now_us - added_us) as i64 / 100;
+        let (harm_us, most_us) =
+            (harm_us.saturating_add_signed(more_us), ELECTIONS_OF_HARM * cx.timing.election_us);
+        self.term.harm = Some((harm_us, cx.now_us));
+        (harm_us > most_us / 2).then_some((quickest.node, harm_us > most_us))
+    }
+
+    /// For how long the preferred leader must keep up.
+    fn preferred_wait_us(&self, cx: &Context) -> u64 {
+        let factor = if cx.settings.shares_hosts { 1 } else { WAITS_ON_SEPARATE_HOSTS };
+        self.backoff.wait_us(PreferredLeader, cx).saturating_mul(factor)
     }
 
     /// For how long the preferred leader has kept up, if it is a follower that is well.

@@ -17,6 +17,9 @@ use crate::context::Context;
 /// The average is over about this many saves.
 const SAVES: u64 = 64;
 
+/// A second average, over this many, shows a sudden change.
+const RECENT_SAVES: u64 = 8;
+
 /// A save counts for at most this many times [`Timing::starved_us`](crate::Timing), so that one outlier barely moves
 /// the average.
 const LONGEST_SAVE: u64 = 8;
@@ -25,6 +28,7 @@ const LONGEST_SAVE: u64 = 8;
 pub(super) struct SaveTime {
     /// The average, times [`SAVES`].
     sum_us: u64,
+    recent_us: u64,
     /// The average when it last followed, and how many saves it has made as leader since.
     as_follower_us: u64,
     saves_as_leader: u64,
@@ -41,6 +45,7 @@ impl SaveTime {
         let Some(starved_us) = cx.timing.starved_us else { return };
         let took_us = took_us.min(LONGEST_SAVE * starved_us);
         self.sum_us = self.sum_us - self.average_us() + took_us;
+        self.recent_us = ((RECENT_SAVES - 1) * self.recent_us + took_us) / RECENT_SAVES;
         if leads {
             self.saves_as_leader += 1;
             self.surcharge_us = if self.saves_as_leader > 2 * SAVES {
@@ -56,7 +61,7 @@ impl SaveTime {
 
     /// How long its saves take, as far as the choice of a leader goes.
     pub fn save_us(&self, has_surcharge: bool) -> u64 {
-        self.average_us() + if has_surcharge { self.surcharge_us } else { 0 }
+        self.average_us().max(self.recent_us) + if has_surcharge { self.surcharge_us } else { 0 }
     }
 
     /// Whether it has been slower throughout its term than it was as a follower.
@@ -64,9 +69,11 @@ impl SaveTime {
         cx.timing.starved_us.is_some_and(|starved_us| self.surcharge_us > starved_us)
     }
 
-    /// Whether a replica that reports `other_us` would make a far better leader than this one.
-    pub fn is_far_behind(&self, other_us: u64, cx: &Context) -> bool {
-        cx.timing.starved_us.is_some_and(|starved_us| self.average_us() > other_us + other_us.max(starved_us))
+    /// How much worse a leader this one has lately been than a replica that reports `other_us`, in percent. It is zero at twice
+    /// that time, which leading alone can explain, and grows with the square.
+    pub fn harm_percent(&self, other_us: u64, cx: &Context) -> Option<i64> {
+        let fair_us = other_us.saturating_add(other_us.max(cx.timing.starved_us?));
+        Some((100 * self.recent_us / fair_us).pow(2) as i64 / 100 - 100)
     }
 
     /// Whether one that reports `other_us` is about as quick as this one, or quicker.

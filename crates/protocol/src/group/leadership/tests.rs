@@ -79,3 +79,10 @@ fn a_lasting_complaint_starts_a_cooldown_which_ends_when_the_complainant_answers
     policy.on_pong(by, &cx);
     assert_eq!(policy.report(&seen.own, &cx).0, Fitness::Ready);
 }
+
+#[test]
+fn the_preferred_leader_waits_ten_minutes_if_each_node_has_its_own_host() {
+    let (mut policy, seen, mut cx) = leading(FIRST, Fitness::Ready);
+    cx.settings.shares_hosts = false;
+    assert_eq!(serve(&mut policy, &seen, &mut cx), Some((601, PreferredLeader)));
+}
