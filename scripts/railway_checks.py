@@ -3,9 +3,12 @@
 import contextlib
 import json
 import os
+import pathlib
 import random
 import subprocess
+import tempfile
 import threading
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -151,7 +154,40 @@ def keeps_its_books_through_the_death_of_the_leader(cluster):
         expect("the wallets", [wallet(cluster, rider) for rider in riders], [MONEY - FARE * len(it) for it in held])
 
 
+def confirms_each_sale_once_though_the_sender_is_killed(cluster):
+    with contextlib.ExitStack() as stack:
+        service = stack.enter_context(contextlib.closing(Service(cluster.environment["SKEIN_URL"])))
+        mailbox = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
+
+        def start_sender():
+            command = [PYTHON, "-B", ROOT / "examples/railway/confirmations.py", mailbox, "--dir", cluster.folder]
+            sender = stack.enter_context(subprocess.Popen(command, env=os.environ | {"SKEIN": str(cluster.skein)}))
+            stack.callback(sender.kill)
+            return sender
+
+        def await_files(pattern, count):
+            deadline = time.monotonic() + 120
+            while len(files := sorted(mailbox.glob(pattern))) < count and time.monotonic() < deadline:
+                time.sleep(0.05)
+            return [file.read_text() for file in files]
+
+        sender = start_sender()
+        await_files(".cursor", 1)
+        train, [ann] = service.set_up(1)
+        order = new_order()
+        for sent_as in [order, order, None]:
+            service.post("bookings", sent_as, train=train, seat=1, rider=ann)
+        sender.kill()
+        service.post("cancellations", train=train, seat=1, rider=ann)
+        service.post("waiting-list", train=train, rider=ann)
+        start_sender()
+        [seat], sold = service.seats_of(ann), f"of {train} is yours, for {FARE}.\n"
+        letters = [f"Seat 1 {sold}", f"Seat 1 of {train} is cancelled, and you get back {FARE}.\n", f"Seat {seat} {sold}"]
+        expect("the letters", await_files("*.txt", 3), letters)
+
+
 TESTS = [
+    confirms_each_sale_once_though_the_sender_is_killed,
     books_and_pages,
     does_not_call_an_order_bad_when_it_cannot_tell,
     serves_the_waiting_list_in_order,

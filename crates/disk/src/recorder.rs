@@ -3,13 +3,23 @@
 use std::sync::Arc;
 
 use skein_data::Change;
+use skein_env::thread::{self, Thread};
 use skein_protocol::{Stretch, encode};
 use skein_storage::ChangeLog;
 
 /// An applier that never rests writes a frame when it has this much.
 const FRAME_BYTES: usize = 128 << 10;
 
+/// The thread that writes frames to disk is woken for this much, or after this long.
+const BURST_BYTES: usize = 768 << 10;
+const BURST_MS: u64 = 1_000;
+
+/// If the disk is this far behind, the applier waits for it.
+const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+
 pub(crate) struct Recorder {
+    /// That thread, once there has been a frame, and the shard's time when it was last woken.
+    writer: Option<(Thread, u64)>,
     log: Arc<ChangeLog>,
     /// What the next frame covers so far.
     stretch: Option<Stretch>,
@@ -22,7 +32,7 @@ pub(crate) struct Recorder {
 
 impl Recorder {
     pub fn new(log: Arc<ChangeLog>) -> Self {
-        Self { log, stretch: None, body: Vec::new(), has_gap: false, may_have_frames: true }
+        Self { log, writer: None, stretch: None, body: Vec::new(), has_gap: false, may_have_frames: true }
     }
 
     pub fn add(&mut self, change: &Change) {
@@ -58,7 +68,17 @@ impl Recorder {
     /// Writes a frame of the stretches that have ended. None may be under way.
     pub fn write(&mut self) {
         if let Some(stretch) = self.stretch.take() {
-            self.log.append(stretch, &self.body);
+            let unwritten_bytes = self.log.append(stretch, &self.body);
+            self.writer = self.writer.take().or_else(|| Some((start_writer(self.log.clone())?, 0)));
+            match self.writer.as_mut().filter(|_| unwritten_bytes < MAX_UNWRITTEN_BYTES) {
+                Some((_, woken_ms))
+                    if unwritten_bytes < BURST_BYTES && stretch.now_ms.abs_diff(*woken_ms) < BURST_MS => {}
+                Some((thread, woken_ms)) => {
+                    *woken_ms = stretch.now_ms;
+                    thread.unpark();
+                }
+                None => self.log.write(),
+            }
             self.body.clear();
             self.body.shrink_to(2 * FRAME_BYTES);
         }
@@ -68,4 +88,16 @@ impl Recorder {
     pub fn forget(&mut self) {
         (self.stretch, self.body) = (None, Vec::new());
     }
+}
+
+fn start_writer(log: Arc<ChangeLog>) -> Option<Thread> {
+    let write = move || loop {
+        log.write();
+        thread::park();
+    };
+    thread::Builder::new()
+        .name("change-log".into())
+        .spawn(write)
+        .ok()
+        .map(|it: thread::JoinHandle<()>| it.thread().clone())
 }

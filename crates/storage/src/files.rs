@@ -22,6 +22,12 @@ const SHRINK_STEP_BYTES: u64 = 4 << 20;
 /// The largest physical sector in common use, and so the least that can be written without touching more.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
+/// The flag for direct I/O, where there is one.
+#[cfg(target_os = "linux")]
+pub(crate) const DIRECT: i32 = rustix::fs::OFlags::DIRECT.bits() as i32;
+#[cfg(not(target_os = "linux"))]
+pub(crate) const DIRECT: i32 = 0;
+
 /// A buffer that has grown past this for one large save is not kept.
 const MAX_KEPT_BUFFER_BYTES: usize = 4 << 20;
 
@@ -148,11 +154,7 @@ pub(crate) fn open_for_random_reads(path: &Path) -> Result<File, Error> {
 
 /// Opens a file to be read from the disk itself. That finds damage which the cache hides, and evicts nothing from it.
 pub(crate) fn open_for_direct_reads(path: &Path) -> io::Result<File> {
-    #[cfg(target_os = "linux")]
-    let flags = rustix::fs::OFlags::DIRECT.bits() as i32;
-    #[cfg(not(target_os = "linux"))]
-    let flags = 0;
-    File::options().read(true).custom_flags(flags).open(path)
+    File::options().read(true).custom_flags(DIRECT).open(path)
 }
 
 /// Reads `bytes` at the beginning of a page, as direct I/O demands it.

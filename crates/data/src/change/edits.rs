@@ -49,6 +49,7 @@ pub(super) fn list(
     if !part.steps.windows(2).any(may_have_failed)
         && steps.clone().all(|step| matches!(step.op, Op::Set(_) | Op::Add(_)))
     {
+        edits.reserve(part.steps.len());
         edits.extend(steps.filter_map(|step| match &step.op {
             Op::Set(value) => Some(edit(step, EditOp::Set { value: value.clone(), expires_at_ms: None })),
             Op::Add(by) => Some(edit(step, EditOp::Add(*by))),

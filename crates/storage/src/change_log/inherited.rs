@@ -46,9 +46,8 @@ impl ChangeLog {
         let next =
             self.state.lock().segments.iter().find(|it| it.number >= number).map(|it| (it.number, it.bytes));
         let Some((number, bytes)) = next else { return Ok(None) };
-        let mut contents = vec![0; bytes as usize];
-        File::open(self.path(number))?.read_exact_at(&mut contents, 0)?;
-        Ok(Some((number, contents)))
+        self.write();
+        Ok(Some((number, super::direct::read(&self.path(number), 0, bytes)?)))
     }
 
     /// Saves a [file](Self::file_from) of a shard that is being removed, unless there is no room for it.

@@ -3,6 +3,7 @@
 //! No commit depends on it. It is synced only before a checkpoint is saved, since a restart applies the log from there and so writes
 //! the rest again, to a new file. Any failure leaves a gap, and readers then turn to another replica.
 
+mod direct;
 mod inherited;
 #[cfg(test)]
 mod tests;
@@ -12,27 +13,33 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use skein_changes::{ENOUGH_BYTES, Head, Want};
 use skein_data::ShardId;
 use skein_env::fs::{self, File};
 use skein_env::sync::Mutex;
 use skein_format::{Edge, Stretch};
 
+use self::direct::Appender;
 use crate::files;
 
 pub(crate) const FOLDER: &str = "changes";
 
 const SEGMENT_BYTES: u64 = 16 << 20;
 
+/// How much stays in memory after it has been written, for the readers that keep up.
+const CACHED_BYTES: usize = 4 << 20;
+const CACHED_FRAMES: usize = 256;
+
 /// A file takes at most this part of the time or the room that the log has, since files are deleted whole.
 const SEGMENT_SHARE: u64 = 16;
 
-/// One replica's recorded changes. Its lock is never held during a call to the file system.
+/// One replica's recorded changes. The lock of its state is never held during a call to the file system.
 pub struct ChangeLog {
     folder: PathBuf,
     state: Mutex<State>,
-    /// Only the writer uses it.
-    open_file: Mutex<Option<(u64, File)>>,
+    /// The last file that was written, and its number. Whoever writes holds this.
+    appender: Mutex<Option<(u64, Appender)>>,
     inherited: Mutex<BTreeMap<ShardId, inherited::Inherited>>,
 }
 
@@ -43,6 +50,10 @@ pub struct Gap;
 #[derive(Default)]
 struct State {
     segments: VecDeque<Segment>,
+    /// The latest frames. The last so many of them are in no file yet.
+    recent: VecDeque<Recent>,
+    unwritten: usize,
+    unwritten_bytes: usize,
     /// The files that are yet to be deleted.
     obsolete: Vec<u64>,
     /// Those that have been written since they were last synced.
@@ -63,7 +74,26 @@ struct Segment {
     ends: Option<Vec<(Edge, u64)>>,
 }
 
+/// A frame, and its place in a file.
+#[derive(Clone)]
+struct Recent {
+    number: u64,
+    offset: u64,
+    frame: Bytes,
+}
+
 impl State {
+    /// Keeps about `cached_bytes` of the frames that have been written.
+    fn forget_written(&mut self, cached_bytes: usize) {
+        let (written, mut bytes) = (self.recent.len() - self.unwritten, 0);
+        let kept = self.recent.range(..written).rev().take(CACHED_FRAMES).take_while(|recent| {
+            bytes += recent.frame.len();
+            bytes <= cached_bytes
+        });
+        let kept = kept.count();
+        self.recent.drain(..written - kept);
+    }
+
     fn discard(&mut self, is_obsolete: impl Fn(&Segment) -> bool) {
         self.obsolete.extend(self.segments.iter().filter(|it| is_obsolete(it)).map(|it| it.number));
         self.segments.retain(|segment| !is_obsolete(segment));
@@ -85,7 +115,7 @@ impl ChangeLog {
     pub(crate) fn open(folder: PathBuf) -> Self {
         let state = State { room_bytes: u64::MAX, keep_ms: u64::MAX, ..State::default() };
         let log =
-            Self { folder, state: state.into(), open_file: None.into(), inherited: BTreeMap::new().into() };
+            Self { folder, state: state.into(), appender: None.into(), inherited: BTreeMap::new().into() };
         log.find_inherited();
         let mut numbers = files::numbers(&log.folder).unwrap_or_default();
         numbers.sort_unstable();
@@ -108,63 +138,81 @@ impl ChangeLog {
         files::numbered(&self.folder, number, FOLDER)
     }
 
-    /// Adds a frame with these encoded changes, or leaves a gap.
-    pub fn append(&self, stretch: Stretch, body: &[u8]) {
-        let (head, mut open_file) = (Head::encode(stretch, body), self.open_file.lock());
-        let frame_bytes = (head.len() + body.len()) as u64;
-        let mut state = self.state.lock();
-        let follows =
-            state.reached.is_some_and(|last| (last.origin, last.to) == (stretch.origin, stretch.from));
-        let continued = state.segments.back().filter(|last| {
-            follows
-                && open_file.as_ref().is_some_and(|(number, _)| *number == last.number)
+    /// Adds a frame with these encoded changes, in memory, or leaves a gap if the log has no room. Returns how many bytes wait to be
+    /// [written](Self::write).
+    pub fn append(&self, stretch: Stretch, body: &[u8]) -> usize {
+        let frame = Bytes::from([&Head::encode(stretch, body), body].concat());
+        let state = &mut *self.state.lock();
+        state.reached = Some(stretch);
+        if frame.len() as u64 > state.room_bytes {
+            return state.unwritten_bytes;
+        }
+        let continues = state.segments.back().is_some_and(|last| {
+            let end = last.ends.iter().flatten().next_back().map(|&(edge, _)| edge);
+            state.recent.back().is_some_and(|recent| recent.number == last.number)
+                && (last.first.origin, end) == (stretch.origin, Some(stretch.from))
                 && last.bytes < SEGMENT_BYTES.min(state.room_bytes / SEGMENT_SHARE)
                 && stretch.now_ms.saturating_sub(last.first.now_ms) <= state.keep_ms / SEGMENT_SHARE
         });
-        let (number, offset) = continued.map_or((state.next_number, 0), |last| (last.number, last.bytes));
-        let file = open_file.take().filter(|_| offset > 0).map(|(_, file)| file);
-        state.next_number = number + 1;
-        let has_room = frame_bytes <= state.room_bytes;
-        drop(state);
-
-        let written = has_room.then(|| self.write(file, number, offset, [&head, body])).and_then(|result| {
-            result.inspect_err(|error| tracing::debug!(%error, "leaves a gap in its change log")).ok()
-        });
-        let mut state = self.state.lock();
-        state.reached = Some(stretch);
-        let Some(file) = written else {
-            return state.obsolete.extend((offset == 0 && has_room).then_some(number));
-        };
-        *open_file = Some((number, file));
-        if offset == 0 {
+        if !continues {
             state.discard(|segment| segment.first.origin != stretch.origin);
-            state.segments.push_back(Segment { number, first: stretch, bytes: 0, ends: Some(Vec::new()) });
+            state.segments.push_back(Segment {
+                number: state.next_number,
+                first: stretch,
+                bytes: 0,
+                ends: None,
+            });
+            state.next_number += 1;
         }
-        if let Some(segment) = state.segments.back_mut().filter(|last| last.number == number) {
-            segment.bytes += frame_bytes;
-            segment.ends.get_or_insert_default().push((stretch.to, segment.bytes));
-        }
-        if state.unsynced.last() != Some(&number) {
-            state.unsynced.push(number);
+        let segment = state.segments.back_mut().expect("there is one now");
+        let offset = segment.bytes;
+        segment.bytes += frame.len() as u64;
+        segment.ends.get_or_insert_default().push((stretch.to, segment.bytes));
+        (state.unwritten, state.unwritten_bytes) = (state.unwritten + 1, state.unwritten_bytes + frame.len());
+        state.recent.push_back(Recent { number: segment.number, offset, frame });
+        state.unwritten_bytes
+    }
+
+    /// Writes the frames that are only in memory. A file that cannot be written is given up.
+    pub fn write(&self) {
+        let mut appender = self.appender.lock();
+        let state = self.state.lock();
+        let frames = Vec::from_iter(state.recent.range(state.recent.len() - state.unwritten..).cloned());
+        drop(state);
+        for frames in frames.chunk_by(|one, next| one.number == next.number) {
+            let number = frames[0].number;
+            let result = self
+                .write_to(&mut appender, frames)
+                .inspect_err(|error| tracing::debug!(%error, "leaves a gap in its change log"));
+            let mut state = self.state.lock();
+            state.discard(|segment| segment.number == number && result.is_err());
+            if !state.segments.iter().any(|segment| segment.number == number) {
+                // It may have been deleted before it was made.
+                state.obsolete.push(number);
+                *appender = None;
+            } else if state.unsynced.last() != Some(&number) {
+                state.unsynced.push(number);
+            }
+            state.unwritten -= frames.len();
+            state.unwritten_bytes -= frames.iter().map(|it| it.frame.len()).sum::<usize>();
+            state.forget_written(CACHED_BYTES);
         }
     }
 
-    fn write(
-        &self,
-        file: Option<File>,
-        number: u64,
-        offset: u64,
-        [head, body]: [&[u8]; 2],
-    ) -> io::Result<File> {
-        let create = || fs::create_dir_all(&self.folder).and_then(|()| File::create(self.path(number)));
-        let file = file.map_or_else(create, Ok)?;
-        file.write_all_at(head, offset)?;
-        file.write_all_at(body, offset + head.len() as u64).map(|()| file)
+    fn write_to(&self, appender: &mut Option<(u64, Appender)>, frames: &[Recent]) -> io::Result<()> {
+        let Recent { number, offset, .. } = frames[0];
+        if offset == 0 {
+            fs::create_dir_all(&self.folder)?;
+            *appender = Some((number, Appender::create(&self.path(number))?));
+        }
+        let (_, file) =
+            appender.as_mut().filter(|(open, _)| *open == number).ok_or(io::ErrorKind::NotFound)?;
+        frames.iter().try_for_each(|recent| file.push(&recent.frame))?;
+        file.flush()
     }
 
     /// Forgets all frames, because the shard records no more.
     pub fn clear(&self) {
-        *self.open_file.lock() = None;
         let mut state = self.state.lock();
         state.reached = None;
         state.discard(|_| true);
@@ -172,6 +220,7 @@ impl ChangeLog {
 
     /// Makes the frames so far durable, as far as it can.
     pub fn sync(&self) {
+        self.write();
         let unsynced = std::mem::take(&mut self.state.lock().unsynced);
         for &number in &unsynced {
             _ = File::open(self.path(number)).and_then(|file| file.sync_data());
@@ -192,6 +241,11 @@ impl ChangeLog {
         {
             bytes -= oldest.bytes;
             state.obsolete.push(oldest.number);
+        }
+        if state.segments.is_empty() {
+            state.forget_written(0);
+            // An open file would keep its blocks.
+            self.appender.try_lock().into_iter().for_each(|mut appender| *appender = None);
         }
         let obsolete = std::mem::take(&mut state.obsolete);
         drop(state);
@@ -233,9 +287,17 @@ impl ChangeLog {
                 Err(Gap)
             };
         };
+        let cached =
+            state.recent.iter().filter(|it| it.number == number && (start..end).contains(&it.offset));
+        let cached = Vec::from_iter(cached.cloned());
         drop(state);
-        let mut frames = vec![0; (end - start) as usize];
-        File::open(self.path(number)).and_then(|file| file.read_exact_at(&mut frames, start)).or(Err(Gap))?;
+        let mut frames = match cached.first().map_or(end, |first| first.offset) {
+            stored_end if stored_end > start => {
+                direct::read(&self.path(number), start, stored_end).or(Err(Gap))?
+            }
+            _ => Vec::with_capacity((end - start) as usize),
+        };
+        cached.iter().for_each(|recent| frames.extend_from_slice(&recent.frame));
         Ok(frames)
     }
 

@@ -23,12 +23,13 @@ fn read_all(log: &ChangeLog, mut after: u64) -> Result<Vec<u64>, Gap> {
 fn a_restart_writes_a_torn_end_again_and_a_snapshot_leaves_a_gap() {
     let folder = tempfile::tempdir().unwrap();
     let log = ChangeLog::open(folder.path().into());
-    (1..=5).for_each(|index| log.append(block(index), &[]));
+    (1..=5).for_each(|index| _ = log.append(block(index), &[]));
+    log.sync();
     let bytes = fs::read(log.path(0)).unwrap();
-    fs::write(log.path(0), &bytes[..bytes.len() - 3]).unwrap();
+    fs::write(log.path(0), &bytes[..log.bytes() as usize - 3]).unwrap();
 
     let log = ChangeLog::open(folder.path().into());
-    (4..=6).for_each(|index| log.append(block(index), &[]));
+    (4..=6).for_each(|index| _ = log.append(block(index), &[]));
     assert_eq!(read_all(&log, 0), Ok(vec![1, 2, 3, 4, 5, 6]));
     log.append(block(9), &[]);
     assert_eq!([read_all(&log, 5), read_all(&log, 8)], [Err(Gap), Ok(vec![9])]);
@@ -43,6 +44,7 @@ fn it_keeps_its_time_unless_it_lacks_room() {
     let log = ChangeLog::open(folder.path().into());
     for index in 1..=200 {
         log.append(block(index), &[]);
+        log.write();
         log.trim(60_000, u64::MAX);
     }
     assert_eq!(
@@ -64,6 +66,7 @@ fn a_write_that_fails_is_a_gap() {
     log.append(block(1), &[]);
     disk.set_fill(Some(Fill::Leaving(0)));
     log.append(block(2), &[0; 100_000]);
+    log.write();
     disk.set_fill(None);
     log.append(block(3), &[]);
     assert_eq!([read_all(&log, 0), read_all(&log, 2)], [Err(Gap), Ok(vec![3])]);
@@ -73,7 +76,7 @@ fn a_write_that_fails_is_a_gap() {
 fn an_inherited_log_outlasts_a_restart_but_not_its_time() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [leaving, heir] = folders.each_ref().map(|folder| ChangeLog::open(folder.path().into()));
-    (3..=4).for_each(|index| leaving.append(block(index), &[]));
+    (3..=4).for_each(|index| _ = leaving.append(block(index), &[]));
     let (number, contents) = leaving.file_from(0).unwrap().unwrap();
     heir.inherit(7, number, &contents).unwrap();
     assert!(leaving.file_from(number + 1).unwrap().is_none());
@@ -84,4 +87,31 @@ fn an_inherited_log_outlasts_a_restart_but_not_its_time() {
     assert_eq!([read_all(&log, 1), read_all(&log, 2)], [Err(Gap), Ok(vec![3, 4])]);
     heir.trim(0, u64::MAX);
     assert!(ChangeLog::open(folders[1].path().into()).inherited(7).is_none());
+}
+
+#[test]
+fn frames_of_any_size_are_the_same_from_memory_and_from_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let (log, mut rng, mut all) =
+        (ChangeLog::open(folder.path().into()), fastrand::Rng::with_seed(1), Vec::new());
+    for index in 1..=100 {
+        let body = vec![index as u8; rng.choice([0, 4_000, 70_000, 1_300_000]).unwrap() + rng.usize(..200)];
+        log.append(block(index), &body);
+        all.push([Head::encode(block(index), &body), body].concat());
+        if rng.bool() {
+            log.write();
+        }
+    }
+    let check = |log: &ChangeLog| {
+        (0..100).for_each(|after| {
+            let read = log.read(Want { above: 0, after: after as u64 }).unwrap();
+            assert!(
+                read.len() >= all[after].len()
+                    && read.iter().eq(all[after..].iter().flatten().take(read.len()))
+            );
+        })
+    };
+    check(&log);
+    log.sync();
+    check(&ChangeLog::open(folder.path().into()));
 }

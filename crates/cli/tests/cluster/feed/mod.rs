@@ -231,7 +231,7 @@ fn a_cursor_that_cannot_be_resumed_is_an_error() {
         LocalCluster::open(local.dir()).unwrap().with_program(SKEIN)
     });
     let cursor = Lines::start(&cluster).stop();
-    assert!(recorded_files(&cluster) > 0);
+    eventually("the recording to begin", || recorded_files(&cluster) > 0);
     eventually("the recording to end", || {
         cluster.ask("s0a", &["SET seat ann"]) == ok() && recorded_files(&cluster) == 0
     });
