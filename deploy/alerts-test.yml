@@ -88,6 +88,18 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 390m
 
+  - name: a feed that has stopped is behind, and one that has turned to another replica is not
+    interval: 1m
+    input_series:
+      - { series: 'skein_feed_lag_seconds{job="skein", node="s0c", reader="stopped"}', values: 0+60x10 }
+      - { series: 'skein_feed_lag_seconds{job="skein", node="s0c", reader="turned"}', values: 0+60x10 }
+      - { series: 'skein_feed_lag_seconds{job="skein", node="s0b", reader="turned"}', values: 0.1x10 }
+    promql_expr_test:
+      - expr: count by (alertname, reader) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="SkeinFeedBehind", reader="stopped"}', value: 1 }
+
   - name: a node with everything wrong sets off every other alert
     interval: 1m
     input_series:

@@ -170,6 +170,14 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has damaged data in quarantine."
 
+      - alert: SkeinFeedBehind
+        # A replica that the reader has left shows too much. A backup that has finished has only stopped reading.
+        expr: min by (job, reader) (skein_feed_lag_seconds{reader!="backup"}) > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The feed {{ $labels.reader }} is over a minute behind.
+
       - alert: SkeinDiskFilling
         expr: |
           skein_disk_free_bytes < clamp_min(skein_store_bytes / 4, 2 ^ 30)

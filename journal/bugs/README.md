@@ -84,6 +84,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [A script could write a key after a later timestamp, so the feed had the two writes reversed](script-takes-a-key-out-of-order.md)
 - [Unused founders replaced a shard that an operator had forced to start](unused-founders-replace-a-forced-shard.md)
 - [A deposed leader that had decided a script could give another transaction a wrong answer](deposed-decider-votes-on-a-lost-write.md)
 - [Two bookings in one block overdrew a wallet](basket-overdraws-a-wallet.md)
