@@ -361,8 +361,11 @@ A model review that wrote none of these changes read those since a0a23b98, but f
 - **483cbf80 took crowded pacing out of every seed,** because the runs with many lifetimes then checked fewer spans, and that count is close to its floor. No random fault met rests of 12 ms any more. With every seed paced as on a crowded machine,
   12,000 plain seeds, 3,000 with moves and 1,000 with lifetimes passed, so it hid no bug. With the former draw the floor is missed again, although no seed fails. So the floor stays, and a sixth of the other seeds are crowded again. **The runs with many lifetimes still are not.**
 - **The same commit** takes the rota test's usual wait from 500 delays in place of 40. That maximum is also the bound, so it can only have risen. It is the fairer reference for a maximum over 100.
-- **Seeds with moves (7d2d070f), one in seven,** stop checking genuineness at their first order, even for controls, and never lower the limit on cost. Their model lets a script read `PTTL`s of two slots. A key counts as alive if any shard's copy of it is,
+- **Seeds with moves (7d2d070f), one in seven,** never lower the limit on cost. Their model lets a script read `PTTL`s of two slots. A key counts as alive if any shard's copy of it is,
   so a former owner's deadline can excuse a late read. The expected verdicts on controls come from the product's own `Ownership`. Other seeds are checked as before.
+  They also stopped checking genuineness at their first order, and check it again now. A request may involve any shard that was offered one of its slots, and each attempt is held to the destinations that it names.
+  Those destinations must again apply it, which had lapsed too. Of 25,000 such seeds two failed, both because a walk renewed or dropped its snapshot at the new owner of its slots, which has none.
+  Its next chunk goes there too, so that is allowed.
 - **The checker of order (c710f81f)** excuses the keys that a leader says a script has taken. The history must still be serializable.
 - **Seven mutants** that random seeds were to catch now name directed tests (5b3d51b6, 9f18106b, ec3cddc4). All are new with this work.
 

@@ -4,20 +4,29 @@
 //! between two shards only if some request has involved both its sender and its receiver. The search for a leader
 //! may also reach the peers of such a request's delegate.
 //!
-//! Once slots move, this checker cannot tell where a request has gone, and every node hears of the new owners.
+//! A node's map of slots may be old, so a request may involve any shard that has been offered one of its slots. Each attempt is still held
+//! to the destinations that it names. Only the news of moves may reach every node.
 
-use skein_data::{Control, Key, Map, ShardId, SlotMap, Space, Transaction};
-use skein_protocol::{Evidence, Message, NodeId, Notice, Request, Routing, Ticket, TxnId};
+use skein_data::{Control, Key, Map, ShardId, SlotMap, Space, Transaction, slot_of};
+use skein_protocol::{
+    Evidence, Message, MoveOrder, NodeId, Notice, Proposal, Request, Routing, Ticket, TxnId,
+};
 
 use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Genuineness {
     slots: SlotMap,
-    /// By ticket.
-    requests: Vec<Participants>,
-    /// Those that were sent before any slot was to move, and controls.
-    attempts: Map<TxnId, Participants>,
-    has_moves: bool,
+    orders: Vec<MoveOrder>,
+    /// By ticket, with their keys.
+    requests: Vec<(Participants, Vec<Key>)>,
+    attempts: Map<TxnId, Attempt>,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    participants: Participants,
+    /// All those shards are destinations. Otherwise no message has said yet which are.
+    is_exact: bool,
 }
 
 /// The nodes that may hear of a request.
@@ -41,70 +50,101 @@ impl Participants {
 
 impl Genuineness {
     pub fn new(slots: SlotMap) -> Self {
-        Self { slots, requests: Vec::new(), attempts: Map::default(), has_moves: false }
+        Self { slots, orders: Vec::new(), requests: Vec::new(), attempts: Map::default() }
     }
 
-    pub fn on_move_ordered(&mut self) {
-        self.has_moves = true;
+    pub fn on_move_ordered(&mut self, order: MoveOrder) {
+        self.orders.push(order);
+        for (participants, keys) in &mut self.requests {
+            participants.shards |= u64::from(keys.iter().any(|key| offers(&order, key))) << order.to;
+        }
     }
 
     pub fn has_moves(&self) -> bool {
-        self.has_moves
+        !self.orders.is_empty()
     }
 
     pub fn on_controlling(&mut self, id: TxnId, control: &Control) {
-        let shards = control.shards().into_iter().fold(0, |shards, shard| shards | 1 << shard);
-        self.attempts.insert(id, Participants { delegate: id.delegate, shards });
+        let participants = Participants { delegate: id.delegate, shards: bits(control.shards()) };
+        self.attempts.insert(id, Attempt { participants, is_exact: true });
     }
 
     pub fn destinations(&self, id: TxnId) -> impl Iterator<Item = ShardId> {
-        let shards = self.attempts.get(&id).map_or(0, |participants| participants.shards);
+        let exact = self.attempts.get(&id).filter(|attempt| attempt.is_exact);
+        let shards = exact.map_or(0, |attempt| attempt.participants.shards);
         (0..self.slots.shards()).filter(move |shard| shards >> shard & 1 == 1)
     }
 
-    fn participants(&self, delegate: NodeId, transaction: &Transaction) -> Participants {
-        let bit = |shard: ShardId| 1 << shard;
-        let bits = |key: &Key| match key.space {
-            Space::All => bit(self.slots.shards()) - 1,
-            _ => bit(self.slots.shard_of(&key.name)),
-        };
-        let keys =
-            transaction.steps.iter().map(|step| &step.key).chain(transaction.token.iter().map(|t| &t.key));
-        Participants { delegate, shards: keys.fold(0, |shards, key| shards | bits(key)) }
+    fn attempt(&self, delegate: NodeId, keys: &[Key]) -> Attempt {
+        let founders = keys.iter().fold(0, |shards, key| match key.space {
+            Space::All => bits(0..self.slots.shards()),
+            _ => shards | bits([self.slots.shard_of(&key.name)]),
+        });
+        let orders = self.orders.iter().filter(|order| keys.iter().any(|key| offers(order, key)));
+        let targets = bits(orders.map(|order| order.to));
+        Attempt {
+            participants: Participants { delegate, shards: founders | targets },
+            is_exact: targets == 0,
+        }
     }
 
     pub fn on_request(&mut self, delegate: NodeId, transaction: &Transaction) {
-        self.requests.push(self.participants(delegate, transaction));
+        let keys = keys_of(transaction);
+        self.requests.push((self.attempt(delegate, &keys).participants, keys));
     }
 
     pub fn on_expiring(&mut self, id: TxnId, transaction: &Transaction) {
-        if !self.has_moves {
-            self.attempts.insert(id, self.participants(id.delegate, transaction));
-        }
+        self.attempts.insert(id, self.attempt(id.delegate, &keys_of(transaction)));
     }
 
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) {
-        if !self.has_moves {
-            self.attempts.insert(id, self.requests[ticket as usize]);
-        }
+        let (participants, keys) = &self.requests[ticket as usize];
+        self.attempts.insert(id, self.attempt(participants.delegate, keys));
     }
 
-    pub fn on_send(&self, from: NodeId, to: NodeId, message: &Message) -> CheckResult {
-        let named = named_in(message);
-        let allowed = match named {
-            _ if self.has_moves => true,
+    pub fn on_send(&mut self, from: NodeId, to: NodeId, message: &Message) -> CheckResult {
+        if let Message::Request(Request::Part { id, destinations, .. })
+        | Message::Evidence(Evidence::Proposal(Proposal { id, destinations, .. })) = message
+            && let Some(attempt) = self.attempts.get_mut(id).filter(|attempt| !attempt.is_exact)
+        {
+            attempt.participants.shards &= bits(destinations.iter().copied());
+            attempt.is_exact = true;
+        }
+        let requests = self.requests.iter().map(|(participants, _)| *participants);
+        let mut all = requests.chain(self.attempts.values().map(|attempt| attempt.participants));
+        let allowed = match named_in(message) {
             [] if from.shard == to.shard => true,
-            [] if is_search(message) => {
-                self.requests.iter().any(|participants| participants.widened().holds([from, to]))
+            [] if matches!(message, Message::Routing(Routing::Gossip(map)) if !map.moved.is_empty()) => true,
+            // A source has its target record changes, just ahead of the move's first control.
+            [] if matches!(message, Message::Request(Request::Tick(_))) => {
+                self.orders.iter().any(|order| order.to == to.shard)
             }
-            [] => self.requests.iter().any(|participants| participants.holds([from, to])),
-            ids => ids
-                .iter()
-                .all(|id| self.attempts.get(id).is_some_and(|participants| participants.holds([from, to]))),
+            [] if is_search(message) => all.any(|participants| participants.widened().holds([from, to])),
+            [] => all.any(|participants| participants.holds([from, to])),
+            // A walk goes on with the new owners of its slots, although they have not taken its snapshots.
+            _ if self.has_moves() && matches!(message, Message::Request(Request::KeepKeys(..))) => {
+                all.any(|participants| participants.holds([from, to]))
+            }
+            ids => ids.iter().all(|id| {
+                self.attempts.get(id).is_some_and(|attempt| attempt.participants.holds([from, to]))
+            }),
         };
         ensure!(allowed, Invariant::Genuineness, "{from:?} has no business sending {to:?} {message:?}");
         Ok(())
     }
+}
+
+fn bits(shards: impl IntoIterator<Item = ShardId>) -> u64 {
+    shards.into_iter().fold(0, |bits, shard| bits | 1 << shard)
+}
+
+fn keys_of(transaction: &Transaction) -> Vec<Key> {
+    let token = transaction.token.iter().map(|token| &token.key);
+    transaction.steps.iter().map(|step| &step.key).chain(token).cloned().collect()
+}
+
+fn offers(order: &MoveOrder, key: &Key) -> bool {
+    key.space == Space::All || (order.first..=order.last).contains(&slot_of(&key.name))
 }
 
 fn is_search(message: &Message) -> bool {

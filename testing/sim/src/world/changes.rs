@@ -26,7 +26,6 @@ impl World {
     /// Has the node make a mark of all shards.
     pub fn make_mark(&mut self, node: NodeId) {
         self.trace(node, Topic::Fault, || "is asked for a mark".into());
-        self.checkers.genuineness.on_move_ordered();
         self.input(0, node, Input::Mark);
     }
 

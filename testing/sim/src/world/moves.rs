@@ -9,13 +9,12 @@ impl World {
     /// Has an operator give the node an order.
     pub fn move_slots(&mut self, node: NodeId, order: MoveOrder) {
         self.trace(node, Topic::Fault, || format!("gets {order:?}"));
-        self.checkers.genuineness.on_move_ordered();
+        self.checkers.genuineness.on_move_ordered(order);
         self.input(0, node, Input::Move(order));
     }
 
     /// Has the node run a step of a restore.
     pub fn restore(&mut self, node: NodeId, step: skein_data::Control) {
-        self.checkers.genuineness.on_move_ordered();
         self.input(0, node, Input::Restore(Box::new(step)));
     }
 
