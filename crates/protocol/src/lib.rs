@@ -36,6 +36,7 @@ mod move_order;
 mod mover;
 mod outbox;
 mod prepared;
+mod provisional;
 mod refusal;
 mod replica;
 mod routing;

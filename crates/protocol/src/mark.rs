@@ -161,6 +161,8 @@ marks! {
     LatePartIgnored,
     /// A delegate sent a part again.
     Resent,
+    /// A leader stepped down while a request of its own client waited for a majority.
+    DirectInterrupted,
     /// A delegate tried a refused transaction again.
     Retried,
     /// A delegate refused so many requests that it kept one refusal back.

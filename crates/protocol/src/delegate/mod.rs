@@ -8,6 +8,7 @@
 //! locks. [`waiting`] lists all the reasons to wait, and the deadline.
 
 mod continuations;
+mod direct;
 mod hot_keys;
 mod outcomes;
 mod quotas;
@@ -28,6 +29,7 @@ use skein_data::{Answer, Map, Part, ShardId, Verdict, Walk};
 use smallvec::{SmallVec, smallvec};
 
 use self::continuations::{Postponed, Reaping, Requester, Walker};
+use self::direct::Direct;
 use self::hot_keys::{HotKeys, KeyClass};
 use self::quotas::{Footprint, Quotas};
 use self::shard_windows::ShardWindows;
@@ -61,6 +63,7 @@ pub(crate) struct Delegate {
     sent: Map<u64, Box<Attempt>>,
     /// None of their requests arrived before this.
     oldest_us: u64,
+    direct: Direct,
     windows: ShardWindows,
     hot_keys: HotKeys,
     queues: Queues,
@@ -283,25 +286,64 @@ impl Job {
         (self.parts, self.writes) = (smallvec![lookup], false);
         true
     }
+
+    /// What the leader of its part `at` is asked in the attempt `id`.
+    #[inline]
+    fn request(
+        &self,
+        id: TxnId,
+        at: usize,
+        origin: Option<OriginTag>,
+        directory: &Directory,
+        cx: &Context,
+    ) -> Request {
+        let (shard, part) = self.parts[at].clone();
+        if self.is_read() {
+            return Request::Read(id, part);
+        }
+        let (destinations, limit) = (self.shards().collect(), self.time_limit(shard, directory, cx));
+        Request::Part { id, destinations, part, origin, limit }
+    }
 }
 
 impl Attempt {
+    /// One of which nothing has been sent.
+    #[inline]
+    fn new(
+        job: Job,
+        hot_keys: Vec<KeyClass>,
+        sent_us: u64,
+        directory: &Directory,
+        cx: &Context,
+    ) -> Box<Self> {
+        let sending_us = job.footprint.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
+        let mut copies = SmallVec::new();
+        job.shards().for_each(|shard| copies.push(Copies { count: 0, origin: directory.origin(shard, cx) }));
+        Box::new(Self {
+            copies,
+            job,
+            sent_us,
+            resend: Backoff::new(sent_us, 2 * cx.timing.retry_us + sending_us),
+            stranded: false,
+            hot_keys,
+            contended: false,
+            is_misrouted: false,
+            too_large_for: None,
+            large_replies: Vec::new(),
+            replies: Vec::new(),
+            is_decided: false,
+        })
+    }
+
     /// Sends the part of `only` that shard, or else all parts.
     fn send(&mut self, id: TxnId, only: Option<ShardId>, directory: &mut Directory, cx: &mut Context) {
-        for ((shard, part), copies) in self.job.parts.iter().zip(&mut self.copies) {
-            if only.is_some_and(|only| only != *shard) || directory.suspected_us(*shard, cx).is_some() {
+        for (at, (shard, copies)) in self.job.shards().zip(&mut self.copies).enumerate() {
+            if only.is_some_and(|only| only != shard) || directory.suspected_us(shard, cx).is_some() {
                 continue;
             }
-            let part = part.clone();
-            if self.job.is_read() {
-                directory.ask(*shard, Request::Read(id, part), cx);
-            } else {
-                // Only the first copy may be accepted by any origin. Later ones can only get the first one's status.
-                let origin = copies.origin.or((copies.count > 0).then(OriginTag::default));
-                let (destinations, limit) =
-                    (self.job.shards().collect(), self.job.time_limit(*shard, directory, cx));
-                directory.ask(*shard, Request::Part { id, destinations, part, origin, limit }, cx);
-            }
+            // Only the first copy may be accepted by any origin. Later ones can only get the first one's status.
+            let origin = copies.origin.or((copies.count > 0).then(OriginTag::default));
+            directory.ask(shard, self.job.request(id, at, origin, directory, cx), cx);
             copies.count += 1;
         }
     }
@@ -309,13 +351,13 @@ impl Attempt {
 
 impl Delegate {
     pub fn requests(&self) -> usize {
-        self.sent.len() + self.held.len() + self.queues.len + self.lines.len()
+        self.sent.len() + self.direct.len() + self.held.len() + self.queues.len + self.lines.len()
     }
 
     /// The attempts in flight for requests that came before `before_us`.
     pub fn pending(&self, before_us: u64, cx: &Context) -> impl Iterator<Item = Pending> {
-        let old = self.sent.iter().filter(move |(_, attempt)| attempt.job.arrived_us < before_us);
-        old.map(|(&sequence, attempt)| (sequence, &attempt.job)).map(|(sequence, job)| Pending {
+        let old = self.in_flight().filter(move |(_, job)| job.arrived_us < before_us);
+        old.map(|(sequence, job)| Pending {
             id: self.id(sequence, cx),
             since_us: job.arrived_us,
             shards: job.shards().collect(),
@@ -369,38 +411,52 @@ impl Delegate {
     }
 
     #[inline]
-    fn attempt(&mut self, job: Job, hot_keys: Vec<KeyClass>, directory: &mut Directory, cx: &mut Context) {
+    fn attempt(
+        &mut self,
+        mut job: Job,
+        hot_keys: Vec<KeyClass>,
+        directory: &mut Directory,
+        cx: &mut Context,
+    ) {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
-        self.oldest_us = self.oldest_us.min(job.arrived_us);
         cx.trace(|| job.sent_as(id));
         self.windows.on_sent(&job, cx);
         if job.shards().any(|shard| shard == cx.me.shard) {
             cx.note_bulk(job.footprint.bulk_bytes());
         }
-        let sending_us = job.footprint.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
-        let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
-        let mut copies = SmallVec::new();
-        job.shards().for_each(|shard| copies.push(Copies { count: 0, origin: directory.origin(shard, cx) }));
         self.hot_keys.on_sent(&job, &hot_keys);
         self.queues.on_sent(job.windows(&hot_keys), cx);
-        let mut attempt = Box::new(Attempt {
-            copies,
-            job: Job { is_outdated: false, ..job },
-            sent_us: cx.now_us,
-            resend,
-            stranded: false,
-            hot_keys,
-            contended: false,
-            is_misrouted: false,
-            too_large_for: None,
-            large_replies: Vec::new(),
-            replies: Vec::new(),
-            is_decided: false,
-        });
+        job.is_outdated = false;
+        if hot_keys.is_empty() && self.direct.takes(&job, cx) {
+            self.direct.push(id.sequence, job);
+        } else {
+            self.send_attempt(id, job, hot_keys, directory, cx);
+        }
+    }
+
+    fn send_attempt(
+        &mut self,
+        id: TxnId,
+        job: Job,
+        hot_keys: Vec<KeyClass>,
+        directory: &mut Directory,
+        cx: &mut Context,
+    ) {
+        let mut attempt = Attempt::new(job, hot_keys, cx.now_us, directory, cx);
         attempt.send(id, None, directory, cx);
         attempt.job.report_turn(directory, cx);
-        self.sent.insert(id.sequence, attempt);
+        self.keep_attempt(id.sequence, attempt);
+    }
+
+    fn keep_attempt(&mut self, sequence: u64, attempt: Box<Attempt>) {
+        self.oldest_us = self.oldest_us.min(attempt.job.arrived_us);
+        self.sent.insert(sequence, attempt);
+    }
+
+    /// The requests that have an attempt in flight, each with its sequence number.
+    fn in_flight(&self) -> impl Iterator<Item = (u64, &Job)> {
+        self.sent.iter().map(|(&sequence, attempt)| (sequence, &attempt.job)).chain(self.direct.jobs())
     }
 
     pub fn on_leader_found(&mut self, shard: ShardId, directory: &mut Directory, cx: &mut Context) {
@@ -478,6 +534,7 @@ impl Delegate {
     }
 
     pub fn sweep(&mut self, directory: &mut Directory, cx: &mut Context) {
+        self.sweep_direct(directory, cx);
         self.sweep_attempts(directory, cx);
         self.hot_keys.sweep(|id| self.queues.has_any_for(id), cx);
         self.windows.review(|shard| self.queues.len_of(&Wait::Shard(shard)) > 0, directory, cx);
@@ -525,8 +582,8 @@ impl Delegate {
         let next = self.id(self.next_sequence, cx);
         let reachable = self.to_release.extract_if(.., |&shard| directory.suspected_us(shard, cx).is_none());
         let mut awaited: BTreeMap<_, _> = reachable.map(|shard| (shard, Vec::new())).collect();
-        for (&sequence, attempt) in self.sent.iter().filter(|(_, attempt)| !attempt.job.is_read()) {
-            attempt.job.shards().for_each(|it| _ = awaited.entry(it).and_modify(|list| list.push(sequence)));
+        for (sequence, job) in self.in_flight().filter(|(_, job)| !job.is_read()) {
+            job.shards().for_each(|it| _ = awaited.entry(it).and_modify(|list| list.push(sequence)));
         }
         for (shard, mut awaited) in awaited {
             awaited.sort_unstable();

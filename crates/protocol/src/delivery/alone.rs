@@ -12,9 +12,10 @@ use skein_data::{Applied, Timestamp, TokenWindow, Verdict, View};
 use smallvec::{SmallVec, smallvec};
 
 use super::certify::Run;
+use super::delivering::Unannounced;
 use super::flow::PartCosts;
 use super::overlay::Located;
-use super::{Ending, Env, Open, Owner, Scheduler};
+use super::{Env, Open, Owner, Scheduler};
 use crate::context::Context;
 use crate::{Decision, Event, Mark, PreparedPart, TxnId};
 
@@ -54,9 +55,9 @@ impl Scheduler {
         timestamp: Timestamp,
         applied: Applied,
         env: &mut Env,
-    ) {
+    ) -> Unannounced {
         let decide = |verdict| Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false };
-        self.deliver_unvoted(id, part, applied, decide, 0, env);
+        self.deliver_unvoted(id, part, applied, decide, 0, env)
     }
 
     /// Logs the delivery of a part that has been run and settled. `decide` makes the decision of its verdict.
@@ -68,7 +69,7 @@ impl Scheduler {
         decide: impl FnOnce(Verdict) -> Decision,
         token_delay_ms: u64,
         env: &mut Env,
-    ) {
+    ) -> Unannounced {
         self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
         let replies_bytes = part.reply_bytes(&applied) + part.others_replies_bytes();
         self.throttle.rest_after_writing(applied.written_bytes() + replies_bytes, env);
@@ -77,8 +78,9 @@ impl Scheduler {
         let timestamp = decision.timestamp;
         env.cx.trace(|| Event::RanAhead(id, timestamp));
         let token_delay_ms = part.has_token().then_some(token_delay_ms);
-        self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);
+        let index = self.log_delivery(id, decision.clone(), true, (writes, cost), token_delay_ms, env);
         env.group.reserve(self.leader.clock_to_save(timestamp), &[]);
+        (index, decision)
     }
 
     /// Delivers a waiting transaction if it may pass all that are ahead of it. Otherwise a key with a deadline could
@@ -156,7 +158,15 @@ impl Scheduler {
             let verdicts = if others.is_empty() { smallvec![verdict] } else { verdicts };
             Decision { timestamp, verdicts, spans_origins: false }
         };
-        self.deliver_unvoted(id, &part, applied, decide, window.token_clock_ms - logged.token_clock_ms, env);
+        let delivered = self.deliver_unvoted(
+            id,
+            &part,
+            applied,
+            decide,
+            window.token_clock_ms - logged.token_clock_ms,
+            env,
+        );
+        self.announce_on_commit(id, Some(delivered));
         let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
         open.progress.end();
         open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);

@@ -45,13 +45,13 @@ pub(super) struct Reads {
 }
 
 #[derive(Clone, Debug)]
-struct Evaluated {
+pub(super) struct Evaluated {
     id: TxnId,
-    verdict: Verdict,
+    pub verdict: Verdict,
     /// The size of that.
-    bytes: u64,
+    pub bytes: u64,
     /// The last block that its result depends on.
-    needs: Index,
+    pub needs: Index,
 }
 
 /// The waiting reads of one set of keys.
@@ -69,7 +69,8 @@ impl Reads {
         if needs <= env.group.commit() {
             return env.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), env.cx);
         }
-        let bytes = self.count_answer(&verdict, env.cx);
+        let bytes = verdict.size_bytes() as u64;
+        self.count_answer(bytes, env.cx);
         self.confirmed.push(Evaluated { id, verdict, bytes, needs });
     }
 
@@ -92,12 +93,18 @@ impl Reads {
         self.large_answer_bytes
     }
 
-    /// Returns its size.
-    fn count_answer(&mut self, verdict: &Verdict, cx: &Context) -> u64 {
-        let bytes = verdict.size_bytes() as u64;
+    /// Keeps a read, if it has been evaluated, until its round confirms it.
+    #[inline]
+    pub fn keep(&mut self, evaluated: Option<(u64, Evaluated)>, cx: &Context) {
+        if let Some((round, read)) = evaluated {
+            self.count_answer(read.bytes, cx);
+            self.evaluated.push_back((round, read));
+        }
+    }
+
+    fn count_answer(&mut self, bytes: u64, cx: &Context) {
         self.answer_bytes += bytes;
         self.large_answer_bytes += if_large(bytes, cx);
-        bytes
     }
 }
 
@@ -106,18 +113,26 @@ fn if_large(bytes: u64, cx: &Context) -> u64 {
 }
 
 impl Scheduler {
-    pub(super) fn on_read(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
+    /// If it can be evaluated at once, returns it with the round that will confirm it. The caller must then see to its answer.
+    pub(super) fn on_read(
+        &mut self,
+        id: TxnId,
+        part: Arc<PreparedPart>,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Option<(u64, Evaluated)> {
         // The delegate asks again, or refuses.
         if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())
             >= env.cx.settings.limits.open
             || self.reads.answer_bytes > env.cx.settings.limits.backlog_bytes
             || self.throttle.holds(id)
         {
-            return;
+            return None;
         }
         let handling_bytes = part.handling_bytes();
         if handling_bytes > self.allowance(env) {
-            return self.defer_read(id, part, env);
+            self.defer_read(id, part, env);
+            return None;
         }
         let located = self.overlay.locate(&part);
         let rows = || located.rows().take(part.steps.len());
@@ -127,6 +142,12 @@ impl Scheduler {
         }
         drop(located);
         self.throttle.charge(handling_bytes, env.cx);
+        self.queue_read(id, part, store, env);
+        None
+    }
+
+    /// Has a read wait for the writers of its keys.
+    fn queue_read(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
         let doubt = self.doubt_before_reads(&part.claims_by(|key| self.overlay.find(key)), store, env.cx);
         if let Some(backpressure) = doubt {
             return env.cx.send(id.delegate, self.contention(id, &part, backpressure, env.cx));
@@ -214,7 +235,8 @@ impl Scheduler {
     }
 
     pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
-        self.evaluate_at(id, &part, &self.overlay.locate(&part), store, env);
+        let read = self.evaluate_at(id, &part, &self.overlay.locate(&part), store, env);
+        self.reads.keep(read, env.cx);
     }
 
     fn evaluate_at(
@@ -224,10 +246,11 @@ impl Scheduler {
         located: &Located,
         store: &impl View,
         env: &mut Env,
-    ) {
+    ) -> Option<(u64, Evaluated)> {
         if let Err(Objection { notice, .. }) = self.slots.screen(id, part, env.cx) {
             notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
-            return self.reads.answer_once_committed(id, Verdict::Moved, 0, env);
+            self.reads.answer_once_committed(id, Verdict::Moved, 0, env);
+            return None;
         }
         let window = self.timekeeper.window(env.cx);
         let budget = env.cx.settings.limits.budget(self.allowance(env));
@@ -237,14 +260,15 @@ impl Scheduler {
         // A large answer earns a pause. If it could be given during one, a stream of them would never let that end.
         let Some(run) = run.filter(|run| run.verdict.size_bytes() as u64 <= budget.allowance_bytes) else {
             self.throttle.charge_attempt(env.cx);
-            return self.defer_read(id, part.clone(), env);
+            self.defer_read(id, part.clone(), env);
+            return None;
         };
         self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
         let verdict = run.verdict;
-        let bytes = self.reads.count_answer(&verdict, env.cx);
+        let bytes = verdict.size_bytes() as u64;
         let read_round = env.group.leader().read_index.request();
         let needs = view.rests_on();
-        self.reads.evaluated.push_back((read_round, Evaluated { id, verdict, bytes, needs }));
+        Some((read_round, Evaluated { id, verdict, bytes, needs }))
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {

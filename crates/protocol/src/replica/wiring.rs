@@ -284,12 +284,23 @@ impl Replica {
             }
             if let Some(scheduler) = scheduler {
                 scheduler.catch_up(self.apply_queue.applied(), &mut env);
+                delegate.answer_direct(env.group.leader().read_index.confirmed, env.group.commit(), env.cx);
                 while scheduler.takes_requests(env.cx)
                     && let Some((from, request)) = leader_queue.pop()
                 {
                     scheduler.receive(from, request, store, &mut env);
                 }
+                while scheduler.takes_requests(env.cx)
+                    && let Some(request) = delegate.next_unserved(env.directory, env.cx)
+                {
+                    delegate.on_served(
+                        scheduler.receive_direct(request, store, &mut env),
+                        env.directory,
+                        env.cx,
+                    );
+                }
             }
+            delegate.send_unserved(env.directory, env.cx);
             loop {
                 let mut warmed = 0;
                 while env.learner.unpolled().len() > 0 {
@@ -312,7 +323,7 @@ impl Replica {
             delegate.advance(env.directory, env.cx);
             scheduler.iter_mut().for_each(|scheduler| scheduler.wake_waiters(store, env.cx));
             self.waiters.advance(env.directory, env.cx);
-            if self.cx.loopback.is_empty() {
+            if self.cx.loopback.is_empty() && !self.delegate.has_unserved() {
                 return;
             }
         }
@@ -328,6 +339,7 @@ impl Replica {
             self.scheduler.take_if(|scheduler| start.is_none() || scheduler.ballot() != group.promised())
         {
             *logged = Default::default();
+            self.delegate.on_stepped_down(directory, cx);
             old.key_snapshots.drop_all(cx);
             self.mover.stop(cx);
             cx.shard_clock.step_down(cx.monotonic_us);
@@ -358,6 +370,7 @@ impl Replica {
             group.on_leader_needed(cx);
         }
         directory.set_own_leader(group.known_leader(), group.awaits_slow_disks(), cx);
+        self.delegate.set_direct(self.scheduler.is_some() && !group.awaits_slow_disks(), directory, cx);
         self.gossip.set_own_leader(group.known_leader(), cx);
         if group.follows() {
             cx.shard_clock.follow(group.known_leader());
