@@ -100,6 +100,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="SkeinFeedBehind", reader="stopped"}', value: 1 }
 
+  - name: a backup counts for 26 hours even if its nodes restart, and a cluster without any alerts
+    interval: 1h
+    input_series:
+      - { series: 'skein_backup_timestamp_seconds{job="skein", node="s0a"}', values: 0x19 72000x2 0x30 }
+      - { series: 'skein_backup_timestamp_seconds{job="never", node="s0a"}', values: 0x50 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing", alertname="SkeinBackupOld"})
+        eval_time: 45h
+        exp_samples: [{ labels: '{job="never"}', value: 1 }]
+      - expr: count(ALERTS{alertstate="firing", alertname="SkeinBackupOld"})
+        eval_time: 47h
+        exp_samples: [{ labels: "{}", value: 2 }]
+
   - name: a node with everything wrong sets off every other alert
     interval: 1m
     input_series:

@@ -178,6 +178,14 @@ groups:
         annotations:
           summary: The feed {{ $labels.reader }} is over a minute behind.
 
+      # Nodes forget the time when they restart, so this looks back. With `skein backup --follow`, five minutes is a better bound.
+      - alert: SkeinBackupOld
+        expr: time() - max by (job) (max_over_time(skein_backup_timestamp_seconds[26h])) > 26 * 3600
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} has no backup of the last 26 hours."
+
       - alert: SkeinDiskFilling
         expr: |
           skein_disk_free_bytes < clamp_min(skein_store_bytes / 4, 2 ^ 30)

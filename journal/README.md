@@ -166,6 +166,7 @@ A few words come up everywhere:
 
 - [Running a cluster on one machine](local-cluster.md)
 - [`skein import`](import.md)
+- [Backups, restores and exports](backups.md)
 - [Placing replicas on hosts](placement.md)
 - [One budget for clients' memory](client-memory.md)
 - [Who gets in](who-gets-in.md)

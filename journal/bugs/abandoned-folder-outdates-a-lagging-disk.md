@@ -1,6 +1,6 @@
 # A replica that lags behind a restore believes an abandoned folder that its disk is out of date
 
-Status: open.
+Status: closed by [`skein restore`](../backups.md#cold-copies), whose new cluster refuses every earlier folder. It remains if copies of all folders are put back by hand.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ Nothing changes unless two committed logs are seen to disagree. And a replica th
 
 **What is left:** the replica was filled again in the abandoned history, hears only that folder, and restarts before it hears a sound peer. Or that folder has no commit of its own, and so contradicts nothing.
 Its disk then stays incomplete. If the shard has no other to spare, it needs `skein unsafe-recover`. With every replica up that loses no commit, for the replica has kept its log, and
-the most recent one wins. [The manual](../../docs/disasters.md#a-folder-from-before-a-restore) says so.
+the most recent one wins. [The former manual](../backups.md#a-folder-from-before-a-restore) says so.
 
 ## Test
 

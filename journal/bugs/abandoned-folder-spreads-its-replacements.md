@@ -1,6 +1,6 @@
 # A folder from before a restore shuts out the servers that its history had replaced
 
-Status: open.
+Status: closed by [`skein restore`](../backups.md#cold-copies), whose new cluster refuses every earlier folder. It remains if copies of all folders are put back by hand.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ whichever shard it is of. Any other node then tells its shard. It still turns th
 **What is left:** a replica lags behind the restore, and [believes the folder's epochs](abandoned-folder-stops-a-lagging-node.md). Or the folder knows of no commit after the backup, and so recovers. Or a node starts with the abandoned `cluster.toml`, as the abandoned successor does.
 Each looks exactly like a real replacement.
 
-[The manual](../../docs/disasters.md#a-folder-from-before-a-restore) has a way out that loses nothing: the operator gives the server a higher generation in `cluster.toml`, and it rejoins with its own folder.
+[The former manual](../backups.md#a-folder-from-before-a-restore) has a way out that loses nothing: the operator gives the server a higher generation in `cluster.toml`, and it rejoins with its own folder.
 `skein unsafe-recover` would lose the commits that only that server has.
 
 ## Test

@@ -1,6 +1,6 @@
 # A replica that lags behind a restore believes the epochs of an abandoned folder
 
-Status: open.
+Status: closed by [`skein restore`](../backups.md#cold-copies), whose new cluster refuses every earlier folder. It remains if copies of all folders are put back by hand.
 
 ## How it showed
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use skein_client::{Command, Connection};
 use skein_cluster::{ClusterStatus, NodeReport, RemoteCluster};
-use skein_data::{Control, Moment, RestoreStage, RowsBuilder, SLOTS, ShardId};
+use skein_data::{Control, Moment, RestoreStage, RowsBuilder, SLOTS, ShardId, Space, Write};
 use skein_format::PieceFrame;
 use tokio::task::JoinSet;
 
@@ -29,8 +29,7 @@ const FILL_BYTES: usize = 512 << 10;
 /// How many pieces are loaded at once for each shard, and in all.
 const LOADERS: (usize, usize) = (6, 96);
 
-const IS_USED: &str =
-    "the cluster has data, or has had some; a restore needs a new one, and has changed nothing";
+const IS_USED: &str = "the cluster has data or tokens, or a restore has been tried on it; a restore needs a new one, and has changed nothing";
 
 /// A moment of a backup that has been read in full, and found sound.
 pub struct Restore {
@@ -158,17 +157,23 @@ impl Target {
         persist(async || tokio::time::timeout(PATIENCE, ask()).await?).await
     }
 
+    /// Whether these slots have a key or a token. What deleted keys have left does no harm.
     async fn has_rows(&self, shard: ShardId, [mut first, last]: [u16; 2], closed: u64) -> Result<bool> {
+        let counts = |(key, _): &Write| matches!(key.space, Space::Data | Space::Token);
         while first <= last {
-            let ask = async || {
-                self.nodes
-                    .piece(&leader(&self.nodes, shard).await?, [first, last], closed)
-                    .await?
-                    .next()
-                    .await
+            let end_of_empty_piece = async || {
+                let mut piece =
+                    self.nodes.piece(&leader(&self.nodes, shard).await?, [first, last], closed).await?;
+                loop {
+                    match piece.next().await? {
+                        PieceFrame::Rows(rows) if rows.unpack().iter().any(counts) => return Ok(None),
+                        PieceFrame::Rows(_) => {}
+                        PieceFrame::End { last, .. } => return Ok(Some(last)),
+                    }
+                }
             };
-            let PieceFrame::End { last, .. } = persist(ask).await? else { return Ok(true) };
-            first = last + 1;
+            let Some(end) = persist(end_of_empty_piece).await? else { return Ok(true) };
+            first = end + 1;
         }
         Ok(false)
     }

@@ -229,7 +229,7 @@ fn lag_beside_an_abandoned_folder(is_replaced: bool) -> UncheckedCluster {
     cluster
 }
 
-/// This bug is open: `journal/bugs/abandoned-folder-stops-a-lagging-node.md`.
+/// Only copies of folders that are put back by hand lead here: `journal/bugs/abandoned-folder-stops-a-lagging-node.md`.
 #[test]
 #[should_panic(expected = "a sound process stops")]
 fn nor_does_it_stop_one_that_lags_behind_the_fork() {
@@ -321,7 +321,7 @@ fn a_replica_that_lags_does_not_delay_the_start_after_a_power_cut() {
     assert!(cluster.set(B, &[0], "resold", 500));
 }
 
-/// This bug is open: `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
+/// Only copies of folders that are put back by hand lead here: `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
 #[test]
 #[should_panic(expected = "a sound server is shut out")]
 fn nor_does_it_tell_such_a_replica_of_a_successor() {
@@ -457,7 +457,7 @@ fn what_an_abandoned_folder_has_said_of_a_disk_ends_with_it() {
     serves_with_c_emptied(cluster);
 }
 
-/// This bug is open: `journal/bugs/abandoned-folder-outdates-a-lagging-disk.md`.
+/// Only copies of folders that are put back by hand lead here: `journal/bugs/abandoned-folder-outdates-a-lagging-disk.md`.
 #[test]
 #[should_panic(expected = "a sound disk counts as lost or old")]
 fn it_also_ends_if_the_replica_restarts_before_it_hears_a_sound_peer() {

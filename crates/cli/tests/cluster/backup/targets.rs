@@ -17,6 +17,9 @@ fn a_cluster_serves_nothing_until_a_restore_has_finished_whatever_is_killed() {
     let (other, of_target) = (Place::folder(), Place::folder());
     succeeds(&mut other.backup(&source, ""));
     succeeds(&mut of_target.backup(&target, ""));
+    for command in ["SET probe 1", "DEL probe"] {
+        assert!(!target.ask("s0a", &[command]).is_error(""));
+    }
 
     let slow = Running(place.restore_into(target.local.dir(), "--rate 1MB").spawn().unwrap());
     target.wait_until(|status| {
@@ -70,6 +73,22 @@ fn a_cluster_with_a_key_or_only_a_token_is_left_as_it_is() {
     cluster.ask("s0a", &["MULTI".to_owned(), dated("ONCE cancel"), "DEL seat".to_owned(), "EXEC".to_owned()]);
     fails_saying(&mut place.restore_into(cluster.local.dir(), ""), "has data");
     assert_eq!(cluster.ask("s0a", &["DBSIZE"]), Reply::Integer(0));
+}
+
+#[test]
+fn a_folder_from_before_a_restore_does_not_start() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    succeeds(&mut place.backup(&cluster, ""));
+    assert_eq!(cluster.ask("s0a", &["SET seat bob"]), ok());
+    cluster.local.stop().unwrap();
+    let restored = place.restore(1, "");
+    restored.fault(Fault::Kill, "s0c");
+    std::fs::remove_dir_all(restored.local.data_dir("s0c")).unwrap();
+    std::fs::rename(cluster.local.data_dir("s0c"), restored.local.data_dir("s0c")).unwrap();
+    let refusal = restored.local.start().unwrap_err().to_string();
+    assert!(refusal.contains(&cluster.local.config().cluster.to_string()), "{refusal}");
+    assert_eq!(restored.ask("s0a", &["GET seat"]), text("ada"));
 }
 
 #[test]
