@@ -21,6 +21,7 @@ impl Score {
     }
 
     /// Reads a score as a sorted set's hash table stores it.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         Self::new(f64::from_le_bytes(bytes.try_into().ok()?))
     }

@@ -9,7 +9,6 @@
 
 mod committed;
 mod disk;
-mod encoding;
 mod ended;
 mod entry;
 mod founding;
@@ -27,7 +26,6 @@ mod txn_table;
 
 pub use committed::{Delivery, VerdictMismatch};
 pub use disk::{Block, Checkpoint, HardState, Stored};
-pub use encoding::encode;
 pub use ended::{Ended, EndedTxns};
 pub use entry::{Entry, Proposed};
 pub use founding::{FolderId, Founders};
@@ -41,6 +39,7 @@ pub use part::{AnnouncedReplies, OtherParts, Packed, PreparedPart};
 pub use piece::{PieceFrame, PieceSource};
 pub use prefetched::{Prefetched, PrefetchedView};
 pub use save::{Receipt, Save};
+pub use skein_data::encode;
 pub use stretch::{Edge, Stretch, Tick};
 pub use time::{DRIFT, TimeReading, TokenHistory};
 pub use time_limit::TimeLimit;

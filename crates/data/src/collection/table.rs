@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::open::{OpenCollection, Result};
 use super::sample::Sample;
-use crate::layout::{Entry, FIRST_SLOT, Field, Page, Table};
+use crate::layout::{Entry, FIRST_SLOT, Field, Page, Table, Text};
 use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::{Blob, Fields, Output, StepError, Value, View};
 
@@ -79,14 +79,14 @@ impl Table {
         while counts.pop_if(|count| *count == 0).is_some() {}
     }
 
-    fn count_in(&mut self, field: &Field) {
+    fn count_in(&mut self, field: &Field<Blob>) {
         self.fields += 1;
         self.bytes += (field.bytes() + FIELD_OVERHEAD_BYTES) as u64;
         self.bytes_in_pages += (field.bytes_in_page() + FIELD_OVERHEAD_BYTES) as u64;
     }
 
     /// Saturates, because a prefetch may see pages that are newer than the header.
-    fn count_out(&mut self, field: &Field) {
+    fn count_out(&mut self, field: Field<Text>) {
         let less = |total: u64, bytes: usize| total.saturating_sub((bytes + FIELD_OVERHEAD_BYTES) as u64);
         self.fields = self.fields.saturating_sub(1);
         self.bytes = less(self.bytes, field.bytes());
@@ -100,7 +100,7 @@ fn parent(number: u32) -> u32 {
 }
 
 /// Whether this name and value would take more room in a page than `old` does.
-fn would_grow(old: &Field, name: &Blob, value: &Blob) -> bool {
+fn would_grow(old: Field<Text>, name: &Blob, value: &Blob) -> bool {
     (old.bytes_in_page() + 1..=MAX_SMALL_FIELD_BYTES).contains(&(name.len() + value.len()))
 }
 
@@ -131,9 +131,9 @@ impl<V: View> OpenCollection<'_, '_, V> {
     }
 
     /// The field's name and value.
-    fn open_field(&mut self, field: &Field) -> Result<(Blob, Blob)> {
-        match *field {
-            Field::Small(ref name, ref value) => Ok((name.clone(), value.clone())),
+    fn open_field(&mut self, field: Field<Text>) -> Result<(Blob, Blob)> {
+        match field {
+            Field::Small(name, value) => Ok((Blob::new(&name), Blob::new(&value))),
             Field::Large { slot, .. } => match self.load_slot(slot)? {
                 Value::LargeField(field) => Ok(*field),
                 _ => Err(self.inconsistent("a large field is missing")),
@@ -144,7 +144,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
     /// The index of a field in its page, and its value.
     fn find_in_page(&mut self, page: &Page, cursor: u32, name: &Blob) -> Result<Option<(usize, Blob)>> {
         for at in page.at(cursor) {
-            let (other, value) = self.open_field(&page.entries[at].field)?;
+            let (other, value) = self.open_field(page.field(at))?;
             if other == *name {
                 return Ok(Some((at, value)));
             }
@@ -181,28 +181,29 @@ impl<V: View> OpenCollection<'_, '_, V> {
             (None, Some(_)) if is_full || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR => {
                 return Err(StepError::FieldsCollide);
             }
-            (Some(at), Some(value)) if is_full && would_grow(&page.entries[at].field, name, value) => {
+            (Some(at), Some(value)) if is_full && would_grow(page.field(at), name, value) => {
                 return Err(StepError::FieldsCollide);
             }
             _ => {}
         }
         let at = found.unwrap_or_else(|| page.seek(cursor));
         if found.is_some() != value.is_some() {
-            self.executor.charge(SHIFT_WORK_BYTES * (page.entries.len() - at) as u64)?;
+            self.executor.charge(SHIFT_WORK_BYTES * (page.len() - at) as u64)?;
         }
         if found.is_some() {
-            self.discard_field(&page.entries[at].field)?;
+            self.discard_field(page.field(at))?;
         }
         let field = value.map(|value| self.make_field(name.clone(), value)).transpose()?;
         if self.header.table.pages > 0 {
             // With no other copy left, the page changes in place.
             self.store_page(number, None)?;
-            let fields = page.entries.len();
+            let fields = page.len();
             let new_fields = fields + usize::from(field.is_some()) - usize::from(found.is_some());
             self.header.table.recount_pages(&[fields], &[new_fields]);
         }
         let replaced = at..at + usize::from(found.is_some());
-        Arc::make_mut(&mut page).splice(replaced, field.map(|field| Entry { cursor, field }));
+        Arc::make_mut(&mut page)
+            .splice(replaced, field.as_ref().map(|field| Entry { cursor, field: field.map(Text) }));
         self.write_page(number, page)?;
         self.resize()?;
         Ok(old)
@@ -223,20 +224,21 @@ impl<V: View> OpenCollection<'_, '_, V> {
             pages[self.header.table.page_at(entry.cursor).0 as usize].push(entry);
         }
         for (number, entries) in (0..).zip(pages) {
+            let mut cursors = entries.chunk_by(|one, next| one.cursor == next.cursor);
+            let is_crowded = cursors.any(|same| same.len() > MAX_FIELDS_PER_CURSOR);
             let page = Page::from(entries);
-            let mut cursors = page.entries.chunk_by(|one, next| one.cursor == next.cursor);
-            if page.size_bytes() > MAX_PAGE_BYTES || cursors.any(|same| same.len() > MAX_FIELDS_PER_CURSOR) {
+            if page.size_bytes() > MAX_PAGE_BYTES || is_crowded {
                 return Err(StepError::FieldsCollide);
             }
             if self.header.table.pages > 0 {
-                self.header.table.recount_pages(&[], &[page.entries.len()]);
+                self.header.table.recount_pages(&[], &[page.len()]);
             }
             self.write_page(number, Arc::new(page))?;
         }
         Ok(())
     }
 
-    fn make_field(&mut self, name: Blob, value: Blob) -> Result<Field> {
+    fn make_field(&mut self, name: Blob, value: Blob) -> Result<Field<Blob>> {
         let field = match name.len() + value.len() {
             ..=MAX_SMALL_FIELD_BYTES => Field::Small(name, value),
             bytes => {
@@ -248,9 +250,9 @@ impl<V: View> OpenCollection<'_, '_, V> {
         Ok(field)
     }
 
-    fn discard_field(&mut self, field: &Field) -> Result<()> {
+    fn discard_field(&mut self, field: Field<Text>) -> Result<()> {
         self.header.table.count_out(field);
-        if let Field::Large { slot, .. } = *field {
+        if let Field::Large { slot, .. } = field {
             self.free_slot(slot)?;
         }
         Ok(())
@@ -262,7 +264,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         if self.header.table.pages == 0 && wanted > 1 {
             let page = std::mem::take(&mut self.header.table.inline);
             self.header.table.pages = 1;
-            self.header.table.recount_pages(&[], &[page.entries.len()]);
+            self.header.table.recount_pages(&[], &[page.len()]);
             self.write_page(0, page)?;
         }
         for _ in 0..2 {
@@ -279,22 +281,25 @@ impl<V: View> OpenCollection<'_, '_, V> {
     fn split_page(&mut self) -> Result<()> {
         let new = self.header.table.pages;
         let page = self.read_page(parent(new))?;
-        let (kept, moved) = page.entries.split_at(page.seek(new.reverse_bits()));
+        let kept = page.seek(new.reverse_bits());
         self.header.table.pages += 1;
-        self.header.table.recount_pages(&[page.entries.len()], &[kept.len(), moved.len()]);
-        self.write_page(parent(new), Arc::new(kept.to_vec().into()))?;
-        self.write_page(new, Arc::new(moved.to_vec().into()))?;
+        self.header.table.recount_pages(&[page.len()], &[kept, page.len() - kept]);
+        self.write_page(parent(new), Arc::new(Page::new(page.entries_from(0).take(kept))))?;
+        self.write_page(new, Arc::new(Page::new(page.entries_from(kept))))?;
         Ok(())
     }
 
     fn join_pages(&mut self) -> Result<()> {
         let last = self.header.table.pages - 1;
         let (lower, upper) = (self.read_page(parent(last))?, self.read_page(last)?);
-        let fields = [lower.entries.len(), upper.entries.len()];
+        let fields = [lower.len(), upper.len()];
         if fields[0] + fields[1] <= MAX_JOINED_FIELDS {
             self.header.table.pages = last;
             self.header.table.recount_pages(&fields, &[fields[0] + fields[1]]);
-            self.write_page(parent(last), Arc::new([&lower.entries[..], &upper.entries].concat().into()))?;
+            self.write_page(
+                parent(last),
+                Arc::new(Page::new(lower.entries_from(0).chain(upper.entries_from(0)))),
+            )?;
             self.store_page(last, None)?;
         }
         Ok(())
@@ -321,12 +326,12 @@ impl<V: View> OpenCollection<'_, '_, V> {
         let next = 'pages: loop {
             let (number, next_page) = self.header.table.page_at(cursor);
             let page = self.read_page(number)?;
-            for entry in &page.entries[page.seek(cursor)..] {
+            for entry in page.entries_from(page.seek(cursor)) {
                 if bytes >= most_bytes && entry.cursor > cursor {
                     break 'pages entry.cursor;
                 }
                 (cursor, bytes) = (entry.cursor, bytes + entry.field.bytes() + FIELD_OVERHEAD_BYTES);
-                fields.push(self.open_field(&entry.field)?);
+                fields.push(self.open_field(entry.field)?);
             }
             cursor = next_page;
             if cursor == 0 || fields.len() >= count || bytes >= most_bytes {
@@ -352,26 +357,26 @@ impl<V: View> OpenCollection<'_, '_, V> {
             false => self.sample_random_pages(sample)?,
         };
         for field in chosen {
-            let (name, value) = self.open_field(&field)?;
+            let (name, value) = self.open_field(field.map(Text))?;
             take(name, value)?;
         }
         Ok(())
     }
 
-    fn sample_all_pages(&mut self, sample: Sample) -> Result<Vec<Field>> {
+    fn sample_all_pages(&mut self, sample: Sample) -> Result<Vec<Field<Blob>>> {
         self.executor.charge(
             self.header.table.bytes_in_pages + sample.size(self.len()) * FIELD_OVERHEAD_BYTES as u64,
         )?;
         let mut all = Vec::new();
         for number in 0..self.header.table.pages.max(1) {
-            all.extend(self.read_page(number)?.entries.iter().map(|entry| entry.field.clone()));
+            all.extend(self.read_page(number)?.entries_from(0).map(|entry| entry.field.map(Blob::new)));
         }
         Ok(sample.ranks(all.len() as u64).map(|rank| all[rank as usize].clone()).collect())
     }
 
     /// Rejection sampling: draws a page and an index below a bound that no page exceeds, and draws again if there
     /// is no field at that index. So every field is equally likely, however uneven the pages are.
-    fn sample_random_pages(&mut self, sample: Sample) -> Result<Vec<Field>> {
+    fn sample_random_pages(&mut self, sample: Sample) -> Result<Vec<Field<Blob>>> {
         let (pages, bound) = (u64::from(self.header.table.pages), self.header.table.page_bound());
         let (mut below, mut drawn, mut chosen) = (sample.generator(), BTreeSet::new(), Vec::new());
         while (chosen.len() as u64) < sample.size(self.len()) {
@@ -379,8 +384,9 @@ impl<V: View> OpenCollection<'_, '_, V> {
             let number = below(pages) as u32;
             let page = self.read_page(number)?;
             let index = below(bound) as usize;
-            let entry = page.entries.get(index).filter(|_| sample.repeats || drawn.insert((number, index)));
-            chosen.extend(entry.map(|entry| entry.field.clone()));
+            if index < page.len() && (sample.repeats || drawn.insert((number, index))) {
+                chosen.push(page.field(index).map(Blob::new));
+            }
         }
         Ok(chosen)
     }

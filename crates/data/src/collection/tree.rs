@@ -13,7 +13,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::open::{OpenCollection, Result};
-use crate::layout::{Child, FIRST_SLOT, Item, Node, NodeEntry};
+use crate::layout::{Child, FIRST_SLOT, Item, Node, NodeEntry, Text};
 use crate::{Blob, Score, Value, ValueType, View};
 
 /// A larger node is split. A write copies one node for each level, so small nodes cost less although there are more levels.
@@ -30,6 +30,9 @@ const INSERT_WORK_BYTES: u64 = 64;
 
 /// The slots of the nodes that a splice has merged.
 type Slots = SmallVec<[u32; 4]>;
+
+/// Entries that are in no node yet.
+type Entries = SmallVec<[NodeEntry<Blob>; 1]>;
 
 /// The ranks that Redis's inclusive indexes stand for. Negative indexes count from the end.
 pub(super) fn ranks_between(start: i64, stop: i64, len: u64) -> Range<u64> {
@@ -57,7 +60,7 @@ fn split(node: Node) -> SmallVec<[Node; 1]> {
     }
     let mut pieces = vec![Vec::new(); count];
     let height = node.height;
-    for entry in node.into_entries() {
+    for entry in node.entries() {
         let piece = &mut pieces[passed_bytes * count / total_bytes];
         passed_bytes += entry.item.size_bytes();
         piece.push(entry);
@@ -68,7 +71,7 @@ fn split(node: Node) -> SmallVec<[Node; 1]> {
 impl<V: View> OpenCollection<'_, '_, V> {
     /// Reads the child of a branch's entry, and checks that it is the node that the branch describes.
     fn read_child(&mut self, parent: &Node, at: usize) -> Result<(u32, Arc<Node>)> {
-        let Child { slot, len } = parent.entries()[at].child.expect("a branch's entries have children");
+        let Child { slot, len } = parent.entry(at).child.expect("a branch's entries have children");
         match self.load_slot(slot)? {
             Value::Node(node) if node.height + 1 == parent.height && node.len() == len => Ok((slot, node)),
             _ => Err(self.inconsistent("a node does not match its parent")),
@@ -76,8 +79,8 @@ impl<V: View> OpenCollection<'_, '_, V> {
     }
 
     /// The whole element.
-    pub fn open_item(&mut self, item: &Item) -> Result<Blob> {
-        let Some(slot) = item.overflow else { return Ok(item.inline.clone()) };
+    pub fn open_item(&mut self, item: &Item<Text>) -> Result<Blob> {
+        let Some(slot) = item.overflow else { return Ok(Blob::new(&item.inline)) };
         match self.load_slot(slot)? {
             Value::String(element) => Ok(element),
             _ => Err(self.inconsistent("a large element is missing")),
@@ -85,7 +88,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
     }
 
     /// Compares an item's element with `other`. It reads the overflow record only if the prefix does not decide.
-    pub fn compare_item(&mut self, item: &Item, other: &[u8]) -> Result<Ordering> {
+    pub fn compare_item(&mut self, item: &Item<Text>, other: &[u8]) -> Result<Ordering> {
         if item.overflow.is_none() || !other.starts_with(&item.inline) {
             return Ok((*item.inline).cmp(other));
         }
@@ -98,14 +101,14 @@ impl<V: View> OpenCollection<'_, '_, V> {
     /// The rank of the first item that is not `is_before`, by binary search.
     pub fn partition_point(
         &mut self,
-        mut is_before: impl FnMut(&mut Self, &Item) -> Result<bool>,
+        mut is_before: impl FnMut(&mut Self, &Item<Text>) -> Result<bool>,
     ) -> Result<u64> {
         let (mut node, mut rank) = (self.header.root.clone(), 0);
         loop {
-            let (mut before, mut end) = (0, node.entries().len());
+            let (mut before, mut end) = (0, node.width());
             while before < end {
                 let middle = before.midpoint(end);
-                match is_before(self, &node.entries()[middle].item)? {
+                match is_before(self, &node.entry(middle).item)? {
                     true => before = middle + 1,
                     false => end = middle,
                 }
@@ -113,7 +116,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
             if node.height == 0 || before == 0 {
                 return Ok(rank + before as u64);
             }
-            rank += node.entries()[..before - 1].iter().map(NodeEntry::len).sum::<u64>();
+            rank += node.len_in(0..before - 1);
             node = self.read_child(&node, before - 1)?.1;
         }
     }
@@ -124,7 +127,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
         &mut self,
         ranks: Range<u64>,
         reverse: bool,
-        mut visit: impl FnMut(&mut Self, u64, &Item) -> Result<ControlFlow<()>>,
+        mut visit: impl FnMut(&mut Self, u64, &Item<Text>) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         if ranks.is_empty() {
             return Ok(());
@@ -138,27 +141,27 @@ impl<V: View> OpenCollection<'_, '_, V> {
         first_rank: u64,
         ranks: &Range<u64>,
         reverse: bool,
-        visit: &mut impl FnMut(&mut Self, u64, &Item) -> Result<ControlFlow<()>>,
+        visit: &mut impl FnMut(&mut Self, u64, &Item<Text>) -> Result<ControlFlow<()>>,
     ) -> Result<ControlFlow<()>> {
         // The entries that overlap `ranks`, each with the rank of its first element.
         let (mut overlapping, mut rank) = (SmallVec::<[(usize, u64); 16]>::new(), first_rank);
-        for (at, entry) in node.entries().iter().enumerate() {
+        for at in 0..node.width() {
             if rank >= ranks.end {
                 break;
             }
-            if rank + entry.len() > ranks.start {
+            if rank + node.len_at(at) > ranks.start {
                 overlapping.push((at, rank));
             }
-            rank += entry.len();
+            rank += node.len_at(at);
         }
         if reverse {
             overlapping.reverse();
         }
         self.executor
-            .charge(overlapping.iter().map(|&(at, _)| node.entries()[at].item.size_bytes() as u64).sum())?;
+            .charge(overlapping.iter().map(|&(at, _)| node.entry(at).item.size_bytes() as u64).sum())?;
         for (at, rank) in overlapping {
             let flow = if node.height == 0 {
-                visit(self, rank, &node.entries()[at].item)?
+                visit(self, rank, &node.entry(at).item)?
             } else {
                 let child = self.read_child(node, at)?.1;
                 self.visit_subtree(&child, rank, ranks, reverse, visit)?
@@ -194,22 +197,25 @@ impl<V: View> OpenCollection<'_, '_, V> {
             return Err(self.inconsistent("the tree is shorter than the table"));
         }
         let entries = elements.into_iter().map(|(element, score)| self.make_entry(element, score));
-        let entries = entries.collect::<Result<Vec<_>>>()?;
+        let entries = entries.collect::<Result<Entries>>()?;
         self.executor.charge(SPLICE_WORK_BYTES + INSERT_WORK_BYTES * entries.len() as u64)?;
-        self.splice_subtree(&mut root, ranks, entries)?;
+        self.splice_subtree(&mut root, ranks, &entries)?;
         while root.size_bytes() > MAX_NODE_BYTES {
-            root = Node::new(root.height + 1, self.write_nodes(root, Slots::new())?);
+            root = Node::new(
+                root.height + 1,
+                self.write_nodes(root, Slots::new())?.iter().map(NodeEntry::borrowed),
+            );
         }
-        while root.height > 0 && root.entries().len() == 1 {
+        while root.height > 0 && root.width() == 1 {
             let (slot, child) = self.read_child(&root, 0)?;
             self.free_slot(slot)?;
             root = Arc::unwrap_or_clone(child);
         }
-        self.header.root = Arc::new(if root.entries().is_empty() { Node::default() } else { root });
+        self.header.root = Arc::new(if root.width() == 0 { Node::default() } else { root });
         Ok(())
     }
 
-    fn make_entry(&mut self, element: Blob, score: Option<Score>) -> Result<NodeEntry> {
+    fn make_entry(&mut self, element: Blob, score: Option<Score>) -> Result<NodeEntry<Blob>> {
         let (inline, overflow) = match element.len() {
             ..=MAX_INLINE_BYTES => (element, None),
             _ => (element[..PREFIX_BYTES].into(), Some(self.allocate_slot(Value::String(element))?)),
@@ -222,54 +228,54 @@ impl<V: View> OpenCollection<'_, '_, V> {
         &mut self,
         node: &mut Node,
         ranks: Range<u64>,
-        mut inserted: Vec<NodeEntry>,
+        mut inserted: &[NodeEntry<Blob>],
     ) -> Result<()> {
         if node.height == 0 {
             let places = ranks.start as usize..ranks.end as usize;
-            let mut overflows = node.entries()[places.clone()].iter().filter_map(|entry| entry.item.overflow);
+            let mut overflows = places.clone().filter_map(|at| node.entry(at).item.overflow);
             overflows.try_for_each(|slot| self.free_slot(slot))?;
-            node.splice(places, inserted);
+            node.splice(places, inserted.iter().map(NodeEntry::borrowed));
             return Ok(());
         }
         let (mut first, mut offset) = (0, 0);
-        while first + 1 < node.entries().len() && offset + node.entries()[first].len() <= ranks.start {
-            (first, offset) = (first + 1, offset + node.entries()[first].len());
+        while first + 1 < node.width() && offset + node.len_at(first) <= ranks.start {
+            (first, offset) = (first + 1, offset + node.len_at(first));
         }
         // The affected children become one node, which is then split again as needed.
         let (mut merged, mut slots) = (Node::default(), Slots::new());
         let mut end = first;
         while end == first || offset < ranks.end {
-            let ((slot, child), len) = (self.read_child(node, end)?, node.entries()[end].len());
+            let ((slot, child), len) = (self.read_child(node, end)?, node.len_at(end));
             // With no other copy left, the child changes in place.
             self.store_page(FIRST_SLOT + slot, None)?;
             let mut child = Arc::unwrap_or_clone(child);
             self.splice_subtree(&mut child, within(&ranks, offset, len), std::mem::take(&mut inserted))?;
             match end == first {
                 true => merged = child,
-                false => merged.splice(merged.entries().len()..merged.entries().len(), child.into_entries()),
+                false => merged.splice(merged.width()..merged.width(), child.entries()),
             }
             slots.push(slot);
             (end, offset) = (end + 1, offset + len);
         }
-        if (1..MIN_NODE_BYTES).contains(&merged.size_bytes()) && end - first < node.entries().len() {
-            let (neighbour, at) = if first > 0 { (first - 1, 0) } else { (end, merged.entries().len()) };
+        if (1..MIN_NODE_BYTES).contains(&merged.size_bytes()) && end - first < node.width() {
+            let (neighbour, at) = if first > 0 { (first - 1, 0) } else { (end, merged.width()) };
             let (slot, child) = self.read_child(node, neighbour)?;
-            merged.splice(at..at, child.entries().to_vec());
+            merged.splice(at..at, child.entries());
             slots.push(slot);
             (first, end) = (first.min(neighbour), end.max(neighbour + 1));
         }
         let written = self.write_nodes(merged, slots)?;
-        node.splice(first..end, written);
+        node.splice(first..end, written.iter().map(NodeEntry::borrowed));
         Ok(())
     }
 
     /// Writes `node`, split if need be, and returns the entries for its parent. It reuses `slots`, and frees those left over.
-    fn write_nodes(&mut self, node: Node, mut slots: Slots) -> Result<Vec<NodeEntry>> {
-        let mut entries = Vec::new();
+    fn write_nodes(&mut self, node: Node, mut slots: Slots) -> Result<Entries> {
+        let mut entries = Entries::new();
         for piece in split(node) {
-            let (first, len) = (&piece.entries()[0].item, piece.len());
+            let (first, len) = (piece.entry(0).item, piece.len());
             let item =
-                if self.header.value_type == ValueType::List { Item::default() } else { first.clone() };
+                if self.header.value_type == ValueType::List { Item::default() } else { first.copied() };
             let value = Value::Node(Arc::new(piece));
             let slot = match slots.pop() {
                 Some(slot) => self.store_slot(slot, value).map(|()| slot)?,

@@ -11,7 +11,9 @@
 //! overwriting a collection writes only its key, and compaction drops the rest: see [`Collection::needs_page`].
 
 mod node;
+mod packed;
 mod page;
+mod stored;
 mod stream;
 
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::node::Node;
 pub(crate) use self::node::{Child, Item, NodeEntry};
+pub(crate) use self::packed::Text;
 pub use self::page::Page;
 pub(crate) use self::page::{Entry, Field};
 pub(crate) use self::stream::{Block, Size, StreamState, Summary};

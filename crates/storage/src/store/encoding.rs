@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Collection, Due, Key, Record, SLOTS, Space, ValueType, Version, slot_of};
+use skein_data::{Blob, Collection, Due, Key, Record, SLOTS, Space, Value, ValueType, Version, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
@@ -137,16 +137,17 @@ pub(super) fn take_row<'a>(rows: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> 
 /// Appends a record to `bytes`. The deadline comes first, so that a compaction need decode nothing else.
 pub(super) fn encode_record(record: &Record, bytes: &mut Vec<u8>) {
     let Record { value, version, deadline_ms } = record;
-    postcard::to_io(&(deadline_ms, version, value), bytes).expect("a record can be encoded");
+    skein_data::encode(&(deadline_ms, version), bytes);
+    value.encode(bytes);
 }
 
 pub(super) fn decode_record(bytes: &[u8], folder: &Path) -> Result<Option<Record>, Error> {
     if bytes == TOMBSTONE {
         return Ok(None);
     }
-    let (deadline_ms, version, value) =
-        postcard::from_bytes(bytes).map_err(|_| Error::corrupt(folder, "a record cannot be decoded"))?;
-    Ok(Some(Record { value, version, deadline_ms }))
+    let corrupt = || Error::corrupt(folder, "a record cannot be decoded");
+    let ((deadline_ms, version), value) = postcard::take_from_bytes(bytes).map_err(|_| corrupt())?;
+    Ok(Some(Record { value: Value::decode(value).ok_or_else(corrupt)?, version, deadline_ms }))
 }
 
 /// The type of an ordinary key's encoded record.

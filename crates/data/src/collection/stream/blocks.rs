@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 
 use crate::collection::open::{OpenCollection, Result};
 use crate::collection::tree::PREFIX_BYTES;
-use crate::layout::{Block, Item, Size, StreamState, Summary};
+use crate::layout::{Block, Item, Size, StreamState, Summary, Text};
 use crate::{StreamId, View};
 
 /// Only a block of one entry is larger. Each append writes the tail, and each full block a path of the tree.
@@ -19,7 +19,7 @@ pub(in crate::collection) struct OpenStream<'s, 'e, 'a, V> {
     pub state: &'s mut StreamState,
 }
 
-fn summary(tree: &OpenCollection<impl View>, item: &Item) -> Result<Summary> {
+fn summary(tree: &OpenCollection<impl View>, item: &Item<Text>) -> Result<Summary> {
     Summary::of(&item.inline).ok_or_else(|| tree.inconsistent("a block has no summary"))
 }
 

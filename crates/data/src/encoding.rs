@@ -1,4 +1,4 @@
-//! Encoding a message or an entry at the end of a buffer.
+//! Encoding a message, an entry or a record at the end of a buffer.
 
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
