@@ -14,7 +14,7 @@ use skein_seal::{NO_STAMP, Stamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sector;
-use crate::compression::{self, Buffer};
+use crate::compression::{self, Buffer, TightPacker};
 use crate::files::Pages;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"skeinlg1");
@@ -70,21 +70,25 @@ pub(super) enum DecodeError {
     Damaged,
 }
 
-/// Lays out a frame in `buffer`.
+/// The memory that encoding a frame takes.
+#[derive(Default)]
+pub(super) struct Room {
+    pages: Pages,
+    packer: TightPacker,
+}
+
+/// Lays out a frame in `room`.
 pub(super) fn encode<'a>(
-    buffer: &'a mut Pages,
+    room: &'a mut Room,
     salt: u64,
     header: Header,
     body: &Body<impl Serialize>,
     stamp: Stamp,
 ) -> &'a [u8] {
-    let mut packed = Vec::new();
-    compression::pack(
-        &postcard::to_stdvec(&(body, stamp.to_le_bytes())).expect("a body can be encoded"),
-        &mut packed,
-    );
+    let packed =
+        room.packer.pack(&postcard::to_stdvec(&(body, stamp.to_le_bytes())).expect("a body can be encoded"));
     let (body_bytes, body_checksum) = (packed.len(), xxh3_64_with_seed(&packed, salt));
-    let pages = buffer.get(sector::room_for(HEADER_BYTES + body_bytes));
+    let pages = room.pages.get(sector::room_for(HEADER_BYTES + body_bytes));
     pages[HEADER_BYTES..][..body_bytes].copy_from_slice(&packed);
     let Header { number, is_edit, first_edit, end_edit, base_index, last_index } = header;
     let words = [

@@ -28,12 +28,11 @@ use std::sync::Arc;
 use skein_format::{Block, Epoch, HardState, Origin, Position, Save, Stored};
 use skein_seal::{NO_STAMP, Seal, Stamp};
 
-use self::frame::{Body, Header};
+use self::frame::{Body, Header, Room};
 pub(crate) use self::pool::label_in;
 use self::pool::{Demand, Pool};
 pub(crate) use self::recover::{last_committed, last_origin};
 use self::segment::Segment;
-use crate::files::Pages;
 use crate::folder::OwnFolder;
 use crate::label::{Label, OwnLabel, Owner};
 use crate::{Error, files};
@@ -56,7 +55,7 @@ pub struct Log {
     /// Earlier segments that hold some of `edits`.
     filled: Vec<Segment>,
     pool: Pool,
-    buffer: Pages,
+    buffer: Room,
     health: Health,
     written_bytes: u64,
 }
@@ -74,7 +73,7 @@ impl Log {
     pub(crate) fn create(folder: &Path, label: &Label, hard: HardState) -> Result<(), Error> {
         let (salt, segment) = Pool::create(folder, label)?;
         let body = Body { hard, base: Position::default(), after_index: 0, blocks: Vec::<Block>::new() };
-        segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body, NO_STAMP))
+        segment.write(0, frame::encode(&mut Room::default(), salt, Header::default(), &body, NO_STAMP))
     }
 
     /// Reads the log in `folder`.
@@ -101,7 +100,7 @@ impl Log {
             offset: found.end_offset,
             filled: segments,
             pool,
-            buffer: Pages::default(),
+            buffer: Room::default(),
             health: Health::Good,
             written_bytes: 0,
         };
