@@ -13,7 +13,6 @@
 mod node;
 mod packed;
 mod page;
-mod stored;
 mod stream;
 
 use std::sync::Arc;
@@ -22,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::node::Node;
 pub(crate) use self::node::{Child, Item, NodeEntry};
-pub(crate) use self::packed::Text;
+pub(crate) use self::packed::{Input, Text};
 pub use self::page::Page;
 pub(crate) use self::page::{Entry, Field};
 pub(crate) use self::stream::{Block, Size, StreamState, Summary};

@@ -115,13 +115,13 @@ impl Node {
         node
     }
 
-    pub(super) fn decode(input: &mut Input) -> Option<Self> {
+    pub(crate) fn decode(input: &mut Input) -> Option<Self> {
         let (height, entries) = (input.byte()?, PackedList::decode::<NodeEntry<Text>>(input)?);
         let len = entries.marks().iter().try_fold(0_u64, |len, mark| len.checked_add(mark.number))?;
         Some(Self { height, entries, len })
     }
 
-    pub(super) fn encode(&self, buffer: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, buffer: &mut Vec<u8>) {
         buffer.push(self.height);
         self.entries.encode(buffer);
     }

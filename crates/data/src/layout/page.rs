@@ -99,11 +99,11 @@ impl Page {
         page
     }
 
-    pub(super) fn decode(input: &mut Input) -> Option<Self> {
+    pub(crate) fn decode(input: &mut Input) -> Option<Self> {
         PackedList::decode::<Entry<Text>>(input).map(Self)
     }
 
-    pub(super) fn encode(&self, buffer: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, buffer: &mut Vec<u8>) {
         self.0.encode(buffer);
     }
 

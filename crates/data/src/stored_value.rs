@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use super::packed::Input;
-use super::{Collection, Node, Page, Table};
+use crate::layout::{Collection, Input, Node, Page, Table};
 use crate::{Blob, Value, encode};
 
 const STRING: u8 = 0;
