@@ -62,6 +62,7 @@ A few words come up everywhere:
 - [The busiest leader's one thread](hot-leader.md)
 - [The leaders' loops: fewer moves, one run, and warm caches](leaders-loops.md)
 - [From the parser to the log](flat-path.md)
+- [A part as one flat buffer](flat-parts.md)
 - [How many threads serve clients](shared-frontend-threads.md)
 - [Several doors, and clients with many connections](doors.md)
 - [Bursts on the busiest shard, and the core that takes the interrupts](interrupts.md)
@@ -97,6 +98,7 @@ A few words come up everywhere:
 - [Our engine against RocksDB and fjall, at 200 million keys](engine-comparison.md)
 - [Space, and bytes written](space.md)
 - [Halving the bytes written](bytes-written.md)
+- [A smaller log](smaller-log.md)
 - [Repairing a range from a peer](repair.md)
 - [The real log and store on a faulty disk](faulty-disk.md)
 - [Full disks](full-disks.md)

@@ -1,7 +1,7 @@
 # From the parser to the log
 
 **Problem.** Frontends took 32 to 40 µs of a booking's 211, 60 as a script, and 85 with stock clients. The plan was one flat encoding, with
-steps as views into a buffer, so that a part would not be built, split, encoded, decoded and dropped. I did not build that, and this says why.
+steps as views into a buffer, so that a part would not be built, split, encoded, decoded and dropped. I did not build that, and this says why. [It was built later](flat-parts.md), and tied.
 
 **Method.** Unless it says otherwise, a figure is from two clusters of 2 × 3 with 1 ms links that ran **at the same time**, for 14 or 16 s. It is the CPU
 time of one kind of thread for one booking, in µs. The machine had 32 virtual cores and 40 to 100 runnable threads, so only the two sides of a pair can be

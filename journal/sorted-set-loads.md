@@ -44,7 +44,30 @@ I had expected to halve the time. What is left has no item above 8%, and much of
 
 | | Estimate | Why not |
 | --- | --- | --- |
-| Pages that stay encoded, with a table of offsets | 30% | It rewrites every access to two stored formats. |
+| Pages that stay encoded, with a table of offsets | 30% | It rewrites every access to two stored formats. [Built later](#pages-that-stay-encoded). |
 | A dry run that only reads | 25% | It must predict splits, merges and the free list, or the event loop waits for the disk. That is a second implementation of the tree. |
 | No dry run while recent ones found all pages cached | 50% | One cold command would then hold up its shard for thousands of reads. |
 | Not copying the header for each step | 10% of a single `RPUSH` | Too little. |
+
+## Pages that stay encoded
+
+Decoding, encoding, cloning and freeing entries were still about 30% of an applier's samples. A page or node is now [its stored bytes, with a table of where each entry ends](../crates/data/src/layout/packed.rs). Neither the bytes nor
+the costs have changed. The price is a reader by hand for two kinds of entry, which a property test compares with postcard.
+
+These are `redis-benchmark` with 50 connections on two clusters of 3 × 3 at the same time, three times, on a machine with a load of about 80. The control is 6692559c, so the new side also has that quarter hour's other features.
+
+| Pipelines of 64 | A second, before | After | CPU of all nodes, µs, before | After |
+| --- | --- | --- | --- | --- |
+| `ZADD` on one set | 28,500; 26,400; 27,500 | 29,600; 28,300; 27,900 | 74; 78; 78 | 57; 61; 61 |
+| `HSET` on one hash | 50,300; 52,000; 49,900 | 58,800; 56,200; 61,400 | 36; 34; 32 | 27; 27; 25 |
+| `RPUSH` on one list | 99,800; 104,800; 96,500 | 120,000; 111,600; 108,100 | 17; 17; 16 | 14; 15; 14 |
+| `HSET` on many small hashes | 143,700; 145,500; 165,000 | 137,100; 150,500; 171,100 | 15; 15; 15 | 15; 15; 15 |
+| `ZRANGE` of 100, not pipelined | 10,300; 11,300; 8,100 | 27,200; 15,800; 12,700 | 79; 83; 108 | 79; 74; 68 |
+
+**I expected `ZADD` to load a third faster. It takes 22% less CPU, and loads only 4% faster.** In a profiled pair the appliers fell by 25% and the dry run by 12%, but the leader's loop by 3%: the cache misses that it had
+paid while decoding a node it now pays while searching it.
+
+That loop was busy for only 40% of the run. The likely limit is its [throttle](../crates/protocol/src/delivery/flow/throttle.rs), which pauses after expensive work for at least as long as that took, even if no cheap request waits. Skipping
+such pauses could nearly double the rate (estimated). I did not try it, since it changes how every overload behaves.
+
+`GET` with 200 clients was profiled too, and left alone. The kernel had over 25 times the samples of any one function, in the event loops and in the frontends.

@@ -19,7 +19,7 @@ const LEAST_SAVING: usize = 16;
 /// No LZ4 block has this length, since one byte cannot be compressed.
 const ZSTANDARD: usize = 1;
 
-/// Level 1 saves 2% more of a booking, for twice the added time; see `journal/smaller-log.md`.
+/// Level 1 saves little more, and takes longer; see `journal/smaller-log.md`.
 const ZSTANDARD_LEVEL: i32 = -1;
 
 /// Room to unpack into. A usual block fits on the stack.
