@@ -123,6 +123,7 @@ A few words come up everywhere:
 - [Lists, sets and sorted sets](collections.md)
 - [Loading a large collection](sorted-set-loads.md)
 - [Streams](streams.md)
+- [Pub/sub](channels.md)
 - [Reading RDB, and `RESTORE`](rdb-reader.md)
 - [Expiry](expiry.md)
 - [A shard's time without the wall clock](shard-time.md)

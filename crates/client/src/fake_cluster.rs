@@ -189,7 +189,9 @@ impl Node {
                     session.slow_script_ran(ticket, *script);
                     continue;
                 }
-                Request::Wait { .. } | Request::Survey(_) => unreachable!("the client sends no such command"),
+                Request::Wait { .. } | Request::Listen(_) | Request::Survey(_) => {
+                    unreachable!("the client sends no such command")
+                }
                 Request::FindLeaders => {
                     session.leaders_found(ticket, self);
                     continue;

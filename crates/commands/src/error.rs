@@ -151,6 +151,10 @@ pub(crate) enum Error {
          client and server"
     )]
     SentInFuture,
+    #[error(
+        "ERR Can't execute '{0}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
+    )]
+    Subscribed(&'static str),
 }
 
 /// Input after which requests and replies can no longer be matched, so that the connection must end.

@@ -9,6 +9,7 @@ use skein_data::{ShardId, TokenUse, parse_integer};
 
 use crate::block::Block;
 use crate::error::{Error, ProtocolError};
+use crate::family::channels::{self, Change, Effect};
 use crate::family::cluster::Topology;
 use crate::family::connection::Database;
 use crate::family::inquiry::Inquiry;
@@ -18,6 +19,7 @@ use crate::login::Login;
 use crate::plan::{Plan, is};
 use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Protocol, RawCommand, Writer};
+use crate::subscribers::Kind;
 use crate::survey::SessionRow;
 use crate::table::{self, Action, Command, Control, Local, Scope};
 use crate::{Args, NodeInfo, procedure};
@@ -44,6 +46,8 @@ pub(crate) enum Work {
     Quit(Encoded),
     /// Close the connection without a reply.
     Drop,
+    /// Change the subscriptions.
+    Subscribe(Box<Change>),
 }
 
 impl Work {
@@ -54,6 +58,7 @@ impl Work {
                 Self::Reply(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
                 Self::Run(plan, format) => size_of::<Plan>() + plan.size_bytes() + format.size_bytes(),
                 Self::Inquiry(inquiry) => inquiry.size_bytes,
+                Self::Subscribe(change) => change.size_bytes(),
                 Self::FailWatch(_) | Self::Topology(_) | Self::Drop => 0,
             }
     }
@@ -121,8 +126,22 @@ impl Interpreter {
             protocol: *protocol as u8,
             queued: self.block.as_ref().map(Block::len),
             last_command: self.last_command,
+            subscriptions: self.client.subscriptions.as_ref().map_or([0; 3], |all| all.counts()),
             ..SessionRow::default()
         }
+    }
+
+    pub fn protocol(&self) -> Protocol {
+        self.client.protocol
+    }
+
+    pub fn subscribed_bytes(&self) -> usize {
+        self.client.subscriptions.as_ref().map_or(0, |all| all.size_bytes)
+    }
+
+    /// In RESP2 a subscriber could not tell other replies from messages.
+    fn only_listens(&self) -> bool {
+        self.client.subscriptions.is_some() && self.client.protocol == Protocol::Resp2
     }
 
     pub fn awaits_login(&self) -> bool {
@@ -197,6 +216,15 @@ impl Interpreter {
             _ => self.database.check()?,
         }
         command.check_arity(args.len() + 1)?;
+        if self.only_listens()
+            && command.name != "ping"
+            && !matches!(
+                command.action,
+                Action::Subscribe(_) | Action::Unsubscribe(_) | Action::Control(Quit | Reset)
+            )
+        {
+            return Err(Error::Subscribed(command.name));
+        }
         let place = match (command.scope, self.block.is_some()) {
             (Scope::NotAsync | Scope::TopLevel, _) if self.tag.is_some() => "with ASYNC",
             (Scope::InBlock, false) => "outside MULTI",
@@ -207,6 +235,7 @@ impl Interpreter {
     }
 
     fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
+        let only_listens = self.only_listens();
         Ok(Some(match (command.action, &mut self.block) {
             (Action::Data(planner), _) => self.plan(command, args, node, |plan| planner(plan, args))?,
             (Action::Procedure(parse), _) => self.plan(command, args, node, |plan| {
@@ -221,6 +250,23 @@ impl Interpreter {
                 let shape =
                     scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node.scripts())?)?;
                 Work::Run(plan, ReplyFormat::Command(shape))
+            }
+            (Action::Publish(kind), _) => self.plan(command, args, node, |plan| {
+                channels::publish(plan, kind, args, |channel, is_sharded| node.receivers(channel, is_sharded))
+            })?,
+            (Action::Subscribe(kind), _) => {
+                Work::Subscribe(Box::new(channels::subscribe(&mut self.client, command.name, kind, args)?))
+            }
+            (Action::Unsubscribe(kind), _) => {
+                Work::Subscribe(Box::new(channels::unsubscribe(&mut self.client, command.name, kind, args)))
+            }
+            (Action::Local(_), None) if only_listens && args.len() <= 1 => {
+                let mut pong = Vec::new();
+                Writer { bytes: &mut pong, protocol: Protocol::Resp2 }
+                    .array(2)
+                    .bulk("pong")
+                    .bulk(args.first().copied().unwrap_or_default());
+                Work::Reply(pong.into())
             }
             (Action::Local(local), Some(block)) => {
                 block.queue_local(command.name, args, || {
@@ -326,13 +372,25 @@ impl Interpreter {
                 block.queue_time();
                 Work::Reply(QUEUED)
             }
-            (Control::Reset, _) => {
-                self.client.reset();
-                (self.block, self.lacks_multi, self.database) = (None, false, Database::Zero);
-                Work::Unwatch(RESET)
-            }
+            (Control::Reset, _) => self.reset(),
             (Control::Quit, _) => Work::Quit(OK),
         }))
+    }
+
+    fn reset(&mut self) -> Work {
+        let was_subscribed = self.client.subscriptions.is_some();
+        self.client.reset();
+        (self.block, self.lacks_multi, self.database) = (None, false, Database::Zero);
+        match was_subscribed {
+            true => Work::Subscribe(Box::new(Change {
+                client: self.client.id,
+                kind: Kind::Channel,
+                names: Vec::new(),
+                effect: Effect::Reset,
+                reply: RESET.into(),
+            })),
+            false => Work::Unwatch(RESET),
+        }
     }
 
     /// An error that does not abort the open block in Redis. Under `ASYNC` the client would never see it, so there it

@@ -36,12 +36,14 @@ mod session;
 mod shares;
 mod slow_log;
 mod stream_reply;
+mod subscribers;
 mod survey;
 mod table;
 
 pub use node::{Member, NodeInfo};
 pub use session::{Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
+pub use subscribers::Subscribers;
 pub use survey::{ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};
 
 /// A command's arguments, borrowed from the input. The name is not among them.

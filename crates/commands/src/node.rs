@@ -46,6 +46,15 @@ pub trait ScriptHost {
     fn stored(&self, _key: &Key) -> Option<Option<Record>> {
         None
     }
+    /// Its clients' subscriptions. A host without them has no subscriber.
+    fn subscribers(&self) -> Option<&crate::Subscribers> {
+        None
+    }
+    /// How many of those a message on this channel reaches.
+    fn receivers(&self, channel: &[u8], is_sharded: bool) -> u32 {
+        self.subscribers()
+            .map_or(0, |all| all.receivers(&skein_data::Blob::new(channel), is_sharded).len() as u32)
+    }
     /// The keys that have lately changed under its scripts. A host without them fetches more, and its scripts take no turns.
     fn hot_keys(&self) -> Option<&HotKeys> {
         None

@@ -86,6 +86,12 @@ impl Verdict {
         by_member
     }
 
+    /// Whether the steps of a transaction with these verdicts take effect. They do not if its token repeats a commit.
+    pub fn are_applied(verdicts: &[Self]) -> bool {
+        verdicts.iter().all(|verdict| matches!(verdict, Self::Yes(_)))
+            && matches!(Answer::of(verdicts), Answer::Committed(_))
+    }
+
     /// The verdict that tells only how large these outputs are.
     pub fn sizes_of(outputs: &[(u32, Output)]) -> Self {
         Self::SizesOnly(

@@ -166,6 +166,10 @@ impl<V: View> Executor<'_, V> {
             Op::Expiry(op) => self.expiry_step(key, op)?,
             Op::String(op) => self.string_step(key, op)?,
             Op::Collection(op) => self.collection_step(key, op)?,
+            Op::Publish(publish) => {
+                self.charge(publish.message.len() as u64)?;
+                Output::Integer(publish.receivers.into())
+            }
             Op::Inspect(question) => self.inspect(key, *question)?,
             Op::Msetnx(op) => return self.msetnx_step(key, op),
             Op::Flush => {

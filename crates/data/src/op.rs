@@ -75,6 +75,8 @@ pub enum Op {
     Inspect(Inspect),
     /// A step of a move of slots. It is the only step of its transaction; see [`Control::request`].
     Control(Box<Control>),
+    /// Sends a message to a channel's subscribers, if the transaction takes effect.
+    Publish(Box<Publish>),
 }
 
 impl Op {
@@ -105,6 +107,7 @@ impl Op {
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
             Self::Control(control) => !control.is_mark(),
+            Self::Publish(_) => true,
             Self::Expiry(op) => !op.only_reads(),
             Self::String(op) => op.writes(),
             Self::Collection(op) => op.writes(),
@@ -147,6 +150,7 @@ impl Op {
             Self::SetIf(condition, value) => condition.payload_bytes() + value.len(),
             Self::Set(value) | Self::Append(value) | Self::Fail(value) => value.len(),
             Self::Return(output) => output.payload_bytes(),
+            Self::Publish(publish) => publish.message.len(),
             Self::Eval(eval) => eval.size_bytes(),
             Self::Control(control) => control.rows().map_or(0, |rows| rows.cost().bytes as usize),
             Self::Expiry(op) => match &**op {
@@ -193,3 +197,14 @@ macro_rules! from_collection_op {
 
 from_collection_op!(HashOp => Hash, SetOp => Set, SortedSetOp => SortedSet, ListOp => List);
 from_collection_op!(StreamOp => Stream, Contents => Store);
+
+/// A step that stores nothing. Its key is the channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Publish {
+    /// What subscribers get.
+    pub message: Blob,
+    /// It is an `SPUBLISH`, whose channels are apart from the others.
+    pub is_sharded: bool,
+    /// The step's output.
+    pub receivers: u32,
+}

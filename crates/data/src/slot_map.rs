@@ -29,6 +29,12 @@ impl SlotRange {
     pub fn slots(&self) -> RangeInclusive<u16> {
         self.first..=self.last
     }
+
+    /// Its part that lies in `slots`, if any does.
+    pub fn within(&self, slots: RangeInclusive<u16>) -> Option<Self> {
+        let (first, last) = (self.first.max(*slots.start()), self.last.min(*slots.end()));
+        (first <= last).then_some(Self { first, last, ..*self })
+    }
 }
 
 /// All that distinguishes a map from the founding one. The two parts travel together, so that no map gives slots to a removed shard.

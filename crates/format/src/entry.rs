@@ -54,6 +54,8 @@ pub enum Entry {
         /// See [`Tick::nonce`](crate::Tick::nonce).
         nonce: u64,
     },
+    /// What the next delivery, in the same block, publishes.
+    Published(Vec<skein_data::Publication>),
 }
 
 impl Entry {

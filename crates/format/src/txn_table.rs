@@ -133,13 +133,14 @@ impl TxnTable {
             || self.ended.iter().any(|(_, ended)| ended.others().any(|other| other == shard))
     }
 
-    /// Applies the log's next block to the table, and collects its deliveries and skipped parts.
+    /// Applies the log's next block to the table, and collects its deliveries, skipped parts and messages.
     pub fn absorb(
         &mut self,
         position: Position,
         entries: impl Iterator<Item = Entry>,
         deliveries: &mut Vec<Delivery>,
         skipped: &mut Vec<(TxnId, Destinations)>,
+        published: &mut Vec<skein_data::Publication>,
     ) {
         assert_eq!(position.index, self.position.index + 1, "blocks are applied in order, without gaps");
         self.position = position;
@@ -182,6 +183,7 @@ impl TxnTable {
                     self.end_decided(id, &proposed, decision);
                     skipped.push((id, proposed.destinations));
                 }
+                Entry::Published(messages) => published.extend(messages),
                 Entry::Slots(state) => self.shard_state = state,
                 Entry::Tick { clock, window, records_until_ms, nonce } => {
                     self.highest = self.highest.max(clock);

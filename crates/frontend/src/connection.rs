@@ -68,6 +68,8 @@ pub(crate) struct Client<S> {
     /// What the injected delay still holds.
     pub delayed_output_bytes: usize,
     pub input_ended: bool,
+    /// It gets no further message, and is about to be closed.
+    pub has_missed_messages: bool,
     /// Whether it is queued in `to_poll`, and in `to_flush`.
     pub polling: bool,
     pub flushing: bool,
@@ -102,6 +104,7 @@ impl<S: Socket> Client<S> {
             opened_us,
             delayed_output_bytes: 0,
             input_ended: false,
+            has_missed_messages: false,
             polling: false,
             flushing: false,
             is_busy: false,

@@ -53,6 +53,9 @@ pub trait Host {
     /// [`Clients::on_woken`](crate::Clients::on_woken) may follow.
     fn wait(&mut self, changes: Vec<WaitChange>);
 
+    /// Has the replica [listen](skein_protocol::Replica::listen) for this connection. [`Clients::on_heard`](crate::Clients::on_heard) must follow.
+    fn listen(&mut self, serial: u64, slots: Vec<std::ops::RangeInclusive<u16>>);
+
     /// Ends a socket's output and its events. Its input is left unread.
     fn shut_down(&mut self, socket: &mut Self::Socket) -> io::Result<()>;
 }

@@ -1,6 +1,11 @@
 //! What a replica asks of its host.
 
-use skein_data::{Answer, Control, Due, Export, Key, Timestamp, Transaction, WaiterId, Walk};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use skein_data::{
+    Answer, Control, Due, Export, Key, Publication, ShardId, Timestamp, Transaction, WaiterId, Walk,
+};
 
 use crate::{
     Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, MoveError,
@@ -140,6 +145,8 @@ pub enum Event {
     Marked(u64, Option<u64>),
     /// These [waiters](crate::Replica::handle_wait) should try again.
     Woken(Vec<WaiterId>),
+    /// This is for its [subscribers](crate::Replica::listen).
+    Heard(Heard),
     /// It has learned a final timestamp.
     Final(TxnId, Timestamp),
     /// It has learned an outcome.
@@ -151,4 +158,17 @@ pub enum Event {
     TookKeys(TxnId, Vec<Key>),
     /// As leader, it has delivered a transaction.
     Delivered(TxnId, Timestamp),
+}
+
+/// What a node's subscribers must be told, in this order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Heard {
+    /// These have been published. They may be on any channel.
+    Messages(Arc<[Publication]>),
+    /// Messages on the channels of these slots may be lost.
+    Missed(RangeInclusive<u16>),
+    /// Whatever is published from now on, in the slots that this client has [asked for](crate::Replica::listen), will be heard.
+    Joined(u64),
+    /// That cannot be promised to this client, because this shard does not answer.
+    Refused(u64, ShardId),
 }

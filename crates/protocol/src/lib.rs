@@ -22,6 +22,7 @@
 mod active_expiry;
 mod admission;
 mod arrivals;
+mod channels;
 mod context;
 mod delegate;
 mod delivery;
@@ -48,7 +49,7 @@ mod waiters;
 mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
-pub use effect::{Effect, Event, ScanChunk, Ticket};
+pub use effect::{Effect, Event, Heard, ScanChunk, Ticket};
 use inspection::Pending;
 pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;

@@ -260,6 +260,7 @@ impl EventLoop {
             Mail::FindLeaders => {
                 self.leaders_found_us = self.leaders_found_us.min(self.replica.survey_leaders(clock::now()))
             }
+            Mail::Listen(client, slots) => self.replica.listen(client, slots),
             Mail::WalkStopped(walk) => self.replica.handle_walk_stopped(&walk),
             Mail::Waits(changes) => {
                 changes.into_iter().for_each(|(waiter, keys)| self.replica.handle_wait(waiter, keys))
@@ -332,6 +333,10 @@ impl EventLoop {
                     ));
                 }
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
+                Effect::Report(Event::Heard(_)) if self.handles.frontends.subscribers.is_empty() => {
+                    self.replica.stop_listening()
+                }
+                Effect::Report(Event::Heard(heard)) => self.handles.frontends.on_heard(heard),
                 Effect::Report(Event::Woken(waiters)) => self.handles.frontends.wake(waiters),
                 Effect::Report(Event::Unanswerable(ticket)) => {
                     replies.push((ticket, Err(Refusal::OutcomeLost)))

@@ -78,4 +78,6 @@ pub(crate) enum Mail {
     Restore(Box<skein_data::Control>, oneshot::Sender<u64>),
     /// The node is about to stop.
     Leave,
+    /// This client subscribes to channels of these slots.
+    Listen(u64, Vec<std::ops::RangeInclusive<u16>>),
 }

@@ -7,6 +7,7 @@
 mod access;
 mod backup;
 mod bench;
+mod channels;
 mod commands;
 mod contention;
 mod deployment;

@@ -3,6 +3,7 @@
 pub(crate) mod algebra;
 pub(crate) mod bits;
 pub(crate) mod blocking;
+pub(crate) mod channels;
 mod clients;
 pub(crate) mod cluster;
 mod collections;
@@ -47,6 +48,8 @@ pub(crate) struct Client {
     pub user: Option<Box<str>>,
     /// Its name and its version.
     pub library: Option<Box<[String; 2]>>,
+    /// `None` while it has none.
+    pub subscriptions: Option<Box<channels::Subscriptions>>,
 }
 
 impl Client {
@@ -59,6 +62,7 @@ impl Client {
             name: String::new(),
             user: None,
             library: None,
+            subscriptions: None,
         }
     }
 

@@ -112,6 +112,10 @@ impl Writer<'_> {
         self.line(self.either(b'*', b'~'), elements)
     }
 
+    pub fn push(&mut self, elements: usize) -> &mut Self {
+        self.line(self.either(b'*', b'>'), elements)
+    }
+
     pub fn map(&mut self, pairs: usize) -> &mut Self {
         self.line(self.either(b'*', b'%'), self.either(2 * pairs, pairs))
     }

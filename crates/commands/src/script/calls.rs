@@ -7,6 +7,7 @@ use skein_lua::{Host, Stop};
 use super::position::call_position;
 use crate::Args;
 use crate::error::{Error, quote};
+use crate::family::channels::publish;
 use crate::family::connection::{self, Database};
 use crate::limits::is_too_long;
 use crate::login::Login;
@@ -15,7 +16,7 @@ use crate::plan::{Plan, is};
 use crate::procedure::{Access, Procedure};
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
-use crate::table::{self, Action, Command, Planner, Scope};
+use crate::table::{self, Action, Command, Scope};
 
 /// The calls of one script.
 pub(super) struct Calls<'r, 'a> {
@@ -111,6 +112,11 @@ impl<'r, 'a> Calls<'r, 'a> {
         let (command, args) = self.admit(words)?;
         match (command.action, command.scope, command.name) {
             (Action::Data(planner), Scope::Anywhere | Scope::InBlock, _) => self.run(planner, args, out)?,
+            (Action::Publish(kind), ..) => {
+                let source = self.recorder.source();
+                let count = |channel: &[u8], is_sharded| source.receivers(channel, is_sharded);
+                self.run(|plan, args| publish(plan, kind, args, count), args, out)?
+            }
             (Action::Procedure(parse), ..) => {
                 let (Procedure { shape, body, .. }, position) =
                     (parse(args)?, call_position(self.position, self.count));
@@ -148,7 +154,12 @@ impl<'r, 'a> Calls<'r, 'a> {
         }
     }
 
-    fn run(&mut self, planner: Planner, args: Args, out: &mut Writer) -> Result<(), Error> {
+    fn run(
+        &mut self,
+        planner: impl FnOnce(&mut Plan, Args) -> Result<Shape, Error>,
+        args: Args,
+        out: &mut Writer,
+    ) -> Result<(), Error> {
         let Self { plan, recorder, outputs, .. } = self;
         plan.start_call();
         // Steps of the golden ratio keep the seeds of a script's calls far apart.

@@ -8,6 +8,7 @@ mod pages;
 mod pipeline;
 mod reporting;
 mod scripts;
+mod subscribed;
 mod waiting;
 mod warming;
 mod watches;
@@ -69,6 +70,8 @@ pub enum Request {
         /// The monotonic time at which the wait ends anyway.
         until_us: u64,
     },
+    /// Hear the channels of these slots, and then call [`Session::on_listening`].
+    Listen(Vec<std::ops::RangeInclusive<u16>>),
 }
 
 /// An `ASYNC` unit that the node is working on.
@@ -150,7 +153,7 @@ impl Session {
         Self { interpreter: Interpreter::new(client_id, Login::Awaited), ..Self::new(client_id) }
     }
 
-    /// Has `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE` cover only the slots that this shard has at the time. A Redis Cluster client sends those to every
+    /// Has `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE` cover only this shard's share of the slots. A Redis Cluster client sends those to every
     /// shard, and combines the replies.
     pub fn show_only_shard(&mut self, shard: ShardId) {
         self.interpreter.show_only_shard(shard);
@@ -255,9 +258,9 @@ impl Session {
         self.reader.buffered_bytes() + preparing + self.pending_bytes() + self.output().len()
     }
 
-    /// The memory that its buffers take beside [that](Self::buffered_bytes), beyond the little that any session keeps.
+    /// The memory that its buffers and subscriptions take beside [that](Self::buffered_bytes), beyond the little that any session keeps.
     pub fn spare_bytes(&self) -> usize {
-        self.reader.spare_bytes() + self.output.spare_bytes()
+        self.reader.spare_bytes() + self.output.spare_bytes() + self.interpreter.subscribed_bytes()
     }
 
     /// The next thing for the node to do. Commands that need no shard are answered on the way.
@@ -529,7 +532,11 @@ impl Session {
                     Work::Run(_, format) => format.write_commit(&[], out.tag(tag)),
                     Work::Reply(text) | Work::Unwatch(text) => _ = out.tag(tag).raw(&text),
                     Work::FailWatch(error) => _ = out.tag(tag).error(&error),
-                    Work::Topology(_) | Work::Inquiry(_) | Work::Quit(_) | Work::Drop => {
+                    Work::Topology(_)
+                    | Work::Inquiry(_)
+                    | Work::Subscribe(_)
+                    | Work::Quit(_)
+                    | Work::Drop => {
                         unreachable!("these never wait here")
                     }
                 }

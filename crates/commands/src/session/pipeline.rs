@@ -21,6 +21,7 @@ use crate::interpreter::Work;
 use crate::limits::MAX_MERGED_COMMANDS;
 use crate::reply::{Outputs, ReplyFormat, Shape, take_before};
 use crate::resp::{Buffer, Protocol, Writer};
+use crate::subscribers::Subscriber;
 use crate::survey::ClientRow;
 
 /// The queue is shrunk to this capacity whenever it is empty.
@@ -76,6 +77,7 @@ pub(super) struct Pipeline {
     started: Option<Started>,
     /// Set while the entry at the front is a blocking command that has started.
     pub blocked: Option<Box<Blocked>>,
+    subscriber: Option<Subscriber>,
 }
 
 impl Pipeline {
@@ -177,9 +179,7 @@ impl Pipeline {
     /// Answers the entries at the front that need no shard, and starts the first that does. Call it only once all input
     /// has been read, or the queue is full or [ready](Self::is_ready).
     pub fn advance(&mut self, node: &dyn NodeInfo, output: &mut Buffer) -> Option<Request> {
-        if let Some(started) = self.started.take_if(|_| self.running == 0) {
-            started.charge(self.queue.iter_mut().map(|entry| (&entry.work, &mut entry.delay)), node);
-        }
+        self.charge_waiting(node);
         while self.running == 0 {
             if self.blocked.is_some()
                 && let Some(request) = self.advance_blocked(node, output)
@@ -231,6 +231,12 @@ impl Pipeline {
                         }
                     }
                 }
+                Work::Subscribe(change) => {
+                    match change.begin(&mut self.subscriber, &mut self.watches, node) {
+                        true => _ = out.raw(&change.reply),
+                        false => return Some(self.start(node)),
+                    }
+                }
                 Work::Topology(_) => return Some(self.start(node)),
                 Work::Inquiry(inquiry) => {
                     self.running = 1;
@@ -257,6 +263,12 @@ impl Pipeline {
         None
     }
 
+    fn charge_waiting(&mut self, node: &dyn NodeInfo) {
+        if let Some(started) = self.started.take_if(|_| self.running == 0) {
+            started.charge(self.queue.iter_mut().map(|entry| (&entry.work, &mut entry.delay)), node);
+        }
+    }
+
     fn start(&mut self, node: &dyn NodeInfo) -> Request {
         if self.queue.len() > 1
             && let Some(Combined { entries, transaction }) = self.combine(node)
@@ -271,6 +283,7 @@ impl Pipeline {
                 self.started = (waiting > 0).then(|| Started::new(plan, waiting, node));
                 Request::Run(std::mem::take(&mut **plan).transaction.into())
             }
+            Work::Subscribe(change) => Request::Listen(change.slots()),
             _ => Request::FindLeaders,
         }
     }
@@ -343,6 +356,15 @@ impl Pipeline {
         let entry = self.pop();
         let Work::Inquiry(inquiry) = &entry.work else { panic!("this request is no survey") };
         inquiry.write(found, node, &mut entry.writer(output));
+    }
+
+    pub fn finish_subscribing(&mut self, output: &mut Buffer) {
+        self.running = 0;
+        let Work::Subscribe(change) = self.pop().work else {
+            panic!("this request is not for a subscription")
+        };
+        self.subscriber.iter().for_each(|all| all.add(change.kind, &change.names));
+        output.tail().extend_from_slice(&change.reply);
     }
 
     pub fn write_topology(&mut self, node: &dyn NodeInfo, output: &mut Buffer) {

@@ -11,12 +11,13 @@ use crate::error::Error;
 use crate::family::blocking::{self, Forms, WaitParser};
 use crate::family::scripts::{self, Call};
 use crate::family::{
-    Context, algebra, bits, cluster, conditions, connection, copy, dump, expiry, hashes, inspect, keys,
-    lists, scan, server, sets, sorted_sets, streams, strings,
+    Context, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, hashes, inspect,
+    keys, lists, scan, server, sets, sorted_sets, streams, strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
 use crate::reply::Shape;
+use crate::subscribers::Kind;
 
 /// Adds a command's steps to a plan. The arity has been checked.
 pub(crate) type Planner = fn(&mut Plan, Args) -> Result<Shape, Error>;
@@ -30,6 +31,9 @@ pub(crate) enum Action {
     Script(Call),
     Local(Local),
     Control(Control),
+    Publish(Kind),
+    Subscribe(Kind),
+    Unsubscribe(Kind),
 }
 
 /// The commands that change how others are run.
@@ -319,6 +323,17 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             procedure("zunionstore", -4, algebra::zunionstore, "Stores the union.").writes(FirstAndCounted),
             procedure("zinterstore", -4, algebra::zinterstore, "Stores the intersection.").writes(FirstAndCounted),
             procedure("zdiffstore", -4, algebra::zdiffstore, "Stores the difference.").writes(FirstAndCounted),
+        ]),
+        ("pubsub", &[
+            Command::new("publish", 3, Action::Publish(Kind::Channel), "Sends a message to a channel's subscribers.").writes(Keys::None),
+            Command::new("spublish", 3, Action::Publish(Kind::Sharded), "As PUBLISH, for a shard channel.").writes(First),
+            Command::new("subscribe", -2, Action::Subscribe(Kind::Channel), "Listens to channels.").only(TopLevel),
+            Command::new("psubscribe", -2, Action::Subscribe(Kind::Pattern), "Listens to the channels that match patterns.").only(TopLevel),
+            Command::new("ssubscribe", -2, Action::Subscribe(Kind::Sharded), "Listens to shard channels.").reads(All).only(TopLevel),
+            Command::new("unsubscribe", -1, Action::Unsubscribe(Kind::Channel), "Stops listening to channels.").only(TopLevel),
+            Command::new("punsubscribe", -1, Action::Unsubscribe(Kind::Pattern), "Stops listening to patterns.").only(TopLevel),
+            Command::new("sunsubscribe", -1, Action::Unsubscribe(Kind::Sharded), "Stops listening to shard channels.").reads(All).only(TopLevel),
+            local("pubsub", -2, channels::pubsub, "Describes this node's subscriptions."),
         ]),
         ("stream", &[
             data("xlen", 2, streams::xlen, "Counts the entries.").reads(First),

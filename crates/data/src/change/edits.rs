@@ -9,15 +9,9 @@ use super::{Edit, EditOp};
 use crate::executor::Executor;
 use crate::expected::Expected;
 use crate::{
-    Answer, Blob, Budget, Key, Op, Output, Part, Record, Step, StepError, Timestamp, TokenWindow, Value,
-    Verdict, Version, View,
+    Blob, Budget, Key, Op, Output, Part, Record, Step, StepError, Timestamp, TokenWindow, Value, Verdict,
+    Version, View,
 };
-
-/// Whether the steps of a transaction with these verdicts take effect.
-pub(super) fn is_applied(verdicts: &[Verdict]) -> bool {
-    verdicts.iter().all(|verdict| matches!(verdict, Verdict::Yes(_)))
-        && matches!(Answer::of(verdicts), Answer::Committed(_))
-}
 
 /// Lists the edits, and returns whether that took a run. Returns `None` if the view has given up.
 pub(super) fn list(
@@ -29,8 +23,8 @@ pub(super) fn list(
 ) -> Option<bool> {
     let is_batch = part.is_batch();
     let applied: smallvec::SmallVec<[bool; 16]> = match is_batch {
-        true => Verdict::by_member(verdicts).iter().map(|verdicts| is_applied(verdicts)).collect(),
-        false => smallvec::smallvec![is_applied(verdicts)],
+        true => Verdict::by_member(verdicts).iter().map(|verdicts| Verdict::are_applied(verdicts)).collect(),
+        false => smallvec::smallvec![Verdict::are_applied(verdicts)],
     };
     let member = |step: &Step| if is_batch { step.member() as u16 } else { 0 };
     let after_flush = part.steps.iter().rposition(|step| matches!(step.op, Op::Flush)).map_or(0, |at| at + 1);

@@ -116,9 +116,9 @@ impl Change {
         };
         if let Some(Control { handover, action }) = part.control() {
             if matches!(action, ControlOp::Restore { next: RestoreStage::Restored(_), .. }) {
-                return edits::is_applied(verdicts).then_some(Self { restores: true, ..change });
+                return Verdict::are_applied(verdicts).then_some(Self { restores: true, ..change });
             }
-            let flips = matches!(action, ControlOp::Flip { .. }) && edits::is_applied(verdicts);
+            let flips = matches!(action, ControlOp::Flip { .. }) && Verdict::are_applied(verdicts);
             return flips.then_some(Self { flip: Some(*handover), ..change });
         }
         change.flushes = writes.first()?.0.space == Space::All;

@@ -1,5 +1,6 @@
 //! The messages between nodes.
 
+mod channels;
 mod evidence;
 mod group;
 mod notice;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
+pub use self::channels::{Bookmark, Poll, Polled};
 pub use self::evidence::{Dating, Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
 pub use self::group::{
     Ack, Append, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
@@ -78,6 +80,7 @@ impl Message {
             Self::ReadReply(_, verdict) | Self::Evidence(Evidence::Vote(Vote { verdict, .. })) => {
                 verdict.size_bytes() as u64
             }
+            Self::Notice(Notice::Polled(polled)) => polled.size_bytes() as u64,
             Self::Evidence(Evidence::Outcome(_, outcome)) => outcome.size_bytes(),
             Self::Group(_, GroupMessage::Blocks { blocks, .. }) => {
                 blocks.iter().map(|block| block.payload.len() as u64).sum()
@@ -109,6 +112,7 @@ impl Message {
                 "outcome"
             }
             Self::Request(Request::Part { .. }) => "part",
+            Self::Request(Request::Poll(_)) | Self::Notice(Notice::Polled(_)) => "channels",
             Self::Request(Request::Tick(_)) => "tick",
             Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
             Self::Notice(Notice::Contended(..) | Notice::Turn(..)) | Self::Request(Request::Turn(..)) => {

@@ -26,6 +26,8 @@ pub enum Notice {
     Turn(Key, u64),
     /// A key that these clients [wait](crate::Wait) at has something for them.
     Ready(Vec<WaiterId>),
+    /// For a node with subscribers.
+    Polled(Box<crate::Polled>),
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

@@ -45,6 +45,8 @@ pub enum Request {
     Await(Vec<Wait>),
     /// From a replica of the same shard, whose changes somebody reads.
     Tick(Tick),
+    /// From a node with subscribers.
+    Poll(Box<crate::Poll>),
 }
 
 /// A blocked client waits at a key, or does so no longer.

@@ -139,6 +139,8 @@ impl Host for Node {
 
     fn wait(&mut self, _: Vec<crate::WaitChange>) {}
 
+    fn listen(&mut self, _: u64, _: Vec<std::ops::RangeInclusive<u16>>) {}
+
     fn shut_down(&mut self, _: &mut Sink) -> io::Result<()> {
         Ok(())
     }

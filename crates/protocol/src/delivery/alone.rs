@@ -78,7 +78,9 @@ impl Scheduler {
         let timestamp = decision.timestamp;
         env.cx.trace(|| Event::RanAhead(id, timestamp));
         let token_delay_ms = part.has_token().then_some(token_delay_ms);
-        let index = self.log_delivery(id, decision.clone(), true, (writes, cost), token_delay_ms, env);
+        let published = part.publications(&decision.verdicts);
+        let index =
+            self.log_delivery((id, published), decision.clone(), true, (writes, cost), token_delay_ms, env);
         env.group.reserve(self.leader.clock_to_save(timestamp), &[]);
         (index, decision)
     }

@@ -4,9 +4,11 @@
 //! on the cost of the deliveries as well as on the size of the log.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use super::recording::Recording;
 use super::{Entry, Env, TxnTable};
+use crate::channels::Backlog;
 use crate::context::Context;
 use crate::group::Group;
 use crate::warming::{BATCH, warm_shared};
@@ -62,6 +64,7 @@ pub(crate) struct ApplyQueue {
     /// The last logged time that the shard's clock has been given.
     time: Option<TimeReading>,
     recording: Recording,
+    pub backlog: Backlog,
 }
 
 impl ApplyQueue {
@@ -71,6 +74,7 @@ impl ApplyQueue {
         Self {
             recording: Recording::new(&txn_table),
             txn_table,
+            backlog: Backlog::new(index),
             applied: index,
             handed: index,
             unapplied: VecDeque::new(),
@@ -132,14 +136,23 @@ impl ApplyQueue {
                     && queued_bytes + cost_bytes < limits.backlog_bytes / 2)
         {
             let first = deliveries.len();
+            let (mut published, state) = (Vec::new(), self.txn_table.shard_state.clone());
             let position = log.position(self.txn_table.position.index + 1);
             if logged.0.front().is_some_and(|(first, _)| *first == position) {
                 let entries = std::iter::from_fn(|| logged.pop_at(position));
-                self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped);
+                self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped, &mut published);
             } else {
                 let entries = Entry::all_in(log.block(position.index));
-                self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped);
+                self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped, &mut published);
             }
+            let mut flips = Vec::new();
+            if !Arc::ptr_eq(&state, &self.txn_table.shard_state) {
+                flips.clone_from(&self.txn_table.shard_state.moved);
+                flips.retain(|range| {
+                    deliveries[first..].iter().any(|it| it.decision.timestamp == range.epoch)
+                });
+            }
+            self.backlog.push(position.index, published, flips);
             cost_bytes += deliveries[first..].iter().map(|delivery| delivery.cost_bytes).sum::<u64>();
         }
         // This is reported at commit, because a deposed leader's data may contradict any decision.

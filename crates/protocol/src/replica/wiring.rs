@@ -68,6 +68,7 @@ impl Replica {
                 if is_peer
                     || self.delegate.needs_sweeping()
                     || !self.waiters.is_empty()
+                    || self.listener.is_listening()
                     || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping)
                 {
                     self.directory.lose(peer, cx);
@@ -134,6 +135,10 @@ impl Replica {
             Notice::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
             Notice::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
             Notice::Turn(key, request) => self.delegate.on_turn(from, key, request, &mut self.directory, cx),
+            Notice::Polled(polled) => {
+                self.directory.hear(from);
+                self.listener.on_polled(*polled, cx);
+            }
             Notice::Ready(waiters) => self.waiters.on_ready(waiters, cx),
             Notice::Outdated(id) => self.delegate.on_outdated(id, cx),
             Notice::Moved(id, hints) => self.delegate.on_moved(id, &hints, cx),
@@ -281,6 +286,7 @@ impl Replica {
                 delegate.on_leader_found(shard, env.directory, env.cx);
                 scheduler.iter_mut().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
                 self.waiters.on_leader_found(shard, env.cx);
+                self.listener.on_leader_found(shard);
             }
             if let Some(scheduler) = scheduler {
                 scheduler.catch_up(self.apply_queue.applied(), &mut env);
@@ -323,6 +329,10 @@ impl Replica {
             delegate.advance(env.directory, env.cx);
             scheduler.iter_mut().for_each(|scheduler| scheduler.wake_waiters(store, env.cx));
             self.waiters.advance(env.directory, env.cx);
+            if let Some(scheduler) = scheduler {
+                scheduler.answer_polls(&self.apply_queue.backlog, &mut env);
+            }
+            self.listener.advance(env.directory, env.cx);
             if self.cx.loopback.is_empty() && !self.delegate.has_unserved() {
                 return;
             }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use skein_commands::{ClientFilter, ClientRow, SlowScript};
 use skein_data::{ShardId, SlotMap, WaiterId};
 use skein_frontend::{ClientMemory, Closing, Completion, Reply};
-use skein_protocol::{Refusal, Ticket};
+use skein_protocol::{Heard, Refusal, Ticket};
 use tokio::sync::{oneshot, watch};
 
 use super::mail::FrontendMail;
@@ -48,6 +48,7 @@ pub(crate) struct Frontends {
     pub(super) memory: Arc<ClientMemory>,
     slow_scripts: SlowScripts,
     surveying: tokio::sync::Mutex<()>,
+    pub subscribers: skein_commands::Subscribers,
 }
 
 impl Frontends {
@@ -65,6 +66,7 @@ impl Frontends {
             surveying: Default::default(),
             memory: ClientMemory::new(memory_bytes),
             slow_scripts: SlowScripts::new(memory_bytes),
+            subscribers: Default::default(),
         }
     }
 
@@ -107,6 +109,19 @@ impl Frontends {
     /// Has these blocked clients try again.
     pub fn wake(&self, waiters: Vec<WaiterId>) {
         waiters.into_iter().for_each(|waiter| self.mailbox_of(waiter).post(FrontendMail::Woken(waiter)));
+    }
+
+    /// Passes on what the replica has heard.
+    pub fn on_heard(&self, heard: Heard) {
+        match &heard {
+            Heard::Joined(serial) | Heard::Refused(serial, _) => {
+                self.mailbox_of(*serial).post(FrontendMail::Heard(heard))
+            }
+            Heard::Messages(messages) if messages.is_empty() => {}
+            Heard::Messages(_) | Heard::Missed(_) => {
+                self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Heard(heard.clone())))
+            }
+        }
     }
 
     /// Passes each reply to the frontend that its request came from.

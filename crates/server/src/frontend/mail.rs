@@ -34,4 +34,6 @@ pub(crate) enum FrontendMail {
     NotReady {
         is_draining: bool,
     },
+    /// This is for its subscribers.
+    Heard(skein_protocol::Heard),
 }

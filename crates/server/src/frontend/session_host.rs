@@ -33,6 +33,7 @@ pub(crate) struct SessionHost {
     /// Of each frontend.
     pub traffic: Arc<[parking_lot::Mutex<ClientTraffic>]>,
     pub runtime: tokio::runtime::Handle,
+    pub subscribers: skein_commands::Subscribers,
     /// Each clone of the inner one is a permit, so copies of the host must not make any.
     #[expect(clippy::redundant_allocation, reason = "only the inner one is counted")]
     pub wide_pipelines: Arc<Arc<()>>,
@@ -62,6 +63,10 @@ impl ScriptHost for SessionHost {
 
     fn monotonic_us(&self) -> u64 {
         monotonic_us()
+    }
+
+    fn subscribers(&self) -> Option<&skein_commands::Subscribers> {
+        Some(&self.subscribers)
     }
 
     fn hot_keys(&self) -> Option<&HotKeys> {

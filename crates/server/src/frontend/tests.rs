@@ -67,6 +67,7 @@ fn node(folder: &std::path::Path) -> Node {
         store,
         scripts: Default::default(),
         wide_pipelines: Default::default(),
+        subscribers: Default::default(),
     };
     Node {
         host: Arc::new(host),

@@ -101,6 +101,10 @@ impl Host for FrontendHost {
         self.sessions.replica.mailbox.post(Mail::Waits(changes));
     }
 
+    fn listen(&mut self, serial: u64, slots: Vec<std::ops::RangeInclusive<u16>>) {
+        self.sessions.replica.mailbox.post(Mail::Listen(serial, slots));
+    }
+
     fn shut_down(&mut self, socket: &mut Socket) -> io::Result<()> {
         socket.shut_down(&self.registry)
     }
@@ -200,6 +204,7 @@ impl Frontend {
             FrontendMail::Finished(ticket, completion) => {
                 clients.finish(split_ticket(ticket).1, completion, now_us)
             }
+            FrontendMail::Heard(heard) => clients.on_heard(heard),
             FrontendMail::Woken(waiter) => clients.on_woken(waiter),
             FrontendMail::Close(closing) => clients.close(closing),
             FrontendMail::NotReady { is_draining } => clients.on_not_ready(is_draining, now_us),

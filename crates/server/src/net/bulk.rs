@@ -9,13 +9,15 @@
 //! - if its link has its share of a **budget**, which all links have in common. That share is as much as is still free. So
 //!   the sum is bounded in a cluster of any size, and stalled links leave room for the others.
 //!
-//! Replies to reads have a budget of their own. A read costs its sender next to nothing, and a flood of them must not keep
+//! Replies to reads and polls have a budget of their own. A read costs its sender next to nothing, and a flood of them must not keep
 //! writes from ending.
 
 use std::collections::{HashSet, VecDeque};
 
 use skein_data::{Map, Timestamp};
-use skein_protocol::{Ballot, Evidence, GroupMessage, Message, NodeId, Position, Request, TxnId};
+use skein_protocol::{
+    Ballot, Bookmark, Evidence, GroupMessage, Message, NodeId, Notice, Position, Request, TxnId,
+};
 
 /// The most bytes that are queued for one connection.
 pub(super) const BACKLOG_BYTES: usize = 32 << 20;
@@ -59,6 +61,7 @@ enum Subject {
     Vote(TxnId, Ballot, Timestamp),
     Outcome(TxnId),
     Blocks { nonce: u64, after: Position },
+    Published(u16, Bookmark),
 }
 
 impl Subject {
@@ -69,12 +72,15 @@ impl Subject {
             Message::Evidence(Evidence::Vote(vote)) => Self::Vote(vote.id, vote.ballot, vote.timestamp),
             Message::Evidence(Evidence::Outcome(id, _)) => Self::Outcome(*id),
             &Message::Group(_, GroupMessage::Blocks { nonce, after, .. }) => Self::Blocks { nonce, after },
+            Message::Notice(Notice::Polled(polled)) => {
+                Self::Published(polled.poll.range.first, polled.poll.from)
+            }
             _ => unreachable!("no other message has a payload"),
         }
     }
 
     fn budget(self) -> usize {
-        usize::from(!matches!(self, Self::Reply(_)))
+        usize::from(!matches!(self, Self::Reply(_) | Self::Published(..)))
     }
 }
 

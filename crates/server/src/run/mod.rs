@@ -243,6 +243,7 @@ fn start_threads(
             traffic: host.frontends.traffic.clone(),
             runtime: connector.runtime.clone(),
             wide_pipelines: Arc::default(),
+            subscribers: host.frontends.subscribers.clone(),
         }),
         frontends: host.frontends.clone(),
         replica: host.replica.clone(),

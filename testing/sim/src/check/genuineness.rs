@@ -7,6 +7,8 @@
 //! A node's map of slots may be old, so a request may involve any shard that has been offered one of its slots. Each attempt is still held
 //! to the destinations that it names. Only the news of moves may reach every node.
 
+use std::ops::RangeInclusive;
+
 use skein_data::{Control, Key, Map, ShardId, SlotMap, Space, Transaction, slot_of};
 use skein_protocol::{
     Evidence, Message, MoveOrder, NodeId, Notice, Proposal, Request, Routing, Ticket, TxnId,
@@ -17,6 +19,8 @@ use super::{CheckResult, Invariant, ensure};
 pub(crate) struct Genuineness {
     slots: SlotMap,
     orders: Vec<MoveOrder>,
+    /// The nodes with subscribers, and the slots of their channels.
+    listeners: Vec<(NodeId, RangeInclusive<u16>)>,
     /// By ticket, with their keys.
     requests: Vec<(Participants, Vec<Key>)>,
     attempts: Map<TxnId, Attempt>,
@@ -50,7 +54,13 @@ impl Participants {
 
 impl Genuineness {
     pub fn new(slots: SlotMap) -> Self {
-        Self { slots, orders: Vec::new(), requests: Vec::new(), attempts: Map::default() }
+        Self {
+            slots,
+            orders: Vec::new(),
+            listeners: Vec::new(),
+            requests: Vec::new(),
+            attempts: Map::default(),
+        }
     }
 
     pub fn on_move_ordered(&mut self, order: MoveOrder) {
@@ -88,6 +98,24 @@ impl Genuineness {
         }
     }
 
+    pub fn on_listen(&mut self, node: NodeId, slots: &[RangeInclusive<u16>]) {
+        self.listeners.extend(slots.iter().map(|slots| (node, slots.clone())));
+    }
+
+    /// A node listens to whole ranges, and follows each of their slots.
+    fn listeners(&self) -> impl Iterator<Item = Participants> {
+        self.listeners.iter().flat_map(move |(delegate, slots)| {
+            self.slots.ranges_in(slots.clone()).iter().map(move |range| {
+                let orders =
+                    self.orders.iter().filter(|order| range.within(order.first..=order.last).is_some());
+                Participants {
+                    delegate: *delegate,
+                    shards: bits(orders.map(|order| order.to).chain([range.owner])),
+                }
+            })
+        })
+    }
+
     pub fn on_request(&mut self, delegate: NodeId, transaction: &Transaction) {
         let keys = keys_of(transaction);
         self.requests.push((self.attempt(delegate, &keys).participants, keys));
@@ -119,7 +147,12 @@ impl Genuineness {
             [] if matches!(message, Message::Request(Request::Tick(_))) => {
                 self.orders.iter().any(|order| order.to == to.shard)
             }
-            [] if is_search(message) => all.any(|participants| participants.widened().holds([from, to])),
+            [] if is_for_listener(message) && self.listeners().any(|listener| listener.holds([from, to])) => {
+                true
+            }
+            [] if is_search(message) => {
+                all.chain(self.listeners()).any(|participants| participants.widened().holds([from, to]))
+            }
             [] => all.any(|participants| participants.holds([from, to])),
             // A walk goes on with the new owners of its slots, although they have not taken its snapshots.
             _ if self.has_moves() && matches!(message, Message::Request(Request::KeepKeys(..))) => {
@@ -145,6 +178,10 @@ fn keys_of(transaction: &Transaction) -> Vec<Key> {
 
 fn offers(order: &MoveOrder, key: &Key) -> bool {
     key.space == Space::All || (order.first..=order.last).contains(&slot_of(&key.name))
+}
+
+fn is_for_listener(message: &Message) -> bool {
+    message.kind() == "channels" || matches!(message, Message::Routing(Routing::NotLeader(_)))
 }
 
 fn is_search(message: &Message) -> bool {

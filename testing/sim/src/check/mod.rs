@@ -277,6 +277,7 @@ impl Checkers {
             | Event::Moved(_)
             | Event::TookKeys(..)
             | Event::Woken(_)
+            | Event::Heard(_)
             | Event::Superseded
             | Event::Diverged(_)
             | Event::Promoted

@@ -2,12 +2,13 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use skein_commands::script::{Attempt, HotKeys, ScriptCache, ScriptHost};
-use skein_commands::{Member, NodeInfo, Session, SlowScript, Survey};
+use skein_commands::{Member, NodeInfo, Session, SlowScript, Subscribers, Survey};
 use skein_data::{Map, ShardId, SlotMap, Walk};
 use skein_frontend::{Accepted, ClientMemory, Clients, Completion, Host, Permit, Settings, WaitChange};
 use skein_protocol::{NodeId, Now, Status, Ticket};
@@ -31,6 +32,8 @@ struct Node {
     stopped_walks: Vec<Walk>,
     waits: Vec<WaitChange>,
     surveys: Vec<(Ticket, Survey)>,
+    subscribers: Subscribers,
+    joins: Vec<(u64, Vec<RangeInclusive<u16>>)>,
     wants_leaders: bool,
 }
 
@@ -64,6 +67,8 @@ impl Frontend {
             stopped_walks: Vec::new(),
             waits: Vec::new(),
             surveys: Vec::new(),
+            subscribers: Subscribers::default(),
+            joins: Vec::new(),
             wants_leaders: false,
         };
         let settings =
@@ -85,9 +90,10 @@ impl Frontend {
         let Some(now) = world.clocks_if_awake(self.node) else { return };
         let ready = self.accepted.iter().filter(|(_, tcp)| tcp.borrow_mut().take_event());
         let ready = Vec::from_iter(ready.map(|&(key, _)| key));
-        let woken = world.take_woken(self.node);
-        let has_reply =
-            !woken.is_empty() || self.submitted.iter().any(|&(_, call)| world.reply(call).is_some());
+        let (woken, heard) = (world.take_woken(self.node), world.take_heard(self.node));
+        let has_reply = !woken.is_empty()
+            || !heard.is_empty()
+            || self.submitted.iter().any(|&(_, call)| world.reply(call).is_some());
         let now_us = now.monotonic_us;
         if ready.is_empty() && self.accept_queue.is_empty() && !has_reply && now_us < self.wake_us {
             return;
@@ -100,6 +106,7 @@ impl Frontend {
         self.accept(now_us);
         self.report(world, now_us);
         woken.into_iter().for_each(|waiter| self.clients.on_woken(waiter));
+        heard.into_iter().for_each(|heard| self.clients.on_heard(heard));
 
         let attempts = self.clients.host().attempts.clone();
         self.wake_us = self.clients.turn(
@@ -118,6 +125,7 @@ impl Frontend {
         );
         let host = self.clients.host();
         host.stopped_walks.drain(..).for_each(|rest| world.stop_walk(self.node, rest));
+        host.joins.drain(..).for_each(|(client, slots)| world.listen(self.node, client, slots));
         host.waits.drain(..).for_each(|change| world.wait(self.node, change));
         if host.wants_leaders || !host.surveys.is_empty() || !host.slow_scripts.is_empty() {
             self.wake_us = now_us;
@@ -177,6 +185,10 @@ fn members(world: &World, shard: ShardId) -> Vec<Member> {
 impl ScriptHost for Node {
     fn slot_map(&self) -> &SlotMap {
         &self.slots
+    }
+
+    fn subscribers(&self) -> Option<&Subscribers> {
+        Some(&self.subscribers)
     }
 
     fn hot_keys(&self) -> Option<&HotKeys> {
@@ -262,6 +274,10 @@ impl Host for Node {
 
     fn wait(&mut self, changes: Vec<WaitChange>) {
         self.waits.extend(changes);
+    }
+
+    fn listen(&mut self, serial: u64, slots: Vec<RangeInclusive<u16>>) {
+        self.joins.push((serial, slots));
     }
 
     fn shut_down(&mut self, socket: &mut NodeSocket) -> io::Result<()> {

@@ -23,6 +23,15 @@ impl World {
         self.input(0, node, Input::Wait(change));
     }
 
+    pub(crate) fn listen(&mut self, node: NodeId, client: u64, slots: Vec<std::ops::RangeInclusive<u16>>) {
+        self.checkers.genuineness.on_listen(self.replica_on(node), &slots);
+        self.input(0, node, Input::Listen(client, slots));
+    }
+
+    pub(crate) fn take_heard(&mut self, node: NodeId) -> Vec<skein_protocol::Heard> {
+        self.heard.extract_if(.., |(at, _)| *at == node).map(|(_, heard)| heard).collect()
+    }
+
     pub(crate) fn take_woken(&mut self, node: NodeId) -> Vec<WaiterId> {
         self.woken.extract_if(.., |(at, _)| *at == node).map(|(_, waiter)| waiter).collect()
     }

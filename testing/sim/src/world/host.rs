@@ -98,6 +98,8 @@ impl World {
             self.reroute(node.shard, self.machine(node).percents_after_promotion);
         } else if let Event::Moved(result) = event {
             self.move_results.push(result);
+        } else if let Event::Heard(heard) = &event {
+            self.heard.push((node, heard.clone()));
         } else if let Event::Woken(waiters) = &event {
             self.woken.extend(waiters.iter().map(|&waiter| (node, waiter)));
         } else if event == Event::Superseded {

@@ -84,6 +84,8 @@ pub struct World {
     /// The requests with scripts, between their runs.
     executions: Map<Ticket, Execution>,
     move_results: Vec<Result<MoveReport, MoveError>>,
+    /// What frontends have yet to pass on to subscribers.
+    heard: Vec<(NodeId, skein_protocol::Heard)>,
     /// The blocked clients whose frontends have yet to hear that they are woken.
     woken: Vec<(NodeId, skein_data::WaiterId)>,
     /// Those of the attempts that are on their way to their replicas.
@@ -135,6 +137,7 @@ enum Input {
     Request(Ticket, Transaction),
     RunScripts(Ticket),
     WalkStopped(Walk),
+    Listen(u64, Vec<std::ops::RangeInclusive<u16>>),
     Wait(skein_frontend::WaitChange),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
@@ -216,6 +219,7 @@ impl World {
             executions: Map::default(),
             move_results: Vec::new(),
             woken: Vec::new(),
+            heard: Vec::new(),
             script_runs: Map::default(),
             walk_delay_us: 0,
             links: vec![Link::default(); count * count],

@@ -7,6 +7,7 @@ mod batches;
 mod blocking;
 mod cached_rows;
 mod changes;
+mod channels;
 mod clock_skew;
 mod cluster;
 mod complaints;

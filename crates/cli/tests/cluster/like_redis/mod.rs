@@ -2,6 +2,7 @@
 //! `docs/commands.md` lists. Each allowance here is one of those.
 
 mod blocking;
+mod channels;
 mod collections;
 mod lua;
 mod scripts;

@@ -57,7 +57,7 @@ impl Wire {
         commands.iter().map(|_| self.receive()).collect()
     }
 
-    fn receive(&mut self) -> Frame {
+    pub fn receive(&mut self) -> Frame {
         let mut line = String::new();
         self.0.read_line(&mut line).unwrap();
         let kind = line.chars().next().expect("the connection is open");
@@ -70,7 +70,9 @@ impl Wire {
                 let text = str::from_utf8(&bytes[..length]).map(str::to_owned);
                 Frame::Simple(kind, text.unwrap_or_else(|_| bytes[..length].escape_ascii().to_string()))
             }
-            ('*' | '~', Ok(length)) => Frame::Aggregate(kind, (0..length).map(|_| self.receive()).collect()),
+            ('*' | '~' | '>', Ok(length)) => {
+                Frame::Aggregate(kind, (0..length).map(|_| self.receive()).collect())
+            }
             ('%', Ok(length)) => Frame::Aggregate(kind, (0..2 * length).map(|_| self.receive()).collect()),
             // Only Skein names the unknown command that a script has called.
             ('-', _) => Frame::Simple(kind, rest.replace("from script: 'NONSENSE'", "from script")),

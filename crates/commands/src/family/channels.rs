@@ -1,0 +1,174 @@
+//! `PUBLISH`, `SUBSCRIBE` and their relatives.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use skein_data::{Blob, Glob, Op, Publication, Publish};
+
+use super::scan::pattern;
+use super::{Client, Context, Subcommands};
+use crate::Args;
+use crate::error::Error;
+use crate::plan::{Plan, name, value};
+use crate::reply::Shape;
+use crate::resp::Writer;
+use crate::subscribers::Kind;
+
+const PUBSUB: Subcommands = Subcommands {
+    parent: "PUBSUB",
+    usages: &[
+        ("pubsub|channels", "[<pattern>]"),
+        ("pubsub|numsub", "[<channel> ...]"),
+        ("pubsub|numpat", ""),
+        ("pubsub|shardchannels", "[<pattern>]"),
+        ("pubsub|shardnumsub", "[<channel> ...]"),
+    ],
+};
+
+/// About what a subscription takes besides its name.
+const SUBSCRIPTION_BYTES: usize = 256;
+const MAX_CHANNELS: usize = 100_000;
+/// Every message is matched against each.
+const MAX_PATTERNS: usize = 1_000;
+
+/// What a connection has subscribed to, once the commands that it has sent have run.
+#[derive(Default)]
+pub(crate) struct Subscriptions {
+    /// For each [`Kind`].
+    names: [BTreeSet<Blob>; 3],
+    pub size_bytes: usize,
+}
+
+/// A change of subscriptions, which takes effect in its turn.
+pub(crate) struct Change {
+    pub client: u64,
+    pub kind: Kind,
+    pub names: Vec<Blob>,
+    pub effect: Effect,
+    pub reply: Vec<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Add,
+    Remove,
+    /// It leaves none of any kind.
+    RemoveLast,
+    /// The same for `RESET`, which also ends watches.
+    Reset,
+}
+
+impl Change {
+    pub fn size_bytes(&self) -> usize {
+        2 * self.reply.len() + size_of_val(&self.names[..])
+    }
+
+    /// Those of its channels, in order.
+    pub fn slots(&self) -> Vec<RangeInclusive<u16>> {
+        let bounds = BTreeSet::from_iter(self.names.iter().map(|name| self.kind.slots(name).into_inner()));
+        bounds.into_iter().map(|(first, last)| first..=last).collect()
+    }
+}
+
+impl Subscriptions {
+    pub fn counts(&self) -> [usize; 3] {
+        self.names.each_ref().map(BTreeSet::len)
+    }
+
+    fn confirm(&self, command: &str, kind: Kind, name: Option<&Blob>, out: &mut Writer) {
+        let [channels, patterns, sharded] = self.counts();
+        out.push(3).bulk(command);
+        match name {
+            Some(name) => out.bulk(name),
+            None => out.null(),
+        };
+        out.integer(if kind == Kind::Sharded { sharded } else { channels + patterns });
+    }
+}
+
+pub fn subscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -> Result<Change, Error> {
+    let parse = |word: &&[u8]| if kind == Kind::Pattern { pattern(word) } else { name(word) };
+    let names = args.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+    let had = client.subscriptions.as_ref().map(|all| &all.names[kind as usize]);
+    let new = BTreeSet::from_iter(names.iter().filter(|name| had.is_none_or(|had| !had.contains(*name))));
+    if had.map_or(0, BTreeSet::len) + new.len()
+        > if kind == Kind::Pattern { MAX_PATTERNS } else { MAX_CHANNELS }
+    {
+        return Err(Error::Invalid("too many subscriptions: the limit is 100000 channels and 1000 patterns"));
+    }
+    let (all, mut reply) = (client.subscriptions.get_or_insert_default(), Vec::new());
+    for name in &names {
+        if all.names[kind as usize].insert(name.clone()) {
+            all.size_bytes += SUBSCRIPTION_BYTES + name.len();
+        }
+        all.confirm(command, kind, Some(name), &mut Writer { bytes: &mut reply, protocol: client.protocol });
+    }
+    Ok(Change { client: client.id, kind, names, effect: Effect::Add, reply })
+}
+
+pub fn unsubscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -> Change {
+    let (all, mut reply) = (client.subscriptions.get_or_insert_default(), Vec::new());
+    let out = &mut Writer { bytes: &mut reply, protocol: client.protocol };
+    let names = match args {
+        [] => Vec::from_iter(all.names[kind as usize].iter().cloned()),
+        _ => args.iter().map(|word| value(word)).collect(),
+    };
+    for name in &names {
+        if all.names[kind as usize].remove(name) {
+            all.size_bytes -= SUBSCRIPTION_BYTES + name.len();
+        }
+        all.confirm(command, kind, Some(name), out);
+    }
+    if names.is_empty() {
+        all.confirm(command, kind, None, out);
+    }
+    let is_last = client.subscriptions.take_if(|all| all.size_bytes == 0).is_some();
+    Change {
+        client: client.id,
+        kind,
+        names,
+        effect: if is_last { Effect::RemoveLast } else { Effect::Remove },
+        reply,
+    }
+}
+
+/// As in Redis Cluster, the reply counts only the subscribers of this node.
+pub fn publish(
+    plan: &mut Plan,
+    kind: Kind,
+    args: Args,
+    count: impl FnOnce(&[u8], bool) -> u32,
+) -> Result<Shape, Error> {
+    let is_sharded = kind == Kind::Sharded;
+    let receivers = count(&name(args[0])?, is_sharded);
+    let publish = Publish { message: value(args[1]), is_sharded, receivers };
+    plan.push(args[0], Op::Publish(Box::new(publish))).map(|()| Shape::First)
+}
+
+pub fn write_message(publication: &Publication, pattern: Option<&Blob>, out: &mut Writer) {
+    match pattern {
+        Some(pattern) => out.push(4).bulk("pmessage").bulk(pattern),
+        None => out.push(3).bulk(if publication.is_sharded { "smessage" } else { "message" }),
+    };
+    out.bulk(&publication.channel).bulk(&publication.message);
+}
+
+pub fn pubsub(Context { node, out, work_bytes, .. }: &mut Context, args: Args) -> Result<(), Error> {
+    let (all, word) = (node.subscribers().cloned().unwrap_or_default(), args[0].to_ascii_lowercase());
+    let kind = if word.starts_with(b"shard") { Kind::Sharded } else { Kind::Channel };
+    match (&word[..], &args[1..]) {
+        (b"channels" | b"shardchannels", filter @ ([] | [_])) => {
+            let (filter, mut names) = (pattern(filter.first().copied().unwrap_or(b"*"))?, all.names(kind));
+            **work_bytes += SUBSCRIPTION_BYTES * names.len();
+            let glob = Glob::new(&filter);
+            names.retain(|name| glob.matches(name));
+            names.iter().fold(out.array(names.len()), |out, name| out.bulk(name))
+        }
+        (b"numsub" | b"shardnumsub", names) => names
+            .iter()
+            .fold(out.array(2 * names.len()), |out, name| out.bulk(name).integer(all.count(kind, name))),
+        (b"numpat", []) => out.integer(all.names(Kind::Pattern).len()),
+        _ => return PUBSUB.fall_back(args[0], out),
+    };
+    Ok(())
+}

@@ -1,0 +1,52 @@
+//! Messages on channels. A channel belongs to its slot's shard, and shares the lock of the key with its name.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Op, Part, Verdict};
+
+/// A message of a transaction that has taken effect. This is a stored format.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Publication {
+    /// The channel's name.
+    pub channel: Blob,
+    /// See [`Publish::is_sharded`].
+    pub is_sharded: bool,
+    /// What subscribers get.
+    pub message: Blob,
+}
+
+impl Publication {
+    /// Roughly the memory that it takes.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.channel.len() + self.message.len()
+    }
+}
+
+impl Part {
+    /// Whether it has a [`Publish`].
+    pub fn publishes(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.op, Op::Publish(_)))
+    }
+
+    /// What it publishes, if these are the verdicts of all its transaction's shards.
+    #[inline]
+    pub fn publications(&self, verdicts: &[Verdict]) -> Vec<Publication> {
+        let has_no_output =
+            |verdict: &Verdict| matches!(verdict, Verdict::Yes(outputs) if outputs.is_empty());
+        if verdicts.iter().all(has_no_output) || !self.publishes() {
+            return Vec::new();
+        }
+        let applied = match self.is_batch() {
+            true => Verdict::by_member(verdicts).iter().map(|member| Verdict::are_applied(member)).collect(),
+            false => vec![Verdict::are_applied(verdicts)],
+        };
+        let steps = self.steps.iter().filter(|step| {
+            applied.get(if self.is_batch() { step.member() as usize } else { 0 }) == Some(&true)
+        });
+        Vec::from_iter(steps.filter_map(|step| {
+            let Op::Publish(publish) = &step.op else { return None };
+            let (channel, message) = (step.key.name.clone(), publish.message.clone());
+            Some(Publication { channel, is_sharded: publish.is_sharded, message })
+        }))
+    }
+}

@@ -1,0 +1,136 @@
+//! Passing on what the node has heard to the connections that have subscribed.
+//!
+//! A subscriber never has a gap in its messages. If it would, it is disconnected.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use skein_commands::RequestId;
+use skein_commands::script::ScriptHost;
+use skein_data::{Map, Publication, SLOTS};
+use skein_protocol::{Heard, Refusal};
+
+use super::Clients;
+use crate::host::Host;
+
+/// A subscriber with more unread output is disconnected. So are all, if their frontend is this far behind.
+const MAX_BEHIND_BYTES: usize = 32 << 20;
+
+/// A turn passes on no further message once it has written this much.
+const TURN_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Audience {
+    /// The keys of the connections that have subscribed, by serial number. Some may have closed.
+    keys: Map<u64, usize>,
+    joining: Map<u64, (usize, RequestId)>,
+    heard: VecDeque<Heard>,
+    /// How many messages of the first have been passed on.
+    passed_on: usize,
+    heard_bytes: usize,
+}
+
+impl Audience {
+    pub fn is_behind(&self) -> bool {
+        !self.heard.is_empty()
+    }
+}
+
+impl<H: Host> Clients<H> {
+    /// Takes what the replica has heard.
+    pub fn on_heard(&mut self, heard: Heard) {
+        let audience = &mut self.audience;
+        if let Heard::Messages(messages) = &heard {
+            audience.heard_bytes += messages.iter().map(Publication::size_bytes).sum::<usize>();
+        }
+        audience.heard.push_back(heard);
+        if audience.heard_bytes > MAX_BEHIND_BYTES {
+            audience.heard.retain(|heard| !matches!(heard, Heard::Messages(_)));
+            audience.heard.push_front(Heard::Missed(0..=SLOTS - 1));
+            (audience.passed_on, audience.heard_bytes) = (0, 0);
+        }
+    }
+
+    pub(super) fn listen(&mut self, key: usize, request: RequestId, slots: Vec<RangeInclusive<u16>>) {
+        let Self { audience, clients, .. } = self;
+        if audience.keys.len() + audience.joining.len() > 4 * clients.len() {
+            let is_open =
+                |serial: u64, key: usize| clients.get(key).is_some_and(|client| client.serial == serial);
+            audience.keys.retain(|&serial, key| is_open(serial, *key));
+            audience.joining.retain(|&serial, (key, _)| is_open(serial, *key));
+        }
+        audience.joining.insert(clients[key].serial, (key, request));
+        self.host.listen(clients[key].serial, slots);
+    }
+
+    pub(super) fn pass_on_heard(&mut self) {
+        let mut written_bytes = 0;
+        while let Some(heard) = self.audience.heard.pop_front_if(|_| written_bytes < TURN_BYTES) {
+            match &heard {
+                Heard::Messages(messages) => match messages.get(self.audience.passed_on) {
+                    Some(message) => {
+                        written_bytes += message.size_bytes() * (1 + self.deliver(message));
+                        self.audience.heard_bytes -= message.size_bytes();
+                        self.audience.passed_on += 1;
+                        self.audience.heard.push_front(heard);
+                    }
+                    None => self.audience.passed_on = 0,
+                },
+                Heard::Missed(slots) => self.disconnect_subscribers(slots),
+                &Heard::Joined(serial) => self.end_joining(serial, None),
+                &Heard::Refused(serial, shard) => self.end_joining(serial, Some(Refusal::Unreachable(shard))),
+            }
+        }
+    }
+
+    fn end_joining(&mut self, serial: u64, refusal: Option<Refusal>) {
+        let Some((key, request)) = self.audience.joining.remove(&serial) else { return };
+        let Some(client) = self.find((key, serial)) else { return };
+        match refusal {
+            Some(refusal) => client.session.refuse_listening(request, refusal),
+            None => client.session.on_listening(request),
+        }
+        if !client.has_missed_messages {
+            self.audience.keys.insert(serial, key);
+        }
+        self.poll_soon(key);
+    }
+
+    /// Returns how many receivers the message has on the whole node.
+    fn deliver(&mut self, message: &Publication) -> usize {
+        let Some(all) = self.host.node().subscribers().filter(|_| !self.audience.keys.is_empty()) else {
+            return 0;
+        };
+        let receivers = all.receivers(&message.channel, message.is_sharded);
+        for (serial, pattern) in &receivers {
+            let Some(&key) = self.audience.keys.get(serial) else { continue };
+            let Some(client) = self.find((key, *serial)) else { continue };
+            client.session.deliver(message, pattern.as_ref());
+            let unread_bytes = client.session.output().len();
+            self.flush_soon(key);
+            if unread_bytes > MAX_BEHIND_BYTES {
+                self.clients.remove(key);
+            } else if unread_bytes > crate::connection::QUIET_BYTES {
+                // One large message for thousands of subscribers must not overrun the budget for clients.
+                let now_us = self.host.node().monotonic_us();
+                self.observe(key, now_us);
+                self.evict_due(now_us);
+            }
+        }
+        receivers.len()
+    }
+
+    /// Each still gets the answers to the commands that it has begun.
+    pub(super) fn disconnect_subscribers(&mut self, slots: &RangeInclusive<u16>) {
+        let Some(all) = self.host.node().subscribers() else { return };
+        for (serial, key) in
+            Vec::from_iter(self.audience.keys.extract_if(|&serial, _| all.hears(serial, slots)))
+        {
+            if let Some(client) = self.find((key, serial)) {
+                client.has_missed_messages = true;
+                client.end_input();
+                self.poll_soon(key);
+            }
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The latest messages in a shard's committed log, and the flips between them.
+
+use std::collections::VecDeque;
+
+use skein_data::{Publication, SlotRange, slot_of};
+
+use crate::context::Context;
+use crate::{Bookmark, Index, Poll, Polled, TxnTable};
+
+const KEPT_BYTES: usize = 16 << 20;
+
+/// An answer ends with the block that takes it to this size.
+const ANSWER_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Backlog {
+    blocks: VecDeque<Kept>,
+    bytes: usize,
+    /// It lacks nothing after this block.
+    start: Index,
+}
+
+#[derive(Clone, Debug)]
+struct Kept {
+    index: Index,
+    messages: Vec<Publication>,
+    /// The slots that have come or gone.
+    flips: Vec<SlotRange>,
+}
+
+impl Kept {
+    fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.messages.iter().map(Publication::size_bytes).sum::<usize>()
+    }
+}
+
+/// The slots of `range` that `news` give to another shard.
+fn departures(range: SlotRange, news: &[SlotRange]) -> Vec<SlotRange> {
+    let later = news.iter().filter(|news| news.owner != range.owner && news.epoch > range.epoch);
+    later.filter_map(|news| news.within(range.slots())).collect()
+}
+
+impl Backlog {
+    pub fn new(start: Index) -> Self {
+        Self { blocks: VecDeque::new(), bytes: 0, start }
+    }
+
+    pub fn push(&mut self, index: Index, messages: Vec<Publication>, flips: Vec<SlotRange>) {
+        if messages.is_empty() && flips.is_empty() {
+            return;
+        }
+        while let Some(oldest) = self.blocks.pop_front_if(|_| self.bytes > KEPT_BYTES) {
+            (self.start, self.bytes) = (oldest.index, self.bytes - oldest.size_bytes());
+        }
+        let kept = Kept { index, messages, flips };
+        self.bytes += kept.size_bytes();
+        self.blocks.push_back(kept);
+    }
+
+    /// The last block that has anything.
+    pub fn latest(&self) -> Index {
+        self.blocks.back().map_or(self.start, |kept| kept.index)
+    }
+
+    /// What there is for `poll` after `from`. `table` must have absorbed just the blocks that this has been given.
+    pub fn answer(&self, poll: Poll, from: Bookmark, table: &TxnTable, cx: &Context) -> Polled {
+        let (range, moved) = (poll.range, &table.shard_state.moved);
+        let end = Bookmark::After(cx.origin(), table.position.index);
+        let mut answer =
+            Polled { poll, messages: Some(Vec::new()), next: end, is_current: true, gone: Vec::new() };
+        let after = match from {
+            Bookmark::Now => return Polled { gone: departures(range, moved), ..answer },
+            Bookmark::After(origin, index) if origin == cx.origin() && index > table.position.index => {
+                return Polled { next: from, is_current: false, ..answer };
+            }
+            Bookmark::After(origin, index) => (origin == cx.origin() && index >= self.start).then_some(index),
+            Bookmark::Arrival
+                if !moved.iter().any(|it| it.epoch >= range.epoch && it.within(range.slots()).is_some()) =>
+            {
+                return Polled { next: from, is_current: false, ..answer };
+            }
+            Bookmark::Arrival => {
+                let arrival =
+                    self.blocks.iter().rfind(|kept| kept.flips.iter().any(|flip| flip.epoch == range.epoch));
+                arrival.map(|kept| kept.index - 1)
+            }
+        };
+        let Some(after) = after else {
+            return Polled { messages: None, next: Bookmark::Now, is_current: false, ..answer };
+        };
+        let (mut messages, mut bytes) = (Vec::new(), 0);
+        for kept in self.blocks.range(self.blocks.partition_point(|kept| kept.index <= after)..) {
+            let wanted =
+                kept.messages.iter().filter(|message| range.slots().contains(&slot_of(&message.channel)));
+            messages.extend(wanted.inspect(|message| bytes += message.size_bytes()).cloned());
+            answer.gone = departures(range, &kept.flips);
+            if bytes >= ANSWER_BYTES || !answer.gone.is_empty() {
+                (answer.next, answer.is_current) = (Bookmark::After(cx.origin(), kept.index), false);
+                break;
+            }
+        }
+        Polled { messages: Some(messages), ..answer }
+    }
+}

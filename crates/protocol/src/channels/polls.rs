@@ -1,0 +1,81 @@
+//! The polls that a leader holds until it has something to say.
+
+use std::collections::BTreeMap;
+
+use super::{Backlog, CHECK_US};
+use crate::context::Context;
+use crate::{Bookmark, Index, NodeId, Notice, Poll, TxnId, TxnTable};
+
+/// While other slots have messages, a quiet poll gets a new bookmark this often. A successor that has restarted may not know an older one.
+const STALE_US: u64 = 50_000;
+
+/// A transaction that another shard holds up delays new subscribers for at most this long.
+const DOUBT_US: u64 = CHECK_US / 2;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct HeldPolls {
+    /// By listener and first slot.
+    held: BTreeMap<(NodeId, u16), Held>,
+    /// The last block in which this leader has logged a message.
+    pub published: Index,
+    /// No poll has an answer before the backlog has more than this.
+    quiet_up_to: Option<Index>,
+}
+
+#[derive(Clone, Debug)]
+struct Held {
+    poll: Poll,
+    /// There is nothing for it before this.
+    searched: Bookmark,
+    /// A check waits for the messages that were logged before it came, so that a new subscriber does not get those.
+    not_before: Index,
+    /// And for these open transactions that publish, whose clients may have their answers already.
+    awaited: Vec<TxnId>,
+    since_us: u64,
+}
+
+impl HeldPolls {
+    pub fn hold(&mut self, from: NodeId, poll: Poll, awaited: Vec<TxnId>, cx: &Context) {
+        let not_before = if poll.check.is_some() { self.published } else { 0 };
+        self.held.insert(
+            (from, poll.range.first),
+            Held { poll, searched: poll.from, not_before, awaited, since_us: cx.now_us },
+        );
+        self.quiet_up_to = None;
+    }
+
+    #[inline]
+    pub fn answer(
+        &mut self,
+        backlog: &Backlog,
+        table: &TxnTable,
+        is_open: impl Fn(&TxnId) -> bool,
+        cx: &mut Context,
+    ) {
+        if self.held.is_empty() || self.quiet_up_to == Some(backlog.latest()) {
+            return;
+        }
+        self.held.retain(|&(listener, _), held| {
+            if !held.awaited.is_empty() {
+                held.awaited.retain(|id| is_open(id) && cx.now_us < held.since_us + DOUBT_US);
+                held.not_before = self.published;
+            }
+            if cx.now_us > held.since_us + 4 * CHECK_US {
+                return false;
+            } else if !held.awaited.is_empty() || table.position.index < held.not_before {
+                return true;
+            }
+            let answer = backlog.answer(held.poll, held.searched, table, cx);
+            let has_news =
+                answer.messages.as_ref().is_none_or(|all| !all.is_empty()) || !answer.gone.is_empty();
+            let is_stale = cx.now_us > held.since_us + STALE_US && answer.next != held.poll.from;
+            let is_due = has_news || (answer.is_current && (held.poll.check.is_some() || is_stale));
+            held.searched = answer.next;
+            if is_due {
+                cx.send(listener, Notice::Polled(Box::new(answer)));
+            }
+            !is_due
+        });
+        self.quiet_up_to = self.held.values().all(|held| held.awaited.is_empty()).then(|| backlog.latest());
+    }
+}
