@@ -18,6 +18,7 @@ use crate::connection::connect;
 pub struct HttpConnection {
     address: String,
     authorization: Option<String>,
+    content_type: &'static str,
     sender: SendRequest<Full<Bytes>>,
 }
 
@@ -30,7 +31,18 @@ impl HttpConnection {
         let basic = |it: &Credentials| {
             format!("Basic {}", BASE64_STANDARD.encode(format!("{}:{}", it.user(), it.password())))
         };
-        Ok(Self { address: address.to_owned(), authorization: credentials.map(basic), sender })
+        Ok(Self {
+            address: address.to_owned(),
+            authorization: credentials.map(basic),
+            content_type: "application/octet-stream",
+            sender,
+        })
+    }
+
+    /// Says what the bodies of its requests are.
+    #[must_use]
+    pub fn with_content_type(self, content_type: &'static str) -> Self {
+        Self { content_type, ..self }
     }
 
     /// Sends a request, and returns the status and the body of its response. A body over `most_bytes` is an error.
@@ -48,7 +60,11 @@ impl HttpConnection {
 
     /// Sends a request, and returns its response as soon as that begins.
     pub async fn send(&mut self, method: Method, path: &str, body: Bytes) -> io::Result<Response<Incoming>> {
-        let mut request = Request::builder().method(method).uri(path).header(header::HOST, &self.address);
+        let mut request = Request::builder()
+            .method(method)
+            .uri(path)
+            .header(header::HOST, &self.address)
+            .header(header::CONTENT_TYPE, self.content_type);
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }

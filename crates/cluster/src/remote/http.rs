@@ -2,22 +2,17 @@
 
 use std::time::Duration;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Method, Request, StatusCode, header};
-use hyper_util::rt::TokioIo;
+use hyper::{Method, StatusCode};
+use skein_client::HttpConnection;
 use skein_config::Address;
-use skein_trust::{Credentials, Stream};
-use tokio::net::TcpStream;
+use skein_trust::Credentials;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Error;
 
 /// Room for the config of the largest cluster.
 const MAX_BODY_BYTES: usize = 32 << 20;
-
-type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Sends one request, and returns the body of its successful response.
 pub(super) fn call(
@@ -93,27 +88,7 @@ async fn exchange(
     credentials: Option<Credentials>,
     (method, json): (Method, Bytes),
     path: &str,
-) -> Result<(StatusCode, Bytes), AnyError> {
-    let tcp = TcpStream::connect(address.to_connect()).await?;
-    let mut request = Request::builder()
-        .method(method)
-        .uri(path)
-        .header(header::HOST, address.to_string())
-        .header(header::CONNECTION, "close");
-    if !json.is_empty() {
-        request = request.header(header::CONTENT_TYPE, "application/json");
-    }
-    let stream = match credentials {
-        None => Stream::Left(tcp),
-        Some(credentials) => {
-            let pair = BASE64_STANDARD.encode(format!("{}:{}", credentials.user(), credentials.password()));
-            request = request.header(header::AUTHORIZATION, format!("Basic {pair}"));
-            credentials.secure(&address.host, tcp).await?
-        }
-    };
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(connection);
-    let request = request.body(Full::new(json))?;
-    let (head, body) = sender.send_request(request).await?.into_parts();
-    Ok((head.status, Limited::new(body, MAX_BODY_BYTES).collect().await?.to_bytes()))
+) -> std::io::Result<(StatusCode, Bytes)> {
+    let connection = HttpConnection::open(&address.to_string(), credentials.as_ref()).await?;
+    connection.with_content_type("application/json").call(method, path, json, MAX_BODY_BYTES).await
 }

@@ -34,10 +34,7 @@ pub(super) struct Word(pub Blob);
 
 impl Serialize for Word {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match str::from_utf8(&self.0) {
-            Ok(text) => serializer.serialize_str(text),
-            Err(_) => serializer.collect_map([("base64", STANDARD.encode(&self.0))]),
-        }
+        skein_client::feed::Text(&self.0).serialize(serializer)
     }
 }
 
