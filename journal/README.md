@@ -40,6 +40,7 @@ A few words come up everywhere:
 - [Verifying a leader before a write](verifying-leaders.md)
 - [Replacing a server](replacing-a-server.md)
 - [Moving slots](moving-slots.md)
+- [The change feed](change-feed.md)
 - [Replacing a server that is alive](learners.md)
 - [A node that runs twice](epochs.md)
 - [Restarting one of five while another is down](five-replicas.md)
