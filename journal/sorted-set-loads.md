@@ -67,7 +67,10 @@ These are `redis-benchmark` with 50 connections on two clusters of 3 × 3 at the
 **I expected `ZADD` to load a third faster. It takes 22% less CPU, and loads only 4% faster.** In a profiled pair the appliers fell by 25% and the dry run by 12%, but the leader's loop by 3%: the cache misses that it had
 paid while decoding a node it now pays while searching it.
 
-That loop was busy for only 40% of the run. The likely limit is its [throttle](../crates/protocol/src/delivery/flow/throttle.rs), which pauses after expensive work for at least as long as that took, even if no cheap request waits. Skipping
-such pauses could nearly double the rate (estimated). I did not try it, since it changes how every overload behaves.
+That loop was busy for only 40% of the run. **The limit is its [throttle](../crates/protocol/src/delivery/flow/throttle.rs),** which pauses after expensive work even if no cheap request waits. [Without the pauses](patches/no-pauses.patch), two
+pairs loaded 72,800 and 79,500 a second against 25,800 and 29,000. That is only an upper bound, since the pauses are what protects other clients, and I did not measure what those lose. Two rules might keep most of it, and neither is built:
+
+- Skip a pause of under about 2 ms. Each of a cheap request's turns could then wait that long.
+- Pause only while cheap requests have come recently. The first one after a lull would wait for several long turns.
 
 `GET` with 200 clients was profiled too, and left alone. The kernel had over 25 times the samples of any one function, in the event loops and in the frontends.
