@@ -55,6 +55,22 @@ fn a_deployment_serves_once_its_founders_run() {
 }
 
 #[test]
+fn a_restore_fills_a_deployment_once_its_nodes_run() {
+    let (mut old, mut new) = (Deployment::new("--replicas 1 --shards 1"), Deployment::new("--shards 2"));
+    old.start(&["s0a"]);
+    assert_eq!(old.ask("s0a", "MSET seat{a} ada seat{b} bob"), ok());
+    succeeds(&mut old.skein("backup --dir prod --to backups"));
+    let restore = format!("restore --dir prod --from {}", old.path("backups").display());
+    fails_saying(&mut new.skein(&restore), "start the new cluster's nodes first");
+    new.start(&BOTH);
+    succeeds(&mut new.skein(&restore));
+    assert_eq!(
+        ["a", "b"].map(|tag| new.ask("s1a", &format!("GET seat{{{tag}}}"))),
+        [text("ada"), text("bob")]
+    );
+}
+
+#[test]
 fn whoever_follows_the_former_steps_is_told_what_to_do() {
     let prod = Deployment::new("");
     for words in ["", "--dir prod", "--dir prod --wait 120s", "--dir prod --accept-data-loss"] {

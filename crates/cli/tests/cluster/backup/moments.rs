@@ -8,11 +8,11 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use skein_check::unix_ms;
-use skein_cluster::resp::Reply;
-use skein_cluster::{Fault, Spec};
+use skein_cluster::resp::{Connection, Reply};
+use skein_cluster::{Fault, LocalCluster, Spec};
 
 use super::{Place, export, exported};
-use crate::harness::{Cluster, dated, eventually, ok, skein, succeeds, text};
+use crate::harness::{Cluster, TIMEOUT, dated, eventually, ok, skein, succeeds, text};
 
 const DEADLINE_MS: i64 = 4_102_444_800_000;
 
@@ -164,4 +164,42 @@ fn a_token_that_was_forgotten_before_the_backup_does_not_run_again_where_tokens_
     succeeds(&mut place.restore_into(target.local.dir(), ""));
     target.ask("s0a", &old);
     assert_eq!(target.ask("s0a", &["GET sold"]), cluster.ask("s0a", &["GET sold"]));
+}
+
+#[test]
+fn a_following_backup_outlasts_the_shards_that_it_began_with() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    assert_eq!(cluster.ask("s0a", &["MSET a 1 b 1"]), ok());
+    let _following = place.follow(&cluster);
+    cluster.ask("s0a", &["ADD a 1"]);
+    succeeds(&mut skein(cluster.local.dir(), "add-shard"));
+    succeeds(&mut skein(cluster.local.dir(), "remove-shard 0"));
+    let address = LocalCluster::open(cluster.local.dir()).unwrap().config().first_node().client.clone();
+    assert!(!Connection::open(&address, TIMEOUT).unwrap().call("ADD a 1").unwrap().is_error(""));
+    let written_ms = unix_ms();
+    eventually("the archive", || reach_ms(&place) > written_ms + 1_000);
+    assert_eq!(place.restore(2, "").ask("s0a", &["MGET a b"]), Reply::Array(vec![text(3), text(1)]));
+    assert_eq!(export(&cluster, "")["a"]["value"], "3");
+}
+
+#[test]
+fn a_following_backup_that_has_missed_changes_takes_a_new_base_and_restores_no_moment_in_between() {
+    let cluster = Cluster::start_after(Spec::default(), 1, |local, _| {
+        let config = fs::read_to_string(local.config_path()).unwrap();
+        fs::write(local.config_path(), format!("keep_changes = \"5s\"\n{config}")).unwrap();
+        local
+    });
+    let place = Place::folder();
+    let following = place.follow(&cluster);
+    kill_process(Pid::from_child(&following.0), Signal::STOP).unwrap();
+    let is_recording = |id: &&str| cluster.metric(id, "skein_change_log_bytes", |_| true) > 0;
+    eventually("the recording to end", || {
+        cluster.ask("s0a", &["SET a 1"]) == ok() && !cluster.ids().iter().any(is_recording)
+    });
+    assert_eq!(cluster.ask("s0a", &["SET missed 1"]), ok());
+    let missed_ms = unix_ms();
+    kill_process(Pid::from_child(&following.0), Signal::CONT).unwrap();
+    eventually("a new base", || reach_ms(&place) > missed_ms);
+    place.restores_nothing(&format!("--until {missed_ms}"), "has no backup of");
+    assert_eq!(place.restore(1, "").ask("s0a", &["GET missed"]), text(1));
 }
