@@ -17,9 +17,38 @@ A backup is a base and the changes since before it began. The alternatives below
 | How is a used cluster told? | It is closed, and then a checkpoint must have no key or token | `DBSIZE` | A write could follow the count. And a token that has outlived a `FLUSHALL` would answer a resend whose effects the restore has left out. |
 | What does `--until` compare? | Each transaction's own wall time | Its timestamp | A new leader's timestamps start about 100 ms ahead, and one fast clock pushes all shards' ahead for as long as it was wrong. |
 | How do commands share a place? | Each writes only its own folder | One catalogue, with a lock | A lock outlives a killed command, and a folder has no conditional write. |
-| Which S3 library? | `object_store`, on the `hyper` that was there already | The same on `reqwest` | That worked, but brought a licence that `cargo deny` refuses. |
+| Which S3 library? | `object_store`, on the `hyper` that was there already | [The same on `reqwest`](patches/s3-on-reqwest.patch) | That worked, but brought a licence that `cargo deny` refuses. |
 
 The library would assume Amazon's address and ask the network for credentials. Both must now be given, so instance roles cannot be used.
+
+## Figures
+
+The release build of 624a8466, on one machine of 32 cores at a load of 70 to 220 from other work. Nothing was measured on a quiet one.
+
+`scripts/backup-drill --rate 3000` ran once, on 4 × 3, through 31 kills of leaders and 31 moves. The bounds are the seats that ordinary reads showed as sold before and after each backup.
+
+| Backup | Kills and moves meanwhile | Shards | Bookings that passed the audit | Bounds | Resends told "booked" |
+| --- | --- | --- | --- | --- | --- |
+| Full | 3 and 3 | 3 | 28,843 | 4,451–31,091 | 493 of 498 |
+| Incremental | None | 6 | 93,811 | 92,545–97,758 | 498 of 499 |
+| Full | 2 and 2 | 1 | 262,831 | 230,637–267,705 | 499 of 500 |
+| Full | 2 and 2 | 5 | 433,721 | 399,893–442,336 | 495 of 500 |
+
+No resend changed anything. The other twelve got an error, as a booking does that began again at a new fare; I did not check that for each. Then all nodes and the following backup
+were killed at once. That lost 0.43 s, and the 597,206 bookings passed the audit.
+
+| Measure | Result | Goal |
+| --- | --- | --- |
+| The nodes' CPU for a booking without and with `--follow`; 4 × 3 at 10,000 a second; three simultaneous pairs | 239 and 257 µs, 234 and 248, 267 and 298: 6 to 12% more | Under 5%: missed |
+| The following backup itself | 10 µs and 280 bytes a booking | |
+| Backing up one shard of random 4 KiB values | 105 MB/s on the shared disk, 260 in memory-backed folders | 200 MB/s |
+| Restoring it to three replicas, while loading | 47 and 120 MB/s | 200 MB/s: missed |
+| Six million counters, on the shared disk | 10.3 s to back up, 8.5 s to load | |
+
+What copying a base costs the main job was not measured. Its thread has a low priority.
+
+I guessed that fills of 512 KiB were too small. Side by side, 1.5 GB took 39.7 s with those, 40.2 s with 1.5 MiB and 39.0 s with 4 MiB. In another run no thread of a node was over 40% busy. The leader's throttle
+is the next suspect: it allows 2 MiB of uncommitted large work, and rests as long as it works, although a closed shard has no clients to protect.
 
 ## What is left
 
