@@ -9,7 +9,8 @@ use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, NodeReport, Spec};
 
 use crate::deployment::move_to_volume;
-use crate::harness::{Cluster, as_root, dated, eventually, ok, skein, succeeds, text};
+use crate::feed::Lines;
+use crate::harness::{Cluster, as_root, dated, eventually, fails_saying, ok, skein, succeeds, text};
 
 const VALUE_BYTES: usize = 32 << 10;
 
@@ -415,4 +416,14 @@ fn a_replica_that_has_no_room_to_save_does_not_keep_the_lead() {
 #[test]
 fn a_replica_that_has_no_room_to_apply_does_not_keep_the_lead() {
     a_full_replica_does_not_keep_the_lead(600, "its store has stalled");
+}
+
+#[test]
+fn changes_that_nobody_reads_do_not_fill_the_disks() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let cursor = Lines::start(&shard.cluster).stop();
+    let write = [format!("SET key {}", value(0))];
+    (0..(128 << 20) / VALUE_BYTES).for_each(|_| assert_eq!(shard.ask_once("s0a", &write), ok()));
+    let mut resumed = skein(shard.cluster.local.dir(), &format!("feed --from {cursor}"));
+    fails_saying(&mut resumed, "no longer has all changes");
 }

@@ -17,7 +17,7 @@ use skein_data::Rights;
 use crate::harness::{Cluster, SKEIN, TIMEOUT, dated, eventually, fails_saying, ok, skein, succeeds};
 
 /// A running `skein feed`, which is killed when this is dropped.
-struct Lines {
+pub struct Lines {
     process: Child,
     lines: mpsc::Receiver<String>,
     /// That of the last line taken.
@@ -26,7 +26,7 @@ struct Lines {
 
 impl Lines {
     /// Returns after the first line.
-    fn start(cluster: &Cluster) -> Self {
+    pub fn start(cluster: &Cluster) -> Self {
         let mut lines = Self::of(&mut skein(cluster.local.dir(), "feed"));
         assert_eq!(lines.next(), [] as [Value; 0]);
         lines
@@ -64,7 +64,7 @@ impl Lines {
         lines.into_iter().find(|changes| !changes.is_empty()).unwrap().into()
     }
 
-    fn stop(self) -> String {
+    pub fn stop(self) -> String {
         self.cursor.clone()
     }
 }
