@@ -7,6 +7,7 @@ pub mod hot_keys;
 mod imbalance;
 pub mod latency;
 mod status;
+pub mod traces;
 pub mod warnings;
 
 pub use hot_keys::{HotKey, SlotLoad};

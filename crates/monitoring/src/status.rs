@@ -97,6 +97,8 @@ pub struct NodeStatus {
     pub leftovers: Vec<Leftovers>,
     /// Its work in the last half second.
     pub recent: Recent,
+    /// The slowest request that it has traced lately.
+    pub slowest: Option<crate::traces::Trace>,
     /// Its followers' progress, if it leads.
     pub followers: Vec<Follower>,
     /// The problems that have lasted for a second or more, each with what to do about it.

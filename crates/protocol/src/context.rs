@@ -12,6 +12,7 @@ use crate::time::clock_skew::PeerClocks;
 use crate::time::measurements::Measurements;
 use crate::time::pacing::Pacing;
 use crate::time::shard_clock::ShardClock;
+use crate::time::traces::Tracer;
 use crate::{
     Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Routing, Settings, TimeReading,
     Timing, TxnId,
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     pub timing: Timing,
     pub measurements: Measurements,
     pub pacing: Pacing,
+    pub tracer: Tracer,
     /// The time for timers, which leaves out pauses of the process; see [`Stopwatch`](crate::time::Stopwatch).
     pub now_us: u64,
     /// The host's monotonic clock, which also counts the time that the process was paused.
@@ -71,6 +73,7 @@ impl Context {
             timing: measurements.timing(&settings.timing),
             measurements,
             pacing: Pacing::default(),
+            tracer: Tracer::new(me),
             is_learner: settings.starts_as_learner,
             peers_keep_tokens_ms: std::array::from_fn(|replica| {
                 if replica < settings.replicas.into() { settings.keep_tokens_ms } else { 0 }

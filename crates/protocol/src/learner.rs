@@ -82,6 +82,7 @@ impl Learner {
     }
 
     pub fn hear(&mut self, from: ShardId, evidence: Evidence, cx: &mut Context) {
+        cx.tracer.on_evidence(from, &evidence, cx.monotonic_us);
         match evidence {
             Evidence::Proposal(Proposal { id, destinations, ballot, index, timestamp, .. }) => {
                 let proposal = multicast::Proposal { ballot, index, timestamp };
@@ -122,6 +123,7 @@ impl Learner {
         self.logs.check(shard, ballot, cx);
         if let Some(transactions) = rechecked {
             cx.count_steps(2 * transactions);
+            cx.tracer.on_held(shard, self.held(shard), cx.monotonic_us);
             self.logs.on_committed(shard, self.held(shard), cx);
         }
     }

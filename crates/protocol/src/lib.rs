@@ -62,4 +62,5 @@ pub use skein_format::*;
 pub use status::{DiskLoss, LearnerState, LogRegression, Role, Shortfall, Stall, Status, Waiting};
 pub use time::Now;
 pub use time::clock_skew::MAX_CLOCK_SKEW_US;
+pub use time::traces::{Span, Stage, Trace};
 pub use transfer_reason::TransferReason;

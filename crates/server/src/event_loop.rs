@@ -275,6 +275,7 @@ impl EventLoop {
             Mail::ConfirmNotRestored(reply) if reply.is_closed() => {}
             Mail::ConfirmNotRestored(reply) => _ = reply.send(self.replica.confirm_not_restored()),
             Mail::Inspect { patience_us, reply } => {
+                self.handles.stats.new_traces.lock().extend(self.replica.take_traces());
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
             Mail::Promote => self.replica.promote(),

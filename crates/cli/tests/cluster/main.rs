@@ -58,6 +58,7 @@ mod surroundings;
 mod time;
 #[cfg(target_os = "linux")]
 mod tools;
+mod traces;
 mod transactions;
 mod twins;
 mod types;

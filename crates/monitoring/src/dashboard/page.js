@@ -5,6 +5,7 @@ const POLL_MS = 500;
 const TIMEOUT_MS = 3000;
 const HISTORY = 120;
 const MOST_EVENTS = 100;
+const MOST_TRACES = 3;
 const MANY_SHARDS = 16;
 const SLOW_US = 50_000;
 
@@ -145,6 +146,17 @@ function drawDetail() {
   [...find("#shards").children].forEach((card) => card.setAttribute("aria-pressed", Number(card.dataset.shard) === id));
 }
 
+/** Shows the slowest of the nodes' recent traces, each with its longest wait. */
+function drawSlowest() {
+  const traces = shards.flatMap(({ nodes }) => nodes.flatMap(({ id, status }) => (status?.slowest?.spans.length ? [{ id, ...status.slowest }] : [])));
+  const rows = traces.sort((one, other) => other.took_us - one.took_us).slice(0, MOST_TRACES).map(({ id, took_us, spans }) => {
+    const { stage, node, wait_us } = spans.reduce((one, other) => (other.wait_us > one.wait_us ? other : one));
+    return make("tr", "", make("th", "", `${millis(took_us)} at ${id}`), make("td", "", `${stage} of ${node}`), make("td", "", millis(wait_us)));
+  });
+  find("#slow table").replaceChildren(...rows);
+  find("#slow").hidden = rows.length === 0;
+}
+
 const withCode = (text) => text.split("`").map((piece, at) => (at % 2 ? make("code", "", piece) : piece));
 
 function troubleOf({ id, client, status, warnings }) {
@@ -225,6 +237,7 @@ function draw(overview) {
   drawVerdict();
   drawBalance(overview.imbalance);
   drawDetail();
+  drawSlowest();
   noteChanges(earlier);
 }
 

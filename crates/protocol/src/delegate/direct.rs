@@ -132,11 +132,15 @@ impl Delegate {
                 cx.report(Event::Delivered(id, decision.timestamp));
                 cx.report(Event::Learned(id, Outcome::Decided(decision)));
             }
+            cx.tracer.end(self.id(sent.sequence, cx), true, cx.monotonic_us);
             self.leave_windows_answered(&job, sent.at_us, true, cx);
             self.note_unreleased(&job);
             self.conclude(job, answer, cx);
         }
         while let Some(Served { sent, job, answer, .. }) = pop_ready(&mut self.direct.reads, confirmed) {
+            let id = self.id(sent.sequence, cx);
+            cx.tracer.on_read_reply(id, cx.me, cx.monotonic_us);
+            cx.tracer.end(id, true, cx.monotonic_us);
             self.leave_windows_answered(&job, sent.at_us, false, cx);
             self.conclude_read(job, answer, cx);
         }

@@ -421,6 +421,15 @@ impl Delegate {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
         cx.trace(|| job.sent_as(id));
+        if cx.tracer.samples(id) && matches!(job.requester, Requester::Client(_)) {
+            cx.tracer.begin(
+                id,
+                job.shards().collect(),
+                job.is_read(),
+                cx.now_us - job.arrived_us,
+                cx.monotonic_us,
+            );
+        }
         self.windows.on_sent(&job, cx);
         if job.shards().any(|shard| shard == cx.me.shard) {
             cx.note_bulk(job.footprint.bulk_bytes());

@@ -102,7 +102,7 @@ impl Rig {
     }
 
     fn end_attempt(&mut self, id: TxnId, answer: Answer) {
-        let job = self.delegate.finish(id, Some(&answer), &self.cx).unwrap();
+        let job = self.delegate.finish(id, Some(&answer), &mut self.cx).unwrap();
         self.delegate.conclude(job, answer, &mut self.cx);
         self.delegate.advance(&mut self.directory, &mut self.cx);
     }
@@ -326,7 +326,7 @@ fn a_window_grows_although_its_answers_come_in_batches() {
     for _ in 0..12 {
         rig.attempts()
             .into_iter()
-            .for_each(|(id, _)| drop(rig.delegate.finish(id, Some(&COMMITTED), &rig.cx)));
+            .for_each(|(id, _)| drop(rig.delegate.finish(id, Some(&COMMITTED), &mut rig.cx)));
         rig.delegate.advance(&mut rig.directory, &mut rig.cx);
     }
     assert!(rig.in_flight().len() > 10, "{}", rig.in_flight().len());

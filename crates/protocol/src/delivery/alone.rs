@@ -77,6 +77,7 @@ impl Scheduler {
         let decision = Arc::new(decide(verdict));
         let timestamp = decision.timestamp;
         env.cx.trace(|| Event::RanAhead(id, timestamp));
+        env.cx.tracer.on_evaluated(id, Some(env.group.log().tail().index + 1), env.cx.monotonic_us);
         let token_delay_ms = part.has_token().then_some(token_delay_ms);
         let published = part.publications(&decision.verdicts);
         let index =

@@ -266,6 +266,7 @@ impl Scheduler {
         self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
         let verdict = run.verdict;
         let bytes = verdict.size_bytes() as u64;
+        env.cx.tracer.on_evaluated(id, None, env.cx.monotonic_us);
         let read_round = env.group.leader().read_index.request();
         let needs = view.rests_on();
         Some((read_round, Evaluated { id, verdict, bytes, needs }))

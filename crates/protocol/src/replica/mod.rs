@@ -441,6 +441,11 @@ impl Replica {
         self.directory.failed(&self.cx)
     }
 
+    /// The sampled requests that have been answered since the last call.
+    pub fn take_traces(&mut self) -> Vec<crate::Trace> {
+        std::mem::take(&mut self.cx.tracer.ended)
+    }
+
     /// How often each rare branch was taken.
     pub fn marks(&self) -> impl Iterator<Item = (Mark, u64)> {
         Mark::ALL.iter().copied().zip(self.cx.marks)

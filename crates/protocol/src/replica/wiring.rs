@@ -103,6 +103,7 @@ impl Replica {
             Message::ReadReply(id, verdict) => {
                 self.directory.hear(from);
                 self.directory.saw_leading(from, cx);
+                cx.tracer.on_read_reply(id, from, cx.monotonic_us);
                 self.delegate.on_read_reply(id, from.shard, verdict, cx);
             }
             Message::Notice(notice) => self.on_notice(from, notice),

@@ -4,11 +4,13 @@
 //! - [`pacing`] decides how long work waits for a batch.
 //! - [`shard_clock`] keeps the time by which keys expire, through failovers and restarts.
 //! - [`clock_skew`] notices a wall clock that disagrees with its peers'.
+//! - [`traces`] records where requests wait.
 
 pub(crate) mod clock_skew;
 pub(crate) mod measurements;
 pub(crate) mod pacing;
 pub(crate) mod shard_clock;
+pub(crate) mod traces;
 
 /// The host's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

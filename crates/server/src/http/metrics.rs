@@ -111,6 +111,7 @@ impl Collector for Metrics {
             "Messages received from other nodes, by kind.",
             received,
         )?;
+        super::traces::encode(&mut encoder, &node.stats.traces.lock())?;
         encode_marks(&mut encoder, marks)
     }
 }

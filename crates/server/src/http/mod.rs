@@ -8,6 +8,7 @@ mod metrics;
 mod moves;
 mod origin;
 mod probes;
+mod traces;
 mod turn;
 
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub(crate) async fn serve(
         .route(probes::LIVENESS, get(async || "ok\n"))
         .route("/metrics", get(metrics::serve))
         .route("/stuck", get(async |State(node): State<Arc<Observer>>| Json(stuck::list(&node).await)))
+        .route("/traces", get(traces::serve))
         .route("/hot", get(hot_keys))
         .route("/reinitialize/{origin}", post(origin::reinitialize))
         .route("/confirm-not-restored", post(origin::confirm_not_restored))

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
-use skein_protocol::{Inspection, MAX_CLOCK_SKEW_US, Stall};
+use skein_protocol::{Inspection, MAX_CLOCK_SKEW_US, NodeId, Stall};
 use skein_storage::Quarantined;
 use tokio::time::{sleep, timeout};
 
@@ -14,6 +14,7 @@ use super::observer::{MonitorReport, Observer};
 use super::stuck;
 use crate::clock;
 use crate::stats::ClientTraffic;
+use skein_monitoring::traces::Trace;
 use skein_monitoring::warnings::{LogEvent, Warning, WarningTracker};
 use skein_monitoring::{Follower, Recent};
 
@@ -63,6 +64,7 @@ pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
 
 impl Monitor {
     async fn round(&mut self, inspection: &Inspection, stalled: bool) {
+        self.collect_traces();
         self.files.refresh().await;
         let follower = |lag: &skein_protocol::Lag| Follower {
             id: self.node.membership.config_of(lag.node).id,
@@ -98,6 +100,23 @@ impl Monitor {
         report.warnings = lasting;
         self.publish_lag(&report.followers);
         *self.node.report.lock() = report;
+    }
+
+    fn collect_traces(&self) {
+        let Observer { stats, membership, .. } = &*self.node;
+        let (new, now_ms) = (std::mem::take(&mut *stats.new_traces.lock()), clock::unix_us() / 1_000);
+        let config = membership.current();
+        // Its shard may have been removed since.
+        let name_of = |node: NodeId| {
+            let found = config
+                .shards
+                .get(usize::from(node.shard))
+                .and_then(|it| it.nodes.get(usize::from(node.replica)));
+            found.map_or_else(|| format!("{node:?}"), |node| node.id.clone())
+        };
+        for trace in &new {
+            stats.traces.lock().record(Trace::new(trace, name_of, now_ms));
+        }
     }
 
     fn publish_lag(&self, followers: &[Follower]) {

@@ -67,6 +67,7 @@ impl Observer {
             damaged_tables: report.damaged_tables,
             repaired_tables: self.disk.repair.repaired_tables.load(Relaxed),
             recent: report.recent,
+            slowest: self.stats.traces.lock().slowest(crate::clock::unix_us() / 1_000).cloned(),
             followers: report.followers,
             warnings: report.warnings,
             cluster: self.membership.config.cluster,

@@ -64,6 +64,7 @@ impl ReadIndex {
     }
 
     fn send(&mut self, ballot: Ballot, to: impl Iterator<Item = NodeId>, cx: &mut Context) {
+        cx.tracer.on_round(true, cx.monotonic_us);
         (self.sent, self.sent_us, self.is_shared) = (self.sent + 1, cx.now_us, self.waiting > 1);
         if std::mem::take(&mut self.waiting) > 0 {
             self.needed = self.sent;

@@ -87,6 +87,7 @@ impl Group {
     /// Returns the listeners to which the followers should send their acks.
     pub(super) fn begin_round(&mut self, cx: &mut Context) -> Vec<NodeId> {
         self.seal();
+        cx.tracer.on_round(false, cx.monotonic_us);
         let rest_us = cx.pacing.rest_us();
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let is_committed = self.commit == tail;
