@@ -99,6 +99,10 @@ impl Worker for EventLoop {
         self.replica.handle_woken(late_us);
     }
 
+    fn is_hub(&self) -> bool {
+        true
+    }
+
     fn has_mail(&self) -> bool {
         let Inboxes { replica, links } = &self.inboxes;
         replica.has_mail() || links.has_mail() || self.frontend.as_ref().is_some_and(Frontend::has_mail)

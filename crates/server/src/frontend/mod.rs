@@ -3,8 +3,8 @@
 //! The leader's event loop limits a shard's throughput. So everything that can be done before a request reaches the
 //! replica is done here: system calls, parsing, prefetching its keys, and refusing it if there is no room.
 //!
-//! A node has [`io_threads`](crate::Config::io_threads) frontends, which share a thread until that is busy. If that
-//! setting is 0, it has a single one on the event loop's thread. Connections are assigned round-robin, and stay with their frontend.
+//! A node has [`io_threads`](crate::Config::io_threads) frontends, which share the event loop's thread until that is busy. If that
+//! setting is 0, it has a single one that stays there. Connections are assigned round-robin, and stay with their frontend.
 //!
 //! What a frontend does with its connections is in [`skein_frontend`]. Here are its sockets, its thread and its mail.
 

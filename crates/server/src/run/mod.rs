@@ -33,7 +33,7 @@ use crate::settings::settings;
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
 use crate::time_note::{self, TimeNote};
-use crate::worker::{Inbox, Poller, Spawner};
+use crate::worker::{Inbox, Poller, Spawner, Worker};
 use crate::{clock, http};
 
 /// For reads that wait for the disk, and snapshots. They are started as needed.
@@ -254,8 +254,8 @@ fn start_threads(
         frontends.push(Frontend::new(number, handles.clone(), poller.registry()?, inbox));
     }
     let mut frontends = frontends.into_iter();
-    let with_pollers = pollers.io_threads.into_iter().zip(&mut frontends).collect();
-    spawner.spawn_sharing("frontend", with_pollers, crate::clock::thread_cpu_us)?;
+    let boxed = frontends.by_ref().map(|frontend| Box::new(frontend) as Box<dyn Worker + Send>);
+    let mut workers: Vec<_> = pollers.io_threads.into_iter().zip(boxed).collect();
 
     let handles = event_loop::Handles {
         replica: host.replica.clone(),
@@ -271,5 +271,7 @@ fn start_threads(
     let peers = Peers::new(connector.clone(), pollers.event_loop.registry()?);
     // A frontend is left over only if there are no I/O threads.
     let event_loop = EventLoop::new(handles, replica, disk, peers, inboxes, frontends.next());
-    spawner.spawn("event-loop".into(), pollers.event_loop, event_loop)
+    workers.insert(0, (pollers.event_loop, Box::new(event_loop)));
+    let names = ["event-loop".into()].into_iter().chain((0..).map(|number| format!("frontend-{number}")));
+    spawner.spawn_sharing(names, workers, clock::thread_cpu_us)
 }

@@ -38,6 +38,29 @@ pub(crate) trait Worker {
 
     /// Whether any of its mailboxes has mail.
     fn has_mail(&self) -> bool;
+
+    /// Whether the other workers of its thread pass their work to it. It goes after them, and then they get its answers.
+    fn is_hub(&self) -> bool {
+        false
+    }
+}
+
+impl Worker for Box<dyn Worker + Send> {
+    fn turn(&mut self, events: &mio::Events, polled_us: u64) -> u64 {
+        (**self).turn(events, polled_us)
+    }
+
+    fn on_woken(&mut self, late_us: u64) {
+        (**self).on_woken(late_us);
+    }
+
+    fn has_mail(&self) -> bool {
+        (**self).has_mail()
+    }
+
+    fn is_hub(&self) -> bool {
+        (**self).is_hub()
+    }
 }
 
 /// Where a thread waits for its sockets and its mail.
@@ -94,6 +117,8 @@ struct Station<W> {
     worker: W,
     events: mio::Events,
     polled_us: u64,
+    /// Its poller may have events.
+    is_ready: bool,
     /// The latest time for its next turn.
     wake_us: u64,
     /// How long its turns have taken.
@@ -103,7 +128,12 @@ struct Station<W> {
 impl<W: Worker> Station<W> {
     fn new(name: String, poller: Poller, worker: W) -> Self {
         let events = mio::Events::with_capacity(1024);
-        Self { name, poller, worker, events, polled_us: 0, wake_us: 0, busy_us: 0 }
+        Self { name, poller, worker, events, polled_us: 0, is_ready: true, wake_us: 0, busy_us: 0 }
+    }
+
+    fn poll(&mut self, timeout: Duration) -> io::Result<()> {
+        self.polled_us = wait(&mut self.poller.poll, &mut self.events, timeout)?.unwrap_or(self.polled_us);
+        Ok(())
     }
 
     /// Returns the time at which the turn has ended.
@@ -137,14 +167,17 @@ impl<'a, W: Worker> Shift<'a, W> {
     /// further mailbox on their pollers.
     fn work(&mut self, has_mail: impl FnOnce() -> bool) {
         self.sleep(has_mail);
-        let (rested_us, is_alone) =
-            (self.now_us + self.spawner.batching_delay.length_us(), self.stations.len() == 1);
-        for station in &mut self.stations {
-            if is_alone
-                || !station.events.is_empty()
+        let (woken_us, rested_us) = (self.now_us, self.now_us + self.spawner.batching_delay.length_us());
+        let (count, has_hub) = (self.stations.len(), self.stations[0].worker.is_hub());
+        for at in (1..count).chain(0..if has_hub { count } else { 1 }) {
+            let station = &mut self.stations[at];
+            if std::mem::take(&mut station.is_ready)
                 || station.worker.has_mail()
-                || station.wake_us <= self.now_us
+                || station.wake_us <= woken_us
             {
+                if cfg!(target_os = "linux") {
+                    station.poll(Duration::ZERO).unwrap_or_else(|error| self.spawner.shutdown.halt(error));
+                }
                 self.now_us = station.take_turn(self.now_us);
             }
         }
@@ -169,12 +202,34 @@ impl<'a, W: Worker> Shift<'a, W> {
         }
     }
 
+    /// Waits until any poller is ready, to within microseconds, whereas `epoll` rounds up to milliseconds. Only those that
+    /// then take a turn are asked for their events.
+    #[cfg(target_os = "linux")]
     fn poll(&mut self, timeout: Duration) -> io::Result<()> {
-        let rest = finely(self.stations.iter().map(|station| &station.poller.poll), timeout)?;
-        for Station { poller, events, polled_us, .. } in &mut self.stations {
-            *polled_us = wait(&mut poller.poll, events, rest)?.unwrap_or(*polled_us);
+        use rustix::event::{PollFd, PollFlags, Timespec};
+
+        if let ([station], Duration::ZERO) = (&mut self.stations[..], timeout) {
+            station.is_ready = true;
+            return Ok(());
         }
+        let (mut polls, flags): (Vec<_>, Vec<_>) = self
+            .stations
+            .iter_mut()
+            .map(|it| (PollFd::new(it.poller.poll.registry(), PollFlags::IN), &mut it.is_ready))
+            .unzip();
+        match rustix::event::poll(&mut polls, Some(&Timespec::try_from(timeout).map_err(io::Error::other)?)) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        polls.iter().zip(flags).for_each(|(poll, is_ready)| *is_ready = !poll.revents().is_empty());
         Ok(())
+    }
+
+    /// Here a thread has one worker.
+    #[cfg(not(target_os = "linux"))]
+    fn poll(&mut self, timeout: Duration) -> io::Result<()> {
+        self.stations[0].is_ready = true;
+        self.stations[0].poll(timeout)
     }
 
     fn wake_us(&self) -> u64 {
@@ -202,28 +257,6 @@ fn wait(poll: &mut mio::Poll, events: &mut mio::Events, timeout: Duration) -> io
         }
         polled => Ok(Some(polled?).filter(|_| !is_full(events))),
     }
-}
-
-/// Waits for events of any of the pollers, to within microseconds, whereas `epoll` rounds up to milliseconds. Returns what is
-/// left to wait.
-#[cfg(target_os = "linux")]
-fn finely<'a>(polls: impl Iterator<Item = &'a mio::Poll>, timeout: Duration) -> io::Result<Duration> {
-    use rustix::event::{PollFd, PollFlags, Timespec};
-
-    if !timeout.is_zero() {
-        let mut polls: Vec<_> = polls.map(|poll| PollFd::new(poll.registry(), PollFlags::IN)).collect();
-        let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
-        match rustix::event::poll(&mut polls, Some(&timeout)) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    Ok(Duration::ZERO)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn finely<'a>(_: impl Iterator<Item = &'a mio::Poll>, timeout: Duration) -> io::Result<Duration> {
-    Ok(timeout)
 }
 
 /// Stops the kernel from delaying this thread's timers by its usual 50 µs.

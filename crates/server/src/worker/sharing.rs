@@ -2,6 +2,7 @@
 //!
 //! A thread that wakes has cold caches, so its turn costs as much as a booking however little it does. Workers therefore start
 //! on one thread. A thread that is busy gives half of its workers to a new one, and they return once both are quiet.
+//! A [hub](Worker::is_hub) limits all the others, so it keeps none of them.
 //! See `journal/shared-frontend-threads.md`.
 
 use std::cmp::Reverse;
@@ -60,14 +61,14 @@ struct Parent<W> {
 }
 
 impl Spawner {
-    /// Gives the workers one turn after another, forever, on at most one thread each.
+    /// Gives the workers one turn after another, forever, on at most one thread each. Only the first may be a hub.
     pub fn spawn_sharing<W: Worker + Send + 'static>(
         &self,
-        name: &str,
+        names: impl Iterator<Item = String>,
         workers: Vec<(Poller, W)>,
         clock: CpuClock,
     ) -> io::Result<()> {
-        let mut named = (0..).map(|number| format!("{name}-{number}")).zip(workers);
+        let mut named = names.zip(workers);
         // Elsewhere a thread cannot wait for several pollers.
         if !cfg!(target_os = "linux") {
             return named.try_for_each(|(name, (poller, worker))| self.spawn(name, poller, worker));
@@ -128,7 +129,8 @@ impl Spawner {
         let run = move || receiver.into_iter().for_each(|half| spawner.serve(half, Some(&parent), clock));
         if thread::Builder::new().name(stations[1].name.clone()).spawn(run).is_ok() {
             // An idle worker counts a little, so that those are divided too.
-            let mut shares_us = [stations[0].busy_us + 1, 0];
+            let mut shares_us =
+                [if stations[0].worker.is_hub() { u64::MAX } else { stations[0].busy_us + 1 }, 0];
             let leaves = |station: &mut Station<W>| {
                 let leaves = shares_us[1] < shares_us[0];
                 shares_us[usize::from(leaves)] += station.busy_us + 1;
@@ -156,6 +158,7 @@ mod tests {
         inbox: Inbox<()>,
         socket: mio::net::UnixStream,
         answers: mpsc::Sender<ThreadId>,
+        is_hub: bool,
     }
 
     impl Worker for Echo {
@@ -166,6 +169,10 @@ mod tests {
             }
             (0..requests).for_each(|_| _ = self.answers.send(thread::current().id()));
             u64::MAX
+        }
+
+        fn is_hub(&self) -> bool {
+            self.is_hub
         }
 
         fn has_mail(&self) -> bool {
@@ -191,7 +198,7 @@ mod tests {
         let mut socket = mio::net::UnixStream::from_std(theirs);
         poller.poll.registry().register(&mut socket, mio::Token(7), mio::Interest::READABLE).unwrap();
         let ((mailbox, inbox), (answers, answered)) = (poller.mailbox(), mpsc::channel());
-        ((poller, Echo { inbox, socket, answers }), Caller(mailbox, ours, answered))
+        ((poller, Echo { inbox, socket, answers, is_hub: false }), Caller(mailbox, ours, answered))
     }
 
     #[test]
@@ -206,6 +213,25 @@ mod tests {
     }
 
     #[test]
+    fn a_busy_hub_sends_all_others_away_together() {
+        thread_local!(static IS_HUBS: bool = thread::current().name() == Some("hub"));
+        fn cpu_us() -> u64 {
+            if IS_HUBS.with(|it| *it) { clock::monotonic_us() } else { clock::monotonic_us() / 2 }
+        }
+        let (mut workers, mut callers): (Vec<_>, Vec<_>) = (0..4).map(|_| echo()).unzip();
+        workers[0].1.is_hub = true;
+        let spawner = Spawner { batching_delay: Arc::default(), shutdown: Shutdown::new().0 };
+        spawner.spawn_sharing(["hub", "a", "b", "c"].into_iter().map(String::from), workers, cpu_us).unwrap();
+        let began = Instant::now();
+        while callers[0].ask() == callers[1].ask() {
+            assert!(began.elapsed() < Duration::from_secs(60), "the hub keeps the others");
+            thread::sleep(Duration::from_millis(1));
+        }
+        let threads: Vec<_> = callers[1..].iter_mut().map(Caller::ask).collect();
+        assert_eq!(threads, [threads[0]; 3]);
+    }
+
+    #[test]
     fn workers_spread_under_load_and_come_together_again_and_miss_nothing() {
         static LOAD_PERCENT: AtomicU64 = AtomicU64::new(0);
         /// Each span has just the load that the test sets, however busy the machine is.
@@ -214,7 +240,7 @@ mod tests {
         }
         let (workers, mut callers): (Vec<_>, Vec<_>) = (0..4).map(|_| echo()).unzip();
         let spawner = Spawner { batching_delay: Arc::default(), shutdown: Shutdown::new().0 };
-        spawner.spawn_sharing("echo", workers, cpu_us).unwrap();
+        spawner.spawn_sharing(std::iter::repeat("echo".into()), workers, cpu_us).unwrap();
         for (percent, threads) in [(0, 1), (90, 4), (10, 1), (90, 4), (0, 1)] {
             LOAD_PERCENT.store(percent, Relaxed);
             let began = Instant::now();
