@@ -53,7 +53,14 @@ const SLOW_ROUND_TRIP_US: u64 = 5_000;
 
 impl Leader {
     pub fn wake_us(&self, cx: &Context) -> u64 {
-        self.round_due_us(cx).min(self.read_index.due_us(cx))
+        self.round_due_us(cx).min(self.read_index_due_us(cx))
+    }
+
+    /// A read index that rests anyway waits a little longer for a round, rather than wake every follower just before it.
+    fn read_index_due_us(&self, cx: &Context) -> u64 {
+        let (due_us, round_us) = (self.read_index.due_us(cx), self.round_due_us(cx));
+        let is_round_near = round_us.saturating_sub(due_us) <= cx.pacing.read_rest_us() / 2;
+        if due_us > 0 && is_round_near { due_us.max(round_us) } else { due_us }
     }
 
     fn round_due_us(&self, cx: &Context) -> u64 {
@@ -79,7 +86,7 @@ impl Group {
             let recipients = self.leader().recipients(cx);
             self.leader().read_index.send_along(ballot, recipients.clone(), cx);
             recipients.for_each(|peer| self.push(peer, &listeners, cx));
-        } else {
+        } else if cx.now_us >= leader.read_index_due_us(cx) {
             leader.read_index.send_if_due(self.hard.promised, cx);
         }
     }
