@@ -41,6 +41,8 @@ const MAX_LATENESS_US: u64 = 4_000;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Pacing {
+    /// No other node of the cluster waits for this one's disk.
+    has_own_disk: bool,
     write: Average<8>,
     lateness: Average<64>,
     delay_us: u64,
@@ -68,6 +70,10 @@ impl<const SAMPLES: u64> Average<SAMPLES> {
 }
 
 impl Pacing {
+    pub fn new(has_own_disk: bool) -> Self {
+        Self { has_own_disk, ..Self::default() }
+    }
+
     pub fn on_written(&mut self, took_us: u64) {
         self.write.add(took_us.min(MAX_WRITE_US));
     }
@@ -108,7 +114,8 @@ impl Pacing {
 
     /// The least time between two rounds of replication that several requests share.
     pub fn rest_us(&self) -> u64 {
-        (DELAYS_PER_ROUND * self.delay_us).max(WRITES_PER_ROUND * self.write.us())
+        let writes = if self.has_own_disk { 1 } else { WRITES_PER_ROUND };
+        (DELAYS_PER_ROUND * self.delay_us).max(writes * self.write.us())
     }
 
     /// The same for the read index, which need not spare the disk. It divides that rest evenly, so that the two go together.
@@ -141,6 +148,11 @@ mod tests {
         pacing.on_turn(1);
         assert_eq!(pacing.batching_delay_us(), 0);
         assert_eq!(settle(pacing, 2_000, 3_000, 20), [400, 3_000, 9_000]);
+    }
+
+    #[test]
+    fn a_disk_that_no_other_node_uses_gets_no_rest() {
+        assert_eq!(settle(&mut Pacing::new(true), 400, 2_000, 20), [200, 2_000, 2_000]);
     }
 
     #[test]
