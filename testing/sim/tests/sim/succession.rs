@@ -77,3 +77,18 @@ fn an_heir_commits_nothing_on_the_promise_of_a_shorter_log() -> TestResult {
     let status = cluster.world.status(node("s0c")?).ok_or("the heir is down")?;
     ensure(status.commit_index + 1 < status.log_index, status)
 }
+
+#[test]
+fn an_heir_waits_for_a_part_that_another_shard_asks_about() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    cluster.call("s2a", "set w0 a, set w1 a")?;
+    for replica in ["s0a", "s0c"] {
+        cluster.world.lengthen(node("s2a")?, node(replica)?, 4 * DELAY_US);
+    }
+    let ticket = cluster.ask("s2a", "set x0 a, set x1 a")?;
+    cluster.run(DELAY_US)?;
+    let first = cluster.world.last_attempt(ticket);
+    cluster.world.transfer_leadership(node("s0a")?);
+    cluster.wait_for(ticket)?;
+    ensure(cluster.world.last_attempt(ticket) == first, "a second attempt")
+}
