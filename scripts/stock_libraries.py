@@ -24,6 +24,7 @@ FOLDER = ROOT / "scripts/libraries"
 REQUIREMENTS = ["-r", "requirements.txt", "-r", ROOT / "examples/python/requirements.txt"]
 PREPARE = {
     PYTHON: [[sys.executable, "-m", "venv", BUILT / "venv"], [PYTHON, "-m", "pip", "install", *REQUIREMENTS]],
+    "ruby": [["sidekiq", "--version"]],
     "node": [["npm", "ci", "--no-audit"]],
     "java": [["mvn", "-B", "dependency:copy-dependencies"]],
 }
@@ -47,9 +48,13 @@ PATIENCE_S = 120
 
 
 def prepare(libraries):
-    for runtime in {LIBRARIES[library][1][0] for library in libraries}:
+    fetch({LIBRARIES[library][1][0] for library in libraries}, FOLDER)
+
+
+def fetch(runtimes, folder):
+    for runtime in runtimes:
         for step in PREPARE[runtime]:
-            run(step, FOLDER, patience_s=600)
+            run(step, folder, patience_s=600)
 
 
 class Contender:
