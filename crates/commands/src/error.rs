@@ -69,6 +69,8 @@ pub(crate) enum Error {
     NameTooLarge,
     #[error("ERR Unknown client type '{0}'")]
     UnknownClientType(String),
+    #[error("UNBLOCKED client unblocked via CLIENT UNBLOCK")]
+    Unblocked,
     #[error("ERR request is too large: the limits are {MAX_WORDS} words and {MAX_REQUEST_BYTES} bytes")]
     RequestTooLarge,
     #[error(

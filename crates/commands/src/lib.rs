@@ -44,7 +44,7 @@ pub use node::{Member, NodeInfo};
 pub use session::{Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
 pub use subscribers::Subscribers;
-pub use survey::{ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};
+pub use survey::{ClientAction, ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};
 
 /// A command's arguments, borrowed from the input. The name is not among them.
 type Args<'a> = &'a [&'a [u8]];

@@ -18,8 +18,23 @@ pub enum Survey {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClientFilter {
     pub(crate) tests: Vec<ClientTest>,
-    /// The id of the connection that asks, if those that pass are to be closed.
-    pub killer: Option<u64>,
+    /// What is done to those that pass.
+    pub action: Option<ClientAction>,
+}
+
+/// What an operator can do to a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientAction {
+    /// Close it.
+    Kill {
+        /// This one gets its reply first.
+        asker: u64,
+    },
+    /// [End](crate::Session::unblock) its blocked command. Only a connection for which that works counts as found.
+    Unblock {
+        /// Otherwise it times out.
+        with_error: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

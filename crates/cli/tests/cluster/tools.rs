@@ -71,6 +71,26 @@ fn blocked_clients_are_counted_listed_and_killed() {
 }
 
 #[test]
+fn an_operator_ends_a_wait_with_a_timeout_or_an_error() {
+    let cluster = Cluster::start(1);
+    for (reason, reply) in [("TIMEOUT", "*-1"), ("ERROR", "-UNBLOCKED client unblocked via CLIENT UNBLOCK")] {
+        let mut worker = worker(&cluster);
+        worker.write_all(b"QUIT\r\n").unwrap();
+        eventually("the end of the wait", || {
+            let list = said(&cluster, "s0b", "CLIENT LIST");
+            let id = list
+                .lines()
+                .find(|line| line.contains(" flags=b "))
+                .and_then(|line| line[3..].split(' ').next());
+            id.is_some_and(|id| {
+                cluster.ask("s0b", &[format!("CLIENT UNBLOCK {id} {reason}")]) == Reply::Integer(1)
+            })
+        });
+        assert_eq!(rest_of(worker), format!("+OK\r\n{reply}\r\n+OK\r\n"));
+    }
+}
+
+#[test]
 fn a_node_that_stops_disconnects_its_blocked_clients_without_an_error() {
     let cluster = Cluster::start(1);
     let worker = worker(&cluster);

@@ -1,4 +1,4 @@
-//! `CLIENT LIST`, `CLIENT INFO` and `CLIENT KILL`. They cover the connections of one node.
+//! `CLIENT LIST`, `INFO`, `KILL` and `UNBLOCK`. They cover the connections of one node.
 
 use std::fmt::Write;
 
@@ -8,7 +8,7 @@ use super::Client;
 use crate::Args;
 use crate::error::{Error, quote};
 use crate::plan::{integer, is};
-use crate::survey::{ClientFilter, ClientRow, ClientTest};
+use crate::survey::{ClientAction, ClientFilter, ClientRow, ClientTest};
 
 fn id(word: &[u8], complaint: &'static str) -> Result<u64, Error> {
     parse_integer(word).filter(|id| *id > 0).map(i64::unsigned_abs).ok_or(Error::Invalid(complaint))
@@ -36,14 +36,14 @@ pub(super) fn to_list(args: Args) -> Result<ClientFilter, Error> {
         }
         _ => return Err(Error::Syntax),
     };
-    Ok(ClientFilter { tests, killer: None })
+    Ok(ClientFilter { tests, action: None })
 }
 
 /// An address, or else pairs of options and values.
 pub(super) fn to_kill(asker: &Client, args: Args) -> Result<ClientFilter, Error> {
     asker.login.permits("client|kill", Some(skein_data::Rights::Admin))?;
     let address = |word| str::from_utf8(word).ok()?.parse().ok();
-    let mut filter = ClientFilter { tests: Vec::new(), killer: Some(asker.id) };
+    let mut filter = ClientFilter { tests: Vec::new(), action: Some(ClientAction::Kill { asker: asker.id }) };
     if let [word] = args {
         filter.tests.push(ClientTest::Address(address(word)));
         return Ok(filter);
@@ -72,6 +72,17 @@ pub(super) fn to_kill(asker: &Client, args: Args) -> Result<ClientFilter, Error>
     }
     filter.tests.extend(skips_asker.then_some(ClientTest::OtherThan(asker.id)));
     Ok(filter)
+}
+
+/// `id [TIMEOUT | ERROR]`
+pub(super) fn to_unblock(asker: &Client, args: Args) -> Result<ClientFilter, Error> {
+    asker.login.permits("client|unblock", Some(skein_data::Rights::Admin))?;
+    let reason = args.get(1).copied().unwrap_or(b"TIMEOUT");
+    if !is(reason, "TIMEOUT") && !is(reason, "ERROR") {
+        return Err(Error::Invalid("CLIENT UNBLOCK reason should be TIMEOUT or ERROR"));
+    }
+    let tests = vec![ClientTest::Ids(Vec::from_iter(u64::try_from(integer(args[0])?)))];
+    Ok(ClientFilter { tests, action: Some(ClientAction::Unblock { with_error: is(reason, "ERROR") }) })
 }
 
 pub(super) fn lines(mut rows: Vec<ClientRow>) -> String {

@@ -17,6 +17,7 @@ const CLIENT: Subcommands = Subcommands {
         ("client|info", ""),
         ("client|list", "[TYPE <type> | ID <id> ...]"),
         ("client|kill", "<ip:port> | (ID | TYPE | ADDR | LADDR | USER | MAXAGE | SKIPME) <value> ..."),
+        ("client|unblock", "<id> [TIMEOUT | ERROR]"),
         ("client|getname", ""),
         ("client|setname", "<name>"),
         ("client|setinfo", "<attribute> <value>"),

@@ -32,7 +32,7 @@ impl Inquiry {
             }
             ("client", [verb]) if is(verb, "INFO") => {
                 let tests = vec![ClientTest::Ids(vec![client.id])];
-                (Survey::Clients(ClientFilter { tests, killer: None }), Form::Lines)
+                (Survey::Clients(ClientFilter { tests, action: None }), Form::Lines)
             }
             ("client", [verb, rest @ ..]) if is(verb, "LIST") => {
                 (Survey::Clients(clients::to_list(rest)?), Form::Lines)
@@ -41,6 +41,9 @@ impl Inquiry {
                 Survey::Clients(clients::to_kill(client, rest)?),
                 if rest.len() == 1 { Form::OkIfAny } else { Form::Count },
             ),
+            ("client", [verb, _] | [verb, _, _]) if is(verb, "UNBLOCK") => {
+                (Survey::Clients(clients::to_unblock(client, &args[1..])?), Form::Count)
+            }
             _ => return Ok(None),
         };
         Ok(Some(Self {

@@ -21,6 +21,7 @@ pub(crate) mod scan;
 pub(crate) mod scripts;
 pub(crate) mod server;
 pub(crate) mod sets;
+pub(crate) mod sort;
 pub(crate) mod sorted_sets;
 pub(crate) mod streams;
 pub(crate) mod strings;

@@ -15,6 +15,8 @@ use crate::{Args, NodeInfo};
 
 const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|get", "<pattern> ...")] };
 
+const LATENCY: Subcommands = Subcommands { parent: "LATENCY", usages: &[("latency|latest", "")] };
+
 const SLOWLOG: Subcommands = Subcommands {
     parent: "SLOWLOG",
     usages: &[("slowlog|get", "[<count>]"), ("slowlog|len", ""), ("slowlog|reset", "")],
@@ -169,6 +171,15 @@ pub fn slowlog(Context { client, node, out, .. }: &mut Context, args: Args) -> R
         }
         _ => return SLOWLOG.fall_back(args[0], out),
     }
+    Ok(())
+}
+
+/// As in a Redis whose latency monitor is off, which is its default.
+pub fn latency(context: &mut Context, args: Args) -> Result<(), Error> {
+    if !is(args[0], "LATEST") || args.len() > 1 {
+        return LATENCY.fall_back(args[0], &mut context.out);
+    }
+    context.out.array(0);
     Ok(())
 }
 

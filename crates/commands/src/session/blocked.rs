@@ -124,6 +124,13 @@ impl Blocked {
         Ok(Request::Wait { keys, until_us })
     }
 
+    pub fn unblock(&mut self, with_error: bool) {
+        self.deadline_us = 0;
+        if with_error {
+            (self.has_found_nothing, self.refusal) = (false, Some(Error::Unblocked));
+        }
+    }
+
     /// Whether it waits for a higher id than it asks for. The stream could be deleted, and begin again between the two.
     fn could_miss_entries(&self) -> bool {
         matches!(&self.goal, Goal::Read { after, .. } if !after.iter().flatten().eq(&self.passed))

@@ -22,6 +22,11 @@ impl Session {
         self.finish_request(id, |_, _, pipeline| pipeline.end_wait(stamp_us));
     }
 
+    /// Has the command that waits time out, or fail, as soon as its wait ends.
+    pub fn unblock(&mut self, with_error: bool) {
+        self.pipeline.blocked.iter_mut().for_each(|blocked| blocked.unblock(with_error));
+    }
+
     /// Ends a wait, and the connection. Neither the command nor any that follows it is run or answered.
     pub fn abandon_wait(&mut self, id: RequestId) {
         self.finish_request(id, |_, _, pipeline| *pipeline = Pipeline::default());

@@ -12,7 +12,7 @@ use crate::family::blocking::{self, Forms, WaitParser};
 use crate::family::scripts::{self, Call};
 use crate::family::{
     Context, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, hashes, inspect,
-    keys, lists, scan, server, sets, sorted_sets, streams, strings,
+    keys, lists, scan, server, sets, sort, sorted_sets, streams, strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
@@ -358,6 +358,8 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             procedure("renamenx", 3, copy::renamenx, "Moves a value to a key that does not exist.").writes(FirstTwo),
             procedure("dump", 2, dump::dump, "Returns a key's value in Redis's serialized form.").reads(First),
             procedure("restore", -4, dump::restore, "Creates a key from a serialized value.").writes(First),
+            procedure("sort", -2, sort::sort, "Sorts a collection, and returns or stores the result.").writes(First),
+            procedure("sort_ro", -2, sort::sort_ro, "Returns a collection's elements, sorted.").reads(First),
             data("del", -2, keys::del, "Deletes keys.").writes(All),
             data("unlink", -2, keys::del, "Deletes keys.").writes(All),
             data("exists", -2, keys::exists, "Counts the keys that exist.").reads(All),
@@ -412,6 +414,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("memory", -2, inspect::memory, "Estimates the bytes that a key takes.").reads(Second),
             local("info", -1, server::info, "Describes this node."),
             local("slowlog", -2, server::slowlog, "Returns this node's latest slow requests."),
+            local("latency", -2, server::latency, "Returns no events: the latency monitor is off."),
             control("time", 1, Time, "Returns this node's wall clock."),
             local("config", -2, server::config, "Returns the settings that Redis's tools ask for."),
             local("command", -1, describe::command, "Describes commands."),

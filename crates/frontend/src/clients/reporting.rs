@@ -1,7 +1,7 @@
 //! A frontend's part in `CLIENT LIST`, `CLIENT KILL` and `SLOWLOG`.
 
 use skein_commands::script::ScriptHost;
-use skein_commands::{ClientFilter, ClientRow, NodeInfo, SLOW_US, SlowRequest};
+use skein_commands::{ClientAction, ClientFilter, ClientRow, NodeInfo, SLOW_US, SlowRequest};
 use skein_data::Blob;
 
 use super::{Clients, Pending};
@@ -15,19 +15,33 @@ const LOGGING_GAP_US: u64 = 1_000;
 const LOGGED_KEY_BYTES: usize = 128;
 
 impl<H: Host> Clients<H> {
-    /// Its connections that pass the filter. They are closed if the filter says so.
+    /// Its connections that pass the filter. Its action is done to them.
     pub fn survey(&mut self, filter: &ClientFilter, now_us: u64) -> Vec<ClientRow> {
         let rows = self.clients.iter().filter(|(_, client)| filter.may_pass(client.serial));
         let rows = rows.map(|(key, client)| (key, client.row(now_us)));
-        let (keys, rows): (Vec<_>, _) = rows.filter(|(_, row)| filter.passes(row)).unzip();
-        for key in keys.into_iter().filter(|_| filter.killer.is_some()) {
-            if filter.killer == Some(self.clients[key].serial) {
-                self.clients[key].end_input();
-            } else {
-                self.clients.remove(key);
+        let found = Vec::from_iter(rows.filter(|(_, row)| filter.passes(row)));
+        let done =
+            found.into_iter().filter(|&(key, _)| filter.action.is_none_or(|action| self.act_on(key, action)));
+        done.map(|(_, row)| row).collect()
+    }
+
+    fn act_on(&mut self, key: usize, action: ClientAction) -> bool {
+        let (serial, client) = (self.clients[key].serial, &mut self.clients[key]);
+        match action {
+            ClientAction::Kill { asker } if asker == serial => client.end_input(),
+            ClientAction::Kill { .. } => drop(self.clients.remove(key)),
+            // An attempt that is under way may yet take something.
+            ClientAction::Unblock { .. }
+                if client.wait.as_ref().is_none_or(|wait| wait.request.is_none()) =>
+            {
+                return false;
+            }
+            ClientAction::Unblock { with_error } => {
+                client.session.unblock(with_error);
+                self.on_woken(serial);
             }
         }
-        rows
+        true
     }
 
     #[inline]

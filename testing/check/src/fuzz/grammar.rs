@@ -126,6 +126,7 @@ pub(super) const COMMANDS: &[&str] = &[
     "CONFIG GET ... $pattern",
     "INFO; CLUSTER NODES",
     "SLOWLOG GET $count",
+    "SORT $list ALPHA BY $pattern GET # GET $pattern STORE $fresh",
     "BLPOP $fresh $list 0.01; RPUSH $list ... $field",
     "BLMOVE $list $list LEFT RIGHT 0.01; BZPOPMIN $fresh 0.01",
     FLUSH,

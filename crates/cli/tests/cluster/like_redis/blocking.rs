@@ -15,18 +15,24 @@ const OTHERS: &str = "BLPOP none x, BLPOP none -1, BLPOP none, BLMOVE none none 
 
 #[test]
 fn blocking_commands_get_the_replies_that_redis_gives() {
+    compare(OTHERS, COMMANDS);
+}
+
+/// Sends each of the `fixed` commands, and then random ones, in both protocols.
+pub fn compare(fixed: &str, templates: &str) {
     let cluster = Cluster::start(3);
     let Some((redis, _)) = Redis::start(&cluster) else { return };
     let (mut dealer, mut recent) = (Dealer::new(), Vec::new());
     for protocol in [2, 3] {
         let [skein, redis] =
             &mut [&cluster.node("s0b").client, &redis.address].map(|address| Wire::open(address, protocol));
-        Pair { skein, redis, recent: &[] }.pipeline(&Vec::from_iter(OTHERS.split(", ").map(words)));
+        Pair { skein, redis, recent: &[] }.pipeline(&Vec::from_iter(fixed.split(", ").map(words)));
         // Redis looks at its timeouts only this often in a second.
         redis.call(&words("CONFIG SET hz 500"));
         for _ in 0..300 {
-            let commands =
-                Vec::from_iter((0..dealer.rng.u8(1..4)).map(|_| words(&dealer.collection_command(COMMANDS))));
+            let commands = Vec::from_iter(
+                (0..dealer.rng.u8(1..4)).map(|_| words(&dealer.collection_command(templates))),
+            );
             let mut pair = Pair { skein, redis, recent: &recent[recent.len().saturating_sub(20)..] };
             match dealer.rng.u8(..4) {
                 0 => pair.block(&commands),

@@ -6,6 +6,7 @@ mod channels;
 mod collections;
 mod lua;
 mod scripts;
+mod sort;
 mod streams;
 mod strings;
 mod wire;
