@@ -39,6 +39,8 @@ mod pipelines;
 #[cfg(target_os = "linux")]
 mod power_cuts;
 mod quarantine;
+#[cfg(target_os = "linux")]
+mod queues;
 mod redis;
 mod repair;
 mod replies;
@@ -56,7 +58,6 @@ mod streams;
 mod surroundings;
 #[cfg(target_os = "linux")]
 mod time;
-#[cfg(target_os = "linux")]
 mod tools;
 mod traces;
 mod transactions;
