@@ -272,6 +272,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [A move left a connection busy for good](move-leaves-a-session-busy.md)
 - [A PROXY header that came in pieces failed the TLS handshake](split-proxy-header-fails-before-tls.md)
 - [The status said Healthy while an expired authority locked clients out](expired-authority-goes-unnoticed.md)
 - [`WATCH` did not notice an `LTRIM` that removed nothing](watch-misses-a-trim-of-nothing.md)

@@ -145,10 +145,13 @@ impl Scripts {
             }
             let (id, mut execution, ran) = self.ready.pop_front_if(|_| *budget_bytes > 0)?;
             let (mut steps, has_run_slowly) = (0, ran.is_some());
+            // A run can forget records, as it does after a move.
+            self.fetched_bytes -= execution.fetched_bytes();
             let next = ran.map(|ran| ran.next).or_else(|| match *budget_bytes < AMPLE_BUDGET_BYTES {
                 true => execution.run_quickly(node, &mut steps),
                 false => Some(execution.run(node, &mut steps)),
             });
+            self.fetched_bytes += execution.fetched_bytes();
             *budget_bytes -= Eval::work_bytes(steps) as isize;
             let Some(next) = next else {
                 self.ready.push_front((id, execution, None));

@@ -116,3 +116,18 @@ fn a_value_that_is_too_large_to_rename_is_given_up_within_a_few_rounds() {
         );
     }
 }
+
+#[test]
+fn a_session_is_idle_again_after_a_script_that_a_move_has_made_forget_its_records() {
+    let (mut memory, mut session) = (Memory::default(), Session::new(1));
+    session.receive(b"SET a 1\r\n");
+    memory.serve(&mut session);
+    session.receive(b"RENAME a b\r\n");
+    let (id, fetch) = session.poll_request(&memory).unwrap();
+    memory.answer(&mut session, id, fetch);
+    memory.moved = Some(skein_data::SlotMap::even(2));
+    memory.serve(&mut session);
+    assert_eq!(session.output(), b"+OK\r\n+OK\r\n");
+    session.consume(session.output().len());
+    assert!(session.is_idle());
+}

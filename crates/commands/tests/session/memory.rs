@@ -22,6 +22,8 @@ pub struct Memory {
     pub wall_lag_ms: u64,
     /// Transactions that touch these shards are refused.
     pub down: BTreeSet<ShardId>,
+    /// The map, once slots have moved.
+    pub moved: Option<SlotMap>,
     pub transactions: u64,
     pub steps: usize,
     pub scripts: ScriptCache,
@@ -109,7 +111,7 @@ fn assert_within_limits(Transaction { steps, token }: &Transaction) {
 impl ScriptHost for Memory {
     fn slot_map(&self) -> &SlotMap {
         static SLOTS: std::sync::LazyLock<SlotMap> = std::sync::LazyLock::new(|| SlotMap::even(3));
-        &SLOTS
+        self.moved.as_ref().unwrap_or(&SLOTS)
     }
 
     fn stored(&self, key: &Key) -> Option<Option<Record>> {
