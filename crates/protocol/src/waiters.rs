@@ -9,7 +9,7 @@ use skein_data::{AwaitedKey, ShardId, SlotMap, WaiterId};
 
 use crate::context::Context;
 use crate::routing::Directory;
-use crate::{Event, Request, Routing, Wait};
+use crate::{Event, Request, Wait};
 
 pub(crate) const RENEWAL_US: u64 = 1_000_000;
 
@@ -92,8 +92,8 @@ impl Waiters {
         if cx.now_us >= self.renewal_us || self.slots.as_ref() != Some(&cx.settings.slots) {
             (self.renewal_us, self.slots) = (cx.now_us + RENEWAL_US, Some(cx.settings.slots.clone()));
             self.repeat(|_| true, cx);
-            // A wait gets no answer, so it cannot show that its leader has fallen silent.
-            self.unsent.keys().for_each(|&shard| directory.ask(shard, Routing::WhoLeads, cx));
+            // Only an empty request is always answered. It shows whether the leader has fallen silent.
+            self.unsent.keys().for_each(|&shard| directory.ask(shard, Request::Await(Vec::new()), cx));
         }
         for (shard, waits) in std::mem::take(&mut self.unsent) {
             let mut bytes = 0;

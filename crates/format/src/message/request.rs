@@ -41,7 +41,7 @@ pub enum Request {
     Ended(Vec<TxnId>),
     /// From a delegate: about the turn at this key of its script with this number.
     Turn(Key, u64, TurnStep),
-    /// From a delegate: about its blocked clients.
+    /// From a delegate: about its blocked clients. An empty one gets an empty [`Ready`](crate::Notice::Ready).
     Await(Vec<Wait>),
     /// From a replica of the same shard, whose changes somebody reads.
     Tick(Tick),

@@ -98,7 +98,7 @@ impl Line {
 impl AwaitedKeys {
     pub fn on_waits(&mut self, from: NodeId, waits: Vec<Wait>, cx: &mut Context) {
         cx.count_steps(waits.len());
-        let mut strays = Vec::new();
+        let (mut strays, is_probe) = (Vec::new(), waits.is_empty());
         for Wait { waiter, key, mut want } in waits {
             // Its node has missed the news of a move. An attempt will find the new owner.
             strays.extend(want.take_if(|_| cx.settings.slots.shard_of(&key) != cx.me.shard).map(|_| waiter));
@@ -116,7 +116,7 @@ impl AwaitedKeys {
             }
             line.ask_for_look(&key, &mut self.to_look_at);
         }
-        if !strays.is_empty() {
+        if is_probe || !strays.is_empty() {
             cx.send(from, Notice::Ready(strays));
         }
     }

@@ -140,7 +140,10 @@ impl Replica {
                 self.directory.hear(from);
                 self.listener.on_polled(*polled, cx);
             }
-            Notice::Ready(waiters) => self.waiters.on_ready(waiters, cx),
+            Notice::Ready(waiters) => {
+                self.directory.hear(from);
+                self.waiters.on_ready(waiters, cx);
+            }
             Notice::Outdated(id) => self.delegate.on_outdated(id, cx),
             Notice::Moved(id, hints) => self.delegate.on_moved(id, &hints, cx),
             Notice::Contended(id, contention) => {
@@ -205,7 +208,10 @@ impl Replica {
 
     fn on_request(&mut self, from: NodeId, request: Request) {
         let cx = &mut self.cx;
-        self.group.on_leader_needed(cx);
+        // Clients that only wait leave a shard idle.
+        if self.scheduler.is_none() || !matches!(request, Request::Await(_)) {
+            self.group.on_leader_needed(cx);
+        }
         self.directory.hear_request(from, cx);
         // A serving leader empties this queue before it next sleeps, and delegates' windows bound the writes
         // in it. They do not bound reads, because a delegate gives those up and sends new ones.
