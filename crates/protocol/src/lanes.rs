@@ -38,6 +38,11 @@ impl<T> Lanes<T> {
         self.is_passing_next = false;
     }
 
+    /// The item of the common lane that has `at` others before it.
+    pub fn peek(&self, at: usize) -> Option<&T> {
+        self.common.get(at)
+    }
+
     pub fn pop(&mut self) -> Option<T> {
         let passes = !self.passing.is_empty() && (self.is_passing_next || self.common.is_empty());
         self.is_passing_next = !passes;

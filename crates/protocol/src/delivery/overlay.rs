@@ -31,6 +31,9 @@ use crate::{Index, PrefetchedView, PreparedPart};
 /// Identifies a row. It is reused after the row is removed.
 pub(super) type RowId = usize;
 
+/// A backlog is served in bursts, so a prefetch holds back this many prunes.
+const FETCH_PRUNES: usize = 4;
+
 #[derive(Clone, Debug)]
 pub(super) struct Overlay {
     rows: DenseSlab<Row>,
@@ -46,8 +49,8 @@ pub(super) struct Overlay {
     applied: Index,
     /// Every write after this block is still here.
     complete_after: Index,
-    /// The applied index of the oldest prefetch that was used since the last `prune`.
-    oldest_fetch: Index,
+    /// For each of the last few prunes, the applied index of the oldest prefetch that has come since. The latest is first.
+    oldest_fetches: [Index; FETCH_PRUNES],
 }
 
 #[derive(Clone, Debug)]
@@ -98,7 +101,7 @@ impl Overlay {
             all_rest_on: 0,
             applied: start,
             complete_after: start,
-            oldest_fetch: start,
+            oldest_fetches: [Index::MAX; FETCH_PRUNES],
         }
     }
 
@@ -266,7 +269,10 @@ impl Overlay {
         }
         self.applied = applied;
         self.by_key.tidy();
-        let needless = std::mem::replace(&mut self.oldest_fetch, Index::MAX).min(applied);
+        let latest = self.oldest_fetches.into_iter().find(|&fetch| fetch < Index::MAX);
+        let needless = latest.unwrap_or(applied).min(applied);
+        self.oldest_fetches.rotate_right(1);
+        self.oldest_fetches[0] = Index::MAX;
         self.flushed.take_if(|index| *index <= needless);
         self.written.iter().take(BATCH).for_each(|&(_, row)| self.warm(row));
         while let Some((index, row)) = self.written.pop_front_if(|(index, _)| *index <= needless) {
@@ -279,7 +285,9 @@ impl Overlay {
     /// A view of the store that uses the part's prefetched records, if they are still valid.
     pub fn shortcut<'a, V>(&mut self, share: &'a PreparedPart, store: &'a V) -> PrefetchedView<'a, V> {
         let fetched = share.fetched().filter(|fetched| fetched.applied >= self.complete_after);
-        self.oldest_fetch = fetched.map_or(Index::MAX, |fetched| fetched.applied).min(self.oldest_fetch);
+        // One that is too old counts too. Otherwise, once a backlog's first were too old, so would all later ones be.
+        self.oldest_fetches[0] =
+            share.fetched().map_or(Index::MAX, |it| it.applied).min(self.oldest_fetches[0]);
         PrefetchedView { part: share, fetched, store }
     }
 
@@ -352,5 +360,39 @@ impl<V: View> View for Layered<'_, V> {
 
     fn prefetch(&self, keys: &mut dyn Iterator<Item = &Key>) {
         self.store.prefetch(keys);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::Records;
+
+    use super::*;
+
+    /// In each block that `has_request`, one comes that was prefetched 50 blocks before. Returns the blocks in which that was too old.
+    fn blocks_with_useless_prefetches(has_request: impl Fn(Index) -> bool) -> Vec<Index> {
+        let (mut overlay, store, mut useless) = (Overlay::new(0, 0), Records::new(), Vec::new());
+        for index in 1..500 {
+            let part = PreparedPart::from(Part::default());
+            part.fetch(Index::saturating_sub(index, 50), |_| Some(None));
+            if has_request(index) && overlay.shortcut(&part, &store).fetched.is_none() {
+                useless.push(index);
+            }
+            overlay.write(index, vec![(Key::data(index.to_string()), None)], false);
+            overlay.prune(index);
+            assert!(overlay.written.len() <= 50 + FETCH_PRUNES);
+        }
+        useless
+    }
+
+    #[test]
+    fn a_backlog_that_is_served_in_bursts_keeps_its_prefetches() {
+        assert_eq!(blocks_with_useless_prefetches(|index| index % 3 == 1), []);
+    }
+
+    #[test]
+    fn a_backlog_regains_its_prefetches_after_a_long_pause() {
+        let useless = blocks_with_useless_prefetches(|index| !(100..200).contains(&index));
+        assert_eq!(useless, Vec::from_iter(200..249));
     }
 }

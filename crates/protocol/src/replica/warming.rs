@@ -9,9 +9,10 @@ use smallvec::SmallVec;
 use super::{Input, Replica};
 use crate::delegate::Delegate;
 use crate::delivery::Scheduler;
+use crate::lanes::Lanes;
 use crate::learner::{Learned, Learner};
 use crate::warming::{BATCH, warm_shared};
-use crate::{Message, NodeId, TxnId};
+use crate::{Message, NodeId, Prepared, Request, TURN_REQUESTS, TxnId};
 
 impl Replica {
     pub(super) fn warm_inbox(&self) -> usize {
@@ -46,6 +47,31 @@ impl Replica {
             }
         }
         self.delegate.warm(answered.into_iter());
+    }
+}
+
+/// A backlog has left the cache since it arrived. Each call takes a few of its parts one pointer deeper.
+#[inline]
+pub(super) fn warm_backlog(queue: &Lanes<(NodeId, Request)>, scheduler: &Scheduler) {
+    if queue.len() <= TURN_REQUESTS {
+        return;
+    }
+    for depth in 0..Prepared::DEPTHS {
+        if let Some((_, Request::Part { part, .. } | Request::Read(_, part))) =
+            queue.peek(Prepared::DEPTHS - 1 - depth)
+        {
+            match depth {
+                0 => warm_shared(part),
+                1 => part.warm_contents(Warm::ToRead),
+                2 => scheduler.warm_arrival(part),
+                _ => {}
+            }
+            if let Some(depth) = depth.checked_sub(1)
+                && let Some(program) = part.program()
+            {
+                Warm::ToRead.program(program, depth);
+            }
+        }
     }
 }
 

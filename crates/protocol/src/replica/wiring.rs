@@ -2,7 +2,7 @@
 
 use skein_data::View;
 
-use super::warming::warm_learned;
+use super::warming::{warm_backlog, warm_learned};
 use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
@@ -301,6 +301,7 @@ impl Replica {
                 while scheduler.takes_requests(env.cx)
                     && let Some((from, request)) = leader_queue.pop()
                 {
+                    warm_backlog(leader_queue, scheduler);
                     scheduler.receive(from, request, store, &mut env);
                 }
                 while scheduler.takes_requests(env.cx)
