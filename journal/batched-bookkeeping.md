@@ -57,3 +57,22 @@ after the windows, and run the same functions in the scheduler. Whatever has no 
 | Committed of 200,000 offered, 8 × 3 on a quiet machine, 9 s | 160,100, 169,200, 170,400 | 171,400, 172,600, 173,500 |
 
 In the first two rows, "before" is the same binary with the path switched off. **The ceiling rose by only 2%.**
+
+## Three more ways to raise it, which did not
+
+When saturated, that loop is 85 to 92% busy and the other leaders' about 70%, and a fifth of the machine is idle. I guessed that a turn's fixed costs or the limit on requests in flight held it back.
+[A patch](patches/courier.patch) has switches for both, and a **courier**: a thread that encodes and sends a long turn's messages during the next.
+
+Bookings a second, of 200,000 offered at 8 × 3 for 9 s, with clean audits. These are the nine runs in which the host withheld under 1 s. In nine others it withheld 94 to 137 s from each three, and they ranged from 112,000 to 162,000.
+
+| Requests in a turn | In flight | Courier after turns of | Committed |
+| --- | --- | --- | --- |
+| 128 | 2,048 | never | 168,400 |
+| 128 | 2,048 | 0.5 ms | 168,900 |
+| 384 | 2,048 | never | 169,300 |
+| 128 | 6,144 | never | 168,100, 172,600 |
+| 384 | 6,144 | never | 170,800, 168,000 |
+| 384 | 6,144 | 1 ms | 172,500, 172,000 |
+
+None is clearly above the noise, so none was kept. **Why taking work from that loop gains so little is not known.** My profiles are of a crowded machine below saturation, and the next step is one of a quiet machine at saturation.
+One lead: at 2 × 3 under overload, a tenth of the loop went on reading the store for other shards' parts, which no frontend does for it.

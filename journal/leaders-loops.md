@@ -68,6 +68,8 @@ busiest loop was 63 to 65% busy before the warming and the allocator's change, a
 
 ## Not built
 
+The first and the last [have been since](batched-bookkeeping.md).
+
 - **One multicast for a turn's bookings with the same destinations.** Its members would share their locks' lifetime and their abandonment. It saves only
   the messages and the learner, which were about a fifth of the instructions (estimated), and nothing at 60 shards, where such a batch has one member.
 - **Forgetting by a watermark.** A shard could answer with its table's highest timestamp and its open transactions, in place of a list of ended ones. I

@@ -35,3 +35,16 @@ A second effect showed in the simulator. A queue that is served in order and is 
 One run of 8 × 3 at 90d3c95d, at 110,000 a second with 10 s of 220,000. In the surge 168,000 committed a second, as many as in a separate run of 6 s at 200,000. The p99 was back within 50 ms 0.1 s after it.
 
 **Scripts are still served worse.** One shard at 50,000 a second, beside compilers, committed 55,000 during its surge and was not back within the bound 6 s later. Its frontends were the busiest threads, and they run a script before its queue can refuse it.
+
+## Scripts
+
+That blamed the frontends, but a profile of such a surge showed the event loop reading the store, because [the backlog had lost its prefetched records](bugs/backlog-loses-its-prefetches.md).
+These are 1 × 3 with 10 s of twice the rate, each pair once and at the same time, on a machine with a load of 140.
+
+| Usual rate | Commits a second in the surge, before and after the fix | Back within the bound |
+| --- | --- | --- |
+| 40,000 | 28,800 to 44,500 | Not in 6 s; now after 0.9 s |
+| 50,000 | 34,300 to 46,500 | Not in 6 s, either way |
+
+So a rate above what a backlog is served at still does not recover. A script that has waited 0.7 s has often missed a change of fare, and running it again took a tenth of the loop.
+Shedding scripts early, as reads are, was not built. It would have to refuse them before their frontend runs them, or the resends would use up the frontends.
