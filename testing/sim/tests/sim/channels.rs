@@ -164,3 +164,19 @@ fn a_subscription_on_a_dead_shard_is_refused() -> TestResult {
     )?;
     ensure(stage.texts(served) == ["*3 $9 subscribe $1 c :1"], stage.texts(served))
 }
+
+#[test]
+fn newcomers_whose_polls_cross_an_answer_make_no_message_come_twice() -> TestResult {
+    let mut stage = Stage::new()?;
+    stage.cluster = TestCluster::with_delay(settings(3), 5_000)?;
+    let (subscriber, publisher) = (stage.call("s2b", "SUBSCRIBE b")?, stage.open("s0a", "PUBLISH b 0")?);
+    for number in 1..15 {
+        stage.sessions.send(publisher, &format!("PUBLISH b {number}\r\n"));
+        stage.run(number * 2_000)?;
+        stage.open("s2b", "SUBSCRIBE b")?;
+        stage.run(100_000)?;
+    }
+    stage.run(500_000)?;
+    let heard = stage.messages(subscriber, "b");
+    ensure(heard == Vec::from_iter((0..15).map(|number| number.to_string())), heard)
+}
