@@ -122,6 +122,7 @@ impl DataDir {
         memory_bytes: u64,
         on_checkpoint: impl Fn(Result<u64, Error>) + Send + Sync + 'static,
     ) -> Result<Loaded, Error> {
+        Identity::upgrade(&self.path, &self.owner)?;
         files::sync_found(&self.path.join(IDENTITY))?;
         // The folder's name may be as new as its files. But the node need not have the right to open what is above it.
         drop(files::sync_folder(&self.path.join("..")));

@@ -1,7 +1,7 @@
 //! The file `identity`, which says in plain text whose a folder is.
 //!
 //! [`format()`] writes one that has only a folder id. The first node to open the folder replaces it by one that names the node,
-//! and that is never changed.
+//! and of that only the format is ever changed.
 
 use std::io;
 use std::path::Path;
@@ -11,7 +11,7 @@ use skein_format::FolderId;
 
 use crate::error::{At, Error};
 use crate::files;
-use crate::label::{FORMAT, Owner};
+use crate::label::{FORMAT, OLDEST_FORMAT, Owner};
 
 /// The name of the file that says whose a folder is.
 pub const IDENTITY: &str = "identity";
@@ -37,6 +37,14 @@ impl Identity {
         files::replace(folder, IDENTITY, text.as_bytes())
     }
 
+    /// Shuts earlier releases out of a folder that has been [checked](Self::check). This must come before anything else is written there.
+    pub fn upgrade(folder: &Path, owner: &Owner) -> Result<(), Error> {
+        match Self::read(folder)? {
+            Some(old) if old.field("format") != Ok(&FORMAT.to_string()) => Self::write(folder, owner),
+            _ => Ok(()),
+        }
+    }
+
     fn field(&self, name: &str) -> Result<&str, String> {
         let value = self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
         value.ok_or_else(|| format!("its `{IDENTITY}` file names no {name}; {START_AFRESH}"))
@@ -50,9 +58,9 @@ impl Identity {
     /// Fails unless the folder is this node's, in a format that it reads.
     pub fn check(&self, owner: &Owner) -> Result<(), String> {
         let format = self.field("format")?;
-        if format != FORMAT.to_string() {
+        if !format.parse().is_ok_and(|format| (OLDEST_FORMAT..=FORMAT).contains(&format)) {
             return Err(format!(
-                "it is in format {format}, and this version of Skein reads format {FORMAT}; \
+                "it is in format {format}, and this version of Skein reads formats {OLDEST_FORMAT} to {FORMAT}; \
                  run the version that wrote it; only if its shard serves with this version, move the folder aside to rebuild the node \
                  from its peers"
             ));

@@ -25,8 +25,12 @@ use skein_format::{Origin, Position, Stored};
 
 use crate::Error;
 
-/// The version of everything in the folder, and of snapshots.
-pub(crate) const FORMAT: u32 = 10;
+/// The version of everything in the folder, and of snapshots. It must rise if the last release could not read all that this one writes,
+/// for that would take it for damage.
+pub(crate) const FORMAT: u32 = 11;
+
+/// Folders from this version on are read as they are.
+pub(crate) const OLDEST_FORMAT: u32 = 10;
 
 /// The node that a folder belongs to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

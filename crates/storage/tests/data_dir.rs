@@ -52,6 +52,23 @@ fn only_its_owner_may_use_a_folder() {
     assert!(refusal(&path, "c1", "s0a").contains("no `identity`"));
 }
 
+/// Version 0.1.0 opens any folder of format 10, and quarantines a log that it cannot read.
+#[test]
+fn a_folder_of_the_first_release_is_closed_to_that_once_it_is_loaded() {
+    let folder = TempDir::new().unwrap();
+    let identity = folder.path().join("identity");
+    let text = |format: u32| format!("format {format}\ncluster c1\nshard 0\nnode s0a\n");
+    save_base(&open(folder.path()), 0);
+    assert_eq!(fs::read_to_string(&identity).unwrap(), text(11));
+    for (format, node, why) in [(9, "s0a", "format 9"), (12, "s0a", "format 12"), (10, "s0b", "not s0b")] {
+        fs::write(&identity, text(format)).unwrap();
+        assert!(refusal(folder.path(), "c1", node).contains(why));
+        assert_eq!(fs::read_to_string(&identity).unwrap(), text(format));
+    }
+    assert_eq!(load(&open(folder.path())).unwrap().stored.hard.clock, 7);
+    assert_eq!(fs::read_to_string(&identity).unwrap(), text(11));
+}
+
 #[test]
 fn a_folder_with_other_files_is_not_claimed() {
     for name in ["draft/timetable", "reserve", "rebuild", ".profile", "time.note"] {
