@@ -41,6 +41,8 @@ A few words come up everywhere:
 - [Replacing a server](replacing-a-server.md)
 - [Moving slots](moving-slots.md)
 - [The change feed](change-feed.md)
+- [Adding and removing shards](roster.md)
+- [Rebalancing](rebalancing.md)
 - [Replacing a server that is alive](learners.md)
 - [A node that runs twice](epochs.md)
 - [Restarting one of five while another is down](five-replicas.md)

@@ -75,6 +75,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [The resend of a refused block ran without its WATCH](tryagain-drops-watch.md)
 - [The resend of a block after NOSCRIPT ran without its WATCH](noscript-drops-watch.md)
 - [The rest of a replayed block ran without its ONCE and REQUIRE](rest-of-a-block-runs-without-its-guards.md)
+- [A watch missed a flush from before its key's shard was added](watch-misses-a-flush-before-an-added-shard.md)
 - [`WATCH` missed a key that was created and deleted again](watch-misses-a-key-that-came-and-went.md)
 - [A `WATCH` on a lost write could pass for another write after an unsafe recovery](watch-passes-after-an-unsafe-recovery.md)
 - [A long `WATCH` could miss a key that came and went after an unsafe recovery](long-watch-passes-after-a-restore.md)
@@ -164,6 +165,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [A successor took the ports of a shard that was being added](successor-takes-an-added-shards-ports.md)
 - [Promotions from different folders could retire a whole shard](successors-retire-whole-shard.md)
 - [A fill that was cut short outdates a disk that has served since](unfinished-fill-outdates-a-sound-disk.md)
 - [A folder from before a restore shuts out the servers that its history had replaced](abandoned-folder-spreads-its-replacements.md)

@@ -9,13 +9,14 @@ use std::io::{Read, Seek, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use skein_config::{Config, ShardConfig};
+use skein_config::{Address, Config, ShardConfig};
 use skein_data::{RosterChange, ShardId};
 
 use crate::error::Context;
 use crate::{Authority, Error, RemoteCluster, addresses, folder, issue_certificate};
 
-/// It is locked while a command adds shards. From the proposal until the end it has their numbers, for a command that resumes.
+/// It is locked while a command adds shards. From the proposal until the end it has their numbers, for a command that resumes,
+/// and then a line for each of their addresses.
 const NOTE: &str = "adding-shards";
 
 /// One command's turn to add shards from a folder.
@@ -43,8 +44,11 @@ impl Growth {
             return Err(Error::NotResized("no node answers, and the cluster must be running".to_owned()));
         }
         let next = cluster.config.shards.len();
-        let noted =
-            text.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+        let noted = text
+            .lines()
+            .next()
+            .and_then(|line| line.split_once(".."))
+            .and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
         let is_left = |noted: &Range<usize>| {
             cluster.config.shards.get(noted.clone()).is_some_and(|it| it.iter().all(|it| !it.removed))
         };
@@ -80,7 +84,19 @@ impl Growth {
         planned.validate()?;
         let ids = self.begun.start..planned.shards.len();
         let (first, new) = (ids.start as ShardId, &planned.shards[ids.clone()]);
-        self.write_note(&format!("{ids:?}"))?;
+        let taken = Vec::from_iter(
+            new.iter().flat_map(|it| &it.nodes).flat_map(|it| it.addresses()).map(|(_, it)| it),
+        );
+        folder::edit(&self.dir.clone(), |config| {
+            let mut others =
+                config.servers().filter(|(place, _)| place.shard < first).flat_map(|(_, it)| it.addresses());
+            if others.any(|(_, address)| taken.contains(&address)) {
+                return Err(Error::NotResized("`skein replace` has just taken the same ports".to_owned()));
+            }
+            self.write_note(
+                &taken.iter().fold(format!("{ids:?}"), |text, address| format!("{text}\n{address}")),
+            )
+        })?;
         self.cluster.resize(&RosterChange::Add(first, new.iter().map(ShardConfig::describe).collect()))?;
         let live = &self.cluster.config;
         let has_won = live
@@ -113,6 +129,13 @@ impl Growth {
             .and_then(|()| note.sync_all())
             .while_trying_to("write", &self.dir.join(NOTE))
     }
+}
+
+/// The first port on `host` after those of an addition that may have committed, although the config in `dir` does not have it yet.
+pub(crate) fn next_unreserved_port(dir: &Path, host: &str) -> Option<u16> {
+    let note = std::fs::read_to_string(dir.join(NOTE)).ok()?;
+    let reserved = note.lines().skip(1).filter_map(|line| line.parse::<Address>().ok());
+    reserved.filter(|address| address.host == host).map(|address| address.port.saturating_add(1)).max()
 }
 
 /// Gives the config in `dir` the list of shards that `live` has, and returns it.

@@ -50,15 +50,17 @@ pub fn add_successor(
                 learner: learner.id.clone(),
             });
         }
+        let unreserved = crate::growth::next_unreserved_port(dir, host);
         let servers = || config.servers().map(|(_, node)| node);
-        let first = port.or(addresses::next_port(servers(), host)).unwrap_or(old.client.port);
+        let first = port.or(addresses::next_port(servers(), host).max(unreserved)).unwrap_or(old.client.port);
         let generation = next_generation(old.generation);
         let mut node = NodeConfig {
             generation,
             zone: zone.clone(),
             ..addresses::node(next_id(old, generation), host, first, 0)?
         };
-        node.cluster_port = old.cluster_port.and(addresses::next_port(servers().chain([&node]), host));
+        node.cluster_port =
+            old.cluster_port.and(addresses::next_port(servers().chain([&node]), host).max(unreserved));
         match start {
             Start::AsLearner => {
                 config.learners.push(LearnerConfig { replaces: id.to_owned(), node: node.clone() })

@@ -79,7 +79,10 @@ impl MapStore for Records {
         let write = |((_, key), record): ((_, &Key), &Record)| {
             (key.clone(), export.has_records.then(|| record.clone()))
         };
-        let Ok(exported) = export.collect::<Infallible>(rows.into_iter().map(write).map(Ok));
+        let Ok(exported) = export.collect::<Infallible>(
+            rows.into_iter().map(write).map(Ok),
+            View::get(self, &Key::all().deletion()),
+        );
         exported
     }
 

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use skein_cluster::{ClusterStatus, LocalCluster, Ports, ShardStatus, Spec};
 
 use crate::error::{Error, Halt, LIVENESS_TIMEOUT, TICK};
-use crate::nemesis::{MAX_REPLACEMENTS, Nemesis};
+use crate::nemesis::{MAX_ADDITIONS, MAX_REPLACEMENTS, Nemesis, OPERATOR, Resizer};
 use crate::report::RoundReport;
 use crate::scenario::{ScenarioLog, Scenarios};
 use crate::{Load, Stats, Violation, checker, evidence, timeline};
@@ -30,6 +30,8 @@ pub struct Round {
     pub duration: Duration,
     /// Decides the clients' and the nemesis's draws. Real processes never repeat their timing, though.
     pub seed: u64,
+    /// Whether shards are added and removed, and slots moved. The scenarios are then left out, since they need each shard's own keys.
+    pub resizes: bool,
 }
 
 /// How far a round has come.
@@ -47,7 +49,8 @@ impl Round {
     /// Runs the round. If it finds a violation, it leaves its evidence in `dir`. `progress` is called
     /// often, and can interrupt the round by returning false.
     pub fn run(&self, mut progress: impl FnMut(Progress) -> bool) -> Result<RoundReport, Error> {
-        let nodes = usize::from(self.spec.shards.unwrap_or(3)) * usize::from(self.spec.replicas.unwrap_or(3));
+        let shards = usize::from(self.spec.shards.unwrap_or(3)) + usize::from(self.resizes) * MAX_ADDITIONS;
+        let nodes = shards * usize::from(self.spec.replicas.unwrap_or(3));
         let ports = Ports::reserve(nodes + MAX_REPLACEMENTS)?;
         let spec = Spec { port: self.spec.port.or(Some(ports.first())), ..self.spec.clone() };
         let cluster = LocalCluster::create(self.dir.join("cluster"), &spec)?.with_program(&self.program);
@@ -57,7 +60,8 @@ impl Round {
         let mut rng = Rng::with_seed(self.seed);
         let load = Load::start(cluster.config(), rng.u64(..));
         let clock = load.clock();
-        let nemesis = Nemesis::new(&cluster, &clock, rng, self.dir.join("old-disks"));
+        let mut nemesis = Nemesis::new(&cluster, &clock, rng, self.dir.join("old-disks"));
+        nemesis.resizer = self.resizes.then(|| Resizer::new(self.program.clone(), self.seed));
         let mut running = RunningRound {
             load,
             nemesis,
@@ -68,23 +72,29 @@ impl Round {
         let stuck = running.run(self);
         let operations = running.load.stop();
         let mut ids: Vec<_> = running.nemesis.predecessors().map(str::to_owned).collect();
-        let Nemesis { cluster: latest, fault_log, crashes: mut violations, .. } = running.nemesis;
+        let Nemesis { cluster: latest, fault_log, crashes: mut violations, resizer, .. } = running.nemesis;
         match stuck {
             Ok(()) => {}
             Err(Halt::Interrupted) => return Err(skein_cluster::Error::Interrupted.into()),
             Err(Halt::Failed(error)) => violations.push(Violation::new("cut short", error.to_string())),
             Err(Halt::Stuck(what)) => violations.push(Violation::new("stuck", what)),
         }
+        let commands = resizer.map(|resizer| resizer.done.clone()).unwrap_or_default();
         let last_status = latest.status()?;
         drop(guard);
 
-        ids.extend(latest.config().nodes().map(|(_, node)| node.id.clone()));
+        ids.extend(latest.config().shards.iter().flat_map(|shard| &shard.nodes).map(|node| node.id.clone()));
+        ids.extend(self.resizes.then(|| OPERATOR.to_owned()));
         for id in ids {
             let log = std::fs::read(cluster.log_path(&id))?;
             violations.extend(checker::check_log(&id, &String::from_utf8_lossy(&log), &fault_log));
         }
         violations.extend(checker::check(&operations));
-        let stats = Stats { lost_majorities: running.lost_majorities, ..Stats::of(&operations, &fault_log) };
+        let stats = Stats {
+            lost_majorities: running.lost_majorities,
+            commands,
+            ..Stats::of(&operations, &fault_log)
+        };
         if stats.committed == 0 {
             violations.push(Violation::new("stuck", "nothing committed, so nothing was tested".to_owned()));
         }
@@ -110,7 +120,7 @@ struct RunningRound<'a> {
 impl RunningRound<'_> {
     fn run(&mut self, round: &Round) -> Result<(), Halt> {
         self.run_nemesis(round.duration / 2)?;
-        if self.nemesis.crashes.is_empty() {
+        if self.nemesis.crashes.is_empty() && !round.resizes {
             self.scenarios(round.duration / 4, round.seed, &round.dir.join("aside"))?;
         }
         self.run_nemesis(round.duration)?;
@@ -164,6 +174,8 @@ impl RunningRound<'_> {
     fn liveness_phase(&mut self) -> Result<(), Halt> {
         self.nemesis.heal_all()?;
         self.wait_for("every node to take part again", |_, status| status.is_healthy())?;
+        self.wait_for("the operator's last command", |running, _| !running.nemesis.is_resizing())?;
+        self.load.follow(self.nemesis.cluster.config());
         self.wait_for("every replaced node to end", |running, _| {
             running.nemesis.predecessors().all(|id| running.nemesis.cluster.pid(id).is_none())
         })?;
@@ -207,6 +219,7 @@ impl RunningRound<'_> {
         let started = Instant::now();
         loop {
             self.nemesis.revive()?;
+            self.nemesis.resize(false)?;
             let status = self.nemesis.cluster.status()?;
             if done(self, &status) {
                 return Ok(status);

@@ -13,6 +13,8 @@ pub struct Stats {
     pub faults: BTreeMap<FaultKind, usize>,
     /// How often a shard had lost most of its disks.
     pub lost_majorities: usize,
+    /// The commands that have changed the shards or their slots.
+    pub commands: Vec<&'static str>,
     /// Transactions that committed.
     pub committed: usize,
     /// Transactions that were declined, met a conflict, or were closed by `OUTCOME`.
@@ -61,6 +63,7 @@ impl Stats {
             *self.faults.entry(*kind).or_default() += count;
         }
         self.lost_majorities += other.lost_majorities;
+        self.commands.extend(&other.commands);
         self.committed += other.committed;
         self.rejected += other.rejected;
         self.reads += other.reads;
@@ -72,10 +75,29 @@ impl Stats {
 
 impl std::fmt::Display for Stats {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { faults, lost_majorities, committed, rejected, reads, resolved, scripts, refusals } = self;
+        let Self {
+            faults,
+            lost_majorities,
+            commands,
+            committed,
+            rejected,
+            reads,
+            resolved,
+            scripts,
+            refusals,
+        } = self;
         let kinds: Vec<_> = faults.iter().map(|(kind, count)| format!("{count} {}", kind.name())).collect();
         writeln!(f, "{} faults: {}.", faults.values().sum::<usize>(), kinds.join(", "))?;
-        writeln!(f, "A shard had lost most of its disks {lost_majorities} times.")?;
+        if commands.is_empty() {
+            writeln!(f, "A shard had lost most of its disks {lost_majorities} times.")?;
+        } else {
+            let counted = |name| format!("{} {name}", commands.iter().filter(|other| *other == name).count());
+            writeln!(
+                f,
+                "Commands: {}.",
+                Vec::from_iter(BTreeSet::from_iter(commands).into_iter().map(counted)).join(", ")
+            )?;
+        }
         write!(
             f,
             "{committed} commits, {rejected} declines or conflicts, {reads} reads, among them {scripts} scripts; \

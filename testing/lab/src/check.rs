@@ -40,6 +40,9 @@ pub struct Args {
     /// Which transactions wait for one another [default: conflict-aware]
     #[arg(long, value_parser = delivery_parser())]
     delivery: Option<Order>,
+    /// Add and remove shards, move slots and rebalance meanwhile, in place of the scripted faults
+    #[arg(long)]
+    resize: bool,
     /// Where to draw the last round's timeline of faults and waits
     #[arg(long, value_name = "FILE.html", default_value = "skein-check.html")]
     report: PathBuf,
@@ -65,6 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             spec: spec.clone(),
             duration: args.duration / rounds,
             seed,
+            resizes: args.resize,
         };
         say!("Round {} of {rounds}: {} × {} nodes, seed {seed}.", number + 1, args.shards, args.replicas);
         let findings = run_round(&round, &interrupt)?;

@@ -41,6 +41,9 @@ pub struct Args {
     /// Play only the runs that also move slots. The seeds then count those
     #[arg(long, conflicts_with_all = ["load", "sessions"])]
     moves: bool,
+    /// Play runs that also add a shard and remove one. The seeds then count those
+    #[arg(long, conflicts_with_all = ["load", "sessions", "moves"])]
+    resize: bool,
     /// Print all that happens under --seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
@@ -79,7 +82,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     fn true_seed(&self, seed: u64) -> u64 {
-        if self.moves { skein_sim::seed_with_moves(seed) } else { seed }
+        if self.moves {
+            skein_sim::seed_with_moves(seed)
+        } else if self.resize {
+            skein_sim::seed_with_resizing(seed)
+        } else {
+            seed
+        }
     }
 }
 
@@ -150,6 +159,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
         None => [
             (args.lifetimes, "--lifetimes "),
             (args.moves, "--moves "),
+            (args.resize, "--resize "),
             (storage, "--storage "),
             (args.sessions, "--sessions "),
             (args.queues, "--queues "),

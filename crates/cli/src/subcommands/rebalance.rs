@@ -28,10 +28,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut cluster = args.target.find()?.remote().clone();
-    let status = if args.dry_run { cluster.refresh(ClusterStatus::TIMEOUT)? } else { at_rest(&mut cluster)? };
-    if let Some(shard) = status.shards.iter().find(|shard| !shard.is_serving() && !shard.is_leaving) {
-        return Err(skein_cluster::Error::ShardUnavailable(shard.id).into());
+    if !args.dry_run {
+        wait_for_rest(&mut cluster)?;
     }
+    let status = cluster.wait_until_serving()?;
     let usage = cluster.usage(&status)?;
     let plan = usage.rebalance();
     say!("{}", overview(&usage, &plan));
@@ -70,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Waits for the pieces that an interrupted command has left under way. Fails if any other begins, since two plans would undo each other.
-fn at_rest(cluster: &mut RemoteCluster) -> anyhow::Result<ClusterStatus> {
+fn wait_for_rest(cluster: &mut RemoteCluster) -> anyhow::Result<()> {
     let moves = |status: &ClusterStatus| {
         Vec::from_iter(status.shards.iter().filter_map(ShardStatus::moving).map(|it| it.id))
     };
@@ -90,7 +90,7 @@ fn at_rest(cluster: &mut RemoteCluster) -> anyhow::Result<ClusterStatus> {
             seen_at = Instant::now();
         }
     }
-    Ok(status)
+    Ok(())
 }
 
 fn overview(usage: &Usage, plan: &[Transfer]) -> String {

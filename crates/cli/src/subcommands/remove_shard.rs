@@ -26,7 +26,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (target, id) = (args.target.find()?, args.shard);
     let mut cluster = target.remote().clone();
-    let status = cluster.refresh(ClusterStatus::TIMEOUT)?;
+    let status = cluster.wait_until_serving()?;
     let listed =
         cluster.config.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
     let nodes = Vec::from_iter(listed.nodes.iter().map(|node| node.id.clone())).join(", ");
@@ -54,14 +54,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn drain(cluster: &RemoteCluster, status: &ClusterStatus, id: ShardId, pace: Pace) -> anyhow::Result<()> {
-    let mut others = status.shards.iter().filter(|shard| shard.id != id && !shard.is_leaving).peekable();
+    let mut others = status.shards.iter().filter(|shard| shard.id != id && !shard.is_leaving);
     ensure!(
-        others.peek().is_some(),
+        others.next().is_some(),
         "shard {id} is the only one, and its slots could go nowhere; add another first"
     );
-    if let Some(down) = others.find(|shard| !shard.is_serving()) {
-        return Err(skein_cluster::Error::ShardUnavailable(down.id).into());
-    }
     if !status.shards[id.into()].slots.is_empty() {
         carry_out(cluster, cluster.usage(status)?.drain(id), pace)?;
     }

@@ -240,3 +240,18 @@ fn rebalancing_fills_a_new_shard_once_and_names_a_hot_tag() {
     });
     assert_eq!(cluster.slots(), before);
 }
+
+#[test]
+fn a_successor_does_not_take_the_ports_of_a_shard_that_is_being_added() {
+    let cluster = Cluster::start(1);
+    ["s0b", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    let mut adding = skein(cluster.local.dir(), "add-shard").spawn().unwrap();
+    eventually("its plan", || {
+        fs::read(cluster.local.dir().join("adding-shards")).is_ok_and(|it| !it.is_empty())
+    });
+    let host = skein_cluster::Host { name: "127.0.0.1".into(), zone: None };
+    skein_cluster::add_successor(cluster.local.dir(), "s0c", &host, None, skein_cluster::Start::AsLearner)
+        .unwrap();
+    ["s0b", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    assert!(adding.wait().unwrap().success());
+}

@@ -139,6 +139,12 @@ impl LocalCluster {
         Self { program: program.into(), ..self }
     }
 
+    /// A handle that knows the nodes of this config, and no others.
+    pub fn with_config(mut self, config: Config) -> Self {
+        self.remote.config = config;
+        self
+    }
+
     /// The cluster's folder.
     pub fn dir(&self) -> &Path {
         &self.dir

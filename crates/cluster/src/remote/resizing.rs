@@ -13,6 +13,19 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl RemoteCluster {
+    /// Waits out failovers, until every shard that is not leaving serves. It brings this handle up to date.
+    pub fn wait_until_serving(&mut self) -> Result<ClusterStatus, Error> {
+        let began = Instant::now();
+        loop {
+            let status = self.refresh(ClusterStatus::TIMEOUT)?;
+            match status.shards.iter().find(|shard| !shard.is_serving() && !shard.is_leaving) {
+                None => return Ok(status),
+                Some(down) if began.elapsed() > PATIENCE => return Err(Error::ShardUnavailable(down.id)),
+                Some(_) => std::thread::sleep(PAUSE),
+            }
+        }
+    }
+
     /// Proposes `change` until the list of shards has gone past it, and brings this handle up to date. An addition may have lost to
     /// another, which the config then shows. After an error the change may still commit.
     pub fn resize(&mut self, change: &RosterChange) -> Result<(), Error> {

@@ -107,6 +107,8 @@ pub enum ControlOp {
     /// At `handover.to`: stores rows of the moment that it is being filled with, and outputs its counter. Their deadlines are Unix times. A
     /// moment has one record for each key, so any fill may be repeated. Keys must come no later than their pages.
     Fill(Moment, Rows),
+    /// At the target, unless it has slots: records the last flush, which watches need. A shard that has been added since has not had it.
+    LastFlush(MoveId, Timestamp),
 }
 
 impl Control {
@@ -157,7 +159,7 @@ impl Control {
         match self.action {
             ControlOp::Begin | ControlOp::Flip { .. } => vec![from, to],
             ControlOp::AdoptRoster(_) => vec![from],
-            ControlOp::Load { .. } => vec![to],
+            ControlOp::Load { .. } | ControlOp::LastFlush(..) => vec![to],
             ControlOp::Mark(ref shards) | ControlOp::Resize(_, ref shards) => shards.clone(),
             ControlOp::Restore { ref shards, .. } => shards.clone(),
             ControlOp::Fill(..) => vec![to],

@@ -109,6 +109,8 @@ pub struct Exported {
     pub rows: Rows,
     /// The last of them, unless no more follow.
     pub last: Option<Key>,
+    /// The deletion record of the last flush, which belongs to no slot.
+    pub last_flush: Option<Record>,
 }
 
 impl Export {
@@ -116,15 +118,16 @@ impl Export {
     pub fn collect<E>(
         &self,
         rows: impl Iterator<Item = Result<(Key, Option<Record>), E>>,
+        last_flush: Option<Record>,
     ) -> Result<Exported, E> {
         let mut builder = RowsBuilder::default();
         for row in rows {
             let (key, record) = row?;
             builder.push(&key, record.as_ref());
             if builder.bytes() >= self.enough_bytes {
-                return Ok(Exported { rows: builder.finish(), last: Some(key) });
+                return Ok(Exported { rows: builder.finish(), last: Some(key), last_flush });
             }
         }
-        Ok(Exported { rows: builder.finish(), last: None })
+        Ok(Exported { rows: builder.finish(), last: None, last_flush })
     }
 }

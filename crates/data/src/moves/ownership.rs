@@ -190,6 +190,7 @@ impl Ownership {
                 }
                 moving => moving.is_some(),
             },
+            ControlOp::LastFlush(id, _) => named(id).is_some() && self.map.slots(self.shard).next().is_none(),
             ControlOp::Seal(id) => named(id).is_some(),
             ControlOp::Flip { id, .. } if is_source => named(id).is_some_and(|moving| moving.is_sealed),
             ControlOp::Flip { id, chunks, not_before_ms, .. } => match named(id) {
@@ -227,6 +228,7 @@ impl Ownership {
                 }
                 self.learn(&[SlotRange { first, last, owner: to, epoch: timestamp }]);
             }
+            ControlOp::LastFlush(..) => {}
             ControlOp::Cancel(..) => self.end_move(),
             ControlOp::Mark(_) => {}
             ControlOp::Resize(ref next, _) | ControlOp::AdoptRoster(ref next) => {

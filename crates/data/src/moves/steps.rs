@@ -27,6 +27,9 @@ impl Control {
 
     /// What it writes if it commits. The dates of loaded rows become those of this shard.
     pub(crate) fn writes(&self, window: TokenWindow) -> Vec<Write> {
+        if let ControlOp::LastFlush(_, timestamp) = self.action {
+            return crate::deletion::records(&[(Key::all(), None)], timestamp, window.period);
+        }
         let mut writes = self.rows().map(Rows::unpack).unwrap_or_default();
         let shift_ms = match self.action {
             ControlOp::Load { shift_ms, .. } => shift_ms,

@@ -250,9 +250,11 @@ impl Overlay {
     pub fn reload(&mut self, slots: RangeInclusive<u16>, index: Index) {
         self.complete_after = self.complete_after.max(index);
         self.flushed.take_if(|flushed| *flushed <= index);
-        for row in
-            self.rows.iter_mut().filter(|row| row.key.moves_with().is_some_and(|slot| slots.contains(&slot)))
-        {
+        // The record of the last flush may have come along, unless the overlay has a write that the store lacks.
+        let flush = (self.last_written() <= index).then(|| Key::all().deletion());
+        let has_come =
+            |key: &Key| key.moves_with().map_or(Some(key) == flush.as_ref(), |slot| slots.contains(&slot));
+        for row in self.rows.iter_mut().filter(|row| has_come(&row.key)) {
             row.record = OnceCell::new();
         }
     }

@@ -248,6 +248,7 @@ impl Scheduler {
                 slots.last_begun = timestamp.counter;
                 slots.changes = Some(Changes::new(control.handover.slots(), index));
             }
+            ControlOp::LastFlush(..) => slots.bypassed = index,
             ControlOp::Seal(_) => cx.mark(Mark::SlotsSealed),
             ControlOp::Cancel(..) => cx.mark(Mark::MoveCancelled),
             ControlOp::Flip { token_floor_ms, .. } if is_target => {

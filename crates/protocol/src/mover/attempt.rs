@@ -145,6 +145,8 @@ impl Attempt {
                 (self.id, self.phase) = (id as MoveId, Phase::AwaitingCheckpoint);
             }
             (_, Phase::Beginning) => return Err(MoveError::Busy),
+            // The target has the last flush now, or has had it.
+            (_, Phase::Copying { .. } | Phase::CatchingUp { .. }) => {}
             // Nothing more is sent. The scheduler is about to deliver it.
             (Answer::Committed(_), _) => self.awaited = Some(Errand::MAX),
             // The flip has come too early.
@@ -248,7 +250,7 @@ impl Attempt {
         let slots = self.handover.slots();
         let export = || Export { slots, after: after.clone(), enough_bytes, has_records: true };
         let Some(exported) = reading.poll(export, tools) else { return false };
-        *after = exported.last;
+        let is_first = std::mem::replace(after, exported.last).is_none();
         match after.as_ref().and_then(Key::moves_with) {
             None => self.phase = Phase::CatchingUp { rounds: 0, left_bytes: 0 },
             Some(slot) if is_long && slot < self.handover.last => {
@@ -258,6 +260,12 @@ impl Attempt {
             Some(_) => {}
         }
         self.deadline_us = tools.env.cx.now_us + STALL_DEADLINES * refuse_us;
+        if let Some(flush) = exported
+            .last_flush
+            .filter(|_| is_first && self.handover.to >= tools.env.cx.founding_slots.shards())
+        {
+            self.send(ControlOp::LastFlush(self.id, flush.version.latest), tools);
+        }
         self.load(exported.rows, tools);
         true
     }
@@ -275,7 +283,7 @@ impl Attempt {
                 self.load(Rows::default(), tools);
             }
             self.phase = Phase::CatchingUp { rounds, left_bytes };
-        } else if left_bytes > 0 || !self.loads.is_idle() {
+        } else if left_bytes > 0 || !self.loads.is_idle() || self.awaited.is_some() {
             return false;
         } else if rounds == 0 || (rounds < MAX_ROUNDS && pending_bytes > chunk_bytes as u64) {
             self.phase = Phase::CatchingUp { rounds: rounds + 1, left_bytes: pending_bytes.max(1) };

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use skein_data::{Answer, Control, ControlOp, Handover, MoveId, Output, Rejection, Rows};
 
 use super::{Errand, Tools};
-use crate::MoveError;
+use crate::{MoveError, Refusal};
 
 /// How many chunks may be under way.
 const WINDOW: usize = 4;
@@ -50,7 +50,13 @@ impl Loads {
     /// Takes in the target's answers.
     pub fn advance(&mut self, tools: &mut Tools) -> Result<(), MoveError> {
         for (errand, number, sent_ms) in std::mem::take(&mut self.sent) {
-            let loaded = match tools.answer(errand).transpose().map_err(MoveError::Refused)? {
+            let answer = tools.answer(errand).transpose();
+            // It is sent again, which its number makes safe. The attempt's own deadline ends that.
+            if matches!(answer, Err(Refusal::Blocked | Refusal::Overloaded)) {
+                self.is_out_of_order = true;
+                continue;
+            }
+            let loaded = match answer.map_err(MoveError::Refused)? {
                 None => {
                     self.sent.push((errand, number, sent_ms));
                     continue;

@@ -28,6 +28,8 @@ pub(crate) struct Mover {
     /// The [margin](Attempt::margin) of the last attempt, if that has failed.
     margin: Option<(u16, u64)>,
     janitor: Janitor,
+    /// The change of the roster that is under way. More of them would only wait for it, and be in each other's way.
+    resizing: Option<Errand>,
     last_errand: Errand,
     /// The controls for which the delegate has had no room yet.
     unsent: VecDeque<(Errand, Control)>,
@@ -146,6 +148,9 @@ impl Mover {
         cx: &Context,
     ) -> Result<(), MoveError> {
         scheduler.ok_or(MoveError::NotLeader)?;
+        if self.resizing.is_some() {
+            return Ok(());
+        }
         let map = &cx.settings.slots;
         if let RosterChange::Leave(shard) | RosterChange::Remove(shard) = *change {
             if shard != cx.me.shard {
@@ -158,6 +163,7 @@ impl Mover {
         let action =
             ControlOp::Resize(MapChanges { roster, moved: map.moved() }.into(), map.active().collect());
         let errand = self.next_errand();
+        self.resizing = Some(errand);
         self.unsent.push_back((errand, Control { handover: own_slots(0, 0, cx), action }));
         Ok(())
     }
@@ -187,6 +193,7 @@ impl Mover {
     #[inline]
     pub fn advance(&mut self, scheduler: Option<&mut Scheduler>, delegate: &mut Delegate, env: &mut Env) {
         let (answers, exported) = (delegate.take_control_answers(), std::mem::take(&mut self.exported));
+        self.resizing.take_if(|errand| answers.iter().any(|(answered, _)| answered == errand));
         let Self { attempt, margin, janitor, unsent, last_errand, wanted_checkpoint, .. } = self;
         let Some(scheduler) = scheduler else { return };
         if attempt.is_none() && unsent.is_empty() && !janitor.has_work(&scheduler.slots.ownership, env.cx) {

@@ -64,8 +64,11 @@ impl Pinned {
             }
             cursors.push((space, cursor));
         }
-        export
-            .collect(std::iter::from_fn(|| self.next_row(&mut cursors, end, export.has_records).transpose()))
+        let last_flush = self.manifest.record(&Key::all().deletion(), self.store.file_manager.folder())?;
+        export.collect(
+            std::iter::from_fn(|| self.next_row(&mut cursors, end, export.has_records).transpose()),
+            last_flush.filter(|record| record.deadline_ms >= Some(self.checkpoint().floor(Space::Deletion))),
+        )
     }
 
     /// The first row that counts in the lowest slot of any cursor.

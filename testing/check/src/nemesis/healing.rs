@@ -1,6 +1,6 @@
 //! Restarts nodes: those with an injected fault, and those that stopped by themselves.
 
-use skein_cluster::{ClusterStatus, Fault};
+use skein_cluster::{ClusterStatus, Config, Fault};
 
 use super::state::{BadDisk, Nemesis};
 use crate::fault_log::FaultKind;
@@ -41,6 +41,12 @@ impl Nemesis<'_> {
     pub fn revive(&mut self) -> Result<(), Error> {
         for (place, node) in self.cluster.clone().config().nodes() {
             if self.is_faulty(place) || self.cluster.pid(&node.id).is_some() {
+                continue;
+            }
+            let says_removed = || self.cluster.log_tail(&node.id).contains("has been removed");
+            let is_unlisted =
+                || Config::load(self.cluster.config_path()).is_ok_and(|it| it.find(&node.id).is_err());
+            if self.is_being_removed(place.shard) && (says_removed() || is_unlisted()) {
                 continue;
             }
             let log_tail = self.cluster.log_tail(&node.id);

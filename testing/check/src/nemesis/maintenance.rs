@@ -49,7 +49,10 @@ impl Nemesis<'_> {
             Some(BadDisk::Behind(bad)) => bad == place || status.node(bad).is_active(),
             None => true,
         };
-        let places = config.nodes().map(|(place, _)| place).filter(|&place| !self.is_faulty(place));
+        let places = config
+            .nodes()
+            .map(|(place, _)| place)
+            .filter(|&place| !self.is_faulty(place) && !self.is_being_removed(place.shard));
         let places: Vec<_> = places.filter(|&place| !may_replace || can_spare_disk(place)).collect();
         let Some(place) = self.maintenance.rng.choice(places) else { return Ok(()) };
         let role = status.node(place).role.map_or("down".into(), |role| role.to_string());
@@ -66,6 +69,7 @@ impl Nemesis<'_> {
         }
         let replaced = Arc::new(self.cluster.replace(&id, None)?);
         let cluster = std::mem::replace(&mut self.cluster, replaced);
+        self.reload()?;
         self.bad_disks[usize::from(place.shard)] = Some(BadDisk::Behind(place));
         let detail = format!("{role}, after a {fault:?}, by {}", self.id(place));
         self.fault_log.push(InjectedFault {

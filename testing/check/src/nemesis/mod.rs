@@ -5,11 +5,12 @@
 //! after a true statement if it restarts beside a lost disk. The [scenarios](crate::scenario) go beyond that.
 //!
 //! This file chooses and injects the faults. [`disks`] has the disk faults, [`healing`] ends all faults, and
-//! [`maintenance`] is what an operator does meanwhile.
+//! [`maintenance`] and [`resizing`] are what operators do meanwhile.
 
 mod disks;
 mod healing;
 mod maintenance;
+mod resizing;
 mod state;
 
 use std::path::PathBuf;
@@ -20,9 +21,10 @@ use fastrand::Rng;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, NodeId};
 
 pub use self::maintenance::MAX_REPLACEMENTS;
-pub use self::state::Nemesis;
+pub use self::resizing::{MAX_ADDITIONS, OPERATOR};
 use self::state::{BadDisk, Maintenance};
 use self::state::{FAULT_DURATION_US, STATUS_PATIENCE};
+pub use self::state::{Nemesis, Resizer};
 use crate::Error;
 use crate::fault_log::{FaultKind, InjectedFault};
 use crate::history::Clock;
@@ -37,6 +39,7 @@ impl<'a> Nemesis<'a> {
         Self {
             cluster: Arc::new(cluster.clone()),
             maintenance: Maintenance::new(&rng),
+            resizer: None,
             clock,
             rng,
             old_disks,
@@ -52,10 +55,11 @@ impl<'a> Nemesis<'a> {
     pub fn tick(&mut self) -> Result<(), Error> {
         self.heal_until(self.clock.now_us())?;
         self.keep_up()?;
+        self.resize(true)?;
         if self.clock.now_us() >= self.next_fault_us {
             self.inject_random()?;
-            self.next_fault_us =
-                self.clock.now_us() + self.rng.u64(..2 * MEAN_GAP_US) / self.bad_disks.len() as u64;
+            self.next_fault_us = self.clock.now_us()
+                + self.rng.u64(..2 * MEAN_GAP_US) / self.cluster.config().shard_ids().count() as u64;
         }
         Ok(())
     }
@@ -76,7 +80,8 @@ impl<'a> Nemesis<'a> {
         }
         let status = self.cluster.remote().status(STATUS_PATIENCE)?;
         self.confirm_beside_lost_disks(&status);
-        let shard = self.rng.u16(..status.shards.len() as u16);
+        let rank = self.rng.u16(..status.shards.len() as u16);
+        let shard = status.shards.iter().nth(rank.into()).expect("it is below their number").id;
         let leads = |id: &str| status.leader(shard).is_some_and(|leader| leader.id == id);
         let well = self.cluster.config().nodes().filter(|(at, _)| at.shard == shard && !self.is_faulty(*at));
         let mut well: Vec<_> = well.collect();
@@ -155,7 +160,9 @@ impl<'a> Nemesis<'a> {
     fn apply(&self, fault: Fault, place: NodeId) -> Result<bool, Error> {
         match self.cluster.fault(fault, &self.id(place)) {
             Ok(()) => Ok(true),
-            Err(_) if self.cluster.pid(&self.id(place)).is_none() => Ok(false),
+            Err(_) if self.cluster.pid(&self.id(place)).is_none() || self.is_being_removed(place.shard) => {
+                Ok(false)
+            }
             Err(error) => Err(error.into()),
         }
     }

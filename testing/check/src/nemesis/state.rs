@@ -5,7 +5,9 @@ use crate::fault_log::InjectedFault;
 use crate::history::Clock;
 use fastrand::Rng;
 use skein_cluster::{Fault, LocalCluster, NodeId};
+use skein_data::ShardId;
 use std::path::PathBuf;
+use std::process::Child;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ pub struct Nemesis<'a> {
     /// The cluster, including every replacement so far.
     pub cluster: Arc<LocalCluster>,
     pub(super) maintenance: Maintenance,
+    pub resizer: Option<Resizer>,
     pub(super) clock: &'a Clock,
     pub(super) rng: Rng,
     pub(super) old_disks: PathBuf,
@@ -53,4 +56,23 @@ pub(super) struct Predecessor {
     pub id: String,
     /// What brings it back, and when, until that has been done.
     pub remedy: Option<(Fault, u64)>,
+}
+
+pub struct Resizer {
+    pub(super) program: PathBuf,
+    pub(super) rng: Rng,
+    pub(super) task: Option<Task>,
+    /// The command that works on the task, and when it is to be killed.
+    pub(super) running: Option<(Child, u64)>,
+    /// The commands that have succeeded.
+    pub done: Vec<&'static str>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Task {
+    /// The new shard gets this number.
+    Add(usize),
+    Remove(ShardId),
+    Move(u16, u16, ShardId),
+    Rebalance,
 }

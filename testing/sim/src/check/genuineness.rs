@@ -5,7 +5,7 @@
 //! may also reach the peers of such a request's delegate.
 //!
 //! A node's map of slots may be old, so a request may involve any shard that has been offered one of its slots. Each attempt is still held
-//! to the destinations that it names. Only the news of moves may reach every node.
+//! to the destinations that it names. Only the news of moves and of shards may reach every node.
 
 use std::ops::RangeInclusive;
 
@@ -18,6 +18,8 @@ use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Genuineness {
     slots: SlotMap,
+    /// The founding map, if that lacks shards which are to be added.
+    pub smaller: Option<SlotMap>,
     orders: Vec<MoveOrder>,
     /// The nodes with subscribers, and the slots of their channels.
     listeners: Vec<(NodeId, RangeInclusive<u16>)>,
@@ -58,6 +60,7 @@ impl Genuineness {
             slots,
             orders: Vec::new(),
             listeners: Vec::new(),
+            smaller: None,
             requests: Vec::new(),
             attempts: Map::default(),
         }
@@ -88,13 +91,13 @@ impl Genuineness {
     fn attempt(&self, delegate: NodeId, keys: &[Key]) -> Attempt {
         let founders = keys.iter().fold(0, |shards, key| match key.space {
             Space::All => bits(0..self.slots.shards()),
-            _ => shards | bits([self.slots.shard_of(&key.name)]),
+            _ => shards | bits([self.smaller.as_ref().unwrap_or(&self.slots).shard_of(&key.name)]),
         });
         let orders = self.orders.iter().filter(|order| keys.iter().any(|key| offers(order, key)));
         let targets = bits(orders.map(|order| order.to));
         Attempt {
             participants: Participants { delegate, shards: founders | targets },
-            is_exact: targets == 0,
+            is_exact: targets == 0 && self.smaller.is_none(),
         }
     }
 
@@ -142,7 +145,14 @@ impl Genuineness {
         let mut all = requests.chain(self.attempts.values().map(|attempt| attempt.participants));
         let allowed = match named_in(message) {
             [] if from.shard == to.shard => true,
-            [] if matches!(message, Message::Routing(Routing::Gossip(map)) if !map.moved.is_empty()) => true,
+            // A change of the roster looks for the leaders of all shards, and may be given up before it is sent.
+            [] if is_search(message) && self.smaller.is_some() => true,
+            [] if matches!(message, Message::Routing(Routing::Gossip(map)) if !map.moved.is_empty() || map.roster_version > 0) => {
+                true
+            }
+            [] if matches!(message, Message::Routing(Routing::AskRoster(_) | Routing::Roster(_))) => {
+                self.smaller.is_some()
+            }
             // A source has its target record changes, just ahead of the move's first control.
             [] if matches!(message, Message::Request(Request::Tick(_))) => {
                 self.orders.iter().any(|order| order.to == to.shard)

@@ -28,7 +28,7 @@ pub(crate) struct History {
     /// A logical clock, which orders records that have the same simulated time.
     instant: u64,
     now_us: u64,
-    has_moves: bool,
+    pub has_moves: bool,
 }
 
 /// One request.

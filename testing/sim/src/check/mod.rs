@@ -234,10 +234,7 @@ impl Checkers {
                     .for_each(|(changes, &counter)| changes.on_marked(counter));
                 Ok(())
             }
-            Event::Unanswerable(ticket) => {
-                self.history.calls[*ticket as usize].hung_up = true;
-                Ok(())
-            }
+            Event::Unanswerable(ticket) => self.on_unanswerable(ticket),
             Event::Controlling(id, control) => {
                 self.genuineness.on_controlling(*id, control);
                 self.history.on_controlling(*id, !control.is_mark());
@@ -285,6 +282,15 @@ impl Checkers {
             | Event::Transferred(..)
             | Event::SteppedDown(_) => Ok(()),
         }
+    }
+
+    fn on_unanswerable(&mut self, ticket: &skein_protocol::Ticket) -> CheckResult {
+        self.history.calls[*ticket as usize].hung_up = true;
+        if let history::CallRole::Attempt { request: script, .. } = self.history.calls[*ticket as usize].role
+        {
+            self.history.calls[script as usize].hung_up = true;
+        }
+        Ok(())
     }
 
     pub fn is_read(&self, id: TxnId) -> bool {

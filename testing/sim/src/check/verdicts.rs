@@ -14,7 +14,7 @@ use super::{CheckResult, Invariant, Violation, deletions, ensure};
 use crate::disk::StoreImage;
 
 pub(crate) struct Verdicts {
-    slots: SlotMap,
+    pub slots: SlotMap,
     budget: Budget,
 }
 

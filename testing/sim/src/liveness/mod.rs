@@ -29,12 +29,20 @@ struct LivenessPhase<'a> {
 pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     world.conditions = world.conditions.without_faults();
     let nodes: Vec<_> = world.nodes().collect();
-    let auditor = world.rng.pick(&nodes);
+    let mut auditor = world.rng.pick(&nodes);
     world.trace(auditor, Topic::Fault, || "LIVENESS PHASE".into());
     let patience_us =
         PATIENCE_TICKS * nemesis.tick_us + u64::from(world.has_real_storage()) * STORAGE_PATIENCE_US;
     let mut liveness = LivenessPhase { deadline_us: world.now_us() + patience_us, world, nemesis };
 
+    if let Some(leaver) = nemesis.leaver {
+        liveness.finish_resizing(leaver)?;
+        liveness.deadline_us = liveness.world.now_us() + patience_us;
+        auditor = Some(auditor)
+            .filter(|it| it.shard != leaver)
+            .or(liveness.world.nodes().next())
+            .expect("a shard is left");
+    }
     // No new request is sent until the old ones have finished, so that none can hide a stall.
     liveness.wait_for(|world| {
         settled::check_answered(world)?;
@@ -47,7 +55,9 @@ pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     if let Some(request) = liveness.left_in_doubt() {
         liveness.submit_until_done(auditor, &request, |_| true)?;
     }
-    liveness.move_slots_home(patience_us)?;
+    if nemesis.leaver.is_none() {
+        liveness.move_slots_home(patience_us)?;
+    }
     liveness.submit_until_done(auditor, &nemesis.workload.audit(), |answer| {
         matches!(answer, Answer::Committed(_))
     })?;

@@ -1,6 +1,6 @@
 //! What must hold of slots once the faults have stopped.
 
-use skein_data::{Ownership, SlotMap, Space};
+use skein_data::{Ownership, ShardId, SlotMap, Space};
 use skein_protocol::{MoveOrder, NodeId};
 
 use super::{LivenessPhase, settled};
@@ -10,7 +10,9 @@ use crate::world::World;
 /// The owners by the latest epochs in any store.
 fn true_map(world: &World) -> SlotMap {
     let stores = world.nodes().filter_map(|node| settled::store(world, node));
-    stores.fold(world.settings.slots.clone(), |map, store| map.with_all(&store.shard_state.moved))
+    stores.fold(world.founding.clone(), |map, store| {
+        map.with_roster(&store.shard_state.roster).with_all(&store.shard_state.moved)
+    })
 }
 
 /// Every move has ended without an operator, each slot has one owner, and no other shard has its keys.
@@ -23,12 +25,19 @@ pub(super) fn check_moves_ended(world: &World) -> CheckResult {
             Invariant::Liveness,
             "{node:?} stays at {state:?}"
         );
-        let own = Ownership::new(node.shard, &world.settings.slots, state.clone());
+        let own = Ownership::new(node.shard, &world.founding, state.clone());
         ensure!(
             own.map().slots(node.shard).eq(map.slots(node.shard)),
             Invariant::Agreement,
             "{node:?} has the slots of {:?}, not those of {map:?}",
             own.map()
+        );
+        ensure!(
+            state.roster == *map.roster(),
+            Invariant::Agreement,
+            "{node:?} has {:?}, not {:?}",
+            state.roster,
+            map.roster()
         );
         for key in store.data.keys().filter(|key| key.space == Space::Data) {
             ensure!(
@@ -42,11 +51,27 @@ pub(super) fn check_moves_ended(world: &World) -> CheckResult {
 }
 
 impl LivenessPhase<'_> {
+    /// Finishes adding the new shard and removing this one, which must succeed now.
+    pub(super) fn finish_resizing(&mut self, leaver: ShardId) -> CheckResult {
+        while !crate::nemesis::resize(self.world, leaver) {
+            let (is_in_time, map) = (self.world.now_us() < self.deadline_us, self.world.latest_map());
+            ensure!(
+                is_in_time,
+                Invariant::Liveness,
+                "shard {leaver} never leaves {map:?}, {:?}",
+                map.roster()
+            );
+            super::confirm_beside_lost_disks(self.world);
+            self.world.run_until(self.world.now_us() + 20 * self.nemesis.tick_us)?;
+        }
+        Ok(())
+    }
+
     /// Moves all slots back to where they began, which must succeed now.
     pub(super) fn move_slots_home(&mut self, patience_us: u64) -> CheckResult {
         let mut left = usize::MAX;
         loop {
-            let (map, founding) = (true_map(self.world), self.world.settings.slots.clone());
+            let (map, founding) = (true_map(self.world), self.world.founding.clone());
             let away = map.runs().flat_map(|(run, from)| {
                 founding.ranges_in(run.clone()).iter().filter(move |home| home.owner != from).map(
                     move |home| {

@@ -38,7 +38,9 @@ pub(crate) fn check_settled(world: &World) -> CheckResult {
     }
     let stands = |&id: &_| !checkers.is_read(id) || checkers.agreement.is_answered_read(id);
     for id in checkers.agreement.decided().filter(stands) {
-        for shard in checkers.genuineness.destinations(id) {
+        for shard in
+            checkers.genuineness.destinations(id).filter(|&it| world.nodes().any(|node| node.shard == it))
+        {
             let delivered = checkers.replication.has_delivered(shard, id);
             ensure!(delivered, Invariant::Liveness, "{id:?} was decided, but shard {shard} never applies it");
         }

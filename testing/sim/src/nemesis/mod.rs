@@ -12,6 +12,7 @@ mod disks;
 mod faults;
 mod moves;
 mod operator;
+mod resizing;
 mod returns;
 mod scripts;
 mod seals;
@@ -24,6 +25,8 @@ use skein_data::ShardId;
 use skein_protocol::NodeId;
 
 pub use self::moves::seed_with_moves;
+pub(crate) use self::resizing::resize;
+pub use self::resizing::seed_with_resizing;
 pub use self::scripts::eval;
 use self::sequences::{Clocks, FaultSequence, Reaction};
 use self::workload::Kind;
@@ -71,6 +74,8 @@ pub(crate) enum Theme {
 
 pub(crate) struct Nemesis {
     pub tick_us: u64,
+    /// The shard that is to be removed.
+    pub leaver: Option<ShardId>,
     pub workload: Workload,
     rng: Rng,
     event_queue: EventQueue<Action>,
@@ -127,6 +132,8 @@ enum Action {
     Confirm(ShardId),
     /// An order to move slots, perhaps those of this node's shard.
     Move(Option<NodeId>),
+    /// At most this many more steps are taken before the liveness phase.
+    Resize(u8),
     Tick(NodeId),
     Mark(NodeId),
 }
@@ -182,6 +189,7 @@ impl Nemesis {
         };
         (sequence.configure)(&mut settings, &mut conditions, tick_us);
         moves::configure(seed, &mut settings);
+        resizing::configure(seed, &mut settings);
         settings.rollback_tolerance = settings.rollback_tolerance.min(settings.replicas / 2);
         let sequence_shard = rng.index(settings.slots.shards().into()) as ShardId;
         let (mut world, boot_ticks) = match disks {
@@ -209,6 +217,7 @@ impl Nemesis {
         let ends_us = begins_us + rng.pick(&[30, 60, 120, 200]) * scale * tick_us;
         let mut nemesis = Self {
             tick_us,
+            leaver: None,
             workload: Workload::draw(sequence.kinds, &world, &mut rng),
             event_queue: EventQueue::new(),
             begins_us,
@@ -229,6 +238,7 @@ impl Nemesis {
         };
         nemesis.favor(theme);
         nemesis.plan_moves(seed, theme);
+        nemesis.plan_resizing(seed, &world);
         nemesis.plan_at_random(scale, &world);
         nemesis.plan_reading(seed, &mut world);
         (world, nemesis)
@@ -395,6 +405,7 @@ impl Nemesis {
             Action::ReturnPredecessor(shard, for_us) => self.return_predecessor(shard, for_us, world),
             Action::Mount(node) => self.mount(node, world),
             Action::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
+            Action::Resize(steps_left) => self.go_on_resizing(steps_left, world),
             Action::Move(source) => self.order_move(source, world),
             Action::Tick(node) => world.tick(node),
             Action::Mark(node) => world.make_mark(node),

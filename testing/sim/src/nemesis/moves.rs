@@ -10,7 +10,7 @@ use super::{Action, Nemesis, Theme};
 use crate::world::{Trigger, World};
 
 /// One seed in this many moves slots. It shares no factor with the periods of the themes.
-const PERIOD: u64 = 7;
+pub(super) const PERIOD: u64 = 7;
 
 /// The seed of the `number`th run that moves slots.
 pub fn seed_with_moves(number: u64) -> u64 {

@@ -181,7 +181,10 @@ impl World {
 
     /// Starts the node from its disk, unless it is running.
     pub fn start(&mut self, node: NodeId) {
-        if self.machine(node).process.is_some() || self.machine(node).runtime.is_some() {
+        if self.machine(node).process.is_some()
+            || self.machine(node).runtime.is_some()
+            || self.removed == Some(node.shard)
+        {
             return;
         }
         self.trace(node, Topic::Fault, || "starts".into());
@@ -203,6 +206,9 @@ impl World {
             generation,
             rollback_tolerance,
             starts_as_learner: is_learner,
+            slots: self.founding.clone(),
+            // Only the new servers have a config that lists them.
+            listed_shards: Vec::from_iter((0..=me.shard).filter(|_| me.shard >= self.founding.shards())),
             sealed_epoch: self.check_seal(node),
             ..self.settings.clone()
         };

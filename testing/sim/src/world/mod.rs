@@ -86,6 +86,10 @@ pub struct World {
     move_results: Vec<Result<MoveReport, MoveError>>,
     /// What frontends have yet to pass on to subscribers.
     heard: Vec<(NodeId, skein_protocol::Heard)>,
+    /// The map with which replicas start. It lacks the shards that are to be added.
+    pub(crate) founding: skein_data::SlotMap,
+    /// The shard whose machines have been taken away.
+    removed: Option<ShardId>,
     /// The blocked clients whose frontends have yet to hear that they are woken.
     woken: Vec<(NodeId, skein_data::WaiterId)>,
     /// Those of the attempts that are on their way to their replicas.
@@ -164,6 +168,7 @@ enum Input {
     },
     Walk(ScanChunk),
     Move(MoveOrder),
+    Resize(skein_data::RosterChange),
     Tick(skein_protocol::Tick),
     Mark,
     Export(u64, Export),
@@ -193,9 +198,12 @@ impl World {
         storage: Option<Storage>,
     ) -> Self {
         skein_lua::ignore_cpu_time();
-        let shards = usize::from(settings.slots.shards());
+        // There are machines for all listed shards, and the checkers and the workloads count them all.
+        let founding = settings.slots.clone();
+        let slots = skein_data::SlotMap::even(founding.shards().max(settings.listed_shards.len() as u16));
+        let shards = usize::from(slots.shards());
         let count = shards * usize::from(settings.replicas);
-        let settings = Settings { trace: true, ..settings };
+        let settings = Settings { trace: true, slots, ..settings };
         let mut world = Self {
             checkers: Checkers::new(&settings),
             rollback_tolerances: vec![settings.rollback_tolerance.min(settings.replicas / 2); shards],
@@ -218,6 +226,8 @@ impl World {
             event_queue: EventQueue::new(),
             executions: Map::default(),
             move_results: Vec::new(),
+            founding,
+            removed: None,
             woken: Vec::new(),
             heard: Vec::new(),
             script_runs: Map::default(),
@@ -226,6 +236,10 @@ impl World {
             lines: None,
             storage,
         };
+        world.checkers.verdicts.slots = world.founding.clone();
+        world.checkers.history.has_moves = world.founding != world.settings.slots;
+        world.checkers.genuineness.smaller =
+            Some(world.founding.clone()).filter(|it| *it != world.settings.slots);
         world.init();
         world.nodes().for_each(|node| world.start(node));
         world
@@ -248,8 +262,9 @@ impl World {
 
     /// All the cluster's nodes.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let replicas = self.settings.replicas;
+        let (replicas, removed) = (self.settings.replicas, self.removed);
         (0..self.settings.slots.shards())
+            .filter(move |&shard| Some(shard) != removed)
             .flat_map(move |shard| (0..replicas).map(move |replica| NodeId { shard, replica }))
     }
 

@@ -1,6 +1,6 @@
 //! Orders to move slots, and what nodes know of the owners.
 
-use skein_data::{Key, SlotMap};
+use skein_data::{Key, RosterChange, ShardId, SlotMap};
 use skein_protocol::{MoveError, MoveOrder, MoveReport, NodeId};
 
 use super::{Input, Topic, World};
@@ -16,6 +16,26 @@ impl World {
     /// Has the node run a step of a restore.
     pub fn restore(&mut self, node: NodeId, step: skein_data::Control) {
         self.input(0, node, Input::Restore(Box::new(step)));
+    }
+
+    /// Has an operator ask the node to change the list of shards.
+    pub fn change_roster(&mut self, node: NodeId, change: RosterChange) {
+        self.trace(node, Topic::Fault, || format!("gets {change:?}"));
+        self.input(0, node, Input::Resize(change));
+    }
+
+    /// All that the running nodes know of shards and slots, as `skein status` shows it.
+    pub fn latest_map(&self) -> SlotMap {
+        let maps = self.nodes().map(|node| self.slot_map(node));
+        maps.fold(self.founding.clone(), |all, one| all.with_roster(one.roster()).with_all(one.ranges()))
+    }
+
+    /// Stops a shard's nodes for good.
+    pub fn take_away(&mut self, shard: ShardId) {
+        self.replicas_of(shard)
+            .chain([super::predecessor::spare(shard)])
+            .for_each(|node| self.crash(node, 0));
+        self.removed = Some(shard);
     }
 
     /// Makes the chunks of walks that begin from now on take this much longer.
@@ -42,6 +62,6 @@ impl World {
 
     /// The owners of the slots, as far as the node had heard at its last turn.
     pub fn slot_map(&self, node: NodeId) -> &SlotMap {
-        self.machine(node).process.as_ref().map_or(&self.settings.slots, |process| &process.slots)
+        self.machine(node).process.as_ref().map_or(&self.founding, |process| &process.slots)
     }
 }

@@ -85,8 +85,11 @@ impl World {
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
         // A script's attempt is never split by an older map than it ran under. Any other request may be.
         let is_plain = self.checkers.history.calls[ticket as usize].role == CallRole::Plain;
-        let is_outdated = is_plain && *self.slot_map(node) != self.settings.slots && self.rng.percent(30);
-        let slots = if is_outdated { &self.settings.slots } else { self.slot_map(node) };
+        let is_outdated = is_plain
+            && *self.slot_map(node) != self.founding
+            && self.slot_map(node).roster().removed.is_empty()
+            && self.rng.percent(30);
+        let slots = if is_outdated { &self.founding } else { self.slot_map(node) };
         let (mut request, now_us) = (Prepared::new(transaction, slots), self.now_us);
         self.program_of(ticket).into_iter().for_each(|program| request.attach_program(program.into()));
         if let CallRole::Attempt { lapse_us, .. } = self.checkers.history.calls[ticket as usize].role {
@@ -317,6 +320,7 @@ impl World {
                 replica.make_mark(shards);
             }
             Input::Restore(step) => _ = replica.run_for_tool(*step),
+            Input::Resize(change) => _ = replica.change_roster(&change),
             Input::Move(order) => _ = replica.move_slots(order),
             Input::Export(number, export) => {
                 replica.handle_exported(number, saved.unwrap_or_default().export(&export))

@@ -42,6 +42,7 @@ mod packets;
 mod preferred_leader;
 mod readiness;
 mod refusing;
+mod resizing;
 mod restores;
 mod rolling;
 mod rota;

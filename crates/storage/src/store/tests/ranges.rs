@@ -79,7 +79,8 @@ fn slots_move_to_another_store_with_all_that_they_own() {
     let mut places = Vec::new();
     for turn in 0.. {
         export.enough_bytes = [1, 100, 3_000][turn % 3];
-        let Exported { rows, last } = source.reader.pin().export(&export).unwrap();
+        let Exported { rows, last, last_flush } = source.reader.pin().export(&export).unwrap();
+        assert_eq!(last_flush, Some(record(1, 0)));
         for (key, record) in rows.unpack() {
             places.push((key.moves_with(), key.space));
             target.write(key, record);

@@ -89,6 +89,17 @@ impl Changes {
         self.logs.get(&shard).is_some_and(|log| log.stretches.iter().any(|it| it.resolved >= latest))
     }
 
+    /// Whether a reader can have all changes of a shard that has given its slots away.
+    pub fn has_ended(&self, shard: ShardId) -> bool {
+        self.logs.get(&shard).is_some_and(|Log { changes, stretches }| {
+            let last = changes.iter().map(|change| change.timestamp.counter).max().unwrap_or(0);
+            stretches
+                .iter()
+                .max_by_key(|it| (it.to.index, it.resolved))
+                .is_some_and(|it| !it.has_slots && it.resolved >= last)
+        })
+    }
+
     /// Checks a run that has settled, in which every shard [has resolved](Self::has_resolved) all. `stores` has each shard's records.
     pub fn check(
         &self,

@@ -43,7 +43,17 @@ fn start(
         counter =
             counter.max(Some(first(shard)?.from.highest).filter(|&highest| highest >= from).unwrap_or(0));
     }
-    let shards = BTreeSet::from_iter(needed.filter(|&(_, from)| from <= counter).map(|(shard, _)| shard));
+    // A reader that starts after a shard's removal does not hear of it.
+    let is_gone = |shard| {
+        logs[&shard]
+            .stretches
+            .iter()
+            .max_by_key(|it| (it.to.index, it.resolved))
+            .is_some_and(|it| !it.has_slots && it.resolved < counter)
+    };
+    let shards = BTreeSet::from_iter(
+        needed.filter(|&(shard, from)| from <= counter && !is_gone(shard)).map(|(shard, _)| shard),
+    );
     let origins: Option<Vec<_>> =
         shards.into_iter().map(|shard| Some((shard, first(shard)?.origin))).collect();
     Some(Cursor::new(0, &origins?, counter))
