@@ -129,6 +129,8 @@ A few words come up everywhere:
 - [Lists, sets and sorted sets](collections.md)
 - [Loading a large collection](sorted-set-loads.md)
 - [Streams](streams.md)
+- [Blocking commands](blocking.md)
+- [Figures for Redis's tools](redis-tools.md)
 - [Pub/sub](channels.md)
 - [Reading RDB, and `RESTORE`](rdb-reader.md)
 - [Expiry](expiry.md)
