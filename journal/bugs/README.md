@@ -62,6 +62,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A node deleted other people's files in a folder that it took for an empty one](wrong-data-folder-loses-its-draft.md)
 - [A node overwrote the log of a backup that was made with hard links](hard-linked-backup-is-overwritten.md)
 - [A node that restarted by itself could write or delete files outside its folder](restarting-node-writes-outside-its-folder.md)
+- [Version 0.1.0 quarantined every folder that this version had written to](first-release-quarantines-an-upgraded-folder.md)
 
 ## A write ran twice, out of order or without its guard
 

@@ -28,6 +28,7 @@ mod forecasts;
 mod forks;
 mod full_disks;
 mod handover;
+mod heirs;
 mod histories;
 mod idle;
 mod initialization;
