@@ -60,6 +60,7 @@ A machine stays slow for 3 to 20 s. Leading adds 0.2 to 0.5 ms to a save. Timers
 So **whatever doubled the tail on 180 servers is not in the model.** Nor does it flap when syncs are slow, as those servers did. Disks whose speed varies with their neighbours' load are the first suspect.
 
 `scripts/measure --steal 7` stops real processes for milliseconds at a time, and treats them as separate machines. It adds no cost for packets, and cannot slow a sync by itself.
+It has **not been checked against the real runs**, for it was only tried on an overloaded machine. There even the controls had a p99 of 0.5 s or left bookings unanswered, so `--slow-at` showed nothing. The audits of all eight runs were clean.
 
 ## When to leave a slow machine
 
