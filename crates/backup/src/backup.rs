@@ -55,7 +55,7 @@ fn reason_for_base(error: &anyhow::Error) -> Option<&'static str> {
             Some("the cluster no longer has all changes since the last backup; see `keep_changes`")
         }
         FeedError::NewOrigin => {
-            Some("the cluster was restored, or recovered by force, since the last backup")
+            Some("the cluster was restored, rolled back or recovered by force since the last backup")
         }
         _ => None,
     }

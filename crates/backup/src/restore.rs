@@ -31,6 +31,11 @@ const LOADERS: (usize, usize) = (6, 96);
 
 const IS_USED: &str = "the cluster has data or tokens, or a restore has been tried on it; a restore needs a new one, and has changed nothing";
 
+const IS_RESTORED: &str = "the cluster has data: a restore of this backup has finished there, and it serves; nothing was changed, and to go back again takes a new cluster";
+
+/// How often it looks whether another command has finished the same restore.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
 /// A moment of a backup that has been read in full, and found sound.
 pub struct Restore {
     archive: Archive,
@@ -66,10 +71,18 @@ impl Restore {
     }
 
     /// Fills the cluster, and opens it. Returns the moment's Unix time, unless it has finished an earlier command's restore.
-    pub async fn fill(self, cluster: &RemoteCluster) -> Result<Option<u64>> {
+    ///
+    /// It `is_unannounced` if a restore has made the cluster, and never said that it serves. Then nobody has changed what that has restored.
+    pub async fn fill(self, cluster: &RemoteCluster, is_unannounced: bool) -> Result<Option<u64>> {
         let mut target = Target::find(Nodes::new(cluster)).await?;
         let (mut replay, mut time_ms) = (self.replay.clone(), Some(self.time_ms));
         match stage_of(&target.status) {
+            RestoreStage::Restored(moment)
+                if moment == replay.moment || self.chain_with(moment).is_some() =>
+            {
+                ensure!(is_unannounced, IS_RESTORED);
+                return Ok(None);
+            }
             RestoreStage::Restored(_) | RestoreStage::Declined => bail!(IS_USED),
             RestoreStage::Never | RestoreStage::Closed => target.claim(replay.moment).await?,
             RestoreStage::Filling(moment) if moment == replay.moment => {}
@@ -79,16 +92,23 @@ impl Restore {
             target.load(&replay, self.progress.begin("Loading")).await?;
             target.enter(RestoreStage::Restored(replay.moment), replay.token_floor_ms()).await
         };
-        finish.await.context("the restore is unfinished, and the cluster serves nothing; run it again")?;
+        tokio::select! {
+            finished = finish => finished.context("the restore is unfinished, and the cluster serves nothing; run it again")?,
+            () = target.wait_for(RestoreStage::Restored(replay.moment)) => {}
+        }
         Ok(time_ms)
     }
 
     /// The backup may have grown since the restore began.
-    async fn resume(&self, moment: Moment) -> Result<Arc<Replay>> {
+    fn chain_with(&self, moment: Moment) -> Option<&Chain> {
         let has_it = |chain: &&Chain| {
             chain.base().0 == moment.run && chain.last >= moment.last && self.until_ms.is_none()
         };
-        let chain = self.archive.longest().into_iter().find(has_it).context(
+        self.archive.longest().into_iter().find(has_it)
+    }
+
+    async fn resume(&self, moment: Moment) -> Result<Arc<Replay>> {
+        let chain = self.chain_with(moment).context(
             "the cluster has a part of another backup or moment; finish that restore, or make a new cluster",
         )?;
         self.progress
@@ -186,6 +206,12 @@ impl Target {
             _ => Ok(()),
         })
         .await
+    }
+
+    async fn wait_for(&self, stage: RestoreStage) {
+        while !self.nodes.status().await.is_ok_and(|status| stage_of(&status) == stage) {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
     }
 
     async fn load(&self, replay: &Arc<Replay>, progress: Progress) -> Result<()> {

@@ -1,5 +1,6 @@
 //! A place in the order of a cluster's transactions, and its form as text.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use base64::display::Base64Display;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 use skein_data::{ShardId, Timestamp};
-use skein_format::{OriginTag, encode};
+use skein_format::{Edge, OriginTag, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Its letter keeps a cursor from looking like an option, and its digit is the version.
@@ -21,6 +22,8 @@ pub struct Cursor {
     pub(crate) timestamp: Timestamp,
     /// If it lies within a batch, the last member behind it.
     pub(crate) member: Option<u16>,
+    /// Unless it is a transaction's, how far the shards' logs are known to have got.
+    pub(crate) seen: BTreeMap<ShardId, Edge>,
 }
 
 /// The logs that a reader needs from some place on.
@@ -56,7 +59,14 @@ impl Scope {
 impl Cursor {
     /// The place after all timestamps with this counter. `origins` has every shard that may own slots there, in order.
     pub fn new(cluster: u64, origins: &[(ShardId, OriginTag)], counter: u64) -> Self {
-        Self { scope: Arc::new(Scope::new(cluster, origins)), timestamp: Self::end_of(counter), member: None }
+        let scope = Arc::new(Scope::new(cluster, origins));
+        Self { scope, timestamp: Self::end_of(counter), member: None, seen: BTreeMap::new() }
+    }
+
+    /// The same place, but only in logs that have these edges.
+    #[must_use]
+    pub fn having_seen(self, edges: impl IntoIterator<Item = (ShardId, Edge)>) -> Self {
+        Self { seen: edges.into_iter().collect(), ..self }
     }
 
     /// The last timestamp with this counter.

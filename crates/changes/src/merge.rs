@@ -3,12 +3,14 @@
 //! 1. A transaction comes out once every shard that is read has resolved its timestamp. Then all its parts are in, and nothing can precede it.
 //! 2. The shards that own slots are read. A flip adds its target before it comes out, and a shard is dropped once it has no slots and no changes left.
 //! 3. A shard's origin never changes. A new one may have lost transactions that have come out.
+//! 4. Nor does its log. Shards that went back to copies of their folders keep their origins. But they lack the cursor's transaction, or have a later
+//!    timestamp in a block than was seen there.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skein_data::{Change, Edit, ShardId, Timestamp};
-use skein_format::Stretch;
+use skein_format::{Edge, Stretch};
 use smallvec::SmallVec;
 
 use crate::cursor::Scope;
@@ -47,7 +49,7 @@ impl Commit {
     }
 }
 
-/// Some shard has been recovered by force since the cursor was made.
+/// Some shard has been recovered by force, restored or rolled back since the cursor was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NewOrigin;
 
@@ -58,6 +60,8 @@ pub struct Merge {
     shards: BTreeMap<ShardId, Shard>,
     /// The shards' origins have been found to be the cursor's.
     is_verified: bool,
+    /// The cursor is a transaction's, which no frame has had yet.
+    lacks_own: bool,
     /// The cursor does not name the shards that are read now.
     is_rescoped: bool,
     latest: u64,
@@ -73,6 +77,8 @@ struct Shard {
     /// The changes with larger counters did not fit, and will be read again. A transaction in doubt can hold back any amount.
     ceiling: u64,
     last: Option<Stretch>,
+    /// The furthest place that is known of its log.
+    seen: Edge,
     /// The flip for which it was added.
     needed_for: Timestamp,
 }
@@ -80,7 +86,15 @@ struct Shard {
 impl Shard {
     fn new(above: u64, needed_for: Timestamp) -> Self {
         let want = Want { above, after: 0 };
-        Self { want, pending: BTreeMap::new(), pending_bytes: 0, ceiling: u64::MAX, last: None, needed_for }
+        Self {
+            want,
+            pending: BTreeMap::new(),
+            pending_bytes: 0,
+            ceiling: u64::MAX,
+            last: None,
+            seen: Edge::default(),
+            needed_for,
+        }
     }
 
     /// Forgets the later half of the changes that are not resolved.
@@ -111,9 +125,13 @@ impl Merge {
 
     /// The same, and holds about this much of each shard's changes.
     pub fn with_room(cursor: Cursor, room_bytes: usize) -> Self {
-        let shards =
-            cursor.shards().map(|shard| (shard, Shard::new(cursor.passed(), Timestamp::default()))).collect();
-        Self { cursor, shards, is_verified: false, is_rescoped: false, latest: 0, room_bytes }
+        let shard = |id| Shard {
+            seen: cursor.seen.get(&id).copied().unwrap_or_default(),
+            ..Shard::new(cursor.passed(), Timestamp::default())
+        };
+        let shards = cursor.shards().map(|id| (id, shard(id))).collect();
+        let lacks_own = cursor.timestamp != Cursor::end_of(cursor.timestamp.counter);
+        Self { cursor, shards, is_verified: false, lacks_own, is_rescoped: false, latest: 0, room_bytes }
     }
 
     /// The place up to which everything has come out.
@@ -146,6 +164,11 @@ impl Merge {
         if shard.last.is_some_and(|last| last.origin != stretch.origin) {
             return Err(NewOrigin);
         }
+        let is_rewritten = |edge: Edge| edge.index <= shard.seen.index && edge.highest > shard.seen.highest;
+        if is_rewritten(stretch.from) || is_rewritten(stretch.to) {
+            return Err(NewOrigin);
+        }
+        shard.seen = std::cmp::max_by_key(shard.seen, stretch.to, |edge| edge.index);
         if !shard.want.is_past(stretch.from) || stretch.to.index < shard.want.after {
             return Ok(());
         }
@@ -154,6 +177,7 @@ impl Merge {
             let timestamp = change.timestamp;
             let is_new = change.index > shard.want.after && timestamp.counter > shard.want.above;
             if timestamp == position {
+                self.lacks_own = false;
                 change.edits.retain(|edit| Some(edit.member) > member);
             }
             if is_new
@@ -184,13 +208,14 @@ impl Merge {
             return Ok(None);
         }
         let resolved = Cursor::end_of(self.shards.values().map(|shard| shard.want.above).min().unwrap_or(0));
+        if self.lacks_own && resolved > self.cursor.timestamp {
+            return Err(NewOrigin);
+        }
         let firsts = self.shards.values().filter_map(|shard| shard.pending.first_key_value());
         let Some((&timestamp, (first, _))) =
             firsts.min_by_key(|(timestamp, _)| **timestamp).filter(|(first, _)| **first <= resolved)
         else {
-            if resolved >= self.cursor.timestamp {
-                (self.cursor.timestamp, self.cursor.member) = (resolved, None);
-            }
+            self.pass(resolved.counter);
             return Ok(None);
         };
         if first.restores {
@@ -201,9 +226,7 @@ impl Merge {
         {
             self.shards.insert(target, Shard::new(timestamp.counter - 1, timestamp));
             // The target need not have recorded anything before the flip.
-            if Cursor::end_of(timestamp.counter - 1) > self.cursor.timestamp {
-                (self.cursor.timestamp, self.cursor.member) = (Cursor::end_of(timestamp.counter - 1), None);
-            }
+            self.pass(timestamp.counter - 1);
             self.is_rescoped = true;
             return Ok(None);
         }
@@ -216,7 +239,16 @@ impl Merge {
             }
         }
         (self.cursor.timestamp, self.cursor.member) = (timestamp, None);
+        self.cursor.seen.clear();
         Ok(Some(Commit { timestamp, parts, cursor: self.cursor.clone() }))
+    }
+
+    /// Moves the cursor past all timestamps with this counter, unless it is there already.
+    fn pass(&mut self, counter: u64) {
+        if Cursor::end_of(counter) > self.cursor.timestamp {
+            (self.cursor.timestamp, self.cursor.member) = (Cursor::end_of(counter), None);
+            self.cursor.seen = self.shards.iter().map(|(&id, shard)| (id, shard.seen)).collect();
+        }
     }
 
     /// Checks the origins, drops the shards that are spent, and has the cursor name the others. Returns false while an origin is unknown.

@@ -52,7 +52,7 @@ pub fn run(Args { from, dir, until, shards, replicas, port, locked, rate }: Args
             .await
             .context("nothing was restored")?;
         if !is_ours {
-            return restore.fill(&RemoteCluster::load(&dir)?).await;
+            return restore.fill(&RemoteCluster::load(&dir)?, false).await;
         }
         let keep_tokens = restore.keep_tokens();
         let cluster = LocalCluster::create(
@@ -63,7 +63,7 @@ pub fn run(Args { from, dir, until, shards, replicas, port, locked, rate }: Args
         // If this command fails, it must not stop nodes that were already running.
         let guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };
         cluster.start()?;
-        let time_ms = restore.fill(cluster.remote()).await?;
+        let time_ms = restore.fill(cluster.remote(), true).await?;
         guard.into_iter().for_each(|guard| guard.release());
         fs::remove_file(dir.join(UNFINISHED))?;
         Ok(time_ms)

@@ -24,6 +24,25 @@ impl Cluster {
         ids.iter().for_each(|id| self.fault(Fault::Reboot, id));
     }
 
+    /// Copies all folders, runs `work`, and goes back to the copies.
+    pub fn roll_back_after<T>(&self, work: impl FnOnce() -> T) -> T {
+        let while_stopped = |each: &dyn Fn(&str)| {
+            self.local.stop().unwrap();
+            self.ids().into_iter().for_each(each);
+            self.local.start().unwrap();
+            self.wait_until(ClusterStatus::is_healthy);
+        };
+        while_stopped(&|id| {
+            _ = succeeds(Command::new("cp").arg("-r").arg(self.local.data_dir(id)).arg(self.aside(id)))
+        });
+        let result = work();
+        while_stopped(&|id| {
+            fs::remove_dir_all(self.local.data_dir(id)).unwrap();
+            fs::rename(self.aside(id), self.local.data_dir(id)).unwrap();
+        });
+        result
+    }
+
     pub fn mount(&self, id: &str) {
         self.fault(Fault::Kill, id);
         fs::remove_dir_all(self.local.data_dir(id)).unwrap();

@@ -12,9 +12,9 @@ pub enum FeedError {
          replaced; copy the data anew, and start without a cursor"
     )]
     Gap(ShardId),
-    /// A shard has been recovered by force since the cursor was made, and may have lost transactions that were read.
+    /// A shard has been recovered by force, restored or rolled back since the cursor was made, and may have lost transactions that were read.
     #[error(
-        "since this cursor the cluster was restored, or a shard was recovered by force and may have lost commits; copy the data anew, and start without a cursor"
+        "since this cursor the cluster was restored or rolled back, or a shard was recovered by force and may have lost commits; copy the data anew, and start without a cursor"
     )]
     NewOrigin,
     /// The cursor is another cluster's. A restored cluster is another one too.

@@ -1,55 +1,100 @@
 //! Saving the changes of a shard that is being removed.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
-use hyper::Method;
+use hyper::{Method, StatusCode};
+use skein_changes::Head;
 use skein_data::ShardId;
 
 use super::error::FeedError;
 use super::replicas::{Miss, call};
 use super::source::{START_TIMEOUT, Source};
 
+/// Keeps the reason of a failure that another node may make up for.
+fn bear<T>(result: Result<T, Miss>, reason: &mut String) -> Result<Option<T>, FeedError> {
+    match result {
+        Ok(value) => return Ok(Some(value)),
+        Err(Miss::Fatal(error)) => return Err(error),
+        Err(Miss::Passing(text)) => *reason = text,
+        Err(Miss::Gap) => {}
+    }
+    Ok(None)
+}
+
 impl Source {
-    /// Copies the change logs of a shard that has given its slots away to the nodes where readers will look once it is removed. Each
-    /// replica's go to another node, so it fails only if no such pair is up. This needs the role `admin`.
+    /// Copies the change logs of a shard that has given its slots away to the nodes where readers will look once it is removed. This needs
+    /// the role `admin`.
     pub async fn hand_over(&self, shard: ShardId) -> Result<(), FeedError> {
         let before = self.nodes.directory();
         let mut after = (*before).clone();
         after.nodes.remove(&shard);
-        let held =
-            Vec::from_iter((0..before.shards).filter(|&log| before.holders(log) == before.holders(shard)));
-        let mut result = Err(FeedError::Unreachable(format!("no node of shard {shard} is known")));
-        for (from, to) in before.holders(shard).iter().zip(after.holders(shard)) {
-            result = match self.copy_logs(&held, from, to).await {
-                Ok(()) => Ok(()),
-                Err(Miss::Fatal(error)) => return Err(error),
-                Err(Miss::Passing(reason)) => result.or(Err(FeedError::Unreachable(reason))),
-                Err(Miss::Gap) => result,
-            };
-        }
-        result
-    }
-
-    async fn copy_logs(&self, shards: &[ShardId], from: &str, to: &str) -> Result<(), Miss> {
-        let ask = async |address, method, path: String, body| {
-            call(
-                &mut None,
-                (address, self.nodes.credentials.as_ref()),
-                (method, &path, body),
-                3 * START_TIMEOUT,
-            )
-            .await
-        };
-        for shard in shards {
-            let (log, mut next) = (format!("{}/{shard}", self.nodes.directory().cluster), 0);
-            while let (status, file) =
-                ask(from, Method::GET, format!("/changes/{log}/file/{next}"), Bytes::new()).await?
-                && let Some((contents, number)) = file.split_last_chunk().filter(|_| status.is_success())
-            {
-                let number = u64::from_le_bytes(*number);
-                ask(to, Method::POST, format!("/inherit/{log}/{number}"), file.slice_ref(contents)).await?;
-                next = number.saturating_add(1);
-            }
+        let holders = self.answering(before.holders(shard)).await?;
+        let heirs = self.answering(after.holders(shard)).await?;
+        for log in (0..before.shards).filter(|&log| before.holders(log) == before.holders(shard)) {
+            self.hand_over_log(&format!("{}/{log}", before.cluster), &holders, &heirs).await?;
         }
         Ok(())
+    }
+
+    /// Those of these nodes that are up, and at least one.
+    async fn answering<'a>(&self, addresses: &'a [String]) -> Result<Vec<&'a str>, FeedError> {
+        let (mut up, mut reason) = (Vec::new(), "no node is known".to_owned());
+        for address in addresses {
+            let answer = self.ask(address, Method::GET, "/changes", Bytes::new()).await;
+            up.extend(bear(answer, &mut reason)?.map(|_| address.as_str()));
+        }
+        if up.is_empty() { Err(FeedError::Unreachable(reason)) } else { Ok(up) }
+    }
+
+    /// Replicas' logs can begin late or have gaps. So each heir gets another's, and one that begins earliest must reach some heir.
+    async fn hand_over_log(&self, log: &str, holders: &[&str], heirs: &[&str]) -> Result<(), FeedError> {
+        let (mut starts, mut reason) = (Vec::new(), String::new());
+        for &holder in holders {
+            if let Some(file) = bear(self.file(log, holder, 0).await, &mut reason)? {
+                let head = file.and_then(|(_, contents)| Head::decode(&contents));
+                starts.push((head.map_or(u64::MAX, |(head, _)| head.stretch.from.index), holder));
+            }
+        }
+        starts.sort_unstable();
+        let (mut turns, mut is_saved) = (starts.iter().cycle().peekable(), false);
+        for heir in heirs {
+            let Some((_, holder)) = turns.peek() else { break };
+            if bear(self.copy_log(log, holder, heir).await, &mut reason)?.is_some() {
+                is_saved = true;
+                turns.next();
+            }
+        }
+        if is_saved { Ok(()) } else { Err(FeedError::Unreachable(reason)) }
+    }
+
+    async fn copy_log(&self, log: &str, holder: &str, heir: &str) -> Result<(), Miss> {
+        // Later files take precedence, as after a restart. An interrupted command may have left some of another replica's.
+        let (base, mut next) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64, 0);
+        for copy in base.. {
+            let Some((number, contents)) = self.file(log, holder, next).await? else { break };
+            self.ask(heir, Method::POST, &format!("/inherit/{log}/{copy}"), contents).await?;
+            next = number.saturating_add(1);
+        }
+        Ok(())
+    }
+
+    /// The number and the contents of a log's first file from `number` on.
+    async fn file(&self, log: &str, holder: &str, number: u64) -> Result<Option<(u64, Bytes)>, Miss> {
+        let path = format!("/changes/{log}/file/{number}");
+        let (status, file) = self.ask(holder, Method::GET, &path, Bytes::new()).await?;
+        let parts = file.split_last_chunk().filter(|_| status.is_success());
+        Ok(parts.map(|(contents, number)| (u64::from_le_bytes(*number), file.slice_ref(contents))))
+    }
+
+    async fn ask(
+        &self,
+        address: &str,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<(StatusCode, Bytes), Miss> {
+        let node = (address, self.nodes.credentials.as_ref());
+        call(&mut None, node, (method, path, body), 3 * START_TIMEOUT).await
     }
 }

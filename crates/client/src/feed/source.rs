@@ -120,7 +120,8 @@ impl Source {
             }
         }
         let origins = Vec::from_iter(stretches.iter().map(|(&shard, stretch)| (shard, stretch.origin)));
-        Ok(Cursor::new(self.nodes.directory().cluster, &origins, counter))
+        let edges = stretches.iter().map(|(&shard, stretch)| (shard, stretch.to));
+        Ok(Cursor::new(self.nodes.directory().cluster, &origins, counter).having_seen(edges))
     }
 
     /// Makes a **mark**: a cut that has every write acknowledged before the call, and that respects real time. If it has a write, it has

@@ -203,3 +203,17 @@ fn a_following_backup_that_has_missed_changes_takes_a_new_base_and_restores_no_m
     place.restores_nothing(&format!("--until {missed_ms}"), "has no backup of");
     assert_eq!(place.restore(1, "").ask("s0a", &["GET missed"]), text(1));
 }
+
+#[test]
+fn a_backup_after_all_folders_were_rolled_back_has_nothing_that_was_undone() {
+    let (cluster, place) = (Cluster::start(2), Place::folder());
+    assert_eq!(cluster.ask("s0a", &["SET wallet 100"]), ok());
+    succeeds(&mut place.backup(&cluster, ""));
+    cluster.roll_back_after(|| {
+        assert!(!cluster.ask("s0a", &["ADD wallet -30"]).is_error(""));
+        succeeds(&mut place.backup(&cluster, ""));
+    });
+    cluster.ask("s0a", &["ADD wallet -1"]);
+    succeeds(&mut place.backup(&cluster, ""));
+    assert_eq!(place.restore(1, "").ask("s0a", &["GET wallet"]), text(99));
+}

@@ -1,5 +1,6 @@
 //! The clusters that a restore fills, and those that it leaves alone.
 
+use rustix::process::{Pid, Signal, kill_process};
 use skein_cluster::resp::Reply;
 use skein_cluster::{Fault, Spec};
 use skein_data::RestoreStage;
@@ -104,4 +105,36 @@ fn a_locked_cluster_gives_its_rows_only_to_the_backup_role() {
     fails_saying(&mut backup_as("app"), "backup or admin role");
     succeeds(&mut backup_as("backup"));
     assert_eq!(place.restore(2, "--locked").ask("s1a", &["GET seat"]), text("ada"));
+}
+
+#[test]
+fn a_restore_that_was_killed_just_after_its_cluster_opened_can_be_run_again() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    succeeds(&mut place.backup(&cluster, ""));
+    let restored = place.restore(1, "");
+    // This is what such a kill leaves.
+    std::fs::write(restored.local.dir().join("run/restoring"), "").unwrap();
+    restored.local.stop().unwrap();
+    succeeds(&mut place.restore_into(restored.local.dir(), "--shards 1"));
+    assert_eq!(restored.ask("s0a", &["GET seat"]), text("ada"));
+    fails_saying(&mut place.restore_into(restored.local.dir(), ""), "a restore of this backup has finished");
+}
+
+#[test]
+fn a_restore_that_another_overtakes_succeeds_and_overwrites_nothing() {
+    let (source, target, place) = (Cluster::start(1), Cluster::start(2), Place::folder());
+    (0..50).for_each(|n| assert_eq!(source.ask("s0a", &[format!("SET {n} {}", "x".repeat(100_000))]), ok()));
+    succeeds(&mut place.backup(&source, ""));
+    let mut slow = Running(place.restore_into(target.local.dir(), "--rate 1MB").spawn().unwrap());
+    target.wait_until(|status| {
+        status.nodes().flat_map(|it| &it.status).any(|it| matches!(it.restore, RestoreStage::Filling(_)))
+    });
+    kill_process(Pid::from_child(&slow.0), Signal::STOP).unwrap();
+    succeeds(&mut place.restore_into(target.local.dir(), ""));
+    assert_eq!(target.ask("s0a", &["DBSIZE"]), Reply::Integer(50));
+    assert_eq!(target.ask("s0a", &["FLUSHALL"]), ok());
+    kill_process(Pid::from_child(&slow.0), Signal::CONT).unwrap();
+    assert!(slow.0.wait().unwrap().success());
+    assert_eq!(target.ask("s0a", &["DBSIZE"]), Reply::Integer(0));
 }

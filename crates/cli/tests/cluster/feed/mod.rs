@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use serde_json::{Value, json};
-use skein_client::feed::{EditOp, Feed, Source};
+use skein_client::feed::{Cursor, EditOp, Feed, Source};
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Authority, ClusterStatus, Credentials, Fault, LocalCluster, Spec};
 use skein_data::Rights;
@@ -278,4 +278,46 @@ fn only_the_backup_and_admin_roles_may_read_the_feed() {
     let mailer = Credentials::load(Authority::at(cluster.local.dir()).credentials_path("mailer")).unwrap();
     let mut connection = Connection::open_as(&cluster.node("s0a").client, Some(&mailer), TIMEOUT).unwrap();
     assert!(connection.call("SET reader mailer").unwrap().is_error("NOPERM"));
+}
+
+#[test]
+fn no_cursor_from_an_undone_history_can_be_resumed() {
+    let cluster = Cluster::start(2);
+    let before = Lines::start(&cluster).stop();
+    let undone = cluster.roll_back_after(|| {
+        let mut feed = Lines::start(&cluster);
+        let first = feed.cursor.clone();
+        assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+        feed.transaction();
+        let of_write = feed.cursor.clone();
+        feed.next();
+        [first, of_write, feed.stop()]
+    });
+    assert_eq!(cluster.ask("s0a", &["SET seat bob"]), ok());
+    for cursor in undone {
+        let mut feed = Lines::resume(&cluster, &cursor);
+        eventually("the feed to fail", || feed.process.try_wait().unwrap().is_some());
+        assert!(feed.lines.iter().all(|line| line.contains(&cursor)));
+        fails_saying(&mut from(&cluster, &cursor), "rolled back");
+    }
+    assert_eq!(Lines::resume(&cluster, &before).transaction(), json!([set("seat", "bob")]));
+}
+
+#[test]
+fn a_removed_shard_hands_over_its_only_whole_change_log_although_an_heir_is_down() {
+    let cluster = Cluster::start(2);
+    let (cursor, key) = (Lines::start(&cluster).stop(), cluster.key(1, "n"));
+    assert_eq!(cluster.ask("s1a", &[format!("SET {key} 1")]), ok());
+    let later = Lines::start(&cluster).stop().parse::<Cursor>().unwrap().timestamp().counter;
+    for id in ["s1a", "s1c"] {
+        // This takes a checkpoint, so the restart does not record the write again.
+        cluster.get(id, &format!("/backup/{}/piece/0/0/{later}", cluster.local.config().cluster.0));
+        cluster.fault(Fault::Kill, id);
+        fs::remove_dir_all(cluster.local.data_dir(id).join("changes")).unwrap();
+        cluster.fault(Fault::Restart, id);
+        cluster.wait_until(ClusterStatus::is_healthy);
+    }
+    cluster.fault(Fault::Kill, "s0b");
+    succeeds(&mut skein(cluster.local.dir(), "remove-shard 1"));
+    assert_eq!(Lines::resume(&cluster, &cursor).transaction(), json!([set(&key, "1")]));
 }
