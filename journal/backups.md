@@ -34,7 +34,7 @@ The release build of 624a8466, on one machine of 32 cores at a load of 70 to 220
 | Full | 2 and 2 | 1 | 262,831 | 230,637–267,705 | 499 of 500 |
 | Full | 2 and 2 | 5 | 433,721 | 399,893–442,336 | 495 of 500 |
 
-No resend changed anything. The other twelve got an error, as a booking does that began again at a new fare; I did not check that for each. Then all nodes and the following backup
+No resend changed anything. The other twelve got an error, as a booking does that began again at a new fare. A later run at 1,500 a second tried such bookings' further tokens: all 1,988 resends were told "booked", 29 of them that way. In the first run, all nodes and the following backup
 were killed at once. That lost 0.43 s, and the 597,206 bookings passed the audit.
 
 | Measure | Result | Goal |
@@ -55,7 +55,8 @@ is the next suspect: it allows 2 MiB of uncommitted large work, and rests as lon
 - A plain backup that comes later than `keep_changes` after the last copies everything.
 - An export holds one slot's collections in memory, and a restore one slot's changes.
 - While a leader's wall clock is ahead, its transactions end any `--until` that lies before their time. That errs on the early side.
-- A backup cannot tell that a cluster went back to copies of its folders. The next one needs `--full`.
+- If a following backup is stalled for longer than `--keep` while another backup is taken, pruning deletes its base. Once it goes on, restoring the latest moment is an error until it has a new one, which it begins within 10 s.
+  `verify-backup` fails until the next pruning.
 - No checker of the simulator knows backups. It has directed tests of a restore's steps, and the replay has a model of its own.
 
 ## Cold copies
