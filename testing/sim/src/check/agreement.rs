@@ -53,6 +53,11 @@ impl Agreement {
         Ok(())
     }
 
+    /// That of its final timestamp.
+    pub fn counter(&self, id: TxnId) -> Option<u64> {
+        self.timestamps.get(&id).map(|timestamp| timestamp.counter)
+    }
+
     pub fn is_answered_read(&self, id: TxnId) -> bool {
         self.reads.get(&id) == Some(&true)
     }

@@ -232,7 +232,14 @@ impl Checkers {
                     .iter_mut()
                     .zip(counter)
                     .for_each(|(changes, &counter)| changes.on_marked(counter));
-                Ok(())
+                let is_it = |id: &TxnId| {
+                    id.delegate == node && counter.is_some() && self.agreement.counter(*id) == *counter
+                };
+                // Two marks can share a counter, and the event does not say which it is.
+                match Vec::from_iter(self.marks.iter().copied().filter(is_it))[..] {
+                    [id] => self.agreement.on_read_answered(id),
+                    _ => Ok(()),
+                }
             }
             Event::Unanswerable(ticket) => self.on_unanswerable(ticket),
             Event::Controlling(id, control) => {
