@@ -54,6 +54,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Files were destroyed
 
+- [`skein remove-shard` dropped the only whole change log](removed-shard-loses-its-changes.md)
 - [The replica with the last copy of a commit panicked, and then overwrote it](old-disks-panic-and-erase-last-copy.md)
 - [A rebuild deleted the last copy of commits that the shard had lost](rebuild-deletes-last-copy-of-a-commit.md)
 - [A rebuild deleted the only copy of a shard's earlier data](rebuild-deletes-copy-of-other-origin.md)
@@ -86,6 +87,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [After all folders were rolled back, a backup or a feed mixed the two histories](backup-mixes-two-histories.md)
 - [A script could write a key after a later timestamp, so the feed had the two writes reversed](script-takes-a-key-out-of-order.md)
 - [Unused founders replaced a shard that an operator had forced to start](unused-founders-replace-a-forced-shard.md)
 - [A deposed leader that had decided a script could give another transaction a wrong answer](deposed-decider-votes-on-a-lost-write.md)
@@ -297,3 +299,4 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [The simulator's bound on a log counted a retried batch once](log-bound-counts-a-retried-batch-once.md)
 - [A storage seed did not replay](storage-seed-does-not-replay.md)
 - [The simulator's model of a disk forgot an interrupted founding](model-forgets-an-interrupted-founding.md)
+- [A restore that had finished was reported as failed](finished-restore-is-called-failed.md)
