@@ -366,6 +366,7 @@ A model review that wrote none of these changes read those since a0a23b98, but f
   They also stopped checking genuineness at their first order, and check it again now. A request may involve any shard that was offered one of its slots, and each attempt is held to the destinations that it names.
   Those destinations must again apply it, which had lapsed too. Of 25,000 such seeds two failed, both because a walk renewed or dropped its snapshot at the new owner of its slots, which has none.
   Its next chunk goes there too, so that is allowed. So is the tick that a move's target gets ahead of the first control.
+  A model review narrowed both: the first must go from the walk's delegate to a target of some move, and the tick must come from that move's source. Then 25,000 seeds with moves and 3,000 that resize passed.
 - **The checker of order (c710f81f)** excuses the keys that a leader says a script has taken. The history must still be serializable.
 - **Seven mutants** that random seeds were to catch now name directed tests (5b3d51b6, 9f18106b, ec3cddc4). All are new with this work.
 

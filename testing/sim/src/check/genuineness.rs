@@ -21,6 +21,8 @@ pub(crate) struct Genuineness {
     /// The founding map, if that lacks shards which are to be added.
     pub smaller: Option<SlotMap>,
     orders: Vec<MoveOrder>,
+    /// The source and the target of each of those.
+    routes: Vec<(ShardId, ShardId)>,
     /// The nodes with subscribers, and the slots of their channels.
     listeners: Vec<(NodeId, RangeInclusive<u16>)>,
     /// By ticket, with their keys.
@@ -59,6 +61,7 @@ impl Genuineness {
         Self {
             slots,
             orders: Vec::new(),
+            routes: Vec::new(),
             listeners: Vec::new(),
             smaller: None,
             requests: Vec::new(),
@@ -66,7 +69,8 @@ impl Genuineness {
         }
     }
 
-    pub fn on_move_ordered(&mut self, order: MoveOrder) {
+    pub fn on_move_ordered(&mut self, source: ShardId, order: MoveOrder) {
+        self.routes.push((source, order.to));
         self.orders.push(order);
         for (participants, keys) in &mut self.requests {
             participants.shards |= u64::from(keys.iter().any(|key| offers(&order, key))) << order.to;
@@ -143,6 +147,7 @@ impl Genuineness {
         }
         let requests = self.requests.iter().map(|(participants, _)| *participants);
         let mut all = requests.chain(self.attempts.values().map(|attempt| attempt.participants));
+        let is_to_target = || self.orders.iter().any(|order| order.to == to.shard);
         let allowed = match named_in(message) {
             [] if from.shard == to.shard => true,
             // A change of the roster looks for the leaders of all shards, and may be given up before it is sent.
@@ -155,7 +160,7 @@ impl Genuineness {
             }
             // A source has its target record changes, just ahead of the move's first control.
             [] if matches!(message, Message::Request(Request::Tick(_))) => {
-                self.orders.iter().any(|order| order.to == to.shard)
+                self.routes.contains(&(from.shard, to.shard))
             }
             [] if is_for_listener(message) && self.listeners().any(|listener| listener.holds([from, to])) => {
                 true
@@ -165,8 +170,8 @@ impl Genuineness {
             }
             [] => all.any(|participants| participants.holds([from, to])),
             // A walk goes on with the new owners of its slots, although they have not taken its snapshots.
-            _ if self.has_moves() && matches!(message, Message::Request(Request::KeepKeys(..))) => {
-                all.any(|participants| participants.holds([from, to]))
+            [id] if is_to_target() && matches!(message, Message::Request(Request::KeepKeys(..))) => {
+                from == id.delegate && all.any(|participants| participants.holds([from, to]))
             }
             ids => ids.iter().all(|id| {
                 self.attempts.get(id).is_some_and(|attempt| attempt.participants.holds([from, to]))

@@ -9,7 +9,7 @@ impl World {
     /// Has an operator give the node an order.
     pub fn move_slots(&mut self, node: NodeId, order: MoveOrder) {
         self.trace(node, Topic::Fault, || format!("gets {order:?}"));
-        self.checkers.genuineness.on_move_ordered(order);
+        self.checkers.genuineness.on_move_ordered(node.shard, order);
         self.input(0, node, Input::Move(order));
     }
 
