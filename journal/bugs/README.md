@@ -134,6 +134,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Scripts that commit one after another see the same `TIME`](script-time-repeats.md)
 - [Random members were biased after a scan had drained a set](random-members-are-biased-after-a-drain.md)
 - [A cluster-mode client overlooks a shard that had no slots when it got its map](cluster-client-overlooks-a-refilled-shard.md)
+- [A node that has not heard of a removal omits that shard's keys on its cluster port](stale-heir-omits-a-removed-shards-share.md)
 
 ## Security holes
 
@@ -228,6 +229,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A script waits for a failed shard that only a guess led it to](script-guess-needs-dead-shard.md)
 - [A pipelined write to a failed shard locks its neighbour's key on a healthy one](pipelined-neighbour-locks-a-healthy-key.md)
 - [A restarted node's large messages kept its former transaction's keys locked](large-messages-keep-an-orphan-in-doubt.md)
+- [A leaving shard that is down can block the removal of another](leaving-shard-that-is-down-blocks-another-removal.md)
 
 ## Requests never ended, or took too long
 
