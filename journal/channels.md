@@ -26,3 +26,17 @@ A node takes all the messages of a range of slots, and filters them itself, as R
   A quiet poll now gets a new bookmark every 50 ms while other slots have messages. The test had first allowed no disconnection at all, which this design cannot promise: it now allows one in eight, and still no gap. 6 of 80 are disconnected.
 - A message over 8 KiB made the leader panic, because the queue for large messages did not know its kind. Only the test on real processes could show that.
 - Beside Redis, a new subscriber sometimes got a message that had been acknowledged before it subscribed. A delegate can know an outcome before the leader delivers it. A subscription now waits for open transactions that publish, for up to 250 ms.
+- A model review found that [patterns stalled a node](bugs/patterns-stall-a-node.md), and that [a node that was cut off kept its subscribers](bugs/cut-off-node-keeps-its-subscribers.md).
+  It also found the loosened test weaker than the manual, so the disconnections are now [an open bug](bugs/failover-disconnects-subscribers.md).
+
+## Beside Redis
+
+One run, on 32 cores with a load average of about 200, so only the proportions say much. A release build with 2 × 3 nodes took turns with Redis 7.0.15, which had no disk and no replica.
+One Python thread published 64 bytes at the channel's leader, and then read them from every subscriber, at a node of the other shard. Times are until the last had them.
+
+| Subscribers | Messages | Skein, median and p90 | Redis |
+| --- | --- | --- | --- |
+| 1 | 500 | 1.64 and 3.91 ms | 0.15 and 0.32 ms |
+| 1,000 | 100 | 21.4 and 29.3 ms | 19.4 and 25.9 ms |
+
+Skein syncs a message on a majority first, and a sync took about 1.3 ms. The second row includes the client's own 1,000 reads.

@@ -251,9 +251,11 @@ impl Interpreter {
                     scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node.scripts())?)?;
                 Work::Run(plan, ReplyFormat::Command(shape))
             }
-            (Action::Publish(kind), _) => self.plan(command, args, node, |plan| {
-                channels::publish(plan, kind, args, |channel, is_sharded| node.receivers(channel, is_sharded))
-            })?,
+            (Action::Publish(kind), _) => {
+                self.written_bytes += node.subscribers().map_or(0, |all| all.matching_bytes(args[0]));
+                let count = |channel: &[u8], is_sharded| node.receivers(channel, is_sharded);
+                self.plan(command, args, node, |plan| channels::publish(plan, kind, args, count))?
+            }
             (Action::Subscribe(kind), _) => {
                 Work::Subscribe(Box::new(channels::subscribe(&mut self.client, command.name, kind, args)?))
             }

@@ -6,6 +6,9 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use skein_data::{Blob, Glob, Map, SLOTS, slot_of};
 
+/// The work of trying a pattern, besides reading the channel's name.
+const MATCH_BYTES: usize = 32;
+
 /// The three families of subscriptions, whose names have nothing to do with each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
@@ -29,6 +32,8 @@ pub struct Subscribers(Arc<RwLock<Tables>>);
 struct Tables {
     /// For each [`Kind`], the clients by name.
     by_name: [BTreeMap<Blob, BTreeSet<u64>>; 3],
+    /// The same patterns as in `by_name`, compiled.
+    globs: BTreeMap<Blob, Box<Glob>>,
     by_client: Map<u64, BTreeSet<(Kind, Blob)>>,
 }
 
@@ -37,6 +42,9 @@ impl Tables {
         let names = &mut self.by_name[kind as usize];
         if names.get_mut(name).is_some_and(|clients| clients.remove(&client) && clients.is_empty()) {
             names.remove(name);
+            if kind == Kind::Pattern {
+                self.globs.remove(name);
+            }
         }
     }
 }
@@ -61,12 +69,18 @@ impl Subscribers {
         let named =
             tables.by_name[if is_sharded { Kind::Sharded } else { Kind::Channel } as usize].get(channel);
         let mut receivers = Vec::from_iter(named.into_iter().flatten().map(|&client| (client, None)));
-        for (pattern, clients) in tables.by_name[Kind::Pattern as usize].iter().take_while(|_| !is_sharded) {
-            if Glob::new(pattern).matches(channel) {
+        let patterns = tables.by_name[Kind::Pattern as usize].iter().zip(tables.globs.values());
+        for ((pattern, clients), glob) in patterns.take_while(|_| !is_sharded) {
+            if glob.matches(channel) {
                 receivers.extend(clients.iter().map(|&client| (client, Some(pattern.clone()))));
             }
         }
         receivers
+    }
+
+    /// Finding those takes about as long as writing this much.
+    pub fn matching_bytes(&self, channel: &[u8]) -> usize {
+        self.read().globs.len() * (MATCH_BYTES + channel.len())
     }
 
     /// Whether the client could get a message on a channel in these slots.
@@ -104,6 +118,9 @@ impl Subscriber {
     pub fn add(&self, kind: Kind, names: &[Blob]) {
         let mut tables = self.all.write();
         for name in names {
+            if kind == Kind::Pattern {
+                tables.globs.entry(name.clone()).or_insert_with(|| Box::new(Glob::new(name)));
+            }
             tables.by_name[kind as usize].entry(name.clone()).or_default().insert(self.client);
             tables.by_client.entry(self.client).or_default().insert((kind, name.clone()));
         }

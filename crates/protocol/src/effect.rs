@@ -167,6 +167,8 @@ pub enum Heard {
     Messages(Arc<[Publication]>),
     /// Messages on the channels of these slots may be lost.
     Missed(RangeInclusive<u16>),
+    /// The shard of these slots has left a check unanswered. This is repeated until it answers.
+    Silence(RangeInclusive<u16>),
     /// Whatever is published from now on, in the slots that this client has [asked for](crate::Replica::listen), will be heard.
     Joined(u64),
     /// That cannot be promised to this client, because this shard does not answer.

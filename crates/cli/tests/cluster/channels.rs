@@ -32,3 +32,16 @@ fn a_subscriber_misses_nothing_beside_a_slow_one_while_its_channel_moves_and_its
         cluster.ask("s1b", &["PUBSUB NUMSUB b"]) == Reply::Array(vec![text("b"), Reply::Integer(1)])
     });
 }
+
+#[test]
+fn a_node_that_is_cut_off_disconnects_its_subscribers() {
+    let cluster = Cluster::start(1);
+    let [mut stranded, mut served] = ["s0c", "s0b"].map(|id| cluster.connect(id));
+    for subscriber in [&mut stranded, &mut served] {
+        assert!(matches!(subscriber.call("SUBSCRIBE b").unwrap(), Reply::Array(_)));
+    }
+    cluster.fault(Fault::Cut, "s0c");
+    eventually("the subscriber to be disconnected", || stranded.call("PING").is_err());
+    cluster.ask("s0a", &["PUBLISH b later"]);
+    assert_eq!(served.receive().unwrap(), Reply::Array(vec![text("message"), text("b"), text("later")]));
+}

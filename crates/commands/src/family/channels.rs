@@ -31,6 +31,10 @@ const MAX_CHANNELS: usize = 100_000;
 /// Every message is matched against each.
 const MAX_PATTERNS: usize = 1_000;
 
+fn subscription_bytes(kind: Kind, name: &[u8]) -> usize {
+    SUBSCRIPTION_BYTES + name.len() + if kind == Kind::Pattern { size_of::<Glob>() } else { 0 }
+}
+
 /// What a connection has subscribed to, once the commands that it has sent have run.
 #[derive(Default)]
 pub(crate) struct Subscriptions {
@@ -99,7 +103,7 @@ pub fn subscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -> 
     let (all, mut reply) = (client.subscriptions.get_or_insert_default(), Vec::new());
     for name in &names {
         if all.names[kind as usize].insert(name.clone()) {
-            all.size_bytes += SUBSCRIPTION_BYTES + name.len();
+            all.size_bytes += subscription_bytes(kind, name);
         }
         all.confirm(command, kind, Some(name), &mut Writer { bytes: &mut reply, protocol: client.protocol });
     }
@@ -115,7 +119,7 @@ pub fn unsubscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -
     };
     for name in &names {
         if all.names[kind as usize].remove(name) {
-            all.size_bytes -= SUBSCRIPTION_BYTES + name.len();
+            all.size_bytes -= subscription_bytes(kind, name);
         }
         all.confirm(command, kind, Some(name), out);
     }

@@ -69,7 +69,7 @@ impl<H: Host> Clients<H> {
             match &heard {
                 Heard::Messages(messages) => match messages.get(self.audience.passed_on) {
                     Some(message) => {
-                        written_bytes += message.size_bytes() * (1 + self.deliver(message));
+                        written_bytes += message.size_bytes() + self.deliver(message);
                         self.audience.heard_bytes -= message.size_bytes();
                         self.audience.passed_on += 1;
                         self.audience.heard.push_front(heard);
@@ -77,6 +77,7 @@ impl<H: Host> Clients<H> {
                     None => self.audience.passed_on = 0,
                 },
                 Heard::Missed(slots) => self.disconnect_subscribers(slots),
+                Heard::Silence(slots) => self.note_silence(slots),
                 &Heard::Joined(serial) => self.end_joining(serial, None),
                 &Heard::Refused(serial, shard) => self.end_joining(serial, Some(Refusal::Unreachable(shard))),
             }
@@ -96,12 +97,13 @@ impl<H: Host> Clients<H> {
         self.poll_soon(key);
     }
 
-    /// Returns how many receivers the message has on the whole node.
+    /// Returns the work in bytes, as if it had served the receivers on the whole node.
     fn deliver(&mut self, message: &Publication) -> usize {
         let Some(all) = self.host.node().subscribers().filter(|_| !self.audience.keys.is_empty()) else {
             return 0;
         };
         let receivers = all.receivers(&message.channel, message.is_sharded);
+        let work_bytes = all.matching_bytes(&message.channel) + message.size_bytes() * receivers.len();
         for (serial, pattern) in &receivers {
             let Some(&key) = self.audience.keys.get(serial) else { continue };
             let Some(client) = self.find((key, *serial)) else { continue };
@@ -117,7 +119,18 @@ impl<H: Host> Clients<H> {
                 self.evict_due(now_us);
             }
         }
-        receivers.len()
+        work_bytes
+    }
+
+    /// The node has failed these subscribers, as by a refusal. So they are sent away if it is [not ready](Self::on_not_ready).
+    fn note_silence(&mut self, slots: &RangeInclusive<u16>) {
+        let Some(all) = self.host.node().subscribers() else { return };
+        let now_us = self.host.node().monotonic_us();
+        for (&serial, &key) in self.audience.keys.iter().filter(|(serial, _)| all.hears(**serial, slots)) {
+            if self.clients.get(key).is_some_and(|client| client.serial == serial) {
+                self.clients[key].refused_us = Some(now_us);
+            }
+        }
     }
 
     /// Each still gets the answers to the commands that it has begun.

@@ -34,6 +34,8 @@ struct Leg {
     checked: u64,
     /// When its unanswered poll was sent.
     polled_us: Option<u64>,
+    /// A poll has been overdue since the last answer.
+    is_doubted: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -82,8 +84,15 @@ impl Listener {
             let run = SlotRange { last: run[run.len() - 1].last, epoch, ..run[0] };
             let unheard = without(run, legs_in(&self.legs, &run.slots()).map(|leg| leg.range));
             for range in unheard.into_iter().filter(is_wanted) {
-                let leg =
-                    Leg { range, from: Bookmark::Now, needed: 0, asked: 0, checked: 0, polled_us: None };
+                let leg = Leg {
+                    range,
+                    from: Bookmark::Now,
+                    needed: 0,
+                    asked: 0,
+                    checked: 0,
+                    polled_us: None,
+                    is_doubted: false,
+                };
                 self.legs.insert(range.first, leg);
             }
         }
@@ -108,6 +117,7 @@ impl Listener {
             messages.map_or(Heard::Missed(leg.range.slots()), |all| Heard::Messages(all.into())),
         ));
         self.legs.remove(&leg.range.first);
+        let leg = Leg { is_doubted: false, ..leg };
         let checked = leg.checked.max(poll.check.filter(|_| is_current).unwrap_or(0));
         for range in without(leg.range, gone.iter().copied()) {
             self.legs.insert(range.first, Leg { range, from: next, checked, polled_us: None, ..leg });
@@ -145,6 +155,9 @@ impl Listener {
         let known_shards = cx.settings.slots.shards();
         for leg in self.legs.values_mut().filter(|leg| leg.range.owner < known_shards) {
             let is_overdue = leg.polled_us.is_some_and(|polled_us| cx.now_us >= polled_us + CHECK_US);
+            if is_overdue && std::mem::replace(&mut leg.is_doubted, true) {
+                cx.report(Event::Heard(Heard::Silence(leg.range.slots())));
+            }
             let needs_check = leg.needed > leg.checked || leg.from == Bookmark::Now;
             // A further check would replace the one that the leader holds, and wait for later messages.
             if leg.polled_us.is_none() || is_overdue || (leg.needed > leg.asked && leg.asked <= leg.checked) {

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skein_config::Config;
-use skein_data::{Answer, Output};
+use skein_data::{Answer, Blob, Output, Publication};
 use skein_frontend::{Closing, Reply, Settings};
-use skein_protocol::{Refusal, Ticket};
+use skein_protocol::{Heard, Refusal, Ticket};
 use skein_storage::DataDir;
 use skein_trust::Channel;
 
@@ -289,4 +289,34 @@ fn the_hosts_of_frontends_take_no_permits_from_wide_pipelines() {
     let permits = |host: &SessionHost| skein_commands::NodeInfo::wide_pipelines(host).unwrap().clone();
     let _held = permits(&copies[0]);
     assert_eq!(Arc::strong_count(&permits(&copies[1])), 3, "the node's own, and those two");
+}
+
+#[test]
+fn matching_messages_against_many_patterns_is_spread_over_turns() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let mut frontend = node.clients(&poll);
+    let patterns = String::from_iter((0..1_000).map(|number| format!(" {number}:*")));
+    let mut stream = connect(&node, &mut frontend, &format!("CLIENT ID\r\nPSUBSCRIBE{patterns}\r\n"));
+    stream.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+    let mut turns_until = |frontend: &mut Clients, end: &str| {
+        let mut output = String::new();
+        let turns = (1..5_000).find(|_| {
+            take_up(frontend, 1);
+            _ = stream.read_to_string(&mut output);
+            output.ends_with(end)
+        });
+        (turns.expect(end), output)
+    };
+    let (_, id) = turns_until(&mut frontend, "\r\n");
+    frontend.on_heard(Heard::Joined(id[1..].trim().parse().unwrap()));
+    turns_until(&mut frontend, ":1000\r\n");
+
+    let messages = std::iter::repeat_n(&b"other"[..], 1_000).chain([&b"7:a"[..]]).map(|channel| {
+        Publication { channel: Blob::new(channel), is_sharded: false, message: Blob::new(b"hello") }
+    });
+    frontend.on_heard(Heard::Messages(messages.collect()));
+    let (turns, output) = turns_until(&mut frontend, "hello\r\n");
+    assert_eq!(output, "*4\r\n$8\r\npmessage\r\n$3\r\n7:*\r\n$3\r\n7:a\r\n$5\r\nhello\r\n");
+    assert!(turns > 20, "{turns}");
 }
