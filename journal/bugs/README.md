@@ -134,6 +134,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Scripts that commit one after another see the same `TIME`](script-time-repeats.md)
 - [Random members were biased after a scan had drained a set](random-members-are-biased-after-a-drain.md)
 - [A cluster-mode client overlooks a shard that had no slots when it got its map](cluster-client-overlooks-a-refilled-shard.md)
+- [A cluster port with two shares showed keys between them](heir-repeats-keys-between-its-shares.md)
 - [A node that has not heard of a removal omits that shard's keys on its cluster port](stale-heir-omits-a-removed-shards-share.md)
 
 ## Security holes

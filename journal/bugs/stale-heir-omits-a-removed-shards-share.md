@@ -1,6 +1,6 @@
 # A node that has not heard of a removal omits that shard's keys on its cluster port
 
-Status: open.
+Status: fixed for a node that lags. Open for the moment of the change.
 
 ## How it shows
 
@@ -20,7 +20,12 @@ By the same reasoning, an old map can count them twice, if the leaving shard's n
 
 The window is short. A leader takes part in the change, and a node without a leader closes its cluster port after a second. One that was only cut off gave no wrong answer.
 
-## What a fix needs
+## Fix
 
-Checking the roster once more before the reply is not enough, since a read can end before the node catches up. Each leg of a walk would have to name the roster
-that its share came from, and a `SCAN` would have to keep that from page to page. No fix has been tried, and no test shows the bug.
+Each leg's answer says how many shards its leader knows to be closed. A walk whose share came from a roster with fewer is refused.
+
+That leaves the moment in which some leaders have applied the change and others have not, since it takes no lock that a walk waits for. This is only reasoned, and no test shows it.
+
+## Test
+
+`an_heir_shows_each_key_of_its_shares_once_or_refuses` in `crates/cli/tests/cluster/growing.rs`.

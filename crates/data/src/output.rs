@@ -78,6 +78,8 @@ pub struct WalkResult {
     pub due: Vec<Blob>,
     /// What the next leg must read.
     pub source: KeySource,
+    /// How many shards the leader knows to be [closed](crate::Roster::closed).
+    pub closed_shards: u16,
 }
 
 /// About what an output takes besides its strings.

@@ -37,6 +37,11 @@ impl Roster {
         (self.added.len() + self.leaving.len() + 2 * self.removed.len()) as u32
     }
 
+    /// How many shards are leaving, or have left.
+    pub fn closed(&self) -> u16 {
+        (self.leaving.len() + self.removed.len()) as u16
+    }
+
     /// Whether the shard has left.
     #[inline]
     pub fn is_removed(&self, shard: ShardId) -> bool {

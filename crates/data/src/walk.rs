@@ -42,6 +42,9 @@ pub struct Walk {
     /// It skips the slots that are in none of these ranges, which are in order. They are not sent to the shards either.
     #[serde(skip)]
     pub visible: Option<Arc<[RangeInclusive<u16>]>>,
+    /// Those ranges are right only while no more shards than this are [closed](crate::Roster::closed).
+    #[serde(skip)]
+    pub closed_shards: u16,
 }
 
 impl Walk {
@@ -54,6 +57,7 @@ impl Walk {
             source: KeySource::Store,
             pattern: None,
             visible: None,
+            closed_shards: 0,
         }
     }
 
@@ -72,6 +76,16 @@ impl Walk {
         let Some(visible) = &self.visible else { return cursor };
         let next = visible.iter().find(|slots| cursor < cursor_at(slots.end() + 1));
         next.map_or(self.end, |slots| cursor_at(*slots.start()).max(cursor).min(self.end))
+    }
+
+    /// What a shard is asked next. That ends before the first slot that it skips.
+    pub fn leg(&self) -> Self {
+        let ends =
+            self.visible.iter().flat_map(|visible| visible.iter()).map(|slots| cursor_at(slots.end() + 1));
+        let end = ends
+            .filter(|&end| end > self.cursor && self.source != KeySource::NewSnapshot)
+            .fold(self.end, u64::min);
+        Self { end, ..self.clone() }
     }
 
     /// The shards that it has yet to visit, in order.

@@ -255,3 +255,26 @@ fn a_successor_does_not_take_the_ports_of_a_shard_that_is_being_added() {
     ["s0b", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
     assert!(adding.wait().unwrap().success());
 }
+
+#[test]
+fn an_heir_shows_each_key_of_its_shares_once_or_refuses() {
+    let mut cluster = Cluster::start(3);
+    cluster.write_keys(3_000);
+    let [leader, _, follower] = cluster.replicas(0);
+    let [mut awake, mut sleeper] = [&leader, &follower]
+        .map(|id| Connection::open_as(&cluster.node(id).cluster_client().unwrap(), None, TIMEOUT).unwrap());
+    assert_ne!(sleeper.call("PING").unwrap(), Reply::Null);
+    cluster.fault(Fault::Pause, &follower);
+    cluster.resize("remove-shard 2");
+    sleeper.send(&["DBSIZE"]).unwrap();
+    cluster.fault(Fault::Resume, &follower);
+    let count = sleeper.receive().unwrap();
+    assert!(count.is_error("REFUSED") || matches!(count, Reply::Integer(1_900..2_100)), "{count:?}");
+    // One range now lies across the end of the heir's first share.
+    for to in [1, 0] {
+        cluster.resize(&format!("move --slots 5300-5800 --to {to}"));
+    }
+    assert_eq!(cluster.count_by_masters(), 3_000);
+    let Reply::Array(keys) = awake.call("KEYS *").unwrap() else { panic!() };
+    assert_eq!(awake.call("DBSIZE").unwrap(), Reply::Integer(keys.len() as i64));
+}

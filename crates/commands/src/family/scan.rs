@@ -106,6 +106,7 @@ fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Result<Wal
         source: KeySource::Store,
         pattern,
         visible,
+        closed_shards: plan.visible_shard.as_ref().map_or(0, |(_, slots)| slots.roster().closed()),
     })
 }
 

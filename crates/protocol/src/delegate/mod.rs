@@ -28,7 +28,7 @@ use skein_data::script::{RunKind, Turn, has_read_time};
 use skein_data::{Answer, Map, Part, ShardId, Verdict, Walk};
 use smallvec::{SmallVec, smallvec};
 
-use self::continuations::{Postponed, Reaping, Requester, Walker};
+use self::continuations::{Postponed, Reaping, Requester};
 use self::direct::Direct;
 use self::hot_keys::{HotKeys, KeyClass};
 use self::quotas::{Footprint, Quotas};
@@ -402,8 +402,7 @@ impl Delegate {
             return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new()))));
         };
         if let Some(walk) = first.walk().cloned() {
-            let walker = Walker { ticket, walk, walked: Default::default(), restart: None };
-            job.requester = Requester::Walker(Box::new(walker));
+            job.begin_walk(ticket, walk, cx);
         }
         self.quotas.enter(job.footprint);
         self.hot_keys.on_submitted(&job, cx);

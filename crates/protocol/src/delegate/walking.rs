@@ -2,15 +2,28 @@
 //! [snapshots](crate::delivery), it first has those taken, renews them while it lasts, and drops each as it leaves its shard.
 //! If one of them fails before the first page is complete, it starts again with new ones.
 
+use std::sync::Arc;
+
 use skein_data::{Answer, KeySource, Output, ShardId, Walk};
 
 use super::continuations::{Requester, Restart, Walker};
 use super::{Delegate, Job};
 use crate::context::Context;
 use crate::routing::Directory;
-use crate::{Effect, Prepared, Refusal, Request, TxnId};
+use crate::{Effect, Prepared, Refusal, Request, Ticket, TxnId};
 
 impl Job {
+    /// Makes it the first leg of a client's walk.
+    #[cold]
+    pub(super) fn begin_walk(&mut self, ticket: Ticket, walk: Walk, cx: &Context) {
+        let leg = walk.leg();
+        if leg.end < walk.end {
+            self.parts[0].1 = Arc::new(leg.request().split(&cx.settings.slots).remove(0).1.into());
+        }
+        self.requester =
+            Requester::Walker(Box::new(Walker { ticket, walk, walked: Default::default(), restart: None }));
+    }
+
     /// Notes that the attempt `id` has been answered, if that was to take a walk's snapshots.
     pub(super) fn note_snapshot(&mut self, id: TxnId) {
         if let Requester::Walker(walker) = &mut self.requester
@@ -40,6 +53,13 @@ impl Delegate {
         let Requester::Walker(mut walker) = job.requester else { unreachable!("only a walker walks on") };
         match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
             Some((_, Output::Walked(mut chunk))) => {
+                if walker.walk.visible.is_some() && chunk.closed_shards > walker.walk.closed_shards {
+                    return self.reply(
+                        Job { requester: Requester::Walker(walker), ..job },
+                        Err(Refusal::Recovering),
+                        cx,
+                    );
+                }
                 // A later read can settle the due keys of a store, but not those of a snapshot.
                 if chunk.source != KeySource::Store && walker.walk.shows_any(&std::mem::take(&mut chunk.due))
                 {
@@ -55,7 +75,7 @@ impl Delegate {
         if let KeySource::Snapshot(sequence) = walker.walk.source {
             self.snapshots_to_renew.insert(sequence, walker.walk.clone());
         }
-        let rest = || walker.walk.after(&walker.walked).map(Walk::request);
+        let rest = || walker.walk.after(&walker.walked).map(|rest| rest.leg().request());
         match walker.walked.read_due().or_else(rest) {
             Some(rest) => {
                 let next = Job::new(Requester::Walker(walker), Prepared::new(rest, &cx.settings.slots), cx);

@@ -250,6 +250,7 @@ impl Replica {
         if self.may_have_dropped(chunk) {
             return;
         }
+        let walked = WalkResult { closed_shards: self.slot_map().roster().closed(), ..walked };
         let id = chunk.id;
         let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
         self.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), &mut self.cx);
