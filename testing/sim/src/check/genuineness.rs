@@ -7,6 +7,7 @@
 //! A node's map of slots may be old, so a request may involve any shard that has been offered one of its slots. Each attempt is still held
 //! to the destinations that it names. Only the news of moves and of shards may reach every node.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use skein_data::{Control, Key, Map, ShardId, SlotMap, Space, Transaction, slot_of};
@@ -25,6 +26,8 @@ pub(crate) struct Genuineness {
     routes: Vec<(ShardId, ShardId)>,
     /// The nodes with subscribers, and the slots of their channels.
     listeners: Vec<(NodeId, RangeInclusive<u16>)>,
+    /// Who has asked whom for a leader. One that waits for slow disks answers that with `NotLeader`.
+    searches: BTreeSet<[NodeId; 2]>,
     /// By ticket, with their keys.
     requests: Vec<(Participants, Vec<Key>)>,
     attempts: Map<TxnId, Attempt>,
@@ -64,6 +67,7 @@ impl Genuineness {
             routes: Vec::new(),
             listeners: Vec::new(),
             smaller: None,
+            searches: BTreeSet::new(),
             requests: Vec::new(),
             attempts: Map::default(),
         }
@@ -145,6 +149,9 @@ impl Genuineness {
             attempt.participants.shards &= bits(destinations.iter().copied());
             attempt.is_exact = true;
         }
+        if matches!(message, Message::Routing(Routing::WhoLeads | Routing::Missing(_))) {
+            self.searches.insert([from, to]);
+        }
         let requests = self.requests.iter().map(|(participants, _)| *participants);
         let mut all = requests.chain(self.attempts.values().map(|attempt| attempt.participants));
         let is_to_target = || self.orders.iter().any(|order| order.to == to.shard);
@@ -163,6 +170,11 @@ impl Genuineness {
                 self.routes.contains(&(from.shard, to.shard))
             }
             [] if is_for_listener(message) && self.listeners().any(|listener| listener.holds([from, to])) => {
+                true
+            }
+            [] if matches!(message, Message::Routing(Routing::NotLeader(None)))
+                && self.searches.contains(&[to, from]) =>
+            {
                 true
             }
             [] if is_search(message) => {
