@@ -167,6 +167,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Large replies from other shards could use up a small disk's reserve](other-shards-replies-use-up-the-reserve.md)
 - [After a change of leader, large transactions can use up a small disk's reserve](inherited-replies-use-up-the-reserve.md)
 - [A stream of large replies could use up a small disk's reserve, and the replica did not heal](checkpoints-of-replies-use-up-the-reserve.md)
+- [Many patterns and a burst of messages stalled a node's clients](patterns-stall-a-node.md)
 
 ## A shard stopped, or a replica never healed
 
@@ -278,6 +279,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A save waited while a whole segment was filled](save-waits-for-a-whole-segment.md)
 - [A slot with a lifetime never moved if its copy took over 5 s](slow-slot-with-a-lifetime-never-moves.md)
 - [`skein bench` spun for ever if a shard had no slots](bench-spins-on-a-shard-without-slots.md)
+- [A node that was cut off kept its subscribers, who heard nothing](cut-off-node-keeps-its-subscribers.md)
+- [A failover can disconnect a subscriber that keeps up](failover-disconnects-subscribers.md)
 
 ## Misleading reports, and small ones
 
