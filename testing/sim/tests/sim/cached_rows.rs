@@ -29,6 +29,10 @@ fn expect_after(change: &str, expected: &Output) -> TestResult {
         let mut cluster = TestCluster::with_storage(settings(1), seed)?;
         for request in ["set a0 old", "get a0", change] {
             run_and_save(&mut cluster, request)?;
+            // The overlay keeps a write for a few blocks after the store has it.
+            for _ in 0..6 {
+                run_and_save(&mut cluster, "set b0 other")?;
+            }
         }
         let found = run_and_save(&mut cluster, "get a0")?;
         ensure(found == [expected.clone()], found)

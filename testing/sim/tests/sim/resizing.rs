@@ -1,6 +1,9 @@
 //! Adding and removing shards.
 
-use skein_data::{Answer, Condition, Op, Output, Rejection, RosterChange, SLOTS};
+use skein_data::{
+    Answer, Condition, Control, ControlOp, Handover, MapChanges, Op, Output, Ownership, Rejection,
+    RosterChange, SLOTS, Verdict,
+};
 use skein_protocol::{MoveOrder, Settings};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -26,6 +29,23 @@ fn a_watch_notices_a_flush_from_before_its_keys_shard_was_added() -> TestResult 
     cluster.run(100 * DELAY_US)?;
     let reply = cluster.world.reply(ticket);
     ensure(matches!(reply, Some(Ok(Answer::Rejected(Rejection::Conflict)))), reply)
+}
+
+#[test]
+fn of_two_operators_additions_only_the_first_commits() -> TestResult {
+    let map = settings(2).slots;
+    let [first, second] = ["one", "other"].map(|servers| {
+        let roster = map.roster_after(&RosterChange::Add(2, vec![servers.into()])).unwrap().into();
+        let action = ControlOp::Resize(MapChanges { roster, moved: Vec::new() }.into(), vec![0, 1]);
+        Control { handover: Handover { first: 0, last: 0, from: 0, to: 0 }, action }
+    });
+    let fits = |shard: &Ownership| {
+        matches!(shard.certify(&second, Default::default(), Default::default()), Verdict::Yes(_))
+    };
+    let mut shard = Ownership::new(0, &map, Default::default());
+    ensure(fits(&shard), "it fails even alone")?;
+    shard.apply(&first, Default::default());
+    ensure(!fits(&shard), "both commit")
 }
 
 #[test]
