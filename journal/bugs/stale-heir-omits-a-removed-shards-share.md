@@ -1,6 +1,6 @@
 # A node that has not heard of a removal omits that shard's keys on its cluster port
 
-Status: fixed for a node that lags. Open for the moment of the change.
+Status: fixed.
 
 ## How it shows
 
@@ -24,8 +24,9 @@ The window is short. A leader takes part in the change, and a node without a lea
 
 Each leg's answer says how many shards its leader knows to be closed. A walk whose share came from a roster with fewer is refused.
 
-That leaves the moment in which some leaders have applied the change and others have not, since it takes no lock that a walk waits for. This is only reasoned, and no test shows it.
+The leader also counts a change that is still open. No node can know of one before every shard has proposed it.
 
 ## Test
 
 `an_heir_shows_each_key_of_its_shares_once_or_refuses` in `crates/cli/tests/cluster/growing.rs`.
+The mutant `WalkIgnoresOpenResize` covers the open change.

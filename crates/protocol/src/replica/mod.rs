@@ -250,7 +250,8 @@ impl Replica {
         if self.may_have_dropped(chunk) {
             return;
         }
-        let walked = WalkResult { closed_shards: self.slot_map().roster().closed(), ..walked };
+        let closing = self.scheduler.as_ref().map_or(u16::MAX, Scheduler::closed_shards);
+        let walked = WalkResult { closed_shards: closing.max(self.slot_map().roster().closed()), ..walked };
         let id = chunk.id;
         let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
         self.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), &mut self.cx);

@@ -2,7 +2,7 @@
 
 use skein_data::{
     Answer, Condition, Control, ControlOp, Handover, MapChanges, Op, Output, Ownership, Rejection,
-    RosterChange, SLOTS, Verdict,
+    RosterChange, SLOTS, Verdict, Walk,
 };
 use skein_protocol::{MoveOrder, Settings};
 
@@ -46,6 +46,32 @@ fn of_two_operators_additions_only_the_first_commits() -> TestResult {
     ensure(fits(&shard), "it fails even alone")?;
     shard.apply(&first, Default::default());
     ensure(!fits(&shard), "both commit")
+}
+
+#[test]
+fn a_walk_over_an_old_share_is_refused_once_its_leader_has_proposed_a_shards_leaving() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { listed_shards: vec![0, 1, 2], ..settings(2) })?;
+    cluster.world.move_slots(
+        node("s1a")?,
+        MoveOrder { first: SLOTS / 2, last: SLOTS - 1, to: 0, bytes_per_s: u64::MAX },
+    );
+    cluster.run_until("s1a", "ends its order: Ok")?;
+    cluster.run(5_000 * DELAY_US)?;
+    let share = Walk { visible: Some([0..=SLOTS - 1].into()), ..Walk::all(Some(10)) };
+    for leaves in [false, true] {
+        if leaves {
+            cluster.world.change_roster(node("s1a")?, RosterChange::Leave(1));
+            cluster.run_until("s1a", "Resize")?;
+        }
+        let ticket = cluster
+            .world
+            .submit(node("s0a")?, Walk { end: 1, ..share.clone() }.request())
+            .ok_or("it is down")?;
+        cluster.run(5 * DELAY_US)?;
+        let reply = cluster.world.reply(ticket);
+        ensure(reply.map(Result::is_err) == Some(leaves), (leaves, reply))?;
+    }
+    Ok(())
 }
 
 #[test]
