@@ -6,7 +6,7 @@ and the last column has the exception that the documents made then. An exception
 
 The refusal was called `TRYAGAIN` then, and is `REFUSED` now. For P44 to P46, P51 and P53, a shard now [waits in more cases](counting-every-replica.md), so as not to lose a commit.
 For P56, a node now answers a write without a token before it hangs up.
-For P10 and P11, [founders](founders.md) have replaced the plain `bootstrap`. For P25, `REQUIRE` is now tested where it stands. [P74 to P87](#added-at-70117475) and [P88 to P101](#added-with-seals-deciders-and-moves) came later.
+For P10 and P11, [founders](founders.md) have replaced the plain `bootstrap`. For P25, `REQUIRE` is now tested where it stands. [P74 to P87](#added-at-70117475), [P88 to P101](#added-with-seals-deciders-and-moves) and [P102 to P125](#added-with-resizing-backups-feeds-and-queues) came later.
 For P44 and P45, only a reboot now waits beside a dead peer (P88). For P6, a disk that starts while its seal survives elsewhere counts as old, and so does an unused formatted folder after a forced start.
 For P33 and P35, a suspended machine must measure its sleep truly. For P78, a close that waits behind over 32 MiB of input is excepted.
 
@@ -152,3 +152,34 @@ The work on pacing, read indexes, caches, the leader's loop and the log promises
 | P99 | Expired keys do not pile up. Writers that give lifetimes too fast are slowed. | |
 | P100 | One `SCAN` examines at most 8,000 keys, deleted ones included, and so does not stall after many deletions. | It may return none. |
 | P101 | A script that loops over 1,000 keys takes about three rounds, and shows nothing that it guessed. Many similar strings do not make a script quadratic. | A round for each pointer that it follows. |
+
+## Added with resizing, backups, feeds and queues
+
+The work on encodings, batches, threads and packets promises nothing new. For P81, `XREAD` can now wait (P120).
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P102 | A transfer of leadership loses no commit and allows no stale read, whatever fails meanwhile. | |
+| P103 | Among three replicas it takes one message delay and one sync, and drops no request. | |
+| P104 | `add-shard`, `rebalance` and `remove-shard` change no answer, and lose no key, token or watch. | A cut-off node disconnects clients whose writes were in doubt at a removed shard. |
+| P105 | They can be interrupted and repeated. Other servers need no new config or restart, even if they were down. A removed shard's nodes end. | Every shard must serve. |
+| P106 | Of two operators who add shards at once, one gets an error. | |
+| P107 | `rebalance` brings each shard's data and load within about 10% of the mean. | A `{tag}` with more load than that, which it names. |
+| P108 | A backup is of one moment, and has every write acknowledged before it began, through failovers and moves. So has one that copies only changes. | |
+| P109 | With `backup --follow`, losing the cluster loses about a second. | |
+| P110 | A restore gives any number of shards the backup's keys, tokens and deadlines. | |
+| P111 | A restore checks the whole backup first, serves nothing until it has everything, and can be repeated. Pruning keeps every moment that it is told to. | |
+| P112 | `restore --until` gives whole transactions in a serial order, and none that was sent later. | It can lack the last few milliseconds, or 100 ms after a failover. Errors of the leaders' clocks. |
+| P113 | `export` prints all keys of one moment. | |
+| P114 | The feed has each transaction that changes anything, whole, once and in a serial order. A cursor resumes it without a gap or a repeat. | Real-time order only between conflicting ones. It waits for every shard with slots. |
+| P115 | A cursor is an error if later changes are gone, or after a forced recovery or a restore. Kept changes take at most a fifth of the free disk. | |
+| P116 | A blocking pop is an ordinary transaction: no element is taken twice, or lost. | A lost reply, except of `BLMOVE`. |
+| P117 | A blocked client waits through failovers and moves, and is woken when its key gets an element. | A node that stops or is cut off disconnects it. |
+| P118 | The longest waiter is woken first. | Another client can take the element. |
+| P119 | A blocked client that has closed takes nothing. If the shard is down for the whole timeout, the reply is `REFUSED`. | A client that vanishes silently. |
+| P120 | `XREAD BLOCK` misses no entry, and repeats none. | |
+| P121 | A message goes out only if its block or script commits. | |
+| P122 | Through any node, a subscriber gets each channel's messages once and in order, or is disconnected. | Channels of different shards can overtake each other. |
+| P123 | On the cluster ports, a scan by any old slot map finds each key once. | |
+| P124 | Only the roles `backup` and `admin` can use the feed, backups and exports. `CLIENT KILL` and `SLOWLOG RESET` need an admin. | |
+| P125 | Alerts report a named feed that is a minute behind, and a backup that is 26 hours old. | |
