@@ -172,14 +172,14 @@ The work on encodings, batches, threads and packets promises nothing new. For P8
 | P112 | `restore --until` gives whole transactions in a serial order, and none that was sent later. | It can lack the last few milliseconds, or 100 ms after a failover. Errors of the leaders' clocks. |
 | P113 | `export` prints all keys of one moment. | |
 | P114 | The feed has each transaction that changes anything, whole, once and in a serial order. A cursor resumes it without a gap or a repeat. | Real-time order only between conflicting ones. It waits for every shard with slots. |
-| P115 | A cursor is an error if later changes are gone, or after a forced recovery or a restore. Kept changes take at most a fifth of the free disk. | |
+| P115 | A cursor is an error if later changes are gone, or after a forced recovery, a restore or a rollback. Kept changes take at most a fifth of the free disk. | |
 | P116 | A blocking pop is an ordinary transaction: no element is taken twice, or lost. | A lost reply, except of `BLMOVE`. |
 | P117 | A blocked client waits through failovers and moves, and is woken when its key gets an element. | A node that stops or is cut off disconnects it. |
-| P118 | The longest waiter is woken first. | Another client can take the element. |
+| P118 | The longest waiter is woken first. | Another client can take the element. Those woken together pop in any order. |
 | P119 | A blocked client that has closed takes nothing. If the shard is down for the whole timeout, the reply is `REFUSED`. | A client that vanishes silently. |
 | P120 | `XREAD BLOCK` misses no entry, and repeats none. | |
 | P121 | A message goes out only if its block or script commits. | |
-| P122 | Through any node, a subscriber gets each channel's messages once and in order, or is disconnected. | Channels of different shards can overtake each other. |
-| P123 | On the cluster ports, a scan by any old slot map finds each key once. | |
-| P124 | Only the roles `backup` and `admin` can use the feed, backups and exports. `CLIENT KILL` and `SLOWLOG RESET` need an admin. | |
+| P122 | Through any node, a subscriber gets each channel's messages once and in order, or is disconnected. | Channels of different shards can overtake each other. It waits while its node cannot reach the channel's shard. |
+| P123 | On the cluster ports, a scan by any old slot map finds each key once. | Repeats in a scan that spans a `remove-shard`. |
+| P124 | Only the roles `backup` and `admin` can use the feed, backups and exports. `CLIENT KILL`, `CLIENT UNBLOCK` and `SLOWLOG RESET` need an admin. | |
 | P125 | Alerts report a named feed that is a minute behind, and a backup that is 26 hours old. | |
