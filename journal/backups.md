@@ -23,7 +23,7 @@ The library would assume Amazon's address and ask the network for credentials. B
 
 ## Figures
 
-The release build of 624a8466, on one machine of 32 cores at a load of 70 to 220 from other work. Nothing was measured on a quiet one.
+The release build of 624a8466, on one machine of 32 cores at a load of 70 to 220 from other work. [Later runs](release-build-figures.md#backups-and-the-feed) had a machine to themselves.
 
 `scripts/backup-drill --rate 3000` ran once, on 4 × 3, through 31 kills of leaders and 31 moves. The bounds are the seats that ordinary reads showed as sold before and after each backup.
 

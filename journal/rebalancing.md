@@ -34,7 +34,7 @@ One run of the main job at 8,000 a second, 8 × 3 with 100 MB on each shard, gre
 twelve between 4,982 and 5,652, in 85 moves. Those are the plan's own estimates.
 
 The machine's load was over 130, and every booking was late before anything moved: 156,023 of 718,777 had no answer in time. The 140 pieces paused for 68 ms at the median. So the run says nothing of latency.
-`scripts/resize-under-load` is for a quiet machine, and has not been run on one. At a load of about 200, a debug build left 627 of 59,672 bookings unanswered, with a clean audit.
+`scripts/resize-under-load` [misses the bound on a quiet machine too](release-build-figures.md#resizing), but every booking is answered. At a load of about 200, a debug build left 627 of 59,672 bookings unanswered, with a clean audit.
 
 ## What is left
 
