@@ -1,6 +1,6 @@
 # A node that was cut off kept its subscribers, who heard nothing
 
-Status: fixed.
+Status: open for a cut between shards. It is fixed for a node that is cut off from its own.
 
 ## How it showed
 
