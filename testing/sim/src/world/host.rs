@@ -35,7 +35,11 @@ impl World {
 
     pub(super) fn carry_out(&mut self, node: NodeId, effect: Effect) -> CheckResult {
         self.check_sealing(node, &effect)?;
-        self.checkers.changes.iter_mut().try_for_each(|changes| changes.on_effect(node, &effect))?;
+        let process_id = self.process_id(node);
+        self.checkers
+            .changes
+            .iter_mut()
+            .try_for_each(|changes| changes.on_effect(node, process_id, &effect))?;
         let effect = if self.has_real_storage() { self.give_real_disk(node, effect)? } else { Some(effect) };
         let Some(effect) = effect else { return Ok(()) };
         match effect {

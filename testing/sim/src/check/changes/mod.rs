@@ -21,8 +21,8 @@ pub(crate) struct Changes {
     logs: BTreeMap<ShardId, Log>,
     /// The block and the counter of each shard's deliveries, whether or not they have changed anything.
     deliveries: BTreeMap<ShardId, Vec<(Index, u64)>>,
-    /// Where each machine's last stretch has ended.
-    ends: BTreeMap<NodeId, Index>,
+    /// Where each process's last stretch has ended. A process can move to a spare machine.
+    ends: BTreeMap<u32, Index>,
     marks: Vec<u64>,
 }
 
@@ -35,7 +35,7 @@ impl Changes {
     }
 
     /// No simulated tick ever lapses, so a shard that has begun to record goes on, on every replica and after every restart.
-    pub fn on_effect(&mut self, machine: NodeId, effect: &Effect) -> CheckResult {
+    pub fn on_effect(&mut self, machine: NodeId, process_id: u32, effect: &Effect) -> CheckResult {
         let stretches = &mut self.logs.entry(machine.shard).or_default().stretches;
         let is_recorded = |index: Index| stretches.iter().any(|stretch| stretch.to.index < index);
         match effect {
@@ -45,7 +45,7 @@ impl Changes {
                     Invariant::Changes,
                     "{machine:?} records without an origin"
                 );
-                self.ends.insert(machine, stretch.to.index);
+                self.ends.insert(process_id, stretch.to.index);
                 stretches.push(**stretch);
             }
             Effect::Apply { index, .. } => {
@@ -57,7 +57,7 @@ impl Changes {
             }
             Effect::Checkpoint(checkpoint) => {
                 let index = checkpoint.position.index;
-                let holds = !is_recorded(index) || self.ends.get(&machine) == Some(&index);
+                let holds = !is_recorded(index) || self.ends.get(&process_id) == Some(&index);
                 ensure!(
                     holds,
                     Invariant::Changes,
