@@ -5,7 +5,7 @@ use skein_data::limits::{
     MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
 };
 use skein_data::script::Recorder;
-use skein_data::{Rights, StepError};
+use skein_data::{Level, Rights, StepError};
 
 use crate::limits::{MAX_CLIENT_NAME_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
 use crate::limits::{MAX_SCRIPT_BYTES, MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS};
@@ -55,6 +55,11 @@ pub(crate) enum Error {
         "NOPERM this user has no permissions to run the '{command}' command; that takes the {needed} role"
     )]
     NoPermission { command: &'static str, needed: Rights },
+    #[error(
+        "ERR this needs level {needed}, and the cluster is at level {active}; once all its nodes run this version, \
+         run `skein upgrade --finalize`"
+    )]
+    LevelNotActive { needed: Level, active: Level },
     /// An error that is specific to one command.
     #[error("ERR {0}")]
     Invalid(&'static str),
@@ -181,6 +186,11 @@ pub(crate) enum ProtocolError {
 }
 
 impl Error {
+    /// The gate in front of all that a level adds.
+    pub fn unless_active(needed: Level, active: Level) -> Result<(), Self> {
+        if needed <= active { Ok(()) } else { Err(Self::LevelNotActive { needed, active }) }
+    }
+
     /// The reply to an `EXEC` that this error has aborted.
     pub fn aborts(self) -> Self {
         Self::Aborted(Box::new(self))

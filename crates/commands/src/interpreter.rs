@@ -235,20 +235,20 @@ impl Interpreter {
     }
 
     fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
+        Error::unless_active(command.since, node.level())?;
         let only_listens = self.only_listens();
         Ok(Some(match (command.action, &mut self.block) {
             (Action::Data(planner), _) => self.plan(command, args, node, |plan| planner(plan, args))?,
             (Action::Procedure(parse), _) => self.plan(command, args, node, |plan| {
-                procedure::plan(plan, (command.name, command.writes), parse, args)
+                procedure::plan(plan, (command.name, command.writes), node.level(), parse, args)
             })?,
             (Action::Script(call), Some(block)) => {
-                block.queue_script(call.parse(args, self.client.login.rights(), node.scripts()), args);
+                block.queue_script(call.parse(args, self.client.login.rights(), node), args);
                 Work::Reply(QUEUED)
             }
             (Action::Script(call), None) => {
                 let mut plan = Box::<Plan>::default();
-                let shape =
-                    scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node.scripts())?)?;
+                let shape = scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node)?)?;
                 Work::Run(plan, ReplyFormat::Command(shape))
             }
             (Action::Publish(kind), _) => {

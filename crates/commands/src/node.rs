@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{Key, Record, Rights, ShardId, SlotMap};
+use skein_data::{Key, Level, Record, Rights, ShardId, SlotMap};
 
 use crate::hot_keys::HotKeys;
 use crate::script_cache::ScriptCache;
@@ -71,6 +71,10 @@ pub trait NodeInfo: ScriptHost {
     fn ballot(&self) -> u64;
     /// This node's HTTP address, as `host:port`.
     fn http_address(&self) -> String;
+    /// The active level. A node without peers of another release has the newest.
+    fn level(&self) -> Level {
+        Level::NEWEST
+    }
     /// The scripts that it knows.
     fn scripts(&self) -> &ScriptCache;
     /// A shard's nodes, with the one believed to lead first. One that is leaving, or has left, has none.

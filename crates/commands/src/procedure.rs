@@ -9,7 +9,7 @@
 //! - It reads whatever can fail before it writes, because a Lua script may catch its error and go on.
 
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Blob, Key, Op, Output, Step, ValueType};
+use skein_data::{Blob, Key, Level, Op, Output, Step, ValueType};
 
 use crate::Args;
 use crate::error::Error;
@@ -40,6 +40,7 @@ impl<'a> Procedure<'a> {
 pub(crate) fn plan(
     plan: &mut Plan,
     (command, writes): (&'static str, bool),
+    level: Level,
     parse: ProcedureParser,
     args: Args,
 ) -> Result<Shape, Error> {
@@ -48,7 +49,7 @@ pub(crate) fn plan(
         return Ok(shape);
     }
     let eval = Eval::procedure(command, args.iter().map(|word| Blob::new(word)).collect(), writes);
-    plan.push_key(Key::data(Blob::default()), Op::Eval(Box::new(eval))).map(|()| shape)
+    plan.push_key(Key::data(Blob::default()), Op::Eval(Box::new(Eval { level, ..eval }))).map(|()| shape)
 }
 
 /// A procedure's access to the data.
@@ -56,6 +57,9 @@ pub(crate) struct Access<'r, 'a> {
     pub recorder: &'r mut Recorder<'a>,
     /// The position of all its steps.
     pub position: u32,
+    /// The active level.
+    #[expect(dead_code, reason = "only a procedure whose arguments decide its level reads it")]
+    pub level: Level,
 }
 
 impl Access<'_, '_> {

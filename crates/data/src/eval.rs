@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Rights};
+use crate::{Blob, Level, Rights};
 
 /// A call of a script. It stands among a client's steps until it has been run, and is never logged.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct Eval {
     /// It is a *procedure*: a built-in command whose writes depend on what it reads of other keys, such as `SMOVE`. It runs
     /// like a script. `source` is the command's name, and `words` are its arguments.
     pub is_procedure: bool,
+    /// The level that was active at its client's node. Every run goes by this one, on whatever node.
+    pub level: Level,
 }
 
 impl Eval {
@@ -44,6 +46,7 @@ impl Eval {
             is_merged: false,
             has_written: true,
             is_procedure: true,
+            level: Level::FIRST,
         }
     }
 

@@ -5,12 +5,11 @@ use skein_data::{Blob, Key, Op, Rights};
 use skein_lua::{Budget, Failure};
 
 use super::{Context, Subcommands};
-use crate::Args;
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_BYTES, STEPS_PER_US};
 use crate::plan::{Plan, draw_seed, integer, is};
 use crate::reply::Shape;
-use crate::script_cache::ScriptCache;
+use crate::{Args, NodeInfo};
 
 const SCRIPT: Subcommands = Subcommands {
     parent: "SCRIPT",
@@ -35,8 +34,8 @@ pub(crate) struct Call {
 
 impl Call {
     /// Reads `script numkeys [key ...] [arg ...]`.
-    pub fn parse(self, args: Args, rights: Rights, cache: &ScriptCache) -> Result<Eval, Error> {
-        let words = &args[2..];
+    pub fn parse(self, args: Args, rights: Rights, node: &dyn NodeInfo) -> Result<Eval, Error> {
+        let (words, cache) = (&args[2..], node.scripts());
         let keys =
             usize::try_from(integer(args[1])?).or(Err(Error::Invalid("Number of keys can't be negative")))?;
         if keys > words.len() {
@@ -64,6 +63,7 @@ impl Call {
             is_merged: false,
             has_written,
             is_procedure: false,
+            level: node.level(),
         })
     }
 }

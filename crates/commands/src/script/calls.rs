@@ -120,7 +120,8 @@ impl<'r, 'a> Calls<'r, 'a> {
             (Action::Procedure(parse), ..) => {
                 let (Procedure { shape, body, .. }, position) =
                     (parse(args)?, call_position(self.position, self.count));
-                shape.write(&[(position, body(&mut Access { recorder: self.recorder, position })?)], out);
+                let mut data = Access { recorder: self.recorder, position, level: self.eval.level };
+                shape.write(&[(position, body(&mut data)?)], out);
             }
             (_, _, "time") => {
                 self.has_read_time = true;
@@ -145,6 +146,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         let wrong_arity = |_| Error::Invalid("Wrong number of args calling Redis command from script");
         command.check_arity(words.len()).map_err(wrong_arity)?;
         Login::Done(self.eval.rights).permits(command.name, command.needs)?;
+        Error::unless_active(command.since, self.eval.level)?;
         if command.writes && self.eval.is_read_only {
             Err(Error::Invalid("Write commands are not allowed from read-only scripts."))
         } else if (0..).zip(words).any(|(index, word)| is_too_long(word.len(), index, || words[0])) {

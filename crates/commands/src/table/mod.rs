@@ -4,7 +4,7 @@ mod describe;
 
 use std::sync::LazyLock;
 
-use skein_data::Rights;
+use skein_data::{Level, Rights};
 
 use crate::Args;
 use crate::error::Error;
@@ -95,6 +95,8 @@ pub(crate) struct Command {
     pub writes: bool,
     /// The least rights that it takes. `None` if it may come before logging in.
     pub needs: Option<Rights>,
+    /// The level that must be active.
+    pub since: Level,
     pub scope: Scope,
     pub action: Action,
     /// Only a blocking command has one.
@@ -118,6 +120,7 @@ impl Command {
             keys: Keys::None,
             writes: false,
             needs,
+            since: Level::FIRST,
             scope: Scope::Anywhere,
             action,
             waits: None,

@@ -322,6 +322,7 @@ pub fn eval(source: &str, keys: &[Key], args: &[String], has_written: bool) -> O
         is_read_only: false,
         is_procedure: false,
         is_merged: false,
+        level: skein_data::Level::NEWEST,
         has_written,
     }))
 }
