@@ -81,6 +81,7 @@ A few words come up everywhere:
 - [One policy for leadership transfers](leadership-policy.md)
 - [A transfer of leadership in one message delay](succession.md)
 - [A noisy fleet on one machine](noisy-fleet.md)
+- [The target's size: 180 servers, and 2 TB](full-scale.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Idle shards](idle-shards.md)
 - [The slot map without a full mesh](slot-map-gossip.md)

@@ -127,7 +127,8 @@ impl ClusterMap {
         self.credentials.as_ref()
     }
 
-    pub(crate) fn owner(&self, slot: u16) -> ShardId {
+    /// The shard that has `slot`, which must be below 16,384.
+    pub fn owner(&self, slot: u16) -> ShardId {
         self.owners[usize::from(slot)].load(Acquire)
     }
 

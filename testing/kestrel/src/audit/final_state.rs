@@ -139,7 +139,7 @@ impl<'a, S: Source> FinalState<'a, S> {
                 Counter::falling(keys.stock(stock), STOCK, booked, None),
             ]
         });
-        let hot = hot.filter(|counter| railway.slots.shard_of(counter.key.as_ref()) == shard);
+        let hot = hot.filter(|counter| railway.shard_of(counter.key.as_ref()) == shard);
         self.check_counters(wallets.chain(points).chain(hot)).await
     }
 

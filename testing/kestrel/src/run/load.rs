@@ -35,7 +35,7 @@ pub(crate) fn load(
     let pages = archived_pages(map)?..railway.plan.archive_pages();
     let pages_of = |shard: ShardId| {
         let riders = pages.start / PAGES_PER_RIDER..pages.end.div_ceil(PAGES_PER_RIDER);
-        let riders = riders.filter(move |&rider| railway.slots.shard_of(Name::of(rider).as_ref()) == shard);
+        let riders = riders.filter(move |&rider| railway.shard_of(Name::of(rider).as_ref()) == shard);
         riders
             .flat_map(|rider| rider * PAGES_PER_RIDER..(rider + 1) * PAGES_PER_RIDER)
             .filter(|p| pages.contains(p))
@@ -116,7 +116,7 @@ fn expiry_index(railway: &Railway, shard: ShardId) -> Command {
         command.key(railway.keys.fare(railway.trains[train].tag)).integer(railway.fare(train, 0).into())
     });
     match railway.hot_tags().map(|[_, tag]| railway.keys.stock(tag)) {
-        Some(stock) if railway.slots.shard_of(stock.as_ref()) == shard => fares.key(stock).integer(STOCK),
+        Some(stock) if railway.shard_of(stock.as_ref()) == shard => fares.key(stock).integer(STOCK),
         _ => fares,
     }
 }

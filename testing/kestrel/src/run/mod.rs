@@ -43,7 +43,7 @@ pub fn bench(
     let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
     let workers = Workers::meet(team, plan)?;
     let (worker, leads) = (workers.worker, workers.leads());
-    let railway = Arc::new(Railway::new(plan.clone(), map.shards(), workers.run)?);
+    let railway = Arc::new(Railway::on(plan.clone(), &map, workers.run)?);
 
     let began = Instant::now();
     let shards: Vec<_> = (0..map.shards()).skip(worker.index).step_by(worker.count).collect();

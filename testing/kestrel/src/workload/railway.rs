@@ -1,12 +1,13 @@
 //! The world of one run: its trains, its riders, and what the database holds for them at the start.
 //!
-//! All of it follows from the plan and the number of shards, so every worker works out the same.
+//! All of it follows from the plan and the owners of the slots, so every worker works out the same.
 
 use std::ops::Range;
 
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
-use skein_data::{ShardId, SlotMap};
+use skein_client::ClusterMap;
+use skein_data::{SLOTS, ShardId, SlotMap, slot_of};
 
 use super::keys::{Keys, Name, PAGE_BYTES};
 use super::{Plan, Traffic};
@@ -67,7 +68,8 @@ pub(crate) struct Booking {
 pub(crate) struct Railway {
     pub plan: Plan,
     pub keys: Keys,
-    pub slots: SlotMap,
+    /// Each slot's shard, as the run begins.
+    owners: Vec<ShardId>,
     /// Shard by shard, each shard's busiest first.
     pub trains: Vec<Train>,
     /// Each shard's riders.
@@ -78,7 +80,27 @@ pub(crate) struct Railway {
 impl Railway {
     pub fn new(plan: Plan, shards: u16, run: u32) -> Result<Self, Error> {
         let slots = SlotMap::even(shards);
-        let shard_of = |tag: u32| slots.shard_of(itoa::Buffer::new().format(tag).as_bytes());
+        Self::lay_out(plan, shards, |slot| slots.owner(slot), run)
+    }
+
+    /// Follows the slots that have moved. The traffic needs trains on every shard, so if one has no slots, it is laid
+    /// out as for a new cluster, and more of it crosses shards.
+    pub fn on(plan: Plan, map: &ClusterMap, run: u32) -> Result<Self, Error> {
+        if (0..map.shards()).all(|shard| map.has_slots(shard)) {
+            Self::lay_out(plan, map.shards(), |slot| map.owner(slot), run)
+        } else {
+            Self::new(plan, map.shards(), run)
+        }
+    }
+
+    pub(super) fn lay_out(
+        plan: Plan,
+        shards: u16,
+        owner: impl Fn(u16) -> ShardId,
+        run: u32,
+    ) -> Result<Self, Error> {
+        let owners: Vec<_> = (0..SLOTS).map(owner).collect();
+        let shard_of = |tag: u32| owners[usize::from(slot_of(itoa::Buffer::new().format(tag).as_bytes()))];
         let rider_shards: Vec<_> = (0..plan.rider_count(shards)).map(shard_of).collect();
         let mut riders = vec![Vec::new(); shards.into()];
         for (rider, &shard) in (0..).zip(&rider_shards) {
@@ -91,7 +113,7 @@ impl Railway {
             )));
         }
         let mut railway =
-            Self { plan, keys: Keys::new(run), slots, trains: Vec::new(), riders, rider_shards };
+            Self { plan, keys: Keys::new(run), owners, trains: Vec::new(), riders, rider_shards };
         railway.trains = (0..shards).flat_map(|shard| railway.lay_out_trains(shard)).collect();
         Ok(railway)
     }
@@ -111,7 +133,11 @@ impl Railway {
     }
 
     pub fn shards(&self) -> u16 {
-        self.slots.shards()
+        self.riders.len() as u16
+    }
+
+    pub fn shard_of(&self, key: &[u8]) -> ShardId {
+        self.owners[usize::from(slot_of(key))]
     }
 
     pub fn busiest_shard(&self) -> ShardId {

@@ -184,6 +184,18 @@ mod tests {
     }
 
     #[test]
+    fn the_traffic_follows_slots_that_have_moved() {
+        let owner = |slot: u16| slot % 8;
+        let railway = Railway::lay_out(Plan::new(10_000, Duration::from_secs(10)), 8, owner, 0).unwrap();
+        let shard = |tag: u32| owner(skein_data::slot_of(tag.to_string().as_bytes()));
+        let all = bookings(&railway, 1);
+        let is_local = |(train, booking): &&(usize, Booking)| {
+            [booking.wallet, booking.points].map(shard) == [shard(railway.trains[*train].tag); 2]
+        };
+        assert_percent(all.iter().filter(is_local).count(), all.len(), 70.0);
+    }
+
+    #[test]
     fn the_traffic_is_the_same_however_it_is_divided() {
         let railway = railway(8, Traffic::Standard);
         let [mut whole, mut divided] = [1, 7].map(|drivers| bookings(&railway, drivers));
