@@ -134,10 +134,11 @@ tests:
       - { series: 'skein_damaged_tables{job="skein"}', values: 1x40 }
       - { series: 'skein_tables_repaired_total{job="skein"}', values: 0x20 1x19 }
       - { series: 'skein_disk_full{job="skein"}', values: 1x40 }
+      - { series: 'skein_reload_failed{job="skein"}', values: 1x40 }
       - { series: 'skein_certificate_expiry_seconds{job="skein"}', values: 7000000x40 }
       - { series: 'skein_store_bytes{job="skein"}', values: 100e9x40 }
       - { series: 'skein_disk_free_bytes{job="skein"}', values: 20e9x40 }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 17 }]

@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: A certificate of {{ $labels.job }} has {{ $value | humanizeDuration }} left.
 
+      - alert: SkeinReloadFailed
+        expr: skein_reload_failed == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} could not reload, and keeps its former users and keys."
+
       - alert: SkeinClockSkew
         # The second test finds a shard whose clocks are all wrong together. It allows for a slow scrape.
         expr: |

@@ -183,6 +183,7 @@ A few words come up everywhere:
 - [Placing replicas on hosts](placement.md)
 - [One budget for clients' memory](client-memory.md)
 - [Who gets in](who-gets-in.md)
+- [Changing users and keys while nodes run](reloading.md)
 - [TLS on threads that have no runtime](tls.md)
 - [Seeing what a cluster does](seeing-it.md)
 - [Ready, alive, and on time](readiness.md)

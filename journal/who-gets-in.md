@@ -27,7 +27,7 @@ opened two holes: the old key could claim to be its own successor, and a replace
 brought news of *other* replacements, with which it could retire every node. Now the name includes the generation,
 and a replaced server's news is ignored. So replacing a server is also how its key is revoked, and there is no list.
 
-**Users are read at the start only.** A rolling restart is needed anyway to end a removed user's connections, and it
+**Users are read at the start only.** (They are [now reloaded](reloading.md).) A rolling restart is needed anyway to end a removed user's connections, and it
 is an operation that is tested, which a reload would be one more of.
 
 ## Strangers

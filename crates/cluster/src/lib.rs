@@ -31,5 +31,5 @@ pub use replacement::{Start, add_successor, cancel_learner, promote_learner, suc
 pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone};
 pub use skein_monitoring::NodeStatus;
 pub use skein_protocol::{LearnerState, MoveOrder, MoveReport, NodeId, Order, Role};
-pub use skein_trust::{Authority, Credentials};
+pub use skein_trust::{Authority, Credentials, PasswordChange};
 pub use target::Target;

@@ -144,6 +144,13 @@ impl Interpreter {
         self.client.subscriptions.is_some() && self.client.protocol == Protocol::Resp2
     }
 
+    pub fn has_stale_login(&self, node: &dyn NodeInfo) -> bool {
+        let Client { login: Login::Done(rights), user: Some(user), password, .. } = &self.client else {
+            return false;
+        };
+        node.authenticate(user.as_bytes(), password) != Some(*rights)
+    }
+
     pub fn awaits_login(&self) -> bool {
         self.client.login == Login::Awaited
     }

@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use skein_disk::{DiskState, Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 use skein_protocol::{NodeId, Prepared, Refusal, Status, Ticket};
-use skein_trust::Channel;
+use skein_trust::{Channel, Pass};
 
 use crate::clock;
 use crate::error::Error;
 use crate::frontend::Frontends;
-use crate::net::connector::{Connector, Purpose};
+use crate::net::connector::{Connector, Purpose, ready};
 use crate::net::sending::Senders;
 use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::shutdown::Shutdown;
@@ -83,8 +83,10 @@ impl Host for DiskHost {
             Transfer::Repair(origin) => Purpose::Repair(origin),
             Transfer::Condition => Purpose::Condition,
         };
-        let channel = self.connector.runtime.block_on(self.connector.dial(peer, purpose))?;
-        self.blocking_stream(channel)
+        self.connector.runtime.block_on(async {
+            let stream = self.connector.open(peer, purpose).await?;
+            self.blocking_stream(self.connector.pass(peer, &stream)?, ready(stream)?)
+        })
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
@@ -94,16 +96,16 @@ impl Host for DiskHost {
 
 impl DiskHost {
     /// Turns a peer connection into the blocking stream that the disk threads use.
-    pub fn blocking_stream(&self, channel: Channel) -> io::Result<Box<dyn Stream>> {
-        Ok(Box::new(PeerStream { connector: self.connector.clone(), channel: blocking(channel)? }))
+    pub fn blocking_stream(&self, pass: Pass, channel: Channel) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(PeerStream { connector: self.connector.clone(), pass, channel: blocking(channel)? }))
     }
 
     /// The same for [sending](crate::net::sending) a snapshot. A disk that is full cannot keep old tables for a peer that hangs.
-    pub fn snapshot_stream(&self, peer: NodeId, channel: Channel) -> io::Result<Box<dyn Stream>> {
+    pub fn snapshot_stream(&self, peer: NodeId, pass: Pass, channel: Channel) -> io::Result<Box<dyn Stream>> {
         let state = self.state.clone();
         let may_wait = move || !state.space.is_full.load(Relaxed);
         let channel = self.senders.start(peer, blocking(channel)?, STREAM_TIMEOUT, may_wait)?;
-        Ok(Box::new(PeerStream { connector: self.connector.clone(), channel }))
+        Ok(Box::new(PeerStream { connector: self.connector.clone(), pass, channel }))
     }
 }
 
@@ -114,14 +116,16 @@ fn blocking(channel: Channel) -> io::Result<Channel> {
     Ok(channel)
 }
 
-/// A blocking stream that fails when the peer falls silent or this node is cut off.
+/// A blocking stream that fails when the peer falls silent, its key is revoked, or this node is cut off.
 struct PeerStream<C> {
     connector: Arc<Connector>,
+    pass: Pass,
     channel: C,
 }
 
 impl<C> PeerStream<C> {
     fn channel(&mut self) -> io::Result<&mut C> {
+        self.pass.check()?;
         if self.connector.is_cut() {
             Err(io::ErrorKind::NetworkUnreachable.into())
         } else {

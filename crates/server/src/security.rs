@@ -11,8 +11,8 @@ use crate::error::Error;
 /// How a node is protected against unauthorized access.
 #[derive(Clone, Debug)]
 pub enum Security {
-    /// TLS on all ports, with passwords for users and certificates for peers. The keys are in this folder.
-    Locked(PathBuf),
+    /// TLS on all ports, with passwords for users and certificates for peers. The keys are in the first of these folders that exists.
+    Locked(Vec<PathBuf>),
     /// No authentication, so the node refuses to listen on anything but loopback.
     LoopbackOnly,
     /// No authentication on any interface, because the operator passed `--insecure`.
@@ -29,8 +29,8 @@ impl Security {
     ) -> Result<Option<Keys>, Error> {
         let addresses = [&own.client, &own.peer, &own.http];
         match (self, addresses.into_iter().find(|address| !address.listen_on().ip().is_loopback())) {
-            (Self::Locked(dir), _) => {
-                return Ok(Some(Keys::load(dir, &own.id, own.identity(place), &own.hosts())?));
+            (Self::Locked(dirs), _) => {
+                return Ok(Some(Keys::load_first(dirs, &own.id, own.identity(place), &own.hosts())?));
             }
             (Self::LoopbackOnly, Some(address)) => return Err(Error::Unlocked(address.clone())),
             (Self::LoopbackOnly, None) if config.locked => return Err(Error::KeysMissing),

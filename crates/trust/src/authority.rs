@@ -1,6 +1,6 @@
 //! Issues a cluster's certificates and manages its users.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -8,10 +8,12 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, 
 use skein_data::Rights;
 
 use crate::credentials::CredentialsFile;
-use crate::users::Users;
+use crate::revoked::Revoked;
+use crate::users::{PasswordChange, Users};
 use crate::{Error, Expiry, PeerIdentity, expiry, files};
 
 const KEY: &str = "authority.key";
+const NEXT_KEY: &str = "next-authority.key";
 const CREDENTIALS: &str = "credentials";
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -34,28 +36,84 @@ impl Authority {
     pub fn create(&self) -> Result<(), Error> {
         let key = new_key()?;
         files::write(&self.ca_path(), &own_params(&key)?.self_signed(&key)?.pem())?;
+        Revoked::default().save(&self.keys_dir())?;
         Users::default().save(&self.users_path())?;
         files::write(&self.dir.join(KEY), &key.serialize_pem())
     }
 
-    /// Extends its certificate, also in the users' credentials that are in its folder. Its key and name stay, so the old
-    /// certificate and the new one vouch for the same nodes.
+    /// Makes the key that is to follow its own, and has nodes and users trust both. It signs nothing until [`renew`](Self::renew).
+    pub fn add_next(&self) -> Result<(), Error> {
+        let (_, _lock, next) = (self.key()?, files::lock(&self.keys_dir())?, self.dir.join(NEXT_KEY));
+        if !next.exists() {
+            files::write(&next, &new_key()?.serialize_pem())?;
+        }
+        let key = read_key(&next)?;
+        let (own, others) = self.certificates_of(&key)?;
+        let own = if own.is_empty() { own_params(&key)?.self_signed(&key)?.pem() } else { own };
+        self.trust(&(others + &own))
+    }
+
+    /// Goes on to the [next key](Self::add_next) if there is one, and extends its certificate. The old certificate and the new
+    /// one of a key vouch for the same nodes.
     pub fn renew(&self) -> Result<(), Error> {
-        let (key, _lock) = (self.key()?, files::lock(&self.keys_dir())?);
-        let old = files::read(&self.ca_path())?;
-        let keys = expiry::read_each(&old, |it| it.public_key().subject_public_key.data.to_vec());
-        if !keys.eq([key.public_key_raw()]) {
+        let (_lock, next) = (files::lock(&self.keys_dir())?, self.dir.join(NEXT_KEY));
+        let key = if next.exists() { read_key(&next)? } else { self.key()? };
+        let (own, others) = self.certificates_of(&key)?;
+        if own.is_empty() {
             return Err(Error::OtherAuthority(self.ca_path()));
         }
+        if next.exists() {
+            let moved = std::fs::rename(&next, self.dir.join(KEY));
+            moved.map_err(|cause| Error::File { action: "rename", path: next, cause })?;
+        }
+        self.trust(&(own_params(&key)?.self_signed(&key)?.pem() + &others))
+    }
+
+    /// Ends the trust in all other authorities, and in the earlier certificates of these nodes.
+    pub fn retire_old(&self, nodes: &[(&str, PeerIdentity)]) -> Result<(), Error> {
+        let (key, lock) = (self.key()?, files::lock(&self.keys_dir())?);
+        let (own, _) = self.certificates_of(&key)?;
+        let name = expiry::read_each(&own, |it| it.subject().to_string()).next();
+        let name = name.ok_or_else(|| Error::OtherAuthority(self.ca_path()))?;
+        for path in nodes.iter().map(|(id, _)| self.node_path(id)) {
+            let issuer = expiry::read_each(&files::read(&path)?, |it| it.issuer().to_string()).next();
+            if self.dir.join(NEXT_KEY).exists() || issuer.as_ref() != Some(&name) {
+                return Err(Error::NotReissued(path));
+            }
+        }
+        self.trust(&own)?;
+        drop(lock);
+        self.revoke_earlier(nodes)
+    }
+
+    /// Revokes each of these nodes' certificates from before the one that is in the folder.
+    pub fn revoke_earlier(&self, nodes: &[(&str, PeerIdentity)]) -> Result<(), Error> {
+        let _lock = files::lock(&self.keys_dir())?;
+        let mut revoked = Revoked::load(&self.keys_dir())?;
+        for &(id, identity) in nodes {
+            revoked.add(identity, end_of(&self.node_path(id))?);
+        }
+        revoked.save(&self.keys_dir())
+    }
+
+    /// Splits `ca.pem` into the certificates of `key`, and the others.
+    fn certificates_of(&self, key: &KeyPair) -> Result<(String, String), Error> {
+        let is_own = |pem: &&str| {
+            expiry::read_each(pem, |it| it.public_key().subject_public_key.data.to_vec())
+                .eq([key.public_key_raw()])
+        };
+        let all = files::read(&self.ca_path())?.replace('\r', "").trim_end().to_owned() + "\n";
+        Ok(all.split_inclusive("-----END CERTIFICATE-----\n").partition(is_own))
+    }
+
+    /// Puts these certificates in `ca.pem`, and in the users' credentials that are in its folder.
+    fn trust(&self, ca: &str) -> Result<(), Error> {
         let paths = std::fs::read_dir(self.dir.join(CREDENTIALS)).into_iter().flatten().flatten();
         let paths = paths.map(|entry| entry.path()).filter(|path| path.extension() == Some("toml".as_ref()));
         let users = paths.map(|path| Ok((CredentialsFile::load(&path)?, path)));
-        let users = users.collect::<Result<Vec<_>, Error>>()?;
-        let ca = own_params(&key)?.self_signed(&key)?.pem();
-        users
-            .into_iter()
-            .try_for_each(|(old, path)| CredentialsFile { ca: ca.clone(), ..old }.save(&path))?;
-        files::write(&self.ca_path(), &ca)
+        let mut users = users.collect::<Result<Vec<_>, Error>>()?.into_iter();
+        users.try_for_each(|(old, path)| CredentialsFile { ca: ca.to_owned(), ..old }.save(&path))?;
+        files::write(&self.ca_path(), ca)
     }
 
     /// When its certificate expires, if the folder has that.
@@ -64,8 +122,12 @@ impl Authority {
     }
 
     fn key(&self) -> Result<KeyPair, Error> {
-        let path = self.dir.join(KEY);
-        KeyPair::from_pem(&files::read_secret(&path)?).map_err(files::malformed(&path, "a key"))
+        read_key(&self.dir.join(KEY))
+    }
+
+    /// The file with the key and the certificate of node `id`.
+    pub fn node_path(&self, id: &str) -> PathBuf {
+        self.keys_dir().join(files::of_node(id))
     }
 
     fn ca_path(&self) -> PathBuf {
@@ -89,32 +151,49 @@ impl Authority {
         identity: PeerIdentity,
         hosts: &[&str],
     ) -> Result<PathBuf, Error> {
-        let own_key = self.key()?;
         let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity.name()]).collect();
         names.dedup();
-        let mut params = params(&format!("Skein node {id}"), names)?;
+        self.issue(self.node_path(id), params(&format!("Skein node {id}"), names)?)
+    }
+
+    fn issue(&self, path: PathBuf, mut params: CertificateParams) -> Result<PathBuf, Error> {
+        let (own_key, _lock) = (self.key()?, files::lock(&self.keys_dir())?);
+        // Revocation goes by the end, so that must rise even within a second, or if the clock has been set back.
+        if let Some(end_s) = end_of(&path).ok().filter(|&end_s| end_s >= params.not_after.unix_timestamp()) {
+            params.not_after =
+                (SystemTime::UNIX_EPOCH + Duration::from_secs(end_s.unsigned_abs() + 1)).into();
+        }
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
         params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(own_params(&own_key)?, own_key))?;
-        let _lock = files::lock(&self.keys_dir())?;
-        let path = files::of_node(&self.keys_dir(), id);
         files::write(&path, &(key.serialize_pem() + &certificate.pem()))?;
         Ok(path)
     }
 
     /// Adds a user, or gives one a new role and password. Returns the file with their credentials.
     pub fn set_user(&self, user: &str, role: Rights) -> Result<PathBuf, Error> {
+        self.change_user(user, Some(role), PasswordChange::Replace).map(|_| self.credentials_path(user))
+    }
+
+    /// Changes a user's passwords, and their role if one is given. A new password goes into their credentials. Returns the role that they had.
+    pub fn change_user(
+        &self,
+        user: &str,
+        role: Option<Rights>,
+        change: PasswordChange,
+    ) -> Result<Option<Rights>, Error> {
         let _lock = files::lock(&self.keys_dir())?;
         let mut users = Users::load(&self.users_path())?;
-        let (password, ca) = (users.set_user(user, role)?, files::read(&self.ca_path())?);
-        let (file, path) =
-            (CredentialsFile { user: user.to_owned(), password, ca }, self.credentials_path(user));
-        file.save(&path)?;
+        let former = users.role_of(user);
+        if let Some(password) = users.change(user, role, change)? {
+            let file = CredentialsFile { user: user.to_owned(), password, ca: files::read(&self.ca_path())? };
+            file.save(&self.credentials_path(user))?;
+        }
         users.save(&self.users_path())?;
-        Ok(path)
+        Ok(former)
     }
 
     /// Removes a user.
@@ -132,6 +211,16 @@ impl Authority {
     pub fn users_path(&self) -> PathBuf {
         self.keys_dir().join(files::USERS)
     }
+}
+
+fn read_key(path: &Path) -> Result<KeyPair, Error> {
+    KeyPair::from_pem(&files::read_secret(path)?).map_err(files::malformed(path, "a key"))
+}
+
+/// When the certificate in this file ends, in Unix time.
+fn end_of(path: &Path) -> Result<i64, Error> {
+    let end_s = expiry::read_each(&files::read(path)?, |it| it.validity().not_after.timestamp()).next();
+    end_s.ok_or(()).map_err(files::malformed(path, "a certificate"))
 }
 
 /// Not the library's default of P-384, whose signatures are much slower.

@@ -3,16 +3,17 @@
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use crate::Error;
 
 pub(crate) const CA: &str = "ca.pem";
 pub(crate) const USERS: &str = "users.toml";
+pub(crate) const REVOKED: &str = "revoked.txt";
 
-/// Where in a folder of keys those of node `id` are. The prefix keeps a node called `ca` from doing harm.
-pub(crate) fn of_node(keys: &Path, id: &str) -> PathBuf {
-    keys.join(format!("node-{id}.pem"))
+/// The file with the key of node `id`. The prefix keeps a node called `ca` from doing harm.
+pub(crate) fn of_node(id: &str) -> String {
+    format!("node-{id}.pem")
 }
 
 pub(crate) fn read(path: &Path) -> Result<String, Error> {

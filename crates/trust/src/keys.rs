@@ -1,70 +1,21 @@
-//! A node's TLS keys, with which it authenticates itself and its callers.
+//! A node's TLS keys, with which it authenticates itself and its callers. They can be read again while it runs.
 
-use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::{fmt, io};
 
-use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{WebPkiServerVerifier, verify_server_name};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoClientAuth, ParsedCertificate, WebPkiClientVerifier};
-use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, ServerConfig};
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
 use skein_data::{Rights, ShardId};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio::sync::watch;
 
-use crate::users::Users;
-use crate::{Error, Expiry, Stream, files, tls};
+use crate::key_set::{KeySet, Source};
+use crate::{Error, Expiry, PeerIdentity, Stream, files, identity, tls};
 
-/// The time at which a node checks certificates: 1976, which all that the authority issues cover. So a node whose wall clock
-/// is wrong still reaches its peers.
-const CHECKED_AT: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(189_302_400));
-
-#[derive(Debug)]
-struct FixedTime;
-
-impl TimeProvider for FixedTime {
-    fn current_time(&self) -> Option<UnixTime> {
-        Some(CHECKED_AT)
-    }
-}
-
-/// The identity under which the protocol counts a node's votes. A certificate is valid for one identity, so
-/// whoever takes over one server cannot pose as a majority, nor as its successor once it has been replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PeerIdentity {
-    /// Its shard.
-    pub shard: ShardId,
-    /// Its position among that shard's nodes.
-    pub replica: u8,
-    /// Which of the servers that have held that position in turn.
-    pub generation: u64,
-}
-
-impl PeerIdentity {
-    /// The DNS name that stands for it in a certificate. No real host is under `.invalid`.
-    pub(crate) fn name(self) -> String {
-        let Self { shard, replica, generation } = self;
-        format!("generation-{generation}.replica-{replica}.shard-{shard}.skein.invalid")
-    }
-
-    /// Whether the other end of `stream` has shown this identity's certificate.
-    pub fn is_held_by(self, stream: &Stream) -> bool {
-        let certificate = certificate(stream).and_then(|shown| ParsedCertificate::try_from(shown).ok());
-        let name = tls::server_name(&self.name()).expect("an identity's name is a valid one");
-        certificate.is_some_and(|certificate| verify_server_name(&certificate, &name).is_ok())
-    }
-}
-
-/// The certificate that the other end has shown, which the handshake has traced to the authority.
-fn certificate(stream: &Stream) -> Option<&CertificateDer<'static>> {
-    let Stream::Right(stream) = stream else { return None };
-    stream.get_ref().1.peer_certificates()?.first()
-}
+/// A peer's shard, and its position there.
+type Place = (ShardId, u8);
 
 /// The kind of caller that a port accepts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,80 +26,127 @@ pub enum Port {
     Peers,
 }
 
-/// One node's key and certificate, the authority's certificate, and the users.
+/// Says whether the certificate that a peer has shown is still trusted. The default is for a connection without TLS.
+#[derive(Clone, Debug, Default)]
+pub struct Pass(Option<Weak<Place>>);
+
+impl Pass {
+    /// Fails once a reload has ended the trust.
+    pub fn check(&self) -> io::Result<()> {
+        if self.0.as_ref().is_some_and(|holder| holder.strong_count() == 0) {
+            Err(distrusted())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn distrusted() -> io::Error {
+    let why = "its certificate has been revoked; give it its latest key, and send it SIGHUP";
+    io::Error::new(io::ErrorKind::PermissionDenied, why)
+}
+
+/// One node's key and certificate, the authorities' certificates, and the users.
 pub struct Keys {
-    users: Users,
-    for_users: TlsAcceptor,
-    for_peers: TlsAcceptor,
-    to_peers: TlsConnector,
-    expiry: Option<Expiry>,
+    source: Source,
+    current: watch::Sender<Arc<KeySet>>,
+    /// The certificates that peers have shown and the current set trusts. It is locked while that set is exchanged.
+    shown: Mutex<HashMap<CertificateDer<'static>, Arc<Place>>>,
+    reload_error: Mutex<Option<String>>,
 }
 
 impl Keys {
     /// Reads the keys of node `id`, and checks that
     /// they are valid for `identity` and for `hosts`.
     pub fn load(dir: &Path, id: &str, identity: PeerIdentity, hosts: &[&str]) -> Result<Self, Error> {
-        let (path, ca_path) = (files::of_node(dir, id), dir.join(files::CA));
-        let (pem, ca) = (files::read_secret(&path)?, files::read(&ca_path)?);
-        let roots = tls::roots(&ca, &ca_path)?;
-        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(files::malformed(&path, "a key"))?;
-        let own = CertificateDer::from_pem_slice(pem.as_bytes())
-            .map_err(files::malformed(&path, "a certificate"))?;
-        let invalid = |cause| Error::InvalidCertificate { path: path.clone(), cause };
-
-        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), tls::provider()).build();
-        let peers = WebPkiClientVerifier::builder_with_provider(roots, tls::provider()).build();
-        let (servers, peers) = servers.ok().zip(peers.ok()).expect("there is an authority to trust");
-        for name in hosts.iter().chain([&identity.name().as_str()]) {
-            let name = tls::server_name(name).map_err(|_| invalid(rustls::Error::UnsupportedNameType))?;
-            servers.verify_server_cert(&own, &[], &name, &[], CHECKED_AT).map_err(invalid)?;
-        }
-
-        let acceptor = |callers: Arc<dyn ClientCertVerifier>| {
-            let mut config =
-                tls::tls13(ServerConfig::builder_with_details(tls::provider(), Arc::new(FixedTime)))
-                    .with_client_cert_verifier(callers)
-                    .with_single_cert(vec![own.clone()], key.clone_key())?;
-            // Connections live long, and resuming one would skip the checks of a certificate.
-            config.send_tls13_tickets = 0;
-            config.ignore_client_order = true;
-            Ok(TlsAcceptor::from(Arc::new(config)))
-        };
-        let dialler = tls::tls13(ClientConfig::builder_with_details(tls::provider(), Arc::new(FixedTime)))
-            .with_webpki_verifier(servers)
-            .with_client_auth_cert(vec![own.clone()], key.clone_key());
-        Ok(Self {
-            users: Users::load(&dir.join(files::USERS))?,
-            for_users: acceptor(Arc::new(NoClientAuth)).map_err(invalid)?,
-            for_peers: acceptor(peers).map_err(invalid)?,
-            to_peers: tls::connector(dialler.map_err(invalid)?),
-            expiry: [(ca, "the authority's certificate in its ca.pem"), (pem, "its own certificate")]
-                .iter()
-                .filter_map(|(pem, what)| Expiry::of(pem, what))
-                .min(),
-        })
+        Self::load_first(&[dir.to_owned()], id, identity, hosts)
     }
 
-    /// When the node's certificate or the authority's expires, whichever is first.
+    /// The same from the first of `dirs` that exists, now and at each reload.
+    pub fn load_first(
+        dirs: &[PathBuf],
+        id: &str,
+        identity: PeerIdentity,
+        hosts: &[&str],
+    ) -> Result<Self, Error> {
+        let names = hosts.iter().map(|&host| host.to_owned()).chain([identity.name()]).collect();
+        Self::open(dirs, files::of_node(id), names)
+    }
+
+    fn open(dirs: &[PathBuf], file: String, names: Vec<String>) -> Result<Self, Error> {
+        // A node changes its working directory.
+        let dirs = dirs.iter().map(|dir| std::path::absolute(dir).unwrap_or_else(|_| dir.clone())).collect();
+        let source = Source { dirs, file, names };
+        let current = watch::Sender::new(KeySet::load(&source)?.into());
+        Ok(Self { source, current, shown: Mutex::default(), reload_error: Mutex::default() })
+    }
+
+    /// Reads the files again, and returns the peers that have shown a certificate which is no longer trusted. If any
+    /// file is unfit, nothing changes.
+    pub fn reload(&self) -> Result<Vec<Place>, Error> {
+        // A file that is being copied is empty at first.
+        let loaded = KeySet::load(&self.source)
+            .and_then(|set| if set.users.is_empty() { Err(Error::NoUsers) } else { Ok(set) });
+        *self.reload_error.lock() = loaded.as_ref().err().map(Error::to_string);
+        let (set, mut shown) = (loaded?, self.shown.lock());
+        let gone =
+            shown.extract_if(|certificate, _| !set.trusts(certificate)).map(|(_, peer)| *peer).collect();
+        self.current.send_replace(set.into());
+        Ok(gone)
+    }
+
+    /// Why the last reload failed, if it did.
+    pub fn reload_error(&self) -> Option<String> {
+        self.reload_error.lock().clone()
+    }
+
+    /// Returns once `condition` holds. It is tried now and after each reload.
+    pub async fn wait_until(&self, condition: impl Fn() -> bool) {
+        let mut reloads = self.current.subscribe();
+        while !condition() && reloads.changed().await.is_ok() {}
+    }
+
+    fn current(&self) -> Arc<KeySet> {
+        self.current.borrow().clone()
+    }
+
+    /// A short hash of what should be the same on all nodes: the users, the authorities and the revocations.
+    pub fn users_digest(&self) -> String {
+        self.current().digest.clone()
+    }
+
+    /// When the node's certificate or an authority's expires, whichever is first.
     pub fn expiry(&self) -> Option<Expiry> {
-        self.expiry
+        self.current().expiry
     }
 
     /// The user's role, if the password is right.
     pub fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
-        self.users.authenticate(user, password)
+        self.current().users.authenticate(user, password)
     }
 
-    /// Runs the server's side of the handshake. Check the caller with [`PeerIdentity::is_held_by`].
+    /// Runs the server's side of the handshake. Check a peer with [`PeerIdentity::is_held_by`] and [`admit`](Self::admit).
     pub async fn accept(&self, port: Port, tcp: TcpStream) -> io::Result<Stream> {
         tcp.set_nodelay(true)?;
-        let acceptor = if port == Port::Peers { &self.for_peers } else { &self.for_users };
+        let set = self.current();
+        let acceptor = if port == Port::Peers { &set.for_peers } else { &set.for_users };
         Ok(Stream::Right(Box::new(acceptor.accept(tcp).await?.into())))
     }
 
     /// Runs the client's side of the handshake, which fails unless the peer has `identity`.
     pub async fn dial(&self, identity: PeerIdentity, tcp: TcpStream) -> io::Result<Stream> {
-        tls::connect(&self.to_peers, &identity.name(), tcp).await
+        let stream = tls::connect(&self.current().to_peers, &identity.name(), tcp).await?;
+        self.admit((identity.shard, identity.replica), &stream).map(|_| stream)
+    }
+
+    /// Fails unless the certificate that `peer` has shown on `stream` is trusted at this moment.
+    pub fn admit(&self, peer: Place, stream: &Stream) -> io::Result<Pass> {
+        let (certificate, mut shown) =
+            (identity::certificate(stream).ok_or_else(distrusted)?, self.shown.lock());
+        if !shown.contains_key(certificate) && !self.current().trusts(certificate) {
+            return Err(distrusted());
+        }
+        Ok(Pass(Some(Arc::downgrade(shown.entry(certificate.clone()).or_insert_with(|| peer.into())))))
     }
 }
 

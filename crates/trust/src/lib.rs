@@ -7,6 +7,7 @@
 //! authority.key            signs nodes' certificates; stays with the operator
 //! keys/ca.pem              the authority's certificate, which is public          ┐
 //! keys/users.toml          each user's role, and the hash of their password      ├ a node's keys
+//! keys/revoked.txt         the certificates that have been replaced              │
 //! keys/node-ID.pem         one node's private key and certificate                ┘
 //! credentials/USER.toml    one user's name and password, and the authority's certificate
 //! ```
@@ -22,7 +23,10 @@ mod credentials;
 mod error;
 mod expiry;
 mod files;
+mod identity;
+mod key_set;
 mod keys;
+mod revoked;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -33,5 +37,7 @@ pub use channel::{Channel, TlsSession};
 pub use credentials::Credentials;
 pub use error::Error;
 pub use expiry::Expiry;
-pub use keys::{Keys, PeerIdentity, Port};
+pub use identity::PeerIdentity;
+pub use keys::{Keys, Pass, Port};
 pub use tls::{Stream, provider};
+pub use users::PasswordChange;

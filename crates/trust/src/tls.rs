@@ -39,11 +39,12 @@ pub(crate) fn tls13<Side: ConfigSide>(
     builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring supports TLS 1.3")
 }
 
-/// Trusts the certificate in `pem`, which came from the file `path`.
+/// Trusts the certificates in `pem`, which came from the file `path`.
 pub(crate) fn roots(pem: &str, path: &Path) -> Result<Arc<RootCertStore>, Error> {
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
-    if roots.is_empty() {
+    let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+    let (_, unreadable) = roots.add_parsable_certificates(certificates.unwrap_or_default());
+    if roots.is_empty() || unreadable > 0 {
         Err(files::malformed(path, "an authority's certificate")(()))
     } else {
         Ok(roots.into())

@@ -6,33 +6,57 @@ use std::time::SystemTime;
 use skein_cluster::{Authority, CONFIG_FILE, Config, issue_certificate};
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("what").required(true)))]
 pub struct Args {
     /// The folder that `skein init` wrote. The node's addresses are taken from the cluster.toml there
     #[arg(long)]
     dir: PathBuf,
-    /// The node's id
-    #[arg(required_unless_present = "all")]
+    /// The id of the node that gets a new key. Its earlier ones are revoked
+    #[arg(group = "what")]
     node: Option<String>,
-    /// Renew the authority's certificate and every node's. Passwords stay, and old files work beside new ones until they expire
-    #[arg(long, conflicts_with = "node")]
+    /// Renew the authority's certificate and every node's. Passwords stay, and old files work beside new ones until --retire-old
+    #[arg(long, group = "what")]
     all: bool,
+    /// Make a second authority, which is trusted beside the first. The next --all signs with it
+    #[arg(long, group = "what")]
+    new_authority: bool,
+    /// Once every node has its latest key: revoke the earlier keys, and end the trust in the earlier authority
+    #[arg(long, group = "what")]
+    retire_old: bool,
 }
 
-pub fn run(Args { dir, node, .. }: Args) -> anyhow::Result<()> {
+pub fn run(Args { dir, node, new_authority, retire_old, .. }: Args) -> anyhow::Result<()> {
     let (config, authority) = (Config::load(dir.join(CONFIG_FILE))?, Authority::at(&dir));
+    let mut nodes = Vec::from_iter(config.servers().map(|(place, node)| (&*node.id, node.identity(place))));
+    let dir = dir.display();
     if let Some(node) = node {
         let path = issue_certificate(&authority, &config, &node)?;
-        say!("Wrote {}. Copy it to {node}'s folder of keys, and restart {node}.", path.display());
-    } else {
-        authority.renew()?;
-        config
-            .servers()
-            .try_for_each(|(_, node)| issue_certificate(&authority, &config, &node.id).map(drop))?;
-        let dir = dir.display();
+        nodes.retain(|(id, _)| *id == node);
+        authority.revoke_earlier(&nodes)?;
+        say!("Wrote {}. Copy it to {node}'s folder of keys, and send {node} SIGHUP.", path.display());
         say!(
-            "Renewed all certificates. Copy {dir}/keys/{{ca.pem,node-NODE.pem}} to each node, and restart them in turn."
+            "Then, to shut out its old key, copy {dir}/keys/revoked.txt to every host, and send each node SIGHUP."
+        );
+    } else if retire_old {
+        authority.retire_old(&nodes)?;
+        say!(
+            "Only the latest keys count now. Copy {dir}/keys/{{ca.pem,revoked.txt}} to every host, and send each node SIGHUP."
         );
         say!("Give each client the new ca.pem, or its new file from {dir}/credentials.");
+    } else if new_authority {
+        authority.add_next()?;
+        say!("{dir}/keys/ca.pem now has both authorities. Copy it to every host, and send each node SIGHUP.");
+        say!(
+            "Give each client that file, or its new one from {dir}/credentials. Only then run the command with --all."
+        );
+    } else {
+        authority.renew()?;
+        nodes.iter().try_for_each(|(id, _)| issue_certificate(&authority, &config, id).map(drop))?;
+        say!(
+            "Renewed all certificates. Copy {dir}/keys/{{ca.pem,node-NODE.pem}} to each node, and send it SIGHUP."
+        );
+        say!("Give each client the new ca.pem, or its new file from {dir}/credentials.");
+        say!("The old keys work until you run the command with --retire-old.");
     }
     if let Some(warning) = authority.expiry().and_then(|expiry| expiry.warning(SystemTime::now())) {
         say_err!("warning: {warning}\n");

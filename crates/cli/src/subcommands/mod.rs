@@ -73,7 +73,7 @@ pub enum Command {
     Bootstrap(bootstrap::Args),
     /// Add a user to a deployment, give one a new password, or remove one
     User(user::Args),
-    /// Issue a new key and certificate for one node of a deployment
+    /// Give a node or all nodes of a deployment a new key, or change its authority
     IssueCert(issue_cert::Args),
     /// Run one server of a real deployment
     Node(node::Args),

@@ -33,9 +33,10 @@ pub struct Args {
     /// The folder for this node's data; made if need be
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Lock the node with the keys in this folder, from `skein init`: ca.pem, users.toml and node-NODE.pem
+    /// Lock the node with the keys in this folder, from `skein init`: ca.pem, users.toml, revoked.txt and node-NODE.pem.
+    /// SIGHUP has it read them again. If the option is repeated, the first folder that exists then counts
     #[arg(long, value_name = "DIR", conflicts_with = "insecure")]
-    keys: Option<PathBuf>,
+    keys: Vec<PathBuf>,
     /// Listen beyond loopback without TLS or passwords. Whoever can reach the node can then do anything
     #[arg(long)]
     insecure: bool,
@@ -84,7 +85,7 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
     let first_folder = std::env::current_dir().unwrap_or_else(|_| "/".into());
     // Asked now, for Linux gives no usable path once an upgrade has replaced the file.
     let program = std::env::current_exe();
-    let security = args.keys.map_or(unlocked, Security::Locked);
+    let security = if args.keys.is_empty() { unlocked } else { Security::Locked(args.keys) };
     match skein_server::run(config, &args.id, &args.data, security, args.seals.unwrap_or_default()) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.needs_restart() => {

@@ -92,6 +92,23 @@ impl Deployment {
         self.skein(&format!("node --config prod/cluster.toml --keys prod/keys --id {id} --data {data}"))
     }
 
+    /// The command that follows `setting` in a unit, for this instance, with its folders moved into this deployment's.
+    #[cfg(target_os = "linux")]
+    pub fn unit_command(&self, unit: &str, setting: &str, instance: &str) -> Command {
+        let unit = fs::read_to_string(self.path("prod").join(unit)).unwrap();
+        let line = unit.lines().find_map(|line| line.strip_prefix(setting)).unwrap();
+        let mut line = line.replace("%i", instance).replace("%%", "%").replace("$$", "$");
+        for (real, own) in [("/etc/skein", "prod"), ("/var/lib/skein/", ""), ("/run/skein-keys", "reloaded")]
+        {
+            line = line.replace(real, self.path(own).to_str().unwrap());
+        }
+        let line =
+            line.replace(&format!("/run/skein/{instance}"), "off").replace("/usr/local/bin/skein", SKEIN);
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("exec {line}")]).env("CREDENTIALS_DIRECTORY", self.path("credentials"));
+        command
+    }
+
     pub fn spawn(&mut self, id: &str, mut command: Command) {
         self.kill(&[id]);
         let log = File::options().append(true).create(true).open(self.path(&format!("{id}.log"))).unwrap();

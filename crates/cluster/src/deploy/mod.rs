@@ -120,6 +120,9 @@ impl Deployment {
 }
 
 fn unlocked(unit: &str) -> String {
-    let lines = unit.lines().filter(|line| !line.starts_with("LoadCredential="));
-    lines.map(|line| line.replace("--keys ${CREDENTIALS_DIRECTORY}", "--insecure") + "\n").collect()
+    let lines = unit.lines().map(|line| match line.split_once(" --keys ") {
+        Some((command, _)) => format!("{command} --insecure\n"),
+        None => format!("{line}\n"),
+    });
+    lines.filter(|line| !line.contains("keys") && !line.contains("Credential=")).collect()
 }

@@ -25,10 +25,12 @@ const CLIENT: Subcommands = Subcommands {
 };
 
 fn log_in(client: &mut Client, node: &dyn NodeInfo, user: &[u8], password: &[u8]) -> Result<(), Error> {
-    client
-        .login
-        .attempt(node, user, password)
-        .map(|()| client.user = Some(String::from_utf8_lossy(user).into()))
+    client.login.attempt(node, user, password)?;
+    client.user = Some(String::from_utf8_lossy(user).into());
+    if client.login != Login::Unneeded {
+        client.password = password.into();
+    }
+    Ok(())
 }
 
 /// `AUTH [user] password`

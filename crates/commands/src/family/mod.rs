@@ -47,6 +47,8 @@ pub(crate) struct Client {
     pub name: String,
     /// `None` until it logs in.
     pub user: Option<Box<str>>,
+    /// What it has logged in with, to be tried again when the users change.
+    pub password: Box<[u8]>,
     /// Its name and its version.
     pub library: Option<Box<[String; 2]>>,
     /// `None` while it has none.
@@ -62,6 +64,7 @@ impl Client {
             visible_shard: None,
             name: String::new(),
             user: None,
+            password: Box::default(),
             library: None,
             subscriptions: None,
         }

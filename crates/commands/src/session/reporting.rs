@@ -20,6 +20,11 @@ impl Session {
         }
     }
 
+    /// Whether the password with which it has logged in now gives other rights, or none.
+    pub fn has_stale_login(&self, node: &impl NodeInfo) -> bool {
+        self.interpreter.has_stale_login(node)
+    }
+
     /// What `CLIENT SETNAME` has set.
     pub fn name(&self) -> String {
         self.interpreter.row().name

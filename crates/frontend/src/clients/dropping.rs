@@ -54,6 +54,13 @@ impl<H: Host> Clients<H> {
         }
     }
 
+    /// Closes the connections whose user, password or role has gone. A new role closes them too, since open blocks, waits
+    /// and subscriptions have been permitted under the old one.
+    pub fn drop_stale_logins(&mut self) {
+        let node = self.host.node();
+        self.clients.retain(|_, client| !client.session.has_stale_login(node));
+    }
+
     /// Whether it has found, since the last call, that only other frontends can bring the node back under its budget.
     pub fn take_needs_other_frontends(&mut self) -> bool {
         std::mem::take(&mut self.needs_other_frontends)

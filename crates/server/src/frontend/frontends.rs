@@ -169,6 +169,11 @@ impl Frontends {
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::LeadersFound));
     }
 
+    /// Has the frontends close the connections whose login no longer holds.
+    pub fn on_users_reloaded(&self) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::UsersReloaded));
+    }
+
     /// Starts to close all connections, because the node is stopping.
     pub fn close(&self, closing: Closing) {
         self.newcomers.clear();

@@ -26,6 +26,8 @@ pub(crate) enum FrontendMail {
     OverBudget,
     /// These are now the shards that have failed.
     Failed(Vec<ShardId>),
+    /// The users have been read again.
+    UsersReloaded,
     /// Slots have moved.
     Slots(SlotMap),
     /// The node is stopping.

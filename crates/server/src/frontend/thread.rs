@@ -210,6 +210,7 @@ impl Frontend {
             FrontendMail::NotReady { is_draining } => clients.on_not_ready(is_draining, now_us),
             FrontendMail::Failed(shards) => clients.on_failed(shards),
             FrontendMail::Slots(slots) => clients.host().sessions = self.handles.host.with_slots(&slots),
+            FrontendMail::UsersReloaded => clients.drop_stale_logins(),
             FrontendMail::OverBudget => clients.evict_largest(),
             FrontendMail::LeadersFound => clients.on_leaders_found(),
         }

@@ -13,9 +13,12 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use skein_data::Rights;
 use skein_trust::{Keys, Port};
 use tokio::net::TcpListener;
@@ -39,7 +42,22 @@ pub(super) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
             let stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await.ok()?;
             let mut server = http1::Builder::new();
             server.timer(TokioTimer::new()).header_read_timeout(LOGIN_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
-            server.serve_connection(TokioIo::new(stream), service).await.ok()
+            let Some(keys) = keys else {
+                return server.serve_connection(TokioIo::new(stream), service).await.ok();
+            };
+            // A response can take long, as a feed's or a backup's does, and must end if its user goes.
+            let last_login = Mutex::new(None);
+            let service = service_fn(|request: Request<Incoming>| {
+                let login = request.headers().get(header::AUTHORIZATION);
+                *last_login.lock() = login.cloned().zip(authenticate(&keys, login));
+                service.call(request)
+            });
+            let is_stale =
+                |(login, rights): &(HeaderValue, Rights)| authenticate(&keys, Some(login)) != Some(*rights);
+            tokio::select! {
+                served = server.serve_connection(TokioIo::new(stream), service) => served.ok(),
+                () = keys.wait_until(|| last_login.lock().as_ref().is_some_and(is_stale)) => None,
+            }
         }
     };
     preauth::serve(listener, None, attend).await;
@@ -48,7 +66,10 @@ pub(super) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
 async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Next) -> Response {
     let (headers, changes) = (request.headers(), !request.method().is_safe());
     let copies = COPYING.iter().any(|prefix| request.uri().path().starts_with(prefix));
-    match keys.as_ref().map_or(Some(Rights::Admin), |keys| authenticate(keys, headers)) {
+    match keys
+        .as_ref()
+        .map_or(Some(Rights::Admin), |keys| authenticate(keys, headers.get(header::AUTHORIZATION)))
+    {
         // The body is left out, because it names nodes.
         None if probes::is_probe(&request) => next.run(request).await.status().into_response(),
         None => {
@@ -85,8 +106,8 @@ fn is_localhost_or_ip(host: &HeaderValue) -> bool {
     })
 }
 
-fn authenticate(keys: &Keys, headers: &HeaderMap) -> Option<Rights> {
-    let (scheme, encoded) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+fn authenticate(keys: &Keys, login: Option<&HeaderValue>) -> Option<Rights> {
+    let (scheme, encoded) = login?.to_str().ok()?.split_once(' ')?;
     let pair = BASE64_STANDARD.decode(encoded).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
     let (user, password) = str::from_utf8(&pair).ok()?.split_once(':')?;
     keys.authenticate(user.as_bytes(), password.as_bytes())

@@ -220,6 +220,11 @@ fn gauges(
             "Finished transactions whose outcomes are still retained.",
             status.remembered_transactions as u64,
         ),
+        (
+            "skein_reload_failed",
+            "Whether the last SIGHUP found an unfit file of users or keys.",
+            node.keys.as_ref().is_some_and(|keys| keys.reload_error().is_some()).into(),
+        ),
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
@@ -265,7 +270,7 @@ fn times_us(node: &Observer, status: &Status, report: &MonitorReport) -> Vec<Sam
         "How far this node's clock is ahead of its peers'.",
         status.clock_skew_us.unwrap_or(0),
     );
-    let expiry = node.expiry.map(|expiry| {
+    let expiry = node.keys.as_ref().and_then(|keys| keys.expiry()).map(|expiry| {
         let help = "The Unix time at which this node's certificate or its authority's expires.";
         ("skein_certificate_expiry_seconds", help, expiry.unix_s * 1_000_000)
     });

@@ -218,8 +218,11 @@ fn of_machine(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
             format!("has a clock that is {skew_s:.1} s {side} its peers'; check NTP on its shard's hosts"),
         );
     }
-    if let Some(warning) = node.expiry.and_then(|expiry| expiry.warning(SystemTime::now())) {
+    if let Some(warning) = node.keys.as_ref().and_then(|keys| keys.expiry()?.warning(SystemTime::now())) {
         note("certificate_expires", format!("finds that {warning}"));
+    }
+    if let Some(error) = node.keys.as_ref().and_then(|keys| keys.reload_error()) {
+        note("reload_failed", format!("keeps its former users and keys until a SIGHUP succeeds: {error}"));
     }
     if node.disk.forces_all.load(Relaxed) {
         let advice = "once its shard serves, take `all` out of its `force-apply` file, and restart it";

@@ -10,7 +10,7 @@ use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
 use skein_protocol::{Mark, Stall, Waiting};
 use skein_storage::Quarantined;
-use skein_trust::Expiry;
+use skein_trust::Keys;
 
 use crate::frontend::Frontends;
 use crate::membership::Membership;
@@ -31,8 +31,8 @@ pub(crate) struct Observer {
     /// It is set once the store has been opened.
     pub store: std::sync::OnceLock<skein_storage::Reader>,
     pub shutdown: Shutdown,
-    /// The first end among its certificates, if it is locked.
-    pub expiry: Option<Expiry>,
+    /// `None` unless it is locked.
+    pub keys: Option<Arc<Keys>>,
     pub report: Mutex<MonitorReport>,
     pub readers: super::readers::Readers,
 }

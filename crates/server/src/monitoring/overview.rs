@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use skein_protocol::{NodeId, Role};
-use skein_trust::Stream;
+use skein_trust::{Pass, Stream};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -102,6 +102,7 @@ pub(crate) async fn ask(
         Some(stream) => stream,
         None => node.connector.open(other, Purpose::Status).await?,
     };
+    node.connector.pass(other, &stream)?;
     length_prefix::send(&mut stream, &[0]).await?;
     let status: NodeStatus = serde_json::from_slice(&length_prefix::read_frame(&mut stream).await?)?;
     if status.id != node.membership.config_of(other).id {
@@ -112,9 +113,10 @@ pub(crate) async fn ask(
 }
 
 /// The polled node's side: answers each byte with this node's status.
-pub(crate) async fn answer(node: Arc<Observer>, mut stream: Stream) -> io::Result<()> {
+pub(crate) async fn answer(node: Arc<Observer>, pass: Pass, mut stream: Stream) -> io::Result<()> {
     loop {
         timeout(2 * LINGER, stream.read_u8()).await??;
+        pass.check()?;
         let frame = length_prefix::frame(&serde_json::to_vec(&node.status())?);
         timeout(2 * LINGER, length_prefix::send(&mut stream, &frame)).await??;
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use skein_config::{ClusterId, NodeConfig};
 use skein_data::Roster;
 use skein_protocol::{Generation, NodeId, Role};
-use skein_trust::{Channel, Keys, PeerIdentity, Port, Stream};
+use skein_trust::{Channel, Keys, Pass, PeerIdentity, Port, Stream};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -153,7 +153,13 @@ impl Connector {
 
     /// As [`open`](Self::open), for a connection that leaves the runtime.
     pub async fn dial(self: &Arc<Self>, to: NodeId, purpose: Purpose) -> io::Result<Channel> {
-        ready(self.open(to, purpose).await?)
+        let stream = self.open(to, purpose).await?;
+        self.pass(to, &stream).and_then(|_| ready(stream))
+    }
+
+    /// Fails if a reload has ended the trust in the certificate that `peer` has shown on `stream`.
+    pub fn pass(&self, peer: NodeId, stream: &Stream) -> io::Result<Pass> {
+        self.keys.as_ref().map_or(Ok(Pass::default()), |keys| keys.admit((peer.shard, peer.replica), stream))
     }
 
     /// Connects to a peer. This node's own id stands for its predecessor, except in a ping.
@@ -305,6 +311,9 @@ impl Connector {
                 if self.keys.is_some() && !identity(hello.from, hello.generations.0).is_held_by(&stream) =>
             {
                 "the certificate shown to it is another node's; make this node its own with `skein issue-cert`"
+            }
+            Some(hello) if self.pass(hello.from, &stream).is_err() => {
+                "this node's certificate has been revoked; give it its latest key, and send it SIGHUP"
             }
             Some(hello) if self.membership.is_removed(hello.from.shard) => REMOVED,
             Some(hello) if !self.membership.contains(hello.from) => {

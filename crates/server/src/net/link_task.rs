@@ -11,6 +11,6 @@ pub(crate) enum LinkTask {
     Dialled(NodeId, Option<Box<Channel>>),
     BulkAccepted(NodeId, Box<Channel>),
     BulkDialled(NodeId, Option<Box<Channel>>),
-    /// This server has been replaced, so all connections with it must be closed.
+    /// This server or its key has been replaced, so all connections with it must be closed.
     Replaced(NodeId),
 }

@@ -1,6 +1,7 @@
 //! Starting and stopping a node.
 
 mod ports;
+mod reload;
 mod stopping;
 
 use std::path::Path;
@@ -12,9 +13,8 @@ use skein_disk::{Disk, DiskState, ForceApply, Host};
 use skein_protocol::{Replica, Settings};
 use skein_storage::{DataDir, Loaded, Reader};
 use skein_trust::Keys;
-use tokio::signal::unix::{SignalKind, signal};
 
-use self::ports::listen;
+use self::ports::Listeners;
 use crate::disk_host::DiskHost;
 use crate::error::Error;
 use crate::event_loop::{self, EventLoop, Inboxes};
@@ -57,10 +57,10 @@ pub fn run(config: Config, id: &str, data: &Path, security: Security, seals: Sea
 
 async fn serve(config: Config, id: &str, data: &Path, security: Security, seals: Seals) -> Result<(), Error> {
     let (me, own) = config.find(id)?;
+    let hangups = reload::catch_hangups()?;
     let keys = security.keys(&config, me, own)?.map(Arc::new);
     let (folder, dir) = DataFolder::enter(data, &config, me, own)?;
-    stopping::ignore_other_signals()?;
-    let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let mut signals = stopping::catch_signals()?;
 
     // The handles through which the threads will reach each other.
     let pollers = Pollers::new(config.io_threads)?;
@@ -89,10 +89,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
     });
 
     let is_checked = ports::try_check_not_running(&connector).await?;
-    let own = membership.own();
-    let cluster_clients = own.cluster_client().map(|address| listen("cluster_port", &address)).transpose()?;
-    let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
-    let http = listen("http", &own.http)?;
+    let Listeners { clients, cluster_clients, peers, http } = Listeners::open(membership.own())?;
     folder.check_place(&membership, &dir)?;
     membership.check_not_replaced()?;
 
@@ -104,12 +101,13 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
         stats: host.stats.clone(),
         disk: host.state.clone(),
         shutdown,
-        expiry: keys.as_deref().and_then(Keys::expiry),
+        keys: keys.clone(),
         store: Default::default(),
         report: Default::default(),
         readers: Default::default(),
     });
     host.state.keep_changes_ms.store(config.keep_changes.as_millis() as u64, Relaxed);
+    tokio::spawn(reload::on_hangups(observer.clone(), hangups));
     // Loading can take long, and a liveness probe must be answered meanwhile.
     tokio::spawn(http::serve(observer.clone(), security, keys.clone(), http));
 

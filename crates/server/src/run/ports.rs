@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::io::Errno;
-use skein_config::Address;
+use skein_config::{Address, NodeConfig};
 use skein_disk::Transfer;
 use skein_storage::Reader;
 use skein_trust::{Channel, Keys, Port};
@@ -43,6 +43,28 @@ pub(super) async fn try_check_not_running(connector: &Arc<Connector>) -> Result<
     match timeout(HANDSHAKE_TIMEOUT, connector.names.resolve(&connector.membership.own().peer)).await {
         Ok(_) => check_not_running(connector).await.map(|()| true),
         Err(_) => Ok(false),
+    }
+}
+
+/// All of a node's ports.
+pub(super) struct Listeners {
+    pub clients: TcpListener,
+    pub cluster_clients: Option<TcpListener>,
+    pub peers: TcpListener,
+    pub http: TcpListener,
+}
+
+impl Listeners {
+    pub fn open(own: &NodeConfig) -> Result<Self, Error> {
+        Ok(Self {
+            cluster_clients: own
+                .cluster_client()
+                .map(|address| listen("cluster_port", &address))
+                .transpose()?,
+            clients: listen("client", &own.client)?,
+            peers: listen("peer", &own.peer)?,
+            http: listen("http", &own.http)?,
+        })
     }
 }
 
@@ -161,10 +183,11 @@ async fn admit_peer(
     let connector = &disk.connector;
     let admit = async {
         let (hello, stream) = connector.greet(tcp).await?;
+        let pass = connector.pass(hello.from, &stream)?;
         let serve = |transfer, stream| {
             let stream = match transfer {
-                Transfer::Snapshot(_) => disk.snapshot_stream(hello.from, ready(stream)?)?,
-                _ => disk.blocking_stream(ready(stream)?)?,
+                Transfer::Snapshot(_) => disk.snapshot_stream(hello.from, pass.clone(), ready(stream)?)?,
+                _ => disk.blocking_stream(pass.clone(), ready(stream)?)?,
             };
             skein_disk::serve(disk.clone(), reader, hello.from, transfer, stream)
         };
@@ -180,7 +203,7 @@ async fn admit_peer(
             Purpose::Snapshot(origin) => serve(Transfer::Snapshot(origin), stream)?,
             Purpose::Repair(origin) => serve(Transfer::Repair(origin), stream)?,
             Purpose::Condition => serve(Transfer::Condition, stream)?,
-            Purpose::Status => drop(tokio::spawn(overview::answer(observer, stream))),
+            Purpose::Status => drop(tokio::spawn(overview::answer(observer, pass.clone(), stream))),
             Purpose::KeyCount => drop(tokio::spawn(counts.answer(stream))),
             Purpose::Ping => {}
         }

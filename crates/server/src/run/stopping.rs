@@ -52,13 +52,15 @@ pub(super) async fn signalled([terminate, interrupt]: &mut [Signal; 2]) {
     }
 }
 
-/// Terminals and log rotators send these, and by default each would kill the process without a word.
-pub(super) fn ignore_other_signals() -> std::io::Result<()> {
-    for (kind, name) in [
-        (SignalKind::hangup(), "SIGHUP"),
-        (SignalKind::user_defined1(), "SIGUSR1"),
-        (SignalKind::user_defined2(), "SIGUSR2"),
-    ] {
+/// Returns the signals that stop a node.
+pub(super) fn catch_signals() -> std::io::Result<[Signal; 2]> {
+    ignore_other_signals()?;
+    Ok([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?])
+}
+
+/// Log rotators send these, and by default each would kill the process without a word.
+fn ignore_other_signals() -> std::io::Result<()> {
+    for (kind, name) in [(SignalKind::user_defined1(), "SIGUSR1"), (SignalKind::user_defined2(), "SIGUSR2")] {
         let mut arrivals = signal(kind)?;
         tokio::spawn(async move {
             while arrivals.recv().await.is_some() {

@@ -2,6 +2,7 @@
 
 mod expiry;
 mod peers;
+mod reload;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;

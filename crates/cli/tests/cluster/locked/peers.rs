@@ -87,6 +87,17 @@ fn the_peer_port_takes_the_certificate_of_the_node_that_is_calling() {
     assert!(user.read(&mut [0]).is_err());
 }
 
+#[test]
+fn a_key_that_has_been_issued_anew_opens_nothing_after_a_reload() {
+    let cluster = locked(1);
+    let old = keys_of_s0c(cluster.local.dir());
+    succeeds(&mut skein(cluster.local.dir(), "issue-cert s0c"));
+    assert_eq!(answer(&cluster, Some(&old), S0C), "");
+    reload::reload(&cluster, &["s0a"]);
+    assert!(answer(&cluster, Some(&old), S0C).contains("has been revoked"));
+    assert_eq!(answer(&cluster, Some(&keys_of_s0c(cluster.local.dir())), S0C), "");
+}
+
 struct Process(Child);
 
 impl Drop for Process {
