@@ -27,7 +27,7 @@ A node takes all the messages of a range of slots, and filters them itself, as R
 - A message over 8 KiB made the leader panic, because the queue for large messages did not know its kind. Only the test on real processes could show that.
 - Beside Redis, a new subscriber sometimes got a message that had been acknowledged before it subscribed. A delegate can know an outcome before the leader delivers it. A subscription now waits for open transactions that publish, for up to 250 ms.
 - A model review found that [patterns stalled a node](bugs/patterns-stall-a-node.md), and that [a node that was cut off kept its subscribers](bugs/cut-off-node-keeps-its-subscribers.md).
-  It also found the loosened test weaker than the manual, so the disconnections are now [an open bug](bugs/failover-disconnects-subscribers.md).
+  It also found the loosened test weaker than the manual, so the disconnections counted as [a bug](bugs/failover-disconnects-subscribers.md). That is fixed, and the test allows none again.
 
 ## Beside Redis
 

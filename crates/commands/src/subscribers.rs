@@ -94,6 +94,19 @@ impl Subscribers {
             .any(|(kind, name)| overlaps(kind.slots(name)))
     }
 
+    /// Whether the client has subscriptions, and all their channels are in these slots, which must not overlap.
+    pub fn hears_only(&self, client: u64, slots: &[RangeInclusive<u16>]) -> bool {
+        let is_covered = |own: RangeInclusive<u16>| {
+            let shared = slots
+                .iter()
+                .map(|slots| (*slots.start().max(own.start())..=*slots.end().min(own.end())).len());
+            shared.sum::<usize>() == own.len()
+        };
+        let tables = self.read();
+        let own = tables.by_client.get(&client).filter(|own| !own.is_empty());
+        own.is_some_and(|own| own.iter().all(|(kind, name)| is_covered(kind.slots(name))))
+    }
+
     pub(crate) fn names(&self, kind: Kind) -> Vec<Blob> {
         self.read().by_name[kind as usize].keys().cloned().collect()
     }

@@ -169,6 +169,8 @@ pub enum Heard {
     Missed(RangeInclusive<u16>),
     /// The shard of these slots has left a check unanswered. This is repeated until it answers.
     Silence(RangeInclusive<u16>),
+    /// The shards of these slots, which are in order, have been silent for so long that they count as down.
+    Outage(Vec<RangeInclusive<u16>>),
     /// Whatever is published from now on, in the slots that this client has [asked for](crate::Replica::listen), will be heard.
     Joined(u64),
     /// That cannot be promised to this client, because this shard does not answer.

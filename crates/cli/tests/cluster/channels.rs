@@ -45,3 +45,18 @@ fn a_node_that_is_cut_off_disconnects_its_subscribers() {
     cluster.ask("s0a", &["PUBLISH b later"]);
     assert_eq!(served.receive().unwrap(), Reply::Array(vec![text("message"), text("b"), text("later")]));
 }
+
+#[test]
+fn a_node_that_is_cut_off_from_a_channels_shard_disconnects_those_subscribers() {
+    let cluster = Cluster::start(2);
+    let [mut stranded, mut of_all, mut served] =
+        ["SUBSCRIBE b", "PSUBSCRIBE *", "SUBSCRIBE a"].map(|command| {
+            let mut subscriber = cluster.connect("s1c");
+            assert!(matches!(subscriber.call(command).unwrap(), Reply::Array(_)));
+            subscriber
+        });
+    cluster.fault(Fault::CutCrossShard, "s1c");
+    eventually("both to be disconnected", || stranded.call("PING").is_err() && of_all.call("PING").is_err());
+    cluster.ask("s1a", &["PUBLISH a later"]);
+    assert_eq!(served.receive().unwrap(), Reply::Array(vec![text("message"), text("a"), text("later")]));
+}

@@ -1,7 +1,7 @@
 //! How a node with subscribers reads what a shard has published.
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Publication, SlotRange};
+use skein_data::{Publication, ShardId, SlotRange};
 
 use crate::{Index, OriginTag};
 
@@ -40,6 +40,17 @@ pub struct Polled {
     pub is_current: bool,
     /// These slots have left the shard there.
     pub gone: Vec<SlotRange>,
+}
+
+/// What a node with subscribers turns to when a shard's leader is of no help.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Detour {
+    /// To another replica of that shard, which answers at once from what it has kept.
+    Recall(Box<Poll>),
+    /// To a replica of its own shard: does it hear this shard's leader?
+    AskReaches(ShardId),
+    /// It does.
+    Reaches(ShardId),
 }
 
 impl Polled {

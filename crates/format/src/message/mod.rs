@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
-pub use self::channels::{Bookmark, Poll, Polled};
+pub use self::channels::{Bookmark, Detour, Poll, Polled};
 pub use self::evidence::{Dating, Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
 pub use self::group::{
     Ack, Append, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
@@ -53,6 +53,8 @@ pub enum Message {
         /// The sender's wall time.
         wall_us: u64,
     },
+    /// About messages that a subscriber waits for.
+    Detour(Detour),
 }
 
 // Every message is moved half a dozen times. Up to this size that takes a few instructions, and no call.
@@ -112,7 +114,7 @@ impl Message {
                 "outcome"
             }
             Self::Request(Request::Part { .. }) => "part",
-            Self::Request(Request::Poll(_)) | Self::Notice(Notice::Polled(_)) => "channels",
+            Self::Request(Request::Poll(_)) | Self::Notice(Notice::Polled(_)) | Self::Detour(_) => "channels",
             Self::Request(Request::Tick(_)) => "tick",
             Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
             Self::Notice(Notice::Contended(..) | Notice::Turn(..)) | Self::Request(Request::Turn(..)) => {
@@ -149,4 +151,4 @@ macro_rules! into_message {
     )*};
 }
 
-into_message!(Health, Evidence, Request, Notice, Routing);
+into_message!(Health, Evidence, Request, Notice, Routing, Detour);

@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use skein_commands::RequestId;
 use skein_commands::script::ScriptHost;
+use skein_commands::{RequestId, Subscribers};
 use skein_data::{Map, Publication, SLOTS};
 use skein_protocol::{Heard, Refusal};
 
@@ -78,6 +78,7 @@ impl<H: Host> Clients<H> {
                 },
                 Heard::Missed(slots) => self.disconnect_subscribers(slots),
                 Heard::Silence(slots) => self.note_silence(slots),
+                Heard::Outage(slots) => self.disconnect_if(|all, serial| all.hears_only(serial, slots)),
                 &Heard::Joined(serial) => self.end_joining(serial, None),
                 &Heard::Refused(serial, shard) => self.end_joining(serial, Some(Refusal::Unreachable(shard))),
             }
@@ -133,11 +134,14 @@ impl<H: Host> Clients<H> {
         }
     }
 
-    /// Each still gets the answers to the commands that it has begun.
     pub(super) fn disconnect_subscribers(&mut self, slots: &RangeInclusive<u16>) {
+        self.disconnect_if(|all, serial| all.hears(serial, slots));
+    }
+
+    /// Each still gets the answers to the commands that it has begun.
+    fn disconnect_if(&mut self, is_meant: impl Fn(&Subscribers, u64) -> bool) {
         let Some(all) = self.host.node().subscribers() else { return };
-        for (serial, key) in
-            Vec::from_iter(self.audience.keys.extract_if(|&serial, _| all.hears(serial, slots)))
+        for (serial, key) in Vec::from_iter(self.audience.keys.extract_if(|&serial, _| is_meant(all, serial)))
         {
             if let Some(client) = self.find((key, serial)) {
                 client.has_missed_messages = true;

@@ -62,6 +62,12 @@ impl Backlog {
         self.blocks.back().map_or(self.start, |kept| kept.index)
     }
 
+    /// The answer to a recall. Only a leader knows where the shard is, and a replica that has not recovered may be of another history.
+    pub fn recall(&self, poll: Poll, has_recovered: bool, table: &TxnTable, cx: &Context) -> Option<Polled> {
+        let answer = has_recovered.then(|| self.answer(poll, poll.from, table, cx))?;
+        (answer.next != poll.from).then_some(Polled { is_current: false, ..answer })
+    }
+
     /// What there is for `poll` after `from`. `table` must have absorbed just the blocks that this has been given.
     pub fn answer(&self, poll: Poll, from: Bookmark, table: &TxnTable, cx: &Context) -> Polled {
         let (range, moved) = (poll.range, &table.shard_state.moved);

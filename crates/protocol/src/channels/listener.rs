@@ -1,6 +1,6 @@
 //! A node's place in the messages of each slot that its subscribers have asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use skein_data::{ShardId, SlotRange};
@@ -8,10 +8,13 @@ use skein_data::{ShardId, SlotRange};
 use super::CHECK_US;
 use crate::context::Context;
 use crate::routing::Directory;
-use crate::{Bookmark, Event, Heard, Poll, Polled, Request};
+use crate::{Bookmark, Detour, Event, Heard, NodeId, Poll, Polled, Replicas, Request};
 
-/// A subscriber is refused if a shard has not answered for this long.
-const JOINING_US: u64 = 3_000_000;
+/// A shard that has not answered for this long counts as down.
+const OUTAGE_US: u64 = 3_000_000;
+
+/// How long the other replicas get to supply messages that their leader lacks.
+const RECALL_US: u64 = 2 * CHECK_US;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Listener {
@@ -21,6 +24,8 @@ pub(crate) struct Listener {
     /// How many clients have begun to join.
     joins: u64,
     due_us: u64,
+    /// When an outage is next reported.
+    report_us: u64,
 }
 
 /// Slots whose messages come from one place in one shard's log.
@@ -34,8 +39,39 @@ struct Leg {
     checked: u64,
     /// When its unanswered poll was sent.
     polled_us: Option<u64>,
-    /// A poll has been overdue since the last answer.
-    is_doubted: bool,
+    trouble: Trouble,
+}
+
+/// What has gone wrong since a leg last got an answer that it could use.
+#[derive(Clone, Copy, Debug, Default)]
+struct Trouble {
+    /// When the first poll was sent that has become overdue.
+    silent_us: Option<u64>,
+    /// When a peer first said that it hears the shard all the same.
+    reached_us: Option<u64>,
+    /// The replicas that no longer have its next messages, and when the first said so.
+    lacking: Replicas,
+    lacked_us: Option<u64>,
+}
+
+impl Leg {
+    fn is_out(&self, cx: &Context) -> bool {
+        self.trouble.silent_us.is_some_and(|silent_us| cx.now_us >= silent_us + OUTAGE_US)
+    }
+
+    /// `from` lacks the next messages. Returns whether another replica may yet supply them.
+    fn recall(&mut self, from: NodeId, poll: Poll, cx: &mut Context) -> bool {
+        let Trouble { lacking, lacked_us, .. } = &mut self.trouble;
+        // Only the leader is asked twice, so each of its answers repeats the recall.
+        let is_leader = lacking.is_empty() || lacking.contains(from.replica);
+        *lacking = lacking.with(from.replica);
+        for other in cx.replicas_of(from.shard).filter(|other| is_leader && !lacking.contains(other.replica))
+        {
+            cx.send(other, Detour::Recall(Box::new(poll)));
+        }
+        lacking.len() < cx.settings.replicas.into()
+            && cx.now_us < *lacked_us.get_or_insert(cx.now_us) + RECALL_US
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -91,7 +127,7 @@ impl Listener {
                     asked: 0,
                     checked: 0,
                     polled_us: None,
-                    is_doubted: false,
+                    trouble: Trouble::default(),
                 };
                 self.legs.insert(range.first, leg);
             }
@@ -110,14 +146,18 @@ impl Listener {
         self.due_us = 0;
     }
 
-    pub fn on_polled(&mut self, Polled { poll, messages, next, is_current, gone }: Polled, cx: &mut Context) {
-        let is_awaited = |leg: &&Leg| leg.range == poll.range && leg.from == poll.from;
-        let Some(&leg) = self.legs.get(&poll.range.first).filter(is_awaited) else { return };
+    pub fn on_polled(&mut self, from: NodeId, polled: Polled, cx: &mut Context) {
+        let Polled { poll, messages, next, is_current, gone } = polled;
+        let is_awaited = |leg: &&mut Leg| leg.range == poll.range && leg.from == poll.from;
+        let Some(leg) = self.legs.get_mut(&poll.range.first).filter(is_awaited) else { return };
+        if messages.is_none() && leg.recall(from, poll, cx) {
+            return;
+        }
+        let leg = Leg { trouble: Trouble::default(), ..*leg };
         cx.report(Event::Heard(
             messages.map_or(Heard::Missed(leg.range.slots()), |all| Heard::Messages(all.into())),
         ));
         self.legs.remove(&leg.range.first);
-        let leg = Leg { is_doubted: false, ..leg };
         let checked = leg.checked.max(poll.check.filter(|_| is_current).unwrap_or(0));
         for range in without(leg.range, gone.iter().copied()) {
             self.legs.insert(range.first, Leg { range, from: next, checked, polled_us: None, ..leg });
@@ -128,12 +168,42 @@ impl Listener {
         self.due_us = 0;
     }
 
+    /// A peer hears this shard's leader.
+    pub fn on_reached(&mut self, shard: ShardId, cx: &Context) {
+        for leg in self.legs.values_mut().filter(|leg| leg.range.owner == shard && leg.is_out(cx)) {
+            leg.trouble.reached_us.get_or_insert(cx.now_us);
+        }
+    }
+
     #[inline]
     pub fn advance(&mut self, directory: &mut Directory, cx: &mut Context) {
         if cx.now_us >= self.wake_us() {
             self.leave_removed_shards(cx);
             self.poll(directory, cx);
+            self.report_outage(cx);
             self.end_joins(cx);
+        }
+    }
+
+    /// Subscribers are sent away from a silent shard if they lose nothing by that: if a peer hears it, or if they have no
+    /// other channel. The rest still get the messages of the shards that are up, and could not subscribe to a pattern again.
+    fn report_outage(&mut self, cx: &mut Context) {
+        if cx.now_us < self.report_us {
+            return;
+        }
+        self.report_us = cx.now_us + CHECK_US;
+        let out = Vec::from_iter(self.legs.values().filter(|leg| leg.is_out(cx)));
+        for leg in &out {
+            // The peer may only have been the first to notice that the shard is back.
+            if leg.trouble.reached_us.is_some_and(|reached_us| cx.now_us > reached_us + CHECK_US) {
+                cx.report(Event::Heard(Heard::Missed(leg.range.slots())));
+            }
+        }
+        for shard in BTreeSet::from_iter(out.iter().map(|leg| leg.range.owner)) {
+            cx.peers().for_each(|peer| cx.send(peer, Detour::AskReaches(shard)));
+        }
+        if !out.is_empty() {
+            cx.report(Event::Heard(Heard::Outage(out.iter().map(|leg| leg.range.slots()).collect())));
         }
     }
 
@@ -155,8 +225,10 @@ impl Listener {
         let known_shards = cx.settings.slots.shards();
         for leg in self.legs.values_mut().filter(|leg| leg.range.owner < known_shards) {
             let is_overdue = leg.polled_us.is_some_and(|polled_us| cx.now_us >= polled_us + CHECK_US);
-            if is_overdue && std::mem::replace(&mut leg.is_doubted, true) {
+            if is_overdue && leg.trouble.silent_us.is_some() {
                 cx.report(Event::Heard(Heard::Silence(leg.range.slots())));
+            } else if is_overdue {
+                leg.trouble.silent_us = leg.polled_us;
             }
             let needs_check = leg.needed > leg.checked || leg.from == Bookmark::Now;
             // A further check would replace the one that the leader holds, and wait for later messages.
@@ -177,7 +249,7 @@ impl Listener {
 
     fn end_joins(&mut self, cx: &mut Context) {
         self.joining.retain_mut(|join| {
-            let until_us = *join.until_us.get_or_insert(cx.now_us + JOINING_US);
+            let until_us = *join.until_us.get_or_insert(cx.now_us + OUTAGE_US);
             let mut legs = join.slots.iter().flat_map(|slots| legs_in(&self.legs, slots));
             cx.report(Event::Heard(
                 match legs.find(|leg| leg.checked < join.number || leg.from == Bookmark::Now) {

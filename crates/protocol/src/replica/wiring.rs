@@ -10,8 +10,8 @@ use crate::group::Group;
 use crate::learner::Learned;
 use crate::warming::pop_rewinding;
 use crate::{
-    Ballot, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag, Position,
-    Request, Routing,
+    Ballot, Detour, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag,
+    Position, Request, Routing,
 };
 
 /// Borrows the scheduler's environment from a replica. A method would borrow the scheduler too.
@@ -47,6 +47,7 @@ impl Replica {
             Input::Unsent(
                 _,
                 Message::Routing(Routing::Gossip(_) | Routing::AskHolds(_) | Routing::AskRoster(_))
+                | Message::Detour(_)
                 | Message::Ping(_)
                 | Message::Pong { .. },
             ) => {}
@@ -108,6 +109,7 @@ impl Replica {
             }
             Message::Notice(notice) => self.on_notice(from, notice),
             Message::Routing(routing) => self.on_routing(from, routing),
+            Message::Detour(detour) => self.on_detour(from, detour),
             Message::Ping(sent_us) => cx.on_ping(from, sent_us),
             Message::Pong { sent_us, wall_us } => {
                 cx.on_pong(from, sent_us, wall_us);
@@ -138,7 +140,7 @@ impl Replica {
             Notice::Turn(key, request) => self.delegate.on_turn(from, key, request, &mut self.directory, cx),
             Notice::Polled(polled) => {
                 self.directory.hear(from);
-                self.listener.on_polled(*polled, cx);
+                self.listener.on_polled(from, *polled, cx);
             }
             Notice::Ready(waiters) => {
                 self.directory.hear(from);
@@ -154,6 +156,26 @@ impl Replica {
                 let has_leader = self.group.known_leader().is_some() && !self.group.awaits_slow_disks();
                 self.delegate.on_ask_release(from, id, has_leader, cx)
             }
+        }
+    }
+
+    fn on_detour(&mut self, from: NodeId, detour: Detour) {
+        let Self { cx, apply_queue, .. } = self;
+        match detour {
+            Detour::Recall(poll) => {
+                let has_recovered = self.group.incarnation().is_some();
+                if let Some(answer) =
+                    apply_queue.backlog.recall(*poll, has_recovered, apply_queue.txn_table(), cx)
+                {
+                    cx.send(from, Notice::Polled(Box::new(answer)));
+                }
+            }
+            Detour::AskReaches(shard) => {
+                if cx.settings.slots.is_active(shard) && self.directory.verify(shard, cx) {
+                    cx.send(from, Detour::Reaches(shard));
+                }
+            }
+            Detour::Reaches(shard) => self.listener.on_reached(shard, cx),
         }
     }
 

@@ -1,10 +1,14 @@
 //! Subscribers on real frontends, while leaders die and slots move.
 
 use skein_data::slot_of;
-use skein_protocol::MoveOrder;
+use skein_protocol::{MoveOrder, NodeId};
 use skein_sim::sessions::{Connection, Sessions};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+
+fn shard_0() -> impl Iterator<Item = NodeId> {
+    (0..3).map(|replica| NodeId { shard: 0, replica })
+}
 
 /// Its clients use shard 2, which has no faults. At first shard 0 has the channel `b`, and shard 1 has `c`.
 struct Stage {
@@ -52,6 +56,17 @@ impl Stage {
         all.filter_map(|text| text.rsplit(' ').next()).collect()
     }
 
+    /// Cuts these nodes off from shard 0.
+    fn cut(&mut self, names: &[&str], for_us: u64) -> TestResult {
+        for name in names {
+            for replica in shard_0() {
+                self.cluster.world.cut(node(name)?, replica, for_us);
+                self.cluster.world.cut(replica, node(name)?, for_us);
+            }
+        }
+        Ok(())
+    }
+
     fn order_move(&mut self, channel: &str, from: u16) {
         let (slot, world) = (slot_of(channel.as_bytes()), &mut self.cluster.world);
         if let Some(leader) = world.leader(from) {
@@ -86,7 +101,7 @@ fn only_what_takes_effect_is_published_and_only_to_those_who_had_subscribed() ->
 
 #[test]
 fn each_message_comes_once_and_in_order_through_failovers_and_moves() -> TestResult {
-    let (mut moves, mut ended) = (0, 0);
+    let mut moves = 0;
     let seeds = std::env::var("CHANNEL_SEEDS").map_or(Ok(40), |count| count.parse())?;
     for seed in 0..seeds {
         let (mut stage, mut rng) = (Stage::new()?, fastrand::Rng::with_seed(seed));
@@ -119,18 +134,109 @@ fn each_message_comes_once_and_in_order_through_failovers_and_moves() -> TestRes
                     (stage.messages(subscriber, channel), stage.sessions.has_ended(subscriber));
                 let right = heard.iter().zip(&committed).take_while(|(heard, sent)| heard == sent).count();
                 ensure(
-                    right == heard.len() && (has_ended || right == committed.len()),
-                    (seed, channel, right),
+                    !has_ended && right == heard.len() && right == committed.len(),
+                    (seed, channel, right, has_ended),
                 )?;
             }
         }
-        // A replica that has just restarted, and leads, lacks the messages from before its checkpoint.
-        ended +=
-            subscribers.iter().filter(|&&subscriber| stage.sessions.has_ended(subscriber)).count() as u64;
         moves += stage.cluster.world.move_results().iter().flatten().count();
     }
-    println!("{moves} moves, {ended} disconnected");
-    ensure(moves > 100 && ended <= seeds / 4, (moves, ended))
+    ensure(moves > 100, moves)
+}
+
+/// `s2c` misses a message. `s0b` saves a checkpoint after it and restarts, as do the `others`. Then `s0b` succeeds `s0a`, which is dead.
+fn fail_over_to_a_restarted_replica(others: &[&str]) -> TestResult<(Stage, Connection)> {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.call("s2c", "SUBSCRIBE b")?;
+    stage.cut(&["s2c"], 1_500_000)?;
+    stage.call("s2a", "PUBLISH b before")?;
+    for name in others.iter().chain(&["s0b"]) {
+        stage.run(100_000)?;
+        stage.cluster.world.request_checkpoint(node(name)?);
+        stage.run(100_000)?;
+        stage.cluster.world.crash(node(name)?, 0);
+        stage.cluster.world.start(node(name)?);
+    }
+    stage.run(200_000)?;
+    stage.cluster.world.cut(node("s0a")?, node("s0c")?, 100_000);
+    stage.call("s0a", "SET b newer")?;
+    stage.cluster.world.crash(node("s0a")?, 0);
+    stage.run(4_000_000)?;
+    ensure(stage.cluster.world.leader(0) == Some(node("s0b")?), stage.cluster.world.leader(0))?;
+    stage.call("s2a", "PUBLISH b after")?;
+    stage.run(50_000)?;
+    Ok((stage, subscriber))
+}
+
+#[test]
+fn messages_that_a_restarted_leader_lacks_come_from_another_replica() -> TestResult {
+    let (stage, subscriber) = fail_over_to_a_restarted_replica(&[])?;
+    ensure(stage.messages(subscriber, "b") == ["before", "after"], stage.texts(subscriber))
+}
+
+#[test]
+fn a_subscriber_is_disconnected_if_no_running_replica_has_its_messages() -> TestResult {
+    let (stage, subscriber) = fail_over_to_a_restarted_replica(&["s0c"])?;
+    ensure(
+        stage.sessions.has_ended(subscriber) && stage.messages(subscriber, "b").is_empty(),
+        stage.texts(subscriber),
+    )
+}
+
+/// Which of three subscribers at `s2c` the `fault` disconnects: of shard 0, of both shards, and of shard 1. The rest miss nothing.
+fn disconnected_by(fault: impl Fn(&mut Stage) -> TestResult) -> TestResult<[bool; 3]> {
+    let mut stage = Stage::new()?;
+    let subscribers = [
+        stage.call("s2c", "SUBSCRIBE b")?,
+        stage.call("s2c", "PSUBSCRIBE ?")?,
+        stage.call("s2c", "SUBSCRIBE c")?,
+    ];
+    fault(&mut stage)?;
+    stage.run(6_000_000)?;
+    stage.call("s1a", "PUBLISH c meanwhile")?;
+    stage.run(50_000)?;
+    let ended = subscribers.map(|subscriber| stage.sessions.has_ended(subscriber));
+    stage.cluster.world.heal();
+    shard_0().for_each(|node| stage.cluster.world.start(node));
+    stage.run(3_000_000)?;
+    stage.call("s2a", "PUBLISH b afterwards")?;
+    stage.run(50_000)?;
+    for (at, channel, text) in
+        [(0, "b", "afterwards"), (1, "b", "afterwards"), (1, "c", "meanwhile"), (2, "c", "meanwhile")]
+    {
+        ensure(
+            ended[at] || stage.messages(subscribers[at], channel) == [text],
+            stage.texts(subscribers[at]),
+        )?;
+    }
+    Ok(ended)
+}
+
+#[test]
+fn subscribers_leave_a_node_that_cannot_reach_a_shard_which_a_peer_can() -> TestResult {
+    for nodes in [&["s2c"][..], &["s2a", "s2c"]] {
+        let ended = disconnected_by(|stage| stage.cut(nodes, 60_000_000))?;
+        ensure(ended == [true, true, false], (nodes, ended))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_short_cut_disconnects_nobody() -> TestResult {
+    let ended = disconnected_by(|stage| stage.cut(&["s2c"], 2_000_000))?;
+    ensure(ended == [false; 3], ended)
+}
+
+#[test]
+fn a_dead_shard_disconnects_only_those_who_hear_nothing_else() -> TestResult {
+    let ended = disconnected_by(|stage| {
+        shard_0().for_each(|node| stage.cluster.world.crash(node, 0));
+        Ok(())
+    })?;
+    ensure(ended == [true, false, false], ended)?;
+    // To a shard that is cut off from it as a whole, it looks the same.
+    let ended = disconnected_by(|stage| stage.cut(&["s2a", "s2b", "s2c"], 60_000_000))?;
+    ensure(ended == [true, false, false], ended)
 }
 
 #[test]
