@@ -136,9 +136,11 @@ tests:
       - { series: 'skein_disk_full{job="skein"}', values: 1x40 }
       - { series: 'skein_reload_failed{job="skein"}', values: 1x40 }
       - { series: 'skein_certificate_expiry_seconds{job="skein"}', values: 7000000x40 }
+      - { series: 'skein_node_info{job="skein", settings="a"}', values: 1x40 }
+      - { series: 'skein_node_info{job="skein", settings="b"}', values: 1x40 }
       - { series: 'skein_store_bytes{job="skein"}', values: 100e9x40 }
       - { series: 'skein_disk_free_bytes{job="skein"}', values: 20e9x40 }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{ labels: "{}", value: 17 }]
+        exp_samples: [{ labels: "{}", value: 18 }]

@@ -193,6 +193,13 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has no backup of the last 26 hours."
 
+      - alert: SkeinNodesDiffer
+        expr: count by (job) (count by (job, version, settings, users) (skein_node_info)) > 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: The nodes of {{ $labels.job }} differ in version, settings or users.
+
       - alert: SkeinDiskFilling
         expr: |
           skein_disk_free_bytes < clamp_min(skein_store_bytes / 4, 2 ^ 30)

@@ -122,6 +122,10 @@ pub enum Error {
     AddedByOther(ShardId),
     #[error("shard {0} is unavailable; see `skein status`, and repeat the command once it serves")]
     ShardUnavailable(ShardId),
+    #[error("cannot finalize: {0}")]
+    NotFinalized(String),
+    #[error("{node} has not come back within {waited_s} s: {problem}. See its log, and then run this again")]
+    NotBack { node: String, waited_s: u64, problem: String },
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]

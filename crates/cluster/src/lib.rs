@@ -3,6 +3,7 @@
 //! - A [`RemoteCluster`] queries the nodes of any cluster.
 //! - A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and injects [`Fault`]s.
 //! - A [`Deployment`] lays one out over many machines, and [`add_successor`] replaces a node by a new server.
+//! - A [`RollingRestart`] restarts the nodes of either kind of cluster while it serves.
 //! - [`format_folder`] prepares the folders that found a new one, and [`origin`] restarts a shard that has lost them.
 //!
 //! All calls are blocking, have timeouts, and may be made from any thread.
@@ -18,6 +19,7 @@ mod local;
 pub mod origin;
 mod remote;
 mod replacement;
+mod restart;
 mod target;
 
 pub use confirmation::Confirmation;
@@ -28,8 +30,9 @@ pub use growth::{Growth, update_folder};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Shards, Stuck, Turn, resp};
 pub use replacement::{Start, add_successor, cancel_learner, promote_learner, successors_of};
+pub use restart::{Restarted, RollingRestart};
 pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone};
-pub use skein_monitoring::NodeStatus;
+pub use skein_monitoring::{NodeStatus, Release};
 pub use skein_protocol::{LearnerState, MoveOrder, MoveReport, NodeId, Order, Role};
 pub use skein_trust::{Authority, Credentials, PasswordChange};
 pub use target::Target;

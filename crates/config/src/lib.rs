@@ -27,14 +27,14 @@ mod roster;
 mod tests;
 mod zone;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use skein_data::{SLOTS, ShardId, SlotMap};
+use skein_data::{Level, SLOTS, ShardId, SlotMap};
 use skein_protocol::{Generation, NodeId, Order};
 use skein_trust::PeerIdentity;
 
@@ -100,6 +100,10 @@ pub struct Config {
     /// How many shards the cluster was founded with, if more have been added. Those divided the slots evenly, in their order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub founding_shards: Option<u16>,
+    /// The level at which the cluster was founded. An unused folder begins there, and then follows its peers. Only
+    /// `skein upgrade --finalize` raises a cluster's level.
+    #[serde(default, skip_serializing_if = "Level::is_first")]
+    pub founding_level: Level,
     /// The shards, in the order of their numbers. A removed one keeps its place.
     pub shards: Vec<ShardConfig>,
     /// The replacements that `skein replace` has begun and not finished.
@@ -265,6 +269,7 @@ impl Config {
             locked: false,
             fault_injection: false,
             founding_shards: None,
+            founding_level: Level::NEWEST,
             shards,
             learners: Vec::new(),
         }
@@ -308,6 +313,9 @@ impl Config {
         }
         if !(2..=30 * 24 * 3600).contains(&self.keep_changes.as_secs()) {
             return out_of_range("keep_changes", "use between 2s and 30days");
+        }
+        if self.founding_level < Level::FIRST {
+            return out_of_range("founding_level", "the first level is 1");
         }
         if self.io_threads > 64 {
             return out_of_range(
@@ -375,6 +383,16 @@ impl Config {
             }
         }
         Ok(())
+    }
+
+    /// The settings that are in effect, by name, for comparing two nodes. The lists of servers are left out, since nodes learn of
+    /// changes to those from each other.
+    pub fn settings(&self) -> BTreeMap<String, String> {
+        let rollback_tolerance = Some(self.rollback_tolerance());
+        let table = toml::Table::try_from(Self { rollback_tolerance, ..self.clone() });
+        let settings = table.expect("a config can be written as TOML").into_iter();
+        let is_list = |name: &str| ["cluster", "founding_shards", "shards", "learners"].contains(&name);
+        settings.filter(|(name, _)| !is_list(name)).map(|(name, value)| (name, value.to_string())).collect()
     }
 
     /// How many replicas each shard has.

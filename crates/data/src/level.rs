@@ -36,3 +36,21 @@ impl fmt::Display for Level {
         self.0.fmt(f)
     }
 }
+
+/// Where one node stands. Always `active <= bound <= newest`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Levels {
+    /// The level that it uses. Every node was bound to that before any began to.
+    pub active: Level,
+    /// The level that its folder names. It talks to no node, and runs under no program, that cannot read that.
+    pub bound: Level,
+    /// The highest that its program can read.
+    pub newest: Level,
+}
+
+impl Levels {
+    /// Whether it can read all that `other` may send or have stored.
+    pub fn can_read(self, other: Self) -> bool {
+        self.newest >= other.bound.max(other.active)
+    }
+}

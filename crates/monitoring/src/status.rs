@@ -1,8 +1,10 @@
 //! The bodies of `GET /status` and `GET /stuck`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use skein_config::{ClusterId, Origin};
-use skein_data::{Leftovers, Move, ShardId, SlotMap, SlotRange};
+use skein_data::{Leftovers, Level, Levels, Move, ShardId, SlotMap, SlotRange};
 use skein_protocol::{DiskLoss, LearnerState, LogRegression, Role};
 
 use crate::latency::LatencyHistogram;
@@ -21,6 +23,18 @@ pub struct NodeStatus {
     pub shard: ShardId,
     /// Its role in that shard.
     pub role: Role,
+    /// Its program's [version](Release::version).
+    pub version: String,
+    /// The formats that it uses and can read.
+    pub levels: Levels,
+    /// The settings that it was started with, as `cluster.toml` spells them.
+    pub settings: BTreeMap<String, String>,
+    /// A short digest of its present users and authorities, if it is locked.
+    pub users: Option<String>,
+    /// The Unix time at which its process started.
+    pub started_ms: u64,
+    /// It is about to stop, or to be replaced.
+    pub is_stopping: bool,
     /// The ballot that it has promised. Of two nodes that claim to lead a shard, the higher one is right.
     pub ballot: u64,
     /// Why it is still recovering, in words for an operator.
@@ -115,6 +129,15 @@ impl NodeStatus {
     pub fn has_started(&self) -> bool {
         self.role != Role::Recovering || self.waiting.is_some()
     }
+}
+
+/// What a program says of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    /// Its version, and after a `+` a digest of its build.
+    pub version: String,
+    /// The highest level that it can read.
+    pub newest: Level,
 }
 
 /// The shards of a cluster.

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use skein_config::{Address, ConfigError};
+use skein_data::Level;
 
 /// Why a node could not start, or could not go on.
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +37,19 @@ pub enum Error {
     /// Its keys are unusable.
     #[error(transparent)]
     Keys(#[from] skein_trust::Error),
+    /// Its cluster was founded by a later release.
+    #[error(
+        "the cluster was founded at level {founded}, and this program is too old: it reads up to level {newest}; upgrade it"
+    )]
+    TooOld {
+        /// The level in the config.
+        founded: Level,
+        /// The highest that it can read.
+        newest: Level,
+    },
+    /// It has stopped as it does on SIGTERM, and should be started again.
+    #[error("stopped for `skein restart`")]
+    RestartAsked,
     /// Another server has taken its place.
     #[error(
         "this server has been replaced by {by} at {at}, for good; disable its service, and keep its data \

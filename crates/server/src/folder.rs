@@ -11,11 +11,13 @@ use std::{env, fs, io};
 
 use rustix::fs::Mode;
 use skein_config::{Config, FolderId, NodeConfig};
+use skein_data::Levels;
 use skein_protocol::{HardState, NodeId};
 use skein_storage::{DataDir, ORIGIN_NOTE};
 
 use crate::error::Error;
 use crate::membership::Membership;
+use crate::release::release;
 
 /// The name of the note that records the folder's position in the cluster.
 const PLACE_NOTE: &str = "place";
@@ -46,6 +48,11 @@ impl DataFolder {
     ) -> Result<(Self, DataDir), Error> {
         use skein_storage::Error::{Io, Refused};
 
+        let (founded, newest) = (config.founding_level, release().newest);
+        if founded > newest {
+            return Err(Error::TooOld { founded, newest });
+        }
+        let levels = Levels { active: founded, bound: founded, newest };
         rustix::process::umask(OTHERS);
         let entered = fs::create_dir_all(path).and_then(|()| {
             let absolute = std::path::absolute(path)?;
@@ -54,7 +61,14 @@ impl DataFolder {
         let path = entered.map_err(|source| Io { path: path.to_owned(), source })?;
         let cluster = config.cluster.to_string();
         let first_state = |folder| first_state(config, place, own, folder);
-        match DataDir::open_or_found(Path::new(Self::HERE), &cluster, place.shard, &own.id, first_state) {
+        match DataDir::open_or_found(
+            Path::new(Self::HERE),
+            &cluster,
+            place.shard,
+            &own.id,
+            levels,
+            first_state,
+        ) {
             Ok(dir) => {
                 if let Err(error) = shut_out_others(Path::new(Self::HERE)) {
                     tracing::warn!("other accounts may be able to read {}: {error}", path.display());

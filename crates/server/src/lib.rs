@@ -21,7 +21,8 @@
 //! | `frontend`, `settings`, `seals` | Client connections; the replica's timers and limits; where its seal is |
 //! | `net`, `replica_handle` | Sockets and peer links; how other threads reach the replica |
 //! | `worker`, `stats`, `membership`, `folder`, `security` | Polling threads; published counters; who is in the cluster |
-//! | `shutdown`, `error`, `clock` | Basics |
+//! | `levels` | Which formats are in use |
+//! | `shutdown`, `error`, `clock`, `release` | Basics |
 
 mod clock;
 mod disk_host;
@@ -33,9 +34,11 @@ mod http;
 #[cfg(target_os = "linux")]
 mod interrupts;
 mod key_counts;
+mod levels;
 mod membership;
 mod monitoring;
 mod net;
+mod release;
 mod replica_handle;
 mod run;
 mod seals;
@@ -47,6 +50,7 @@ mod time_note;
 mod worker;
 
 pub use error::Error;
+pub use release::release;
 pub use run::run;
 pub use seals::Seals;
 pub use security::Security;

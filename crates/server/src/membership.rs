@@ -13,6 +13,7 @@
 //! This only decides whom to dial and whom to turn away. The protocol itself keeps a replaced server from doing harm,
 //! however slowly the change spreads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -22,6 +23,7 @@ use skein_protocol::{NodeId, Waiting};
 use skein_storage::DataDir;
 
 use crate::error::Error;
+use crate::levels::OwnLevels;
 
 /// The name of the note in the data folder that lists the replacements.
 const NOTE: &str = "successors";
@@ -30,6 +32,10 @@ pub(crate) struct Membership {
     pub me: NodeId,
     /// As it was read at startup. It may name servers that have been replaced since.
     pub config: Config,
+    /// Its [settings](Config::settings), and the Unix time at which it was read.
+    pub settings: BTreeMap<String, String>,
+    pub started_ms: u64,
+    pub levels: OwnLevels,
     own: NodeConfig,
     current: RwLock<Arc<Config>>,
     /// The replicas whose replacements it keeps to itself.
@@ -45,7 +51,10 @@ impl Membership {
     pub fn load(me: NodeId, own: NodeConfig, config: Config, dir: DataDir) -> Self {
         let current = RwLock::new(Arc::new(Config { learners: Vec::new(), ..config.clone() }));
         let (withheld, unplaced, saving) = Default::default();
-        let membership = Self { me, own, current, withheld, unplaced, config, dir, saving };
+        let levels = OwnLevels::new(dir.clone());
+        let (settings, started_ms) = (config.settings(), crate::clock::unix_us() / 1_000);
+        let membership =
+            Self { me, own, settings, started_ms, levels, current, withheld, unplaced, config, dir, saving };
         // If the note is lost, the first peer to connect supplies the same information.
         let mut noted = membership.learn(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
         noted.extend(membership.unplaced.lock().iter().map(|&(place, _)| place));

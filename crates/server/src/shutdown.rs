@@ -14,6 +14,8 @@ pub(crate) struct Shutdown {
     is_draining: Arc<AtomicBool>,
     /// The node's shard is leaving the cluster, so its clients must go elsewhere.
     pub shard_leaves: Arc<Notify>,
+    /// An operator has asked for a restart.
+    pub restart_asked: Arc<Notify>,
     results: UnboundedSender<Result<(), Error>>,
 }
 
@@ -21,7 +23,8 @@ impl Shutdown {
     /// The receiver gets the result that the process should exit with.
     pub fn new() -> (Self, UnboundedReceiver<Result<(), Error>>) {
         let (results, receiver) = unbounded_channel();
-        (Self { is_draining: Arc::default(), shard_leaves: Arc::default(), results }, receiver)
+        let (is_draining, shard_leaves, restart_asked) = Default::default();
+        (Self { is_draining, shard_leaves, restart_asked, results }, receiver)
     }
 
     /// Records that a graceful shutdown has begun.

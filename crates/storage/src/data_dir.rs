@@ -1,7 +1,7 @@
 //! A node's folder.
 //!
 //! ```text
-//! identity    whose folder this is, and in which format; plain text
+//! identity    whose folder this is, in which format, and at which level; plain text
 //! reserve     disk space for deleting data when the disk is full
 //! log/
 //! store/
@@ -25,7 +25,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use skein_data::ShardId;
+use skein_data::{Level, Levels, ShardId};
 use skein_env::fs::{self, File};
 use skein_env::sync::Mutex;
 use skein_format::{Checkpoint, FolderId, HardState, Position, Save, Stored};
@@ -56,6 +56,7 @@ const INCOMING: &str = "incoming";
 pub struct DataDir {
     path: PathBuf,
     owner: Owner,
+    levels: Levels,
     /// The folders of the log and the store, while those are open.
     open_parts: Arc<Mutex<[Weak<OwnFolder>; 2]>>,
     _lock: Arc<File>,
@@ -78,26 +79,33 @@ pub struct Loaded {
 impl DataDir {
     /// Opens and locks the folder of the node `node` of `shard` in `cluster`, making it if need be. A formatted one counts as empty.
     pub fn open(path: &Path, cluster: &str, shard: ShardId, node: &str) -> Result<Self, Error> {
-        Self::open_or_found(path, cluster, shard, node, |_| Ok(HardState::default()))
+        let levels = Levels { newest: Level::NEWEST, ..Levels::default() };
+        Self::open_or_found(path, cluster, shard, node, levels, |_| Ok(HardState::default()))
     }
 
     /// As [`open`](Self::open). If the folder is [formatted](crate::format) and unused, `first_state` gets its id, and returns
-    /// the hard state of its first log, or a reason to leave it alone.
+    /// the hard state of its first log, or a reason to leave it alone. An unused folder begins at `levels`, and any other keeps
+    /// its own.
     pub fn open_or_found(
         path: &Path,
         cluster: &str,
         shard: ShardId,
         node: &str,
+        levels: Levels,
         first_state: impl FnOnce(FolderId) -> Result<HardState, String>,
     ) -> Result<Self, Error> {
         let lock = identity::lock(path)?;
         let owner = Owner { cluster: cluster.to_owned(), shard, node: node.to_owned() };
-        let dir = Self { path: path.to_owned(), owner, open_parts: Arc::default(), _lock: Arc::new(lock) };
+        let mut dir =
+            Self { path: path.to_owned(), owner, levels, open_parts: Arc::default(), _lock: Arc::new(lock) };
         let has_data =
             || [LOG, STORE, QUARANTINE, RESTORE].iter().any(|name| fs::metadata(path.join(name)).is_ok());
         let identity = Identity::read(path)?;
         match (identity.as_ref().and_then(Identity::folder_id), identity) {
-            (None, Some(identity)) => identity.check(&dir.owner).map_err(|why| refused(path, why))?,
+            (None, Some(identity)) => {
+                let found = identity.check(&dir.owner).and_then(|()| identity.levels(levels.newest));
+                dir.levels = found.map_err(|why| refused(path, why))?;
+            }
             _ if has_data() => {
                 return Err(refused(
                     path,
@@ -122,7 +130,7 @@ impl DataDir {
         memory_bytes: u64,
         on_checkpoint: impl Fn(Result<u64, Error>) + Send + Sync + 'static,
     ) -> Result<Loaded, Error> {
-        Identity::upgrade(&self.path, &self.owner)?;
+        Identity::upgrade(&self.path, &self.owner, self.levels)?;
         files::sync_found(&self.path.join(IDENTITY))?;
         // The folder's name may be as new as its files. But the node need not have the right to open what is above it.
         drop(files::sync_folder(&self.path.join("..")));
@@ -172,6 +180,20 @@ impl DataDir {
         self.owner.shard
     }
 
+    /// Its levels when it was opened.
+    pub fn levels_found(&self) -> Levels {
+        self.levels
+    }
+
+    /// Saves higher levels, durably.
+    pub fn save_levels(&self, levels: Levels) -> Result<(), Error> {
+        // A folder that has been emptied meanwhile must not look used.
+        let identity =
+            Identity::read(&self.path)?.ok_or_else(|| "it has been emptied; restart the node".to_owned());
+        identity.and_then(|identity| identity.check(&self.owner)).map_err(|why| refused(&self.path, why))?;
+        Identity::write(&self.path, &self.owner, levels)
+    }
+
     /// Its earlier logs and stores.
     pub fn quarantine(&self) -> Quarantine {
         Quarantine { folder: self.path.join(QUARANTINE) }
@@ -207,7 +229,7 @@ impl DataDir {
         // First, for a start that finds the identity takes the folder to be durable.
         files::sync_folder(&self.path.join(".."))?;
         self.mark_damaged()?;
-        Identity::write(&self.path, &self.owner)
+        Identity::write(&self.path, &self.owner, self.levels)
     }
 
     /// The commit point is the new identity, which erases the folder's id. Before that the log is never used, and is made anew
@@ -219,7 +241,7 @@ impl DataDir {
             files::remove_tree(&incoming)?;
         }
         files::rename(&self.draft_empty_parts(hard)?, &incoming)?;
-        Identity::write(&self.path, &self.owner)
+        Identity::write(&self.path, &self.owner, self.levels)
     }
 
     fn check_is_empty(&self, but_for: &[&str]) -> Result<(), Error> {

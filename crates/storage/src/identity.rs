@@ -1,11 +1,12 @@
 //! The file `identity`, which says in plain text whose a folder is.
 //!
 //! [`format()`] writes one that has only a folder id. The first node to open the folder replaces it by one that names the node,
-//! and of that only the format is ever changed.
+//! and of that only the format and the [levels](Levels) are ever changed.
 
 use std::io;
 use std::path::Path;
 
+use skein_data::{Level, Levels};
 use skein_env::fs::{self, File, TryLockError};
 use skein_format::FolderId;
 
@@ -32,15 +33,18 @@ impl Identity {
     }
 
     /// Makes the folder this node's, durably.
-    pub fn write(folder: &Path, Owner { cluster, shard, node }: &Owner) -> Result<(), Error> {
-        let text = format!("format {FORMAT}\ncluster {cluster}\nshard {shard}\nnode {node}\n");
+    pub fn write(folder: &Path, Owner { cluster, shard, node }: &Owner, levels: Levels) -> Result<(), Error> {
+        let mut text = format!("format {FORMAT}\ncluster {cluster}\nshard {shard}\nnode {node}\n");
+        if !levels.bound.is_first() {
+            text += &format!("bound {}\nactive {}\n", levels.bound, levels.active);
+        }
         files::replace(folder, IDENTITY, text.as_bytes())
     }
 
     /// Shuts earlier releases out of a folder that has been [checked](Self::check). This must come before anything else is written there.
-    pub fn upgrade(folder: &Path, owner: &Owner) -> Result<(), Error> {
+    pub fn upgrade(folder: &Path, owner: &Owner, levels: Levels) -> Result<(), Error> {
         match Self::read(folder)? {
-            Some(old) if old.field("format") != Ok(&FORMAT.to_string()) => Self::write(folder, owner),
+            Some(old) if old.field("format") != Ok(&FORMAT.to_string()) => Self::write(folder, owner, levels),
             _ => Ok(()),
         }
     }
@@ -53,6 +57,21 @@ impl Identity {
     /// The id, if the folder has been formatted and never used.
     pub fn folder_id(&self) -> Option<FolderId> {
         self.0.strip_prefix("folder ")?.trim_end().parse().ok()
+    }
+
+    /// The folder's levels under a program that reads up to `newest`, or why that must leave it alone.
+    pub fn levels(&self, newest: Level) -> Result<Levels, String> {
+        let level = |name| self.field(name).map_or(Some(Level::FIRST), |level| level.parse().ok().map(Level));
+        match level("active").zip(level("bound")) {
+            Some((_, bound)) if bound > newest => Err(format!(
+                "it is at level {bound}, and this program is too old: it reads up to level {newest}; run the version \
+                 that the cluster was upgraded to, for there is no way back after `skein upgrade --finalize`"
+            )),
+            Some((active, bound)) if (Level::FIRST..=bound).contains(&active) => {
+                Ok(Levels { active, bound, newest })
+            }
+            _ => Err(format!("the levels in its `{IDENTITY}` file are damaged; {START_AFRESH}")),
+        }
     }
 
     /// Fails unless the folder is this node's, in a format that it reads.

@@ -11,7 +11,7 @@ use skein_cluster::Config;
 use crate::client::{Client, ClientContext};
 use crate::history::{Clock, Operation};
 use crate::workload::Workload;
-use crate::{Violation, checker};
+use crate::{Stats, Violation, checker};
 
 const ROAMING_CLIENTS: usize = 32;
 const PINNED_CLIENTS_PER_NODE: usize = 2;
@@ -57,7 +57,12 @@ impl Load {
     }
 
     /// Lets the clients finish, reads everything back, and checks the history. The cluster must be serving.
-    pub fn audit(mut self, timeout: Duration) -> Vec<Violation> {
+    pub fn audit(self, timeout: Duration) -> Vec<Violation> {
+        self.audit_and_count(timeout).0
+    }
+
+    /// The same, with what the clients have got.
+    pub fn audit_and_count(mut self, timeout: Duration) -> (Vec<Violation>, Stats) {
         let deadline = Instant::now() + timeout;
         let finishes = |load: &Self| {
             while !load.is_idle() && Instant::now() < deadline {
@@ -70,11 +75,12 @@ impl Load {
             self.read_everything();
             finishes(&self)
         };
-        let mut violations = checker::check(&self.stop());
+        let operations = self.stop();
+        let mut violations = checker::check(&operations);
         if !finished {
             violations.push(Violation::new("stuck", format!("clients still waited after {timeout:?}")));
         }
-        violations
+        (violations, Stats::of(&operations, &[]))
     }
 
     pub(crate) fn clock(&self) -> Arc<Clock> {

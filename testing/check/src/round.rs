@@ -11,6 +11,7 @@ use fastrand::Rng;
 use skein_cluster::{ClusterStatus, LocalCluster, Ports, ShardStatus, Spec};
 
 use crate::error::{Error, Halt, LIVENESS_TIMEOUT, TICK};
+use crate::mixed::{self, Previous};
 use crate::nemesis::{MAX_ADDITIONS, MAX_REPLACEMENTS, Nemesis, OPERATOR, Resizer};
 use crate::report::RoundReport;
 use crate::scenario::{ScenarioLog, Scenarios};
@@ -32,6 +33,8 @@ pub struct Round {
     pub seed: u64,
     /// Whether shards are added and removed, and slots moved. The scenarios are then left out, since they need each shard's own keys.
     pub resizes: bool,
+    /// With this, nodes run either release. After three quarters of the faults all are upgraded, and the cluster is finalized.
+    pub previous: Option<Previous>,
 }
 
 /// How far a round has come.
@@ -52,8 +55,13 @@ impl Round {
         let shards = usize::from(self.spec.shards.unwrap_or(3)) + usize::from(self.resizes) * MAX_ADDITIONS;
         let nodes = shards * usize::from(self.spec.replicas.unwrap_or(3));
         let ports = Ports::reserve(nodes + MAX_REPLACEMENTS)?;
-        let spec = Spec { port: self.spec.port.or(Some(ports.first())), ..self.spec.clone() };
-        let cluster = LocalCluster::create(self.dir.join("cluster"), &spec)?.with_program(&self.program);
+        let mut spec = Spec { port: self.spec.port.or(Some(ports.first())), ..self.spec.clone() };
+        let mut program = self.program.clone();
+        if let Some(previous) = &self.previous {
+            (spec.level, program) =
+                (Some(mixed::PREVIOUS_LEVEL), mixed::write_program(&self.dir, previous, &program)?);
+        }
+        let cluster = LocalCluster::create(self.dir.join("cluster"), &spec)?.with_program(program);
         let guard = cluster.guard()?;
         cluster.start()?;
 
@@ -123,8 +131,21 @@ impl RunningRound<'_> {
         if self.nemesis.crashes.is_empty() && !round.resizes {
             self.scenarios(round.duration / 4, round.seed, &round.dir.join("aside"))?;
         }
+        if round.previous.is_some() {
+            self.run_nemesis(round.duration * 3 / 4)?;
+            self.nemesis.heal_all()?;
+            self.wait_for("every node to take part again", |_, status| status.is_healthy())?;
+            mixed::withdraw_previous(&round.dir).map_err(Error::from)?;
+            self.wait_for("the upgrade", |running, status| {
+                mixed::go_on_upgrading(&running.nemesis.cluster, status)
+            })?;
+        }
         self.run_nemesis(round.duration)?;
-        self.liveness_phase()
+        self.liveness_phase()?;
+        self.wait_for("every node to be at its newest level", |_, status| {
+            status.levels().all(|levels| levels.active == levels.newest)
+        })
+        .map(drop)
     }
 
     fn run_nemesis(&mut self, until: Duration) -> Result<(), Halt> {

@@ -27,7 +27,8 @@ use crate::sampler::{Catalogue, Exceptions};
 const STORED_CHANGED: &str = "Existing data folders hold this type, so it may only gain variants at its end. If you have only \
                               renamed something, or have changed what no release has stored, edit the file by hand.";
 const STORED_GREW: &str = "Run this test with UPDATE_GOLDENFILES=1 to pin what is new.";
-const SENT_CHANGED: &str = "Raise PEER_PROTOCOL, unless it has risen since the last release. Then run this test with UPDATE_GOLDENFILES=1.";
+const SENT_CHANGED: &str = "Once this type has been released it may only gain variants, behind a level: see CONTRIBUTING.md. Then run this \
+                            test with UPDATE_GOLDENFILES=1.";
 
 /// The types that one folder of golden files pins.
 #[derive(Default)]

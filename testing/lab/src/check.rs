@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
-use skein_check::{Round, RoundReport, Stats};
+use skein_check::{Previous, Round, RoundReport, Stats};
 use skein_cluster::{Order, Spec};
 use skein_terminal::interrupt::Interrupt;
 use skein_terminal::parsers::delivery_parser;
@@ -43,6 +43,12 @@ pub struct Args {
     /// Add and remove shards, move slots and rebalance meanwhile, in place of the scripted faults
     #[arg(long)]
     resize: bool,
+    /// Start nodes with this release or the previous one at random, and finalize the upgrade in the last quarter
+    #[arg(long)]
+    upgrade: bool,
+    /// With --upgrade: the program of the previous release [default: the one under test, with its level capped]
+    #[arg(long, value_name = "PATH", requires = "upgrade")]
+    previous: Option<PathBuf>,
     /// Where to draw the last round's timeline of faults and waits
     #[arg(long, value_name = "FILE.html", default_value = "skein-check.html")]
     report: PathBuf,
@@ -52,6 +58,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let program = args.program.find()?;
+    anyhow::ensure!(args.previous.as_ref().is_none_or(|path| path.is_file()), "--previous names no program");
     let interrupt = Interrupt::catch()?;
     let first_seed = args.seed.unwrap_or_else(|| fastrand::u32(..).into());
     let rounds = (args.duration.div_duration_f64(LONGEST_ROUND).ceil() as u32).max(1);
@@ -69,6 +76,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             duration: args.duration / rounds,
             seed,
             resizes: args.resize,
+            previous: args
+                .upgrade
+                .then(|| args.previous.clone().map_or(Previous::StandIn, Previous::Program)),
         };
         say!("Round {} of {rounds}: {} × {} nodes, seed {seed}.", number + 1, args.shards, args.replicas);
         let findings = run_round(&round, &interrupt)?;

@@ -19,10 +19,12 @@ mod node;
 mod rebalance;
 mod remove_shard;
 mod replace;
+mod restart;
 mod restore;
 mod status;
 mod unsafe_recover;
 mod up;
+mod upgrade;
 mod user;
 
 use clap::Parser;
@@ -85,6 +87,13 @@ pub enum Command {
     Rebalance(rebalance::Args),
     /// Move slots, with their keys, to another shard, while the cluster keeps serving
     Move(move_slots::Args),
+    /// Restart every node, one replica of each shard at a time, while the cluster keeps serving
+    Restart(restart::Args),
+    /// Show each node's version and level, or turn on the newest formats
+    Upgrade(upgrade::Args),
+    /// Print this program's version and newest level, as JSON
+    #[command(hide = true)]
+    Release,
     /// Replace a node by a new server, while the cluster keeps serving
     Replace(replace::Args),
     /// State that no disk of a waiting shard was restored from a copy, so that it serves without its absent nodes
@@ -122,6 +131,9 @@ impl Command {
             Self::RemoveShard(args) => remove_shard::run(args),
             Self::Rebalance(args) => rebalance::run(args),
             Self::Move(args) => move_slots::run(args),
+            Self::Restart(args) => restart::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
+            Self::Release => restart::print_release(),
             Self::Replace(args) => replace::run(args),
             Self::ConfirmNotRestored(args) => confirm_not_restored::run(args),
             Self::UnsafeRecover(args) => unsafe_recover::run(args),

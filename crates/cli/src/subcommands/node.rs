@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use nix::sys::socket::{Shutdown, shutdown};
 use skein_cluster::Config;
-use skein_server::{Seals, Security};
+use skein_server::{Error, Seals, Security};
 use tracing_subscriber::EnvFilter;
 
 use crate::log::Log;
@@ -44,6 +44,9 @@ pub struct Args {
     /// [default: /dev/shm/skein-UID]
     #[arg(long, value_name = "DIR", env = "SKEIN_SEALS")]
     seals: Option<Seals>,
+    /// Exit for `skein restart`, because a supervisor always starts the node again. Otherwise it runs its program anew by itself
+    #[arg(long)]
+    supervised: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -85,11 +88,18 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
     let first_folder = std::env::current_dir().unwrap_or_else(|_| "/".into());
     // Asked now, for Linux gives no usable path once an upgrade has replaced the file.
     let program = std::env::current_exe();
+    // An upgrade may also switch a link.
+    let program =
+        std::env::args_os().next().map(PathBuf::from).filter(|path| path.is_absolute()).map_or(program, Ok);
     let security = if args.keys.is_empty() { unlocked } else { Security::Locked(args.keys) };
     match skein_server::run(config, &args.id, &args.data, security, args.seals.unwrap_or_default()) {
+        Err(Error::RestartAsked) if args.supervised => Ok(()),
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
-        Err(error) if error.needs_restart() => {
-            tracing::error!("{error}");
+        Err(error) if error.needs_restart() || matches!(error, Error::RestartAsked) => {
+            match error {
+                Error::RestartAsked => tracing::info!("{error}"),
+                _ => tracing::error!("{error}"),
+            }
             flush_before_end(log);
             let mut words = std::env::args_os();
             // The other threads still run, and name their files relative to the data folder. So only the new program may leave it.

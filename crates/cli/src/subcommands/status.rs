@@ -1,5 +1,6 @@
 //! `skein status`
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -37,7 +38,13 @@ pub fn run(args: QueryArgs) -> anyhow::Result<()> {
         .iter()
         .flat_map(|shard| shard.nodes.iter().chain(&shard.learners).map(|node| row(shard, node)));
     let uneven = String::from_iter(status.imbalance.advice.iter().map(|advice| format!("{advice}\n")));
-    print(&format!("{}\n{uneven}{}{}", table(HEADINGS, rows), warnings(&status), summary(&status)))
+    print(&format!(
+        "{}\n{}{uneven}{}{}",
+        table(HEADINGS, rows),
+        versions(&status),
+        warnings(&status),
+        summary(&status)
+    ))
 }
 
 fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
@@ -105,8 +112,7 @@ fn note(node: &NodeReport) -> String {
 
 /// The nodes' own warnings, causes before symptoms, except those that the table already shows.
 fn warnings(status: &ClusterStatus) -> String {
-    let general = tolerance_warning(status).into_iter().chain(status.warnings.clone());
-    let mut lines = Vec::from_iter(general.map(|text| (false, format!("! {text}\n"))));
+    let mut lines = Vec::from_iter(status.warnings.iter().map(|text| (false, format!("! {text}\n"))));
     for node in status.nodes() {
         let warnings = node.status.iter().flat_map(|status| &status.warnings);
         for warning in warnings.filter(|warning| Some(&warning.text) != node.problem.as_ref()) {
@@ -117,16 +123,11 @@ fn warnings(status: &ClusterStatus) -> String {
     lines.into_iter().map(|(_, line)| line).collect()
 }
 
-/// What no single node can tell, because it takes the statuses of several.
-fn tolerance_warning(status: &ClusterStatus) -> Option<String> {
-    let started = || status.nodes().filter_map(|node| node.status.as_ref()).filter(|node| node.has_started());
-    let least = started().min_by_key(|node| node.rollback_tolerance)?;
-    let (id, tolerance) = (&least.id, least.rollback_tolerance);
-    started().any(|node| node.rollback_tolerance != tolerance).then(|| {
-        format!(
-            "the nodes differ in `rollback_tolerance`, and a shard has its smallest; {id} has {tolerance}"
-        )
-    })
+/// `skein upgrade` shows each node's, and a warning says if they differ.
+fn versions(status: &ClusterStatus) -> String {
+    let nodes = status.nodes().flat_map(|node| &node.status).filter(|it| !it.version.is_empty());
+    let all = BTreeSet::from_iter(nodes.map(|it| format!("{} at level {}", it.version, it.levels.active)));
+    if all.is_empty() { String::new() } else { format!("Version {}.\n", Vec::from_iter(all).join(", and ")) }
 }
 
 fn summary(status: &ClusterStatus) -> String {

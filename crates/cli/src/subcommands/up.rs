@@ -7,6 +7,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use skein_cluster::{Error, LocalCluster, Order, Spec};
+use skein_data::Level;
 use skein_terminal::parsers::delivery_parser;
 
 use crate::interrupt::Interrupt;
@@ -43,6 +44,9 @@ pub struct Args {
     /// The most threads of a node for client connections [default: 4, or 0 with more shards than cores]
     #[arg(long, value_name = "N")]
     io_threads: Option<usize>,
+    /// Begin at an earlier level, to rehearse an upgrade [default: the newest]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(Level::NEWEST.0)))]
+    level: Option<u16>,
     /// Require TLS and passwords, as a real deployment does. The keys and credentials are put in the folder
     #[arg(long)]
     locked: bool,
@@ -63,6 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         delivery,
         memory,
         io_threads,
+        level,
         locked,
         detach,
     } = args;
@@ -78,6 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         delivery,
         memory,
         io_threads,
+        level: level.map(Level),
         locked,
     };
     let cluster = LocalCluster::create(&dir, &spec)?;

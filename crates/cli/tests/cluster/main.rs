@@ -46,6 +46,7 @@ mod repair;
 mod replies;
 mod returning;
 mod rollbacks;
+mod rolling;
 mod scripts;
 #[cfg(target_os = "linux")]
 mod seals;

@@ -57,6 +57,8 @@ fn upgrade(name: &str, clock_offset_s: i64) {
         let mut upgraded = Upgraded::open(&archive, clock_offset_s);
         upgraded.check();
         let cluster = &upgraded.cluster;
+        assert!(cluster.local.status().unwrap().levels().all(|levels| levels.bound.is_first()));
+        assert_eq!(cluster.local.remote().finalize().unwrap(), skein_data::Level::NEWEST);
         let keys = [0, 1, 2].map(|shard| cluster.key(shard, "upgraded")).join(" ");
         let adds = keys.split(' ').map(|key| format!("ADD {key} 1"));
         let block = Vec::from_iter(["MULTI".into()].into_iter().chain(adds).chain(["EXEC".into()]));

@@ -93,6 +93,17 @@ impl LocalCluster {
         }
     }
 
+    /// Stops node `id` as for maintenance, and starts it with this handle's program.
+    pub(crate) fn restart_gently(&self, id: &str) -> Result<(), Error> {
+        super::process::create_with_folder(&self.restart_note(id))?;
+        self.fault(Fault::Stop, id).and_then(|()| self.fault(Fault::Restart, id))
+    }
+
+    /// A file that exists from then until the node is back, so that the next rolling restart starts one that this has left down.
+    pub(crate) fn restart_note(&self, id: &str) -> PathBuf {
+        self.run_file(id, "restarting")
+    }
+
     /// A file that exists while the node is paused. A paused node cannot answer a request to cut or heal,
     /// so the last one is stored here and sent when it resumes.
     pub(super) fn pause_note(&self, id: &str) -> PathBuf {

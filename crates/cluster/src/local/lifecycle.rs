@@ -182,7 +182,7 @@ impl LocalCluster {
     }
 
     /// Fails with the end of the node's log if it has exited.
-    pub(super) fn check_alive(&self, id: &str) -> Result<(), Error> {
+    pub(crate) fn check_alive(&self, id: &str) -> Result<(), Error> {
         match self.pid(id) {
             Some(_) => Ok(()),
             None => {

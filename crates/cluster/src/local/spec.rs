@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use skein_config::{ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
+use skein_data::Level;
 use skein_protocol::Order;
 
 use crate::{Error, addresses};
@@ -37,6 +38,8 @@ pub struct Spec {
     pub memory: Option<ByteSize>,
     /// See [`Config::io_threads`]. A new cluster gets none if its leaders alone outnumber the cores.
     pub io_threads: Option<usize>,
+    /// See [`Config::founding_level`]. The newest by default.
+    pub level: Option<Level>,
     /// Whether to give it certificates and users, as a real deployment has. This cannot be changed later.
     pub locked: bool,
 }
@@ -51,6 +54,7 @@ impl Spec {
         if config.shards.len() > cores.max(FEW_SHARDS) {
             config.io_threads = 0;
         }
+        config.founding_level = self.level.unwrap_or(config.founding_level);
         config.keep_tokens = self.keep_tokens.unwrap_or(config.keep_tokens);
         self.with_settings(config)
     }
@@ -69,6 +73,9 @@ impl Spec {
         }
         if self.keep_tokens.is_some_and(|wanted| wanted != config.keep_tokens) {
             return fixed("--keep-tokens", format!("{:?}", config.keep_tokens));
+        }
+        if self.level.is_some_and(|wanted| wanted != config.founding_level) {
+            return fixed("--level", config.founding_level.to_string());
         }
         // Added shards have other ports than they would get now.
         let stays = |port| config.founding_shards.is_some() && port == config.shards[0].nodes[0].client.port;

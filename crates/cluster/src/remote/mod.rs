@@ -4,7 +4,9 @@
 //! the address that people know.
 
 mod diagnostics;
+mod differences;
 mod http;
+mod levels;
 mod moves;
 mod resizing;
 pub mod resp;

@@ -124,6 +124,28 @@ impl RemoteCluster {
         }
     }
 
+    /// The id of each replica of `shard`, with its status if it answers.
+    pub(crate) fn replicas_of(
+        &self,
+        shard: ShardId,
+        timeout: Duration,
+    ) -> Result<Vec<(String, Option<NodeStatus>)>, Error> {
+        let nodes = &self.config.shards[usize::from(shard)].nodes;
+        let addresses = nodes.iter().map(|node| node.http.clone()).collect();
+        let bodies = super::http::call_all(
+            addresses,
+            self.credentials.as_ref(),
+            hyper::Method::GET,
+            "/status",
+            timeout,
+        )?;
+        let replicas = nodes.iter().zip(bodies).map(|(node, body)| {
+            let status = body.ok().and_then(|body| serde_json::from_slice::<NodeStatus>(&body).ok());
+            (node.id.clone(), status.filter(|it| (it.cluster, &it.id) == (self.config.cluster, &node.id)))
+        });
+        Ok(replicas.collect())
+    }
+
     fn status_of_listed(&self, timeout: Duration) -> Result<ClusterStatus, Error> {
         let answers = self.ask_all("/status", timeout)?.into_iter().map(|body| match body {
             Ok(body) => serde_json::from_slice(&body).map_err(|_| NoStatus::Malformed),
@@ -189,6 +211,8 @@ impl ClusterStatus {
         }
         let imbalance = Imbalance::among(shards.iter().filter_map(|shard| shard.leader()?.status.as_ref()));
         let mut status = Self { cluster: config.cluster, shards, imbalance, warnings: zone_warnings(config) };
+        let answers = Vec::from_iter(status.nodes().flat_map(|node| &node.status));
+        status.warnings.extend(super::differences::warnings(&answers));
         let leaving = status.latest_list().map(|(_, list)| list.leaving.clone()).unwrap_or_default();
         for ShardStatus { id, is_leaving, .. } in
             status.shards.iter_mut().filter(|it| leaving.contains(&it.id))
@@ -210,6 +234,11 @@ impl ClusterStatus {
     /// Every node, shard by shard.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeReport> {
         self.shards.iter().flat_map(|shard| &shard.nodes)
+    }
+
+    /// Every node and every learner.
+    pub fn servers(&self) -> impl Iterator<Item = &NodeReport> {
+        self.shards.iter().flat_map(|shard| shard.nodes.iter().chain(&shard.learners))
     }
 
     /// The node at `place`.

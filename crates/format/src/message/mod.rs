@@ -22,7 +22,7 @@ pub use self::request::{Horizon, Request, TurnStep, Wait};
 pub use self::routing::{Complaint, LeaderMap, Routing};
 use crate::{Epochs, Origin, TimeReading, TxnId};
 
-/// The version of all that nodes send each other. Nodes with different versions do not connect.
+/// Nodes with different versions of this do not connect. Additions take a new [level](skein_data::Level) instead.
 pub const PEER_PROTOCOL: u8 = 18;
 
 /// A message, grouped by who acts on it. Any message may be lost, delayed, reordered or repeated.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use skein_commands::script::{HotKeys, ScriptCache, ScriptHost};
 use skein_commands::{Figures, Member, NodeInfo, Session, SlowLog};
-use skein_data::{Key, Record, Rights, ShardId, SlotMap};
+use skein_data::{Key, Level, Record, Rights, ShardId, SlotMap};
 use skein_storage::Reader;
 use skein_trust::Keys;
 
@@ -112,6 +112,10 @@ impl NodeInfo for SessionHost {
         self.stats.loop_stats.lock().status.as_ref().map_or(0, |status| status.ballot.number())
     }
 
+    fn level(&self) -> Level {
+        self.membership.levels.active()
+    }
+
     fn http_address(&self) -> String {
         self.membership.own().http.to_string()
     }
@@ -127,6 +131,7 @@ impl NodeInfo for SessionHost {
         let replicas = config.shards[usize::from(self.membership.me.shard)].nodes.iter();
         vec![
             ("skein_replicas", replicas.map(|node| node.client.to_string()).collect::<Vec<_>>().join(",")),
+            ("skein_level", self.level().to_string()),
             ("skein_lag_blocks", self.stats.follower_lag_blocks.load(Relaxed).to_string()),
         ]
     }

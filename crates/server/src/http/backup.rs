@@ -162,6 +162,14 @@ async fn restore(
     body: Bytes,
 ) -> Result<String, Failure> {
     check_cluster(&node, cluster)?;
+    // A backup may hold whatever this program can read, and no node that cannot read it may be left.
+    let levels = node.membership.levels.get();
+    if levels.active < levels.newest {
+        return Err((
+            StatusCode::CONFLICT,
+            "a restore needs the newest level; first run `skein upgrade --finalize`",
+        ));
+    }
     let decode = move || postcard::from_bytes(&body).ok().filter(Control::is_sound_restore);
     let control = tokio::task::spawn_blocking(decode).await.ok().flatten();
     let control = control

@@ -104,6 +104,7 @@ impl Collector for Metrics {
         }
 
         encode_readers(&mut encoder, node)?;
+        encode_release(&mut encoder, node)?;
         let received = peers.received.into_iter().map(|(kind, count)| (kind.to_owned(), count));
         encode_kinds(
             &mut encoder,
@@ -114,6 +115,23 @@ impl Collector for Metrics {
         super::traces::encode(&mut encoder, &node.stats.traces.lock())?;
         encode_marks(&mut encoder, marks)
     }
+}
+
+fn encode_release(encoder: &mut DescriptorEncoder, node: &Observer) -> fmt::Result {
+    let skein_monitoring::NodeStatus { version, levels, settings, users, .. } = node.status();
+    let help =
+        "Always 1. Its labels have the program's version, and digests of the node's settings and users.";
+    let mut info = encoder.encode_descriptor("skein_node_info", help, None, MetricType::Gauge)?;
+    let settings = crc32fast::hash(&serde_json::to_vec(&settings).or(Err(fmt::Error))?);
+    let labels =
+        [("version", version), ("settings", format!("{settings:08x}")), ("users", users.unwrap_or_default())];
+    ConstGauge::new(1).encode(info.encode_family(&labels)?)?;
+    let help = "The level that is active, that the node is bound to, and the newest that its program reads.";
+    let mut gauges = encoder.encode_descriptor("skein_level", help, None, MetricType::Gauge)?;
+    for (kind, level) in [("active", levels.active), ("bound", levels.bound), ("newest", levels.newest)] {
+        ConstGauge::new(i64::from(level.0)).encode(gauges.encode_family(&[("kind", kind)])?)?;
+    }
+    Ok(())
 }
 
 fn encode_readers(encoder: &mut DescriptorEncoder, node: &Observer) -> fmt::Result {

@@ -8,8 +8,10 @@ mod metrics;
 mod moves;
 mod origin;
 mod probes;
+mod safe_to_stop;
 mod traces;
 mod turn;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -38,10 +40,12 @@ pub(crate) async fn serve(
     let router = dashboard::routes()
         .merge(changes::routes())
         .merge(backup::routes())
+        .merge(upgrade::routes())
         .route("/status", get(async |State(node): State<Arc<Observer>>| Json(node.status())))
         .route("/config", get(async |State(node): State<Arc<Observer>>| Json(node.membership.current())))
         .route(probes::READINESS, get(probes::readiness))
         .route(probes::LIVENESS, get(async || "ok\n"))
+        .route(probes::SAFE_TO_STOP, get(safe_to_stop::serve))
         .route("/metrics", get(metrics::serve))
         .route("/stuck", get(async |State(node): State<Arc<Observer>>| Json(stuck::list(&node).await)))
         .route("/traces", get(traces::serve))
@@ -57,6 +61,7 @@ pub(crate) async fn serve(
         .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<turn::Turn>::default()))
+        .layer(Extension(Arc::<safe_to_stop::LastCheck>::default()))
         .layer(Extension(Arc::<Overview>::default()))
         .layer(from_fn_with_state(node.clone(), probes::wait_for_replica))
         .with_state(node);

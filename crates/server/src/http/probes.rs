@@ -1,4 +1,4 @@
-//! The two checks for load balancers and service managers. Neither needs a password.
+//! The checks for load balancers and service managers. None needs a password.
 //!
 //! Readiness depends only on the node and on its own shard. So a shard that is down takes only its own nodes out of a load
 //! balancer, and the others keep serving the rest of the keys.
@@ -18,9 +18,11 @@ use crate::monitoring::Observer;
 pub(super) const READINESS: &str = "/health";
 /// 200 while the process runs, even if it is still loading its data.
 pub(super) const LIVENESS: &str = "/live";
+/// 200 if its shard would serve without it.
+pub(super) const SAFE_TO_STOP: &str = "/safe-to-stop";
 
 pub(super) fn is_probe(request: &Request) -> bool {
-    request.method().is_safe() && [READINESS, LIVENESS].contains(&request.uri().path())
+    request.method().is_safe() && [READINESS, LIVENESS, SAFE_TO_STOP].contains(&request.uri().path())
 }
 
 /// This query asks for 404 in place of 503, unless the node hangs and cannot disconnect its clients by itself. HAProxy then

@@ -224,6 +224,10 @@ fn of_machine(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     if let Some(error) = node.keys.as_ref().and_then(|keys| keys.reload_error()) {
         note("reload_failed", format!("keeps its former users and keys until a SIGHUP succeeds: {error}"));
     }
+    if let Some(level) = node.membership.levels.unreadable() {
+        let advice = "its peers turn it away until it runs their version";
+        note("too_old", format!("is too old: its program cannot read level {level}; {advice}"));
+    }
     if node.disk.forces_all.load(Relaxed) {
         let advice = "once its shard serves, take `all` out of its `force-apply` file, and restart it";
         note("verdicts_unchecked", format!("has the check for verdict mismatches turned off; {advice}"));

@@ -73,6 +73,11 @@ impl Observer {
             cluster: self.membership.config.cluster,
             id: self.membership.own().id.clone(),
             shard: self.membership.me.shard,
+            version: crate::release::release().version.clone(),
+            levels: self.membership.levels.get(),
+            started_ms: self.membership.started_ms,
+            settings: self.membership.settings.clone(),
+            users: self.keys.as_ref().map(|keys| keys.users_digest()),
             save_us: self.disk.save_us.load(Relaxed),
             ..machine(&self.stats)
         };
@@ -90,6 +95,7 @@ impl Observer {
             leftovers: loop_stats.shard_state.leftovers.clone(),
             waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),
             learner: if let Some(Waiting::Learner(state)) = replica.waiting { Some(state) } else { None },
+            is_stopping: replica.is_draining || self.shutdown.is_draining(),
             has_successor: replica.has_successor,
             stall: replica.stall.map(|stall| stall.to_string()),
             ballot: replica.ballot.number(),

@@ -1,8 +1,8 @@
 //! The handshake between two nodes. The event loop gets only connections that have completed it.
 //!
 //! The dialler sends its identity, the node that it wants and its purpose. The listener replies with an empty line, or
-//! with the reason for its refusal. Both add the server replacements that they know of (see [`Membership`]). If the
-//! cluster has keys, this happens inside TLS, and each side must match its certificate.
+//! with the reason for its refusal. Both add the server replacements that they know of (see [`Membership`]), and their
+//! [levels](crate::levels). If the cluster has keys, this happens inside TLS, and each side must match its certificate.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skein_config::{ClusterId, NodeConfig};
-use skein_data::Roster;
+use skein_data::{Level, Levels, Roster};
 use skein_protocol::{Generation, NodeId, Role};
 use skein_trust::{Channel, Keys, Pass, PeerIdentity, Port, Stream};
 use socket2::{SockRef, TcpKeepalive};
@@ -28,6 +28,7 @@ use super::names::Names;
 use super::preauth;
 use crate::clock;
 use crate::error::Error;
+use crate::levels::mismatch;
 use crate::membership::Membership;
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
@@ -83,6 +84,7 @@ pub(crate) struct Hello {
     /// The generations of the dialler and of the server that it wants.
     generations: (Generation, Generation),
     pub purpose: Purpose,
+    levels: Levels,
 }
 
 /// Which of this node's traffic is dropped, as an injected fault.
@@ -179,6 +181,7 @@ impl Connector {
             to,
             generations,
             purpose,
+            levels: self.membership.levels.get(),
         };
         let hello = postcard::to_stdvec(&hello).expect("a hello can be encoded");
         let exchange = async {
@@ -195,13 +198,22 @@ impl Connector {
             // A node of another cluster or config closes the connection without sending its membership.
             let successors =
                 read_frame(&mut stream).await.map(|successors| self.learn_successors(&successors));
+            let levels =
+                async { postcard::from_bytes(&read_line(&mut stream).await?).map_err(io::Error::other) };
+            let levels = levels.await.inspect(|&levels| self.membership.levels.note_peer(to, levels));
             match why.as_slice() {
                 _ if to != self.membership.me
                     && self.membership.config_of(to).generation != wanted.generation =>
                 {
                     Err(io::Error::other("it has been replaced"))
                 }
-                [] => successors.map(|()| stream),
+                [] => {
+                    let levels = successors.and(levels)?;
+                    self.follow_levels(levels).await?;
+                    // This node may have been bound since it sent its own.
+                    let why = mismatch(self.membership.levels.get(), levels);
+                    why.map_or(Ok(stream), |why| Err(io::Error::new(ErrorKind::PermissionDenied, why)))
+                }
                 why => Err(io::Error::new(ErrorKind::PermissionDenied, String::from_utf8_lossy(why))),
             }
         };
@@ -222,9 +234,11 @@ impl Connector {
         hello.from == self.membership.me && hello.generations.0 > self.membership.own().generation
     }
 
-    /// Whether a dialler that was accepted has given way to a later server.
+    /// Whether a dialler that was accepted has given way to a later server, or is too old for this one by now.
     pub fn is_outdated(&self, hello: &Hello) -> bool {
-        self.is_replaced(hello) || (self.is_from_learner(hello) && !self.learner.is(hello.generations.0))
+        self.is_replaced(hello)
+            || !hello.levels.can_read(self.membership.levels.get())
+            || (self.is_from_learner(hello) && !self.learner.is(hello.generations.0))
     }
 
     /// Whether the dialler is a learner of this server, but not [the current one](CurrentLearner).
@@ -263,6 +277,37 @@ impl Connector {
         }
         // A peer may have learned it and then lost its disk, and a successor announces itself to each node only once.
         self.announce(|other| other.shard == self.membership.me.shard);
+    }
+
+    /// Raises this node's levels, and closes its links with the peers that are then too old. That goes on if the caller gives up.
+    pub fn raise_levels(
+        self: &Arc<Self>,
+        bound: Level,
+        active: Level,
+    ) -> impl Future<Output = io::Result<()>> + use<> {
+        let connector = self.clone();
+        let raising = self.runtime.spawn(async move {
+            let levels = &connector.membership.levels;
+            let raised = levels.raise(bound, active).await;
+            raised.map_err(|error| io::Error::other(format!("cannot save level {bound}: {error}")))?;
+            levels
+                .outgrown_peers()
+                .into_iter()
+                .for_each(|peer| connector.links.post(LinkTask::Replaced(peer)));
+            Ok(())
+        });
+        async { raising.await? }
+    }
+
+    /// Rises to a peer's levels, if it can read them. Only binding is waited for, since nothing may come from that peer before.
+    async fn follow_levels(self: &Arc<Self>, peer: Levels) -> io::Result<()> {
+        let own = self.membership.levels.get();
+        if own.can_read(peer) && peer.bound > own.bound {
+            self.raise_levels(peer.bound, peer.active).await?;
+        } else if own.can_read(peer) && peer.active > own.active {
+            drop(self.raise_levels(peer.bound, peer.active));
+        }
+        Ok(())
     }
 
     /// Acts on a change of the replica's list of shards.
@@ -332,21 +377,31 @@ impl Connector {
         mut stream: Stream,
     ) -> io::Result<(Hello, Stream)> {
         // A replaced server is no longer trusted, and must not be able to name successors.
+        let mut is_bound = true;
         if !self.is_replaced(&hello) {
             self.learn_successors(successors);
+            self.membership.levels.note_peer(hello.from, hello.levels);
+            is_bound = self.follow_levels(hello.levels).await.is_ok();
         }
+        let levels = self.membership.levels.get();
+        let mismatch = mismatch(hello.levels, levels);
         let why = if self.is_cut() && matches!(hello.purpose, Purpose::Ping) {
             return Err(ErrorKind::NetworkUnreachable.into());
         } else if self.is_replaced(&hello) {
             "this server has been replaced"
         } else if hello.generations.1 != self.membership.own().generation {
             "another server holds that place"
+        } else if let Some(why) = &mismatch {
+            why
+        } else if !is_bound {
+            "it cannot save the cluster's level; check whether its disk is full"
         } else if self.turns_learner_away(&hello) {
             "it has a later learner; stop whichever of the two was cancelled"
         } else {
             ""
         };
-        send(&mut stream, &[line(why.as_bytes()), self.encode_successors()].concat()).await?;
+        let levels = postcard::to_stdvec(&levels).expect("levels can be encoded");
+        send(&mut stream, &[line(why.as_bytes()), self.encode_successors(), line(&levels)].concat()).await?;
         if why.is_empty() {
             Ok((hello, stream))
         } else {

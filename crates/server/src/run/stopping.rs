@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
+use crate::error::Error;
 use crate::frontend::Closing;
 use crate::monitoring::Observer;
 use crate::replica_handle::Mail;
@@ -26,7 +28,7 @@ const NOTICE: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
-/// Waits for a signal, and then ends the node. `accepting` is the task that accepts clients.
+/// Waits for a signal or a request to restart, and then ends the node. `accepting` is the task that accepts clients.
 pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], accepting: JoinHandle<()>) {
     let leaving = async {
         node.shutdown.shard_leaves.notified().await;
@@ -37,12 +39,14 @@ pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], acc
         node.stats.has_closed_clients.store(true, Relaxed);
         std::future::pending().await
     };
-    tokio::select! {
-        () = leaving => {}
-        () = signalled(&mut signals) => {}
-    }
+    let result = tokio::select! {
+        () = leaving => Ok(()),
+        () = signalled(&mut signals) => Ok(()),
+        () = node.shutdown.restart_asked.notified() => Err(Error::RestartAsked),
+    };
     wind_down(&node, accepting).await;
-    node.shutdown.end(Ok(()));
+    // A signal that has come meanwhile wins over a restart.
+    node.shutdown.end(if signalled(&mut signals).now_or_never().is_some() { Ok(()) } else { result });
 }
 
 pub(super) async fn signalled([terminate, interrupt]: &mut [Signal; 2]) {

@@ -123,6 +123,7 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
         assert_eq!([code(line, None, ""), code(line, Some(&theirs), "")], ["401"; 2], "{line}");
     }
     assert_eq!(["GET /health", "HEAD /health", "GET /live"].map(|line| code(line, None, "")), ["200"; 3]);
+    eventually("a probe without a password", || code("GET /safe-to-stop", None, "") == "200");
     assert_eq!(["GET /", "GET /metrics"].map(|line| code(line, Some(&monitor), "")), ["200"; 2]);
     for line in [
         "POST /unsafe-recover/1",

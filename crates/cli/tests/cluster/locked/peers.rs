@@ -29,7 +29,7 @@ fn knock(
 ) -> std::io::Result<String> {
     let (shape, from, to, purpose) =
         ((1_usize, 3_usize), (0_u16, replica), (0_u16, 0_u8), (1_u8, None::<u64>));
-    let hello = (cluster.local.config().cluster, shape, from, to, (generation, 0_u64), purpose);
+    let hello = (cluster.local.config().cluster, shape, from, to, (generation, 0_u64), purpose, [2_u16; 3]);
     let (hello, length) = (postcard::to_stdvec(&hello).unwrap(), (news.len() as u32).to_le_bytes());
     let greeting = [b"skein\x12", &[hello.len() as u8][..], &hello, &length, news.as_bytes()].concat();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

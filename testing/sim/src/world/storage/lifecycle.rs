@@ -41,7 +41,14 @@ fn open(
     let first_state =
         |_| formatted.map(|(_, hard)| hard).ok_or_else(|| "it has its folder id again".to_owned());
     let (me, name) = (host.me(), host.name_of(host.me()));
-    let dir = DataDir::open_or_found(&data_folder(), "simulated", me.shard, &name, first_state)?;
+    let dir = DataDir::open_or_found(
+        &data_folder(),
+        "simulated",
+        me.shard,
+        &name,
+        Default::default(),
+        first_state,
+    )?;
     let reserve = dir.reserve();
     let Loaded { mut log, stored, reader, writer, checkpoint } = skein_disk::load(host, &dir, memory_bytes)?;
     let sealed_epoch = log.attach_seal(seal, &stored);

@@ -1,0 +1,55 @@
+//! Rolling restarts and upgrades. This program with its level capped stands in for the previous release, unless `SKEIN_PREVIOUS` names a real one.
+
+mod levels;
+mod restarts;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use skein_cluster::{ClusterStatus, Fault, NodeStatus, Spec};
+use skein_data::Level;
+
+use crate::harness::{
+    Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, script, skein, succeeds,
+};
+
+const PREVIOUS: Level = Level(Level::NEWEST.0 - 1);
+
+fn program_in(folder: &Path, lines: &str) -> PathBuf {
+    fs::create_dir_all(folder).unwrap();
+    script(lines, folder)
+}
+
+fn previous_program(scratch: &Path) -> PathBuf {
+    let stand_in = format!("SKEIN_NEWEST_LEVEL={PREVIOUS} exec {SKEIN:?} \"$@\"");
+    std::env::var_os("SKEIN_PREVIOUS")
+        .map_or_else(|| program_in(&scratch.join("old"), &stand_in), PathBuf::from)
+}
+
+/// A cluster that the previous release has founded and runs, and that program. Its faults start the new one.
+fn of_previous_release(spec: Spec, shards: u16) -> (Cluster, PathBuf) {
+    let (spec, mut old) = (Spec { level: Some(PREVIOUS), ..spec }, PathBuf::new());
+    let mut cluster = Cluster::start_after(spec, shards, |local, scratch| {
+        old = previous_program(scratch);
+        local.with_program(&old)
+    });
+    cluster.local = cluster.local.clone().with_program(SKEIN);
+    (cluster, old)
+}
+
+impl Cluster {
+    fn tool(&self, words: &str) -> Command {
+        skein(self.local.dir(), words)
+    }
+
+    /// Waits until all nodes answer.
+    fn of_each<T>(&self, field: impl Fn(&NodeStatus) -> T) -> Vec<T> {
+        let status = self.wait_until(|status| status.nodes().all(|node| node.status.is_some()));
+        status.nodes().flat_map(|node| &node.status).map(field).collect()
+    }
+
+    fn identity(&self, id: &str) -> String {
+        fs::read_to_string(self.local.data_dir(id).join("identity")).unwrap()
+    }
+}
