@@ -131,6 +131,7 @@ A few words come up everywhere:
 - [Lists, sets and sorted sets](collections.md)
 - [Loading a large collection](sorted-set-loads.md)
 - [Streams](streams.md)
+- [Consumer groups](consumer-groups.md)
 - [Blocking commands](blocking.md)
 - [Figures for Redis's tools](redis-tools.md)
 - [Pub/sub](channels.md)

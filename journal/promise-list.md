@@ -124,8 +124,8 @@ For P33 and P35, a suspended machine must measure its sleep truly. For P78, a cl
 | P78 | A write without a token lands within about 2 s of its connection's close, or never. | 4 s for each MB; a network that holds back both write and close; an unknown proxy. |
 | P79 | Only a script that itself needs over 2 s is told to get a token. One that meets a fault gets `REFUSED`. | |
 | P80 | A shard starts empty only once, on the formatted folders that its config names. Unused ones cannot replace a shard that was forced to start. | A copy of a formatted folder is an old disk. |
-| P81 | Stream commands are transactions like any other. An id from `XADD *` exceeds the last one and never changes, whatever fails over. | No consumer groups, and no waiting. |
-| P82 | `DUMP` and `RESTORE` are atomic, and their payloads pass to and from Redis and Valkey. | 8 MiB; streams with consumer groups. |
+| P81 | Stream commands are transactions like any other. An id from `XADD *` exceeds the last one and never changes, whatever fails over. | None. |
+| P82 | `DUMP` and `RESTORE` are atomic, and their payloads pass to and from Redis and Valkey. | 8 MiB. |
 | P83 | `MSETNX` sets all its keys or none, across shards, also in a block or script. | 3,300 keys in a block; refusals on busy keys. |
 | P84 | `skein import` copies every key with its deadline, and goes on through failovers. | Not one transaction. No tokens, and no later writes. |
 | P85 | An import writes nothing if its source is damaged, unsupported or at odds with existing keys. An interrupted one can be repeated. | The options that skip or replace; JSON that is cut between lines. |

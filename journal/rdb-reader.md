@@ -37,7 +37,7 @@ Storing a collection assumes that its names are distinct, so the decoder checks 
 An argument could have 1 MiB. Then the payload of a string of 1 MiB, or of a hash of 2 MiB, could be dumped and not restored. So that one argument may have 8 MiB.
 
 `DUMP` writes version 9 with the plain encodings. A server takes its own version and older ones, so that reaches every Redis since 5 and every Valkey.
-A stream gets version 10, the first with all its counters. One with consumer groups is an error, for Skein has none.
+A stream gets version 10, the first with all its counters. Its [consumer groups](consumer-groups.md) came later.
 A stream has no plain encoding, so its listpacks meet the disagreement above, and no bytes suit both sides. Skein writes the older form.
 Redis 8.8 and Valkey 9.1 therefore answer `Bad data format` to a stream that has a word of exactly 16,378 bytes. Redis 7.0 and 8.12 take it.
 It does not compress: that would cost a node's time to save a client's bandwidth.

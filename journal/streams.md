@@ -17,8 +17,7 @@ result that a script sees is a condition of its commit.
 A block begins with its last id, its count and its size. The tree already keeps 32 bytes of each large element in its node, so searching and trimming read no block that they pass.
 The tree counts blocks and not entries, so a trim adds up those counts from the nearer end.
 
-The header is a new variant of `Value`, because postcard allows no new field in `Collection`. The collection's hash table is unused. Consumer groups can become its fields, with
-their pending entries in further slots, so that a stream without groups need never be converted. `remove_oldest` then must not rebuild the collection, which clears the table too.
+The header is a new variant of `Value`, because postcard allows no new field in `Collection`. The collection's hash table holds the [consumer groups](consumer-groups.md).
 
 Bytes of cost for entries of 24 bytes (`one_entry_is_cheap_in_a_long_stream`). Appends are means of 1,000, and vary with how full the root is.
 

@@ -40,6 +40,7 @@ CELERY_WORKER = "-m celery -A python_jobs worker --concurrency 2 -Q"
 QUEUES = {
     "bullmq": Queue("node", ["node", "bullmq.js", "add"], ["node", "bullmq.js", "work"], "{bull}:", True),
     "celery": Queue(PYTHON, [PYTHON, "python_jobs.py", "celery"], [PYTHON, *CELERY_WORKER.split()]),
+    "consumer-group": Queue(PYTHON, [PYTHON, "stream_jobs.py", "add"], [PYTHON, "stream_jobs.py", "work"], "", True),
     "rq": Queue(PYTHON, [PYTHON, "python_jobs.py", "rq"], [PYTHON, "-m", "rq.cli", "worker"], "rq:queue:"),
     "sidekiq": Queue("ruby", ["ruby", "sidekiq_jobs.rb"], ["sidekiq", "-r", "./sidekiq_jobs.rb", "-q"], "queue:"),
 }

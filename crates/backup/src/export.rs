@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use skein_cluster::RemoteCluster;
 use skein_data::{
     Glob, HashOp, Key, ListOp, Op, Output, Part, RangeQuery, Record, Records, SetOp, SortedSetOp, Space,
-    Span, Step, StreamContents, StreamId, StreamOp, TokenWindow, ValueType, Verdict, certify,
+    Span, Step, StreamContents, StreamId, StreamOp, TokenWindow, Value, ValueType, Verdict, certify,
 };
 use skein_import::json::write_key;
 use skein_rdb::Element;
@@ -122,6 +122,10 @@ impl Collection<'_> {
                     );
                     let stream = StreamContents::from_outputs(&info, &some).context("it is no stream")?;
                     let Some(&(id, _)) = stream.entries.last() else {
+                        let Value::Stream(header) = &record.value else { bail!("it is no stream") };
+                        let groups =
+                            header.groups(self.key, self.records).context("its groups are missing")?;
+                        all.extend(groups.into_iter().flat_map(Element::of_group));
                         all.push(Element::Counters(stream.counters));
                         return Ok(all);
                     };

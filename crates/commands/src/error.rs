@@ -21,6 +21,8 @@ pub(crate) enum Error {
     UnknownCall(String),
     #[error("ERR unknown subcommand '{name}'. Try {parent} HELP.")]
     UnknownSubcommand { parent: &'static str, name: String },
+    #[error("ERR unknown subcommand or wrong number of arguments for '{name}'. Try {parent} HELP.")]
+    SubcommandSyntax { parent: &'static str, name: String },
     #[error("ERR wrong number of arguments for '{0}' command")]
     Arity(&'static str),
     #[error("ERR syntax error")]
@@ -37,6 +39,12 @@ pub(crate) enum Error {
     WrongType,
     #[error("BUSYKEY Target key name already exists.")]
     KeyExists,
+    #[error("BUSYGROUP Consumer Group name already exists")]
+    GroupExists,
+    #[error("NOGROUP {0}")]
+    NoGroup(String),
+    #[error("ERR Unrecognized XCLAIM option '{0}'")]
+    UnknownClaimOption(String),
     #[error("ERR Bad data format: Skein cannot hold {0}")]
     UnsupportedPayload(String),
     #[error("NOPROTO unsupported protocol version")]
@@ -70,6 +78,8 @@ pub(crate) enum Error {
     ValueTooLarge,
     #[error("ERR stream entry is too large: the limit is {MAX_STREAM_ENTRY_BYTES} bytes")]
     StreamEntryTooLarge,
+    #[error("ERR group or consumer name is too large: the limit is {MAX_KEY_BYTES} bytes")]
+    GroupNameTooLarge,
     #[error("ERR client name is too large: the limit is {MAX_CLIENT_NAME_BYTES} bytes")]
     NameTooLarge,
     #[error("ERR Unknown client type '{0}'")]
@@ -248,6 +258,8 @@ impl From<StepError> for Error {
             StepError::TooFewEntriesAdded => Self::Invalid(
                 "The entries_added specified in XSETID is smaller than the target stream length",
             ),
+            StepError::NoSuchGroup => Self::NoGroup("No such key or consumer group".into()),
+            StepError::GroupExists => Self::GroupExists,
             StepError::PageUnknown => Self::ScriptReadsTooMuch,
         }
     }

@@ -245,7 +245,10 @@ impl Interpreter {
         Error::unless_active(command.since, node.level())?;
         let only_listens = self.only_listens();
         Ok(Some(match (command.action, &mut self.block) {
-            (Action::Data(planner), _) => self.plan(command, args, node, |plan| planner(plan, args))?,
+            (Action::Data(planner), _) => self.plan(command, args, node, |plan| {
+                plan.level = node.level();
+                planner(plan, args)
+            })?,
             (Action::Procedure(parse), _) => self.plan(command, args, node, |plan| {
                 procedure::plan(plan, (command.name, command.writes), node.level(), parse, args)
             })?,

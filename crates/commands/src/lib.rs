@@ -19,6 +19,7 @@ mod error;
 mod family;
 mod filter;
 mod fingerprint;
+mod group_reply;
 mod hot_keys;
 mod interpreter;
 mod key_scan;

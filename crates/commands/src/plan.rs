@@ -4,7 +4,8 @@ use std::hash::{BuildHasher, RandomState};
 
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Blob, Key, Op, Output, ShardId, SlotMap, Step, StreamId, Token, TokenUse, Transaction, parse_integer,
+    Blob, Key, Level, Op, Output, ShardId, SlotMap, Step, StreamId, Token, TokenUse, Transaction,
+    parse_integer,
 };
 
 use crate::Args;
@@ -21,6 +22,8 @@ pub(crate) struct Plan {
     pub fingerprint: u128,
     /// The shard whose slots `SCAN` and the like cover, by this map, unless they cover all.
     pub visible_shard: Option<(ShardId, SlotMap)>,
+    /// The active level, for a command whose steps depend on it.
+    pub level: Level,
     payload_bytes: usize,
     skipped_positions: usize,
     /// Set for a script's calls, which must draw the same elements when the script is run again.
@@ -42,6 +45,8 @@ pub(crate) enum Goal {
     Move(Blob),
     /// That its plan finds up to `limit` entries of each stream. `$` and `+` name no id to come after.
     Read { after: Vec<Option<StreamId>>, limit: u64 },
+    /// That its plan finds entries which are new to this group.
+    ReadNew(Blob),
 }
 
 impl Plan {

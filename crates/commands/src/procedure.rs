@@ -58,7 +58,6 @@ pub(crate) struct Access<'r, 'a> {
     /// The position of all its steps.
     pub position: u32,
     /// The active level.
-    #[expect(dead_code, reason = "only a procedure whose arguments decide its level reads it")]
     pub level: Level,
 }
 

@@ -8,6 +8,7 @@ use skein_data::{Answer, Blob, Key, Output, Rejection, Score, StepError, ValueTy
 
 use crate::error::Error;
 use crate::filter::{Filter, kind_name};
+use crate::group_reply::GroupShape;
 use crate::key_scan::KeyScan;
 use crate::resp::{Writer, score_text};
 use crate::stream_reply::StreamShape;
@@ -59,6 +60,7 @@ pub(crate) enum Shape {
     /// The first output is a script's reply, in RESP3.
     Script,
     Stream(StreamShape),
+    Group(Box<GroupShape>),
 }
 
 /// Which parts of each field the reply includes.
@@ -113,7 +115,9 @@ impl ReplyFormat {
     fn write_rejection(&self, rejection: Rejection, out: &mut Writer) {
         match (self, rejection) {
             (Self::Command(Shape::Outcome), _) => out.status("ABORTED"),
-            (Self::Command(_), Rejection::Failed { error, .. }) => out.error(&error.into()),
+            (Self::Command(shape), Rejection::Failed { position, error }) => {
+                out.error(&shape.error(position, error))
+            }
             // Outside a block only `MSETNX` has conditions.
             (Self::Command(_), _) => out.integer(0),
             (Self::Block(_), Rejection::Conflict) => out.null_array(),
@@ -124,7 +128,11 @@ impl ReplyFormat {
                 out.error(&Error::from(error).aborts())
             }
             (Self::Block(queued), Rejection::Failed { position, error }) => {
-                out.error(&Error::from(error).in_command(command_at(queued, position)).aborts())
+                let index = command_at(queued, position);
+                let step = position - queued[..index].last().map_or(0, |before| before.end);
+                let error =
+                    queued.get(index).map_or(error.into(), |command| command.shape.error(step, error));
+                out.error(&error.in_command(index).aborts())
             }
         };
     }
@@ -177,6 +185,7 @@ impl ReplyFormat {
             Self::Command(Shape::Keys(scan)) => scan.size_bytes(),
             Self::Command(Shape::Watch(keys)) => size_of_val(&keys[..]),
             Self::Command(Shape::Stream(StreamShape::Read(keys))) => size_of_val(&keys[..]),
+            Self::Command(Shape::Group(shape)) => size_of::<GroupShape>() + size_of_val(&shape.keys[..]),
             Self::Command(_) => 0,
         }
     }
@@ -194,6 +203,11 @@ pub(crate) fn take_before<'a>(outputs: &mut Outputs<'a>, end: u32) -> Outputs<'a
 }
 
 impl Shape {
+    /// The reply if the command's step with this index has failed.
+    pub fn error(&self, step: u32, error: StepError) -> Error {
+        if let Self::Group(shape) = self { shape.error(step as usize, error) } else { error.into() }
+    }
+
     /// Writes one well-formed reply whatever the outputs are, since a saved answer comes from another request.
     pub fn write(&self, outputs: Outputs, out: &mut Writer) {
         let first = outputs.first().map_or(&Output::Nil, |(_, output)| output);
@@ -224,6 +238,7 @@ impl Shape {
             }
             Self::NullableArray | Self::KeyAndPairs => out.null_array(),
             Self::Stream(shape) => shape.write(outputs, out),
+            Self::Group(shape) => shape.write(outputs, out),
             Self::AllOrNone => out.integer(1),
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),

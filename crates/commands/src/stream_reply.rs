@@ -2,6 +2,8 @@
 
 use skein_data::{Blob, Output};
 
+use crate::error::Error;
+use crate::group_reply::{GROUP_DETAILS, GROUP_FIGURES};
 use crate::resp::Writer;
 
 /// The items in the output of [`StreamOp::Info`](skein_data::StreamOp::Info), as Redis names them.
@@ -19,9 +21,9 @@ pub(crate) enum StreamShape {
     Read(Box<[Blob]>),
     /// The outputs are the stream's figures, its first entry and its last.
     Info,
-    /// The outputs are the stream's figures and its first entries.
+    /// The outputs are the stream's figures, its first entries and, once their level is active, its groups.
     FullInfo,
-    /// A stream's consumer groups, of which it has none.
+    /// The same without the entries.
     Groups,
 }
 
@@ -35,25 +37,34 @@ impl StreamShape {
             let first_id = item(1, 0).items().first().and_then(Output::string);
             out.bulk("recorded-first-entry-id").bulk(first_id.map_or(&b"0-0"[..], |id| id))
         };
+        let groups = items(0).get(INFO_NAMES.len());
+        let is_behind = |steps| groups.is_some() && outputs.len() < steps;
         match self {
             Self::Read(keys) => {
                 let all = keys.iter().zip(outputs).map(|(key, (_, entries))| (&key[..], entries));
                 match &Vec::from_iter(all.filter(|(_, entries)| !entries.items().is_empty()))[..] {
                     [] => out.null_array(),
-                    found => out.named_outputs(found),
+                    found => found.iter().fold(out.named_replies(found.len()), |out, (key, entries)| {
+                        out.reply_named(key).output(entries)
+                    }),
                 }
             }
             Self::Info => {
-                let out = figures(out, 3).bulk("groups").integer(0);
+                let out = figures(out, 3).bulk("groups").output(groups.unwrap_or(&Output::Integer(0)));
                 out.bulk("first-entry").output(item(1, 0)).bulk("last-entry").output(item(2, 0))
             }
-            Self::FullInfo => figures(out, 2)
-                .bulk("entries")
-                .array(items(1).len())
-                .outputs(items(1))
-                .bulk("groups")
-                .array(0),
-            Self::Groups => out.array(0),
+            Self::FullInfo if is_behind(3) => out.error(&level_is_new()),
+            Self::Groups if is_behind(2) => out.error(&level_is_new()),
+            Self::FullInfo => {
+                let out = figures(out, 2).bulk("entries").array(items(1).len()).outputs(items(1));
+                GROUP_DETAILS.write(items(2), out.bulk("groups"))
+            }
+            Self::Groups => GROUP_FIGURES.write(items(1), out),
         }
     }
+}
+
+/// Another node has made a group before this one knew that it could ask for any.
+fn level_is_new() -> Error {
+    Error::Refused("an upgrade is being finalized; try again".into())
 }

@@ -51,6 +51,10 @@ pub enum StepError {
     LastIdBelowDeleted,
     /// The stream would have more entries than were ever added.
     TooFewEntriesAdded,
+    /// The stream has no consumer group of that name, or the key is missing.
+    NoSuchGroup,
+    /// The stream has a consumer group of that name already.
+    GroupExists,
 }
 
 impl StepError {

@@ -1,6 +1,6 @@
 //! Size limits. The frontend rejects larger requests, so the layers below it need not check.
 
-/// The longest key or token.
+/// The longest key, token, or name of a consumer or its group.
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 /// The longest value.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;

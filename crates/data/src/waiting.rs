@@ -8,7 +8,7 @@ use crate::{Blob, StreamId, Value, ValueType};
 pub type WaiterId = u64;
 
 /// What a key must hold for a blocked command to succeed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Want {
     /// An element of a list.
     Element,
@@ -16,13 +16,15 @@ pub enum Want {
     Member,
     /// An entry of a stream, with a greater id.
     EntryAfter(StreamId),
+    /// An entry that is new to the consumer group with this name. The end of that group also ends the wait.
+    NewTo(Blob),
 }
 
 /// The name of a key, and what is wanted of it.
 pub type AwaitedKey = (Blob, Want);
 
 /// What a value has for those who wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Offer {
     /// So many of these. Each can be taken once.
     ToTake(Want, u64),

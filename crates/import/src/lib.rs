@@ -7,6 +7,7 @@
 //! 2. Keys that the `target` has already are compared with the source.
 //! 3. The others are written, each transaction under a token, so that no failover applies one twice.
 
+mod group_replies;
 pub mod json;
 mod options;
 mod progress;
@@ -46,7 +47,11 @@ pub fn import(
     let (spool, summary) = intake.finish().context(UNTOUCHED)?;
 
     // Reading may have taken hours, so the map is fetched anew.
-    let loader = Loader::new(connect()?, spool, options, progress, summary);
+    let cluster = connect()?;
+    if summary.has_groups {
+        runtime.block_on(cluster.check_groups()).context(UNTOUCHED)?;
+    }
+    let loader = Loader::new(cluster, spool, options, progress, summary);
     runtime.block_on(loader.compare_all()).context(UNTOUCHED)?;
     runtime.block_on(loader.write_all()).context("the import is unfinished; run it again to go on")
 }

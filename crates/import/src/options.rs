@@ -34,7 +34,7 @@ pub enum Existing {
     Replace,
 }
 
-/// A kind of data that Skein cannot hold.
+/// A kind of data to leave out. Skein can hold only the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Skip {
     /// The consumer groups of streams, but not their entries
@@ -54,7 +54,6 @@ pub enum Skip {
 impl Skip {
     pub(crate) fn of(what: &Unsupported) -> Self {
         match what {
-            Unsupported::ConsumerGroups => Self::ConsumerGroups,
             Unsupported::Module(_) => Self::Modules,
             Unsupported::OtherType(_) => Self::OtherTypes,
             Unsupported::FieldLifetimes => Self::FieldLifetimes,

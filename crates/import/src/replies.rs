@@ -22,16 +22,19 @@ pub(crate) fn stream_entry(reply: Reply) -> Result<(StreamId, Vec<Blob>)> {
     Ok((stream_id(id)?, strings(words)?.iter().map(|word| Blob::new(word)).collect()))
 }
 
+/// The value with this name in a map.
+pub(crate) fn field(map: &[Reply], name: &'static str) -> Option<Reply> {
+    map.as_chunks()
+        .0
+        .iter()
+        .find(|[found, _]| *found == Reply::String(name.into()))
+        .map(|[_, value]| value.clone())
+}
+
 /// Reads the reply to `XINFO STREAM`: the counters, and whether there are consumer groups. Before Redis 7 it lacks two counters.
 pub(crate) fn stream_info(reply: Reply) -> Result<(StreamCounters, bool)> {
     let info = items(reply)?;
-    let field = |name: &'static str| {
-        info.as_chunks()
-            .0
-            .iter()
-            .find(|[found, _]| *found == Reply::String(name.into()))
-            .map(|[_, value]| value.clone())
-    };
+    let field = |name| field(&info, name);
     let counters = StreamCounters {
         last_id: stream_id(field("last-generated-id").unwrap_or(Reply::Nil))?,
         max_deleted_id: field("max-deleted-entry-id").map_or(Ok(StreamId::MIN), stream_id)?,
@@ -40,7 +43,7 @@ pub(crate) fn stream_info(reply: Reply) -> Result<(StreamCounters, bool)> {
     Ok((counters, field("groups") != Some(Reply::Integer(0))))
 }
 
-fn stream_id(reply: Reply) -> Result<StreamId> {
+pub(crate) fn stream_id(reply: Reply) -> Result<StreamId> {
     StreamId::parse(&string(reply)?, 0).context("a stream's id is malformed")
 }
 

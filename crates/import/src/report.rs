@@ -63,6 +63,9 @@ pub struct Summary {
     pub(crate) different: Tally,
     /// The cluster has a part of them from an interrupted import, and that is no part of what the source has now.
     pub(crate) abandoned: Tally,
+    /// A stream that is to be written has consumer groups.
+    pub(crate) has_groups: bool,
+    pub(crate) skipped_groups: Tally,
     pub(crate) other_databases: BTreeMap<u64, Tally>,
     pub(crate) unsupported: BTreeMap<Unsupported, Tally>,
 }
@@ -133,6 +136,9 @@ impl fmt::Display for Summary {
         }
         for (number, tally) in &self.other_databases {
             write!(f, "\nLeft out database {number}, with {}.", keys(tally.count))?;
+        }
+        if self.skipped_groups.count > 0 {
+            write!(f, "\nSkipped consumer groups, in {}", self.skipped_groups)?;
         }
         self.unsupported.iter().try_for_each(|(what, tally)| write!(f, "\nSkipped {}", describe(what, tally)))
     }

@@ -45,7 +45,7 @@ impl Waiters {
     pub fn set(&mut self, waiter: WaiterId, keys: Vec<AwaitedKey>, cx: &Context) {
         let ended =
             self.all.remove(&waiter).into_iter().filter(|old| old.keys != keys).flat_map(|old| old.keys);
-        let begun = keys.iter().map(|(key, want)| (key.clone(), Some(*want)));
+        let begun = keys.iter().map(|(key, want)| (key.clone(), Some(want.clone())));
         for (key, want) in ended.map(|(key, _)| (key, None)).chain(begun) {
             self.unsent.entry(cx.settings.slots.shard_of(&key)).or_default().push(Wait { waiter, key, want });
         }
@@ -74,7 +74,7 @@ impl Waiters {
                     self.unsent.entry(shard).or_default().push(Wait {
                         waiter,
                         key: key.clone(),
-                        want: Some(*want),
+                        want: Some(want.clone()),
                     });
                 }
             }

@@ -1,10 +1,14 @@
 //! What a value is made of, and where it goes.
 
+use std::collections::BTreeSet;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_STREAM_ENTRY_BYTES, MAX_VALUE_BYTES};
-use skein_data::{Blob, Score, StreamCounters, StreamId, StreamOp, ValueType};
+use skein_data::{
+    Blob, ConsumerContents, GroupContents, GroupPosition, PendingEntry, Score, StreamCounters, StreamId,
+    StreamOp, ValueType,
+};
 
 /// The most fields of a stream's entry: as many as fit in the words of one request.
 pub(crate) const MAX_ENTRY_FIELDS: usize = (3 * MAX_STEPS - 2) / 2;
@@ -26,9 +30,76 @@ pub enum Element {
     Entry(StreamId, Vec<Blob>),
     /// The last element of every stream, and the only one of an empty stream.
     Counters(StreamCounters),
+    /// A part of the stream's consumer group with this name. The groups come one by one, between the entries and the counters.
+    Group(Blob, Box<GroupPart>),
+}
+
+/// A part of a consumer group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum GroupPart {
+    /// The first.
+    Position(GroupPosition),
+    /// A consumer.
+    Consumer {
+        /// Its name.
+        name: Blob,
+        /// The Unix time at which it was last seen.
+        seen_ms: u64,
+    },
+    /// A pending entry of the consumer with this name, which is the last one so far. Its ids ascend.
+    Pending(Blob, PendingEntry),
+}
+
+impl GroupPart {
+    /// Adds it to the groups so far, once a [`StreamCheck`] has admitted it. `name` is its group's.
+    pub fn add_to(self, name: Blob, groups: &mut Vec<GroupContents>) -> Option<()> {
+        match self {
+            Self::Position(position) => groups.push(GroupContents { name, position, consumers: Vec::new() }),
+            Self::Consumer { name, seen_ms } => {
+                groups.last_mut()?.consumers.push(ConsumerContents { name, seen_ms, pending: Vec::new() });
+            }
+            Self::Pending(consumer, entry) => {
+                groups
+                    .last_mut()?
+                    .consumers
+                    .last_mut()
+                    .filter(|last| last.name == consumer)?
+                    .pending
+                    .push(entry);
+            }
+        }
+        Some(())
+    }
+
+    /// The same without its time, which a server tells only as an age.
+    pub fn timeless(&self) -> Self {
+        match self.clone() {
+            Self::Consumer { name, .. } => Self::Consumer { name, seen_ms: 0 },
+            Self::Pending(consumer, entry) => {
+                Self::Pending(consumer, PendingEntry { delivered_ms: 0, ..entry })
+            }
+            position => position,
+        }
+    }
 }
 
 impl Element {
+    /// The elements of a consumer group.
+    pub fn of_group(
+        GroupContents { name, position, consumers }: GroupContents,
+    ) -> impl Iterator<Item = Self> {
+        let parts = consumers.into_iter().flat_map(|ConsumerContents { name, seen_ms, pending }| {
+            let consumer = GroupPart::Consumer { name: name.clone(), seen_ms };
+            [consumer]
+                .into_iter()
+                .chain(pending.into_iter().map(move |entry| GroupPart::Pending(name.clone(), entry)))
+        });
+        [GroupPart::Position(position)]
+            .into_iter()
+            .chain(parts)
+            .map(move |part| Self::Group(name.clone(), part.into()))
+    }
+
     /// The type of the value that it belongs to.
     pub fn value_type(&self) -> ValueType {
         match self {
@@ -37,7 +108,7 @@ impl Element {
             Self::Member(_) => ValueType::Set,
             Self::Scored(..) => ValueType::SortedSet,
             Self::Field(..) => ValueType::Hash,
-            Self::Entry(..) | Self::Counters(_) => ValueType::Stream,
+            Self::Entry(..) | Self::Group(..) | Self::Counters(_) => ValueType::Stream,
         }
     }
 
@@ -50,6 +121,12 @@ impl Element {
             Self::Field(name, value) => (Some(name), std::slice::from_ref(value)),
             Self::Entry(_, words) => (None, &words[..]),
             Self::Counters(_) => (None, &[][..]),
+            Self::Group(group, part) => match &**part {
+                GroupPart::Position(_) => (Some(group), &[][..]),
+                GroupPart::Consumer { name, .. } | GroupPart::Pending(name, _) => {
+                    (Some(group), std::slice::from_ref(name))
+                }
+            },
         };
         first.into_iter().chain(others)
     }
@@ -64,14 +141,15 @@ impl Element {
         let is_huge = |words: &[Blob]| {
             words.len() > 2 * MAX_ENTRY_FIELDS || StreamOp::entry_bytes(words) > MAX_STREAM_ENTRY_BYTES
         };
-        self.strings().all(|string| string.len() <= MAX_VALUE_BYTES)
+        let max_bytes = if matches!(self, Self::Group(..)) { MAX_KEY_BYTES } else { MAX_VALUE_BYTES };
+        self.strings().all(|string| string.len() <= max_bytes)
             && !matches!(self, Self::Entry(_, words) if is_huge(words))
     }
 
     /// The name that no other element of its value may have, if its type has that rule. Readers do not check it.
     pub fn unique_name(&self) -> Option<&Blob> {
         match self {
-            Self::String(_) | Self::Item(_) | Self::Entry(..) | Self::Counters(_) => None,
+            Self::String(_) | Self::Item(_) | Self::Entry(..) | Self::Counters(_) | Self::Group(..) => None,
             Self::Member(name) | Self::Scored(name, _) | Self::Field(name, _) => Some(name),
         }
     }
@@ -82,6 +160,12 @@ impl Element {
 pub struct StreamCheck {
     last_id: StreamId,
     entries: u64,
+    groups: BTreeSet<Blob>,
+    /// Of the last group.
+    consumers: BTreeSet<Blob>,
+    pending: BTreeSet<StreamId>,
+    /// The last consumer, and its last id.
+    owner: Option<(Blob, StreamId)>,
 }
 
 impl StreamCheck {
@@ -90,7 +174,8 @@ impl StreamCheck {
         match element {
             Element::Entry(id, words) => {
                 self.entries += 1;
-                *id > std::mem::replace(&mut self.last_id, *id)
+                self.groups.is_empty()
+                    && *id > std::mem::replace(&mut self.last_id, *id)
                     && !words.is_empty()
                     && words.len().is_multiple_of(2)
             }
@@ -98,7 +183,29 @@ impl StreamCheck {
                 counters.last_id >= self.last_id.max(counters.max_deleted_id)
                     && (self.entries..=i64::MAX as u64).contains(&counters.entries_added)
             }
+            Element::Group(group, part) => self.admits_in_group(group, part),
             _ => true,
+        }
+    }
+
+    fn admits_in_group(&mut self, group: &Blob, part: &GroupPart) -> bool {
+        let fits = |number| i64::try_from(number).is_ok();
+        match part {
+            GroupPart::Position(position) => {
+                (self.consumers, self.pending, self.owner) = Default::default();
+                self.groups.insert(group.clone()) && position.entries_read.is_none_or(fits)
+            }
+            GroupPart::Consumer { name, seen_ms } => {
+                self.owner = Some((name.clone(), StreamId::MIN));
+                self.consumers.insert(name.clone()) && fits(*seen_ms)
+            }
+            GroupPart::Pending(name, PendingEntry { id, delivered_ms, deliveries }) => {
+                let is_next =
+                    |(owner, last): &mut (Blob, _)| owner == name && *id > std::mem::replace(last, *id);
+                self.owner.as_mut().is_some_and(is_next)
+                    && self.pending.insert(*id)
+                    && fits(*delivered_ms.max(deliveries))
+            }
         }
     }
 }
@@ -106,8 +213,6 @@ impl StreamCheck {
 /// Something that Redis or Valkey can hold, and Skein cannot.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Unsupported {
-    /// The consumer groups of a stream. Skein can hold the rest of it.
-    ConsumerGroups,
     /// A value of a module's type, or other data of a module. It has the type's name.
     Module(String),
     /// A value of another built-in type, with that type's name.
@@ -125,7 +230,6 @@ pub enum Unsupported {
 impl fmt::Display for Unsupported {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::ConsumerGroups => write!(f, "consumer groups"),
             Self::Module(name) => write!(f, "data of a module ({})", name.escape_debug()),
             Self::OtherType(name) => write!(f, "a value of the type {}", name.escape_debug()),
             Self::FieldLifetimes => write!(f, "hash fields or set members with lifetimes of their own"),

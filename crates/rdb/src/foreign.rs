@@ -6,24 +6,6 @@ use crate::element::Unsupported;
 use crate::error::{Error, Result};
 use crate::input::Input;
 
-/// A stream's entry id and a time, where they have a fixed width.
-const ID_BYTES: u64 = 16;
-const TIME_BYTES: u64 = 8;
-
-/// `code` is its stream's type code.
-pub(crate) fn skip_consumer_group(group: &mut Input<impl Read>, code: u8) -> Result<()> {
-    let (has_counter, has_active_times, has_nacks) = (code >= 19, code >= 21, code >= 27);
-    group.skip_string()?;
-    group.skip_numbers(if has_counter { 3 } else { 2 })?;
-    group.skip_each(|pending| pending.skip(ID_BYTES + TIME_BYTES).and_then(|()| pending.skip_numbers(1)))?;
-    group.skip_each(|consumer| {
-        consumer.skip_string()?;
-        consumer.skip(if has_active_times { 2 * TIME_BYTES } else { TIME_BYTES })?;
-        consumer.skip_each(|pending| pending.skip(ID_BYTES))
-    })?;
-    if has_nacks { group.skip_each(|nack| nack.skip(ID_BYTES)) } else { Ok(()) }
-}
-
 /// What a stream with this type code remembers, for a short time, to tell resends of `XADD … IDMP`. Skein lacks that option.
 pub(crate) fn skip_producers(input: &mut Input<impl Read>, code: u8) -> Result<()> {
     if code < 26 {

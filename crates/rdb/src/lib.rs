@@ -9,6 +9,7 @@ mod element;
 mod error;
 mod file;
 mod foreign;
+mod groups;
 mod input;
 mod output;
 mod packed;
@@ -16,6 +17,6 @@ pub mod payload;
 mod stream;
 mod value;
 
-pub use element::{Element, StreamCheck, Unsupported, ValueSink};
+pub use element::{Element, GroupPart, StreamCheck, Unsupported, ValueSink};
 pub use error::Error;
 pub use file::{FileError, KeySink, MAGIC_BYTES, has_magic, read_file};

@@ -6,7 +6,7 @@ use skein_data::limits::{ELEMENT_OVERHEAD_BYTES, MAX_TRANSACTION_BYTES};
 use skein_data::{Blob, Contents};
 
 use crate::decoder::{Decoder, Version};
-use crate::element::{Element, StreamCheck, Unsupported, ValueSink};
+use crate::element::{Element, GroupPart, StreamCheck, Unsupported, ValueSink};
 use crate::input::{CRC, Input};
 use crate::output::{put_number, put_string};
 use crate::stream::put_stream;
@@ -51,7 +51,11 @@ pub fn encode(value: &Value) -> Vec<u8> {
         }
         Value::Collection(Contents::List(items)) => put_all(&mut out, LIST, items, put_string),
         Value::Collection(Contents::Stream(stream)) => {
-            put_stream(&mut out, stream);
+            put_stream(&mut out, stream, &[]);
+            return seal(out, STREAM_VERSION);
+        }
+        Value::Collection(Contents::StreamWithGroups(both)) => {
+            put_stream(&mut out, &both.0, &both.1);
             return seal(out, STREAM_VERSION);
         }
         Value::Collection(Contents::Set(members)) => put_all(&mut out, SET, members, put_string),
@@ -124,8 +128,9 @@ fn assemble(elements: Vec<Element>) -> Option<Value> {
         Element::Member(_) => Contents::Set(Vec::new()),
         Element::Scored(..) => Contents::SortedSet(Vec::new()),
         Element::Field(..) => Contents::Hash(Vec::new()),
-        Element::Entry(..) | Element::Counters(_) => Contents::Stream(Box::default()),
+        Element::Entry(..) | Element::Group(..) | Element::Counters(_) => Contents::Stream(Box::default()),
     };
+    let mut groups = Vec::new();
     for element in elements {
         match (&mut contents, element) {
             (Contents::List(all), Element::Item(one)) | (Contents::Set(all), Element::Member(one)) => {
@@ -135,10 +140,14 @@ fn assemble(elements: Vec<Element>) -> Option<Value> {
             (Contents::Hash(all), Element::Field(name, value)) => all.push((name, value)),
             (Contents::Stream(stream), Element::Entry(id, words)) => stream.entries.push((id, words)),
             (Contents::Stream(stream), Element::Counters(counters)) => stream.counters = counters,
+            (Contents::Stream(_), Element::Group(name, part)) => part.add_to(name, &mut groups)?,
             _ => return None,
         }
     }
-    Some(Value::Collection(contents))
+    Some(Value::Collection(match contents {
+        Contents::Stream(stream) => Contents::stream(*stream, groups),
+        other => other,
+    }))
 }
 
 struct Collector<P> {
@@ -159,7 +168,11 @@ impl<P> Collector<P> {
 
 impl<P: FnMut(usize) -> bool> ValueSink for Collector<P> {
     fn element(&mut self, element: Element) -> io::Result<()> {
-        let bytes = ELEMENT_OVERHEAD_BYTES * element.strings().count() + element.size_bytes();
+        let bytes = match &element {
+            // It shares the names of its group and its consumer.
+            Element::Group(_, part) if matches!(**part, GroupPart::Pending(..)) => ELEMENT_OVERHEAD_BYTES,
+            _ => ELEMENT_OVERHEAD_BYTES * element.strings().count() + element.size_bytes(),
+        };
         self.size_bytes += bytes;
         self.elements.push(element);
         if self.size_bytes > MAX_TRANSACTION_BYTES {

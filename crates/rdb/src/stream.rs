@@ -2,12 +2,13 @@
 
 use std::io::Read;
 
-use skein_data::{Blob, StreamContents, StreamCounters, StreamId, parse_integer};
+use skein_data::{Blob, GroupContents, StreamContents, StreamCounters, StreamId, parse_integer};
 
 use crate::decoder::Decoder;
-use crate::element::{Element, MAX_ENTRY_FIELDS, Unsupported, ValueSink};
+use crate::element::{Element, MAX_ENTRY_FIELDS, ValueSink};
 use crate::error::{Error, Result};
 use crate::foreign;
+use crate::groups::put_group;
 use crate::output::{ListpackWriter, put_number, put_string};
 use crate::packed::{Entries, MAX_PACKED_BYTES, Packing};
 
@@ -29,11 +30,7 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
             counters.max_deleted_id = self.stream_id()?.min(last_id);
             counters.entries_added = self.input.number()?.max(length);
         }
-        let groups = self.input.number()?;
-        if groups > 0 {
-            self.unsupported(Unsupported::ConsumerGroups)?;
-        }
-        (0..groups).try_for_each(|_| foreign::skip_consumer_group(&mut self.input, code))?;
+        (0..self.input.number()?).try_for_each(|_| self.consumer_group(code))?;
         foreign::skip_producers(&mut self.input, code)?;
         self.emit(Some(Element::Counters(counters)))
     }
@@ -87,7 +84,11 @@ fn fields(packed: &mut Entries, width: u64) -> Result<Option<Vec<Blob>>> {
         .transpose()
 }
 
-pub(crate) fn put_stream(out: &mut Vec<u8>, StreamContents { counters, entries }: &StreamContents) {
+pub(crate) fn put_stream(
+    out: &mut Vec<u8>,
+    StreamContents { counters, entries }: &StreamContents,
+    groups: &[GroupContents],
+) {
     out.push(STREAM);
     put_number(out, entries.len().div_ceil(ENTRIES_PER_NODE) as u64);
     for node in entries.chunks(ENTRIES_PER_NODE) {
@@ -112,6 +113,7 @@ pub(crate) fn put_stream(out: &mut Vec<u8>, StreamContents { counters, entries }
     put_number(out, entries.len() as u64);
     let ids =
         [counters.last_id, entries.first().map_or(StreamId::MIN, |entry| entry.0), counters.max_deleted_id];
-    let (ids, groups) = (ids.into_iter().flat_map(|id| [id.ms, id.sequence]), 0);
-    ids.chain([counters.entries_added, groups]).for_each(|number| put_number(out, number));
+    let ids = ids.into_iter().flat_map(|id| [id.ms, id.sequence]);
+    ids.chain([counters.entries_added, groups.len() as u64]).for_each(|number| put_number(out, number));
+    groups.iter().for_each(|group| put_group(out, group));
 }

@@ -61,7 +61,8 @@ fn every_kind_of_key_moves_with_its_lifetime_token_and_watch_and_outlasts_a_rest
         format!("RPUSH {{b}}list {}", many(&|n| format!("{n:050}"))),
     ];
     let entries = (1..500).map(|n| format!("XADD {{b}}stream {n}-1 seat {n:050}"));
-    for write in writes.into_iter().chain(entries) {
+    let group = ["XGROUP CREATE {b}stream g 0", "XREADGROUP GROUP g ada COUNT 400 STREAMS {b}stream >"];
+    for write in writes.into_iter().chain(entries).chain(group.map(String::from)) {
         assert!(!cluster.ask("s0a", &[write]).is_error(""));
     }
     let booking = ["MULTI".to_owned(), dated("ONCE {b}token"), "INCR {b}sold".to_owned(), "EXEC".to_owned()];
@@ -73,6 +74,7 @@ fn every_kind_of_key_moves_with_its_lifetime_token_and_watch_and_outlasts_a_rest
         "ZRANGE {b}sorted 0 -1 WITHSCORES",
         "LRANGE {b}list 0 -1",
         "XRANGE {b}stream - +",
+        "XINFO STREAM {b}stream FULL COUNT 0",
         "GET {b}sold",
     ];
     let read_all = || reads.map(|read| cluster.ask("s1c", &[read]));

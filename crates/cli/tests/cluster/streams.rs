@@ -142,3 +142,68 @@ fn a_stream_is_copied_across_shards_and_its_entries_may_be_large_up_to_a_limit()
     fails(format!("RENAME {copy} {stream}"), "ERR the command would read or copy too much");
     assert_eq!(ask(format!("XTRIM {copy} MAXLEN 7")), Reply::Integer(15_001));
 }
+
+/// The ids in the reply to `XREADGROUP`, or in that to `XAUTOCLAIM`.
+fn ids_in(reply: &Reply) -> Vec<StreamId> {
+    let entries = match reply {
+        Reply::Array(parts) if parts.len() == 3 => items(&parts[1]),
+        Reply::Array(streams) => items(&items(&streams[0])[1]),
+        _ => &[],
+    };
+    entries.iter().map(|entry| id(&items(entry)[0])).collect()
+}
+
+#[test]
+fn a_group_gives_each_entry_to_one_consumer_and_loses_none_while_leaders_die_and_its_slot_moves() {
+    let (cluster, is_over, worked) = (&Cluster::start(3), &AtomicBool::new(false), &AtomicUsize::new(0));
+    let stream = &cluster.key(0, "jobs");
+    assert_eq!(cluster.ask("s1a", &[format!("XGROUP CREATE {stream} g $ MKSTREAM")]), ok());
+    let until_over = || (0..).take_while(|_| !is_over.load(Relaxed));
+    let produce = |way| {
+        Vec::from_iter(until_over().filter_map(|n: u32| append(cluster, stream, way, &format!("{way}.{n}"))))
+    };
+    // It acknowledges only half of its entries.
+    let is_done = |id: &StreamId| (id.ms + id.sequence).is_multiple_of(2);
+    let consume = |node| {
+        let read = |_| {
+            let ids = ids_in(
+                &cluster
+                    .ask(node, &[format!("XREADGROUP GROUP g {node} COUNT 3 BLOCK 200 STREAMS {stream} >")]),
+            );
+            for id in ids.iter().filter(|id| is_done(id)) {
+                assert_eq!(cluster.ask(node, &[format!("XACK {stream} g {id}")]), Reply::Integer(1));
+            }
+            worked.fetch_add(ids.len(), Relaxed);
+            ids
+        };
+        Vec::from_iter(until_over().flat_map(read))
+    };
+    let work_goes_on = || {
+        worked.store(0, Relaxed);
+        eventually("the consumers to go on", || worked.load(Relaxed) >= 100);
+    };
+    let [mut added, mut given] = std::thread::scope(|scope| {
+        let stop = Stop(is_over);
+        let producers = [0, 1, 2].map(|way| scope.spawn(move || produce(way)));
+        let consumers = ["s1a", "s1b", "s1c"].map(|node| scope.spawn(move || consume(node)));
+        for (owner, next) in [(0, 2), (2, 0)] {
+            work_goes_on();
+            let [leader, ..] = cluster.replicas(owner);
+            cluster.fault(Fault::Kill, &leader);
+            work_goes_on();
+            cluster.fault(Fault::Restart, &leader);
+            cluster.wait_until(ClusterStatus::is_healthy);
+            cluster.move_slots(&format!("{0}-{0}", skein_data::slot_of(stream.as_bytes())), next);
+        }
+        work_goes_on();
+        drop(stop);
+        [producers, consumers].map(|threads| threads.map(|thread| thread.join().unwrap()).concat())
+    });
+    let rest = ids_in(&cluster.ask("s1a", &[format!("XREADGROUP GROUP g last NOACK STREAMS {stream} >")]));
+    given.sort();
+    let pending = ids_in(&cluster.ask("s1a", &[format!("XAUTOCLAIM {stream} g heir 0 0 COUNT 999999")]));
+    assert!(pending.iter().eq(given.iter().filter(|id| !is_done(id))), "the others are pending");
+    given.extend(rest);
+    added.sort();
+    assert!(given == added, "each entry is given once");
+}

@@ -83,11 +83,21 @@ fn wait_to_move(args: Args) -> Result<Option<Waiting>, Error> {
 }
 
 pub fn xread(args: Args) -> Result<Option<Waiting>, Error> {
-    let streams::Read { ids, limit, block_ms: Some(timeout_ms), .. } = streams::Read::parse(args)? else {
+    let streams::Read { ids, limit, block_ms: Some(timeout_ms), .. } = streams::Read::parse(args, false)?
+    else {
         return Ok(None);
     };
     // Each attempt also reads each stream's last id.
     Plan::default().reserve(2 * ids.len(), 2 * args.iter().map(|word| word.len()).sum::<usize>())?;
     let after = ids.iter().map(|id| StreamId::parse(id, 0)).collect();
     Ok(Some(Waiting { timeout_ms, goal: Goal::Read { after, limit } }))
+}
+
+/// A consumer's own pending entries are never waited for.
+pub fn xreadgroup(args: Args) -> Result<Option<Waiting>, Error> {
+    let streams::Read { ids, block_ms, reader, .. } = streams::Read::parse(args, true)?;
+    let waits = block_ms.zip(reader).filter(|_| ids.iter().all(|id| *id == b">"));
+    waits
+        .map(|(timeout_ms, [group, _])| Ok(Waiting { timeout_ms, goal: Goal::ReadNew(name(group)?) }))
+        .transpose()
 }

@@ -1,7 +1,8 @@
 //! `COPY`, `RENAME` and `RENAMENX`. A collection's pages are named after its key, so even a rename copies the whole value.
 
 use skein_data::{
-    Contents, Deadline, ExpireIf, ExpiryOp, Op, Output, StepError, StreamContents, StreamOp, ValueType,
+    Contents, Deadline, ExpireIf, ExpiryOp, GroupContents, GroupsQuery, Op, Output, StepError,
+    StreamContents, StreamOp, ValueType,
 };
 use skein_rdb::payload::Value;
 
@@ -79,8 +80,16 @@ pub(super) fn read_value(data: &mut Access, value_type: ValueType, key: &[u8]) -
         (ValueType::Set, all) => Contents::Set(all.elements()),
         (ValueType::SortedSet, all) => Contents::SortedSet(all.scored_members()),
         (ValueType::Stream, all) => {
-            let contents = StreamContents::from_outputs(&data.read(key, StreamOp::Info)?, &all);
-            Contents::Stream(contents.unwrap_or_default().into())
+            // It asks for groups only if there are any, which proves that their level is active.
+            let info = data.read(key, StreamOp::Info)?;
+            let groups = match StreamContents::has_groups(&info) {
+                true => GroupContents::from_output(&data.read(key, StreamOp::Groups(GroupsQuery::Contents))?),
+                false => None,
+            };
+            Contents::stream(
+                StreamContents::from_outputs(&info, &all).unwrap_or_default(),
+                groups.unwrap_or_default(),
+            )
         }
         (_, all) => Contents::List(all.elements()),
     }))

@@ -12,6 +12,7 @@ pub(crate) mod connection;
 pub(crate) mod copy;
 pub(crate) mod dump;
 pub(crate) mod expiry;
+pub(crate) mod groups;
 pub(crate) mod hashes;
 pub(crate) mod inquiry;
 pub(crate) mod inspect;
@@ -23,6 +24,7 @@ pub(crate) mod server;
 pub(crate) mod sets;
 pub(crate) mod sort;
 pub(crate) mod sorted_sets;
+pub(crate) mod stream_info;
 pub(crate) mod streams;
 pub(crate) mod strings;
 

@@ -1,9 +1,8 @@
-//! Streams, without consumer groups.
+//! Streams, apart from [their consumer groups](super::groups).
 
 use skein_data::limits::MAX_STREAM_ENTRY_BYTES;
 use skein_data::{Keep, NewId, StreamId, StreamOp, Trim};
 
-use super::Subcommands;
 use super::collections::{Planned, one, values};
 use crate::Args;
 use crate::error::Error;
@@ -12,18 +11,9 @@ use crate::reply::Shape;
 use crate::stream_reply::StreamShape;
 
 const INVALID_ID: Error = Error::Invalid("Invalid stream ID specified as stream command argument");
-const NO_GROUPS: Error =
-    Error::Invalid("consumer groups are not supported; use XREAD, and keep each reader's last id in a key");
 
 /// The most entries that trimming with `~` removes, unless it has a `LIMIT`.
 const DEFAULT_TRIM_LIMIT: u64 = 10_000;
-/// How many entries `XINFO STREAM FULL` shows, unless it has a `COUNT`.
-const DEFAULT_INFO_COUNT: u64 = 10;
-
-const XINFO: Subcommands = Subcommands {
-    parent: "XINFO",
-    usages: &[("xinfo|stream", "<key> [FULL [COUNT <count>]]"), ("xinfo|groups", "<key>")],
-};
 
 /// What stands between the key and the id in `XADD`.
 #[derive(Default)]
@@ -34,16 +24,19 @@ struct AddOptions {
     needs_stream: bool,
 }
 
-/// The arguments of `XREAD`.
+/// The arguments of `XREAD` or `XREADGROUP`.
 pub(super) struct Read<'a> {
-    keys: Args<'a>,
+    pub keys: Args<'a>,
     pub ids: Args<'a>,
     pub limit: u64,
     /// 0 means for ever.
     pub block_ms: Option<u64>,
+    /// The group and the consumer.
+    pub reader: Option<[&'a [u8]; 2]>,
+    pub needs_ack: bool,
 }
 
-fn id(word: &[u8]) -> Result<StreamId, Error> {
+pub(super) fn id(word: &[u8]) -> Result<StreamId, Error> {
     StreamId::parse(word, 0).ok_or(INVALID_ID)
 }
 
@@ -156,8 +149,7 @@ pub fn xrevrange(plan: &mut Plan, args: Args) -> Planned {
 }
 
 fn range(plan: &mut Plan, args: Args, [start, end]: [&[u8]; 2], reverse: bool) -> Planned {
-    let first = bound(start, 0, |id| id.next().ok_or("invalid start ID for the interval"))?;
-    let last = bound(end, u64::MAX, |id| id.previous().ok_or("invalid end ID for the interval"))?;
+    let (first, last) = (first_bound(start)?, last_bound(end)?);
     let limit = args[3..].chunks(2).try_fold(u64::MAX, |_, pair| match *pair {
         [option, count] if is(option, "COUNT") => Ok(integer(count)?.max(0) as u64),
         _ => Err(Error::Syntax),
@@ -165,25 +157,32 @@ fn range(plan: &mut Plan, args: Args, [start, end]: [&[u8]; 2], reverse: bool) -
     one(plan, args, StreamOp::Range { first, last, reverse, limit }, Shape::NullableArray)
 }
 
-/// One end of a range. An id without a sequence number gets `sequence`, and one after `(` is moved `inward`.
-fn bound(
-    word: &[u8],
-    sequence: u64,
-    inward: fn(StreamId) -> Result<StreamId, &'static str>,
-) -> Result<StreamId, Error> {
-    let id = |word| StreamId::parse(word, sequence).ok_or(INVALID_ID);
+/// An id, `-` or `+`. One without a sequence number gets `sequence`.
+pub(super) fn bound(word: &[u8], sequence: u64) -> Result<StreamId, Error> {
     match word {
         b"-" => Ok(StreamId::MIN),
         b"+" => Ok(StreamId::MAX),
-        [b'(', excluded @ ..] => inward(id(excluded)?).map_err(Error::Invalid),
-        _ => id(word),
+        _ => StreamId::parse(word, sequence).ok_or(INVALID_ID),
     }
 }
 
+/// The least id of a range. One after `(` is left out.
+pub(super) fn first_bound(word: &[u8]) -> Result<StreamId, Error> {
+    let [b'(', excluded @ ..] = word else { return bound(word, 0) };
+    id(excluded)?.next().ok_or(Error::Invalid("invalid start ID for the interval"))
+}
+
+/// The greatest.
+pub(super) fn last_bound(word: &[u8]) -> Result<StreamId, Error> {
+    let [b'(', excluded @ ..] = word else { return bound(word, u64::MAX) };
+    let excluded = StreamId::parse(excluded, u64::MAX).ok_or(INVALID_ID)?;
+    excluded.previous().ok_or(Error::Invalid("invalid end ID for the interval"))
+}
+
 impl<'a> Read<'a> {
-    /// `[COUNT count] [BLOCK ms] STREAMS key [key ...] id [id ...]`
-    pub fn parse(mut args: Args<'a>) -> Result<Self, Error> {
-        let (mut limit, mut block_ms) = (u64::MAX, None);
+    /// `[COUNT count] [BLOCK ms] STREAMS key [key ...] id [id ...]`, and if it is `in_group` also `GROUP` and `NOACK`.
+    pub fn parse(mut args: Args<'a>, in_group: bool) -> Result<Self, Error> {
+        let (mut limit, mut block_ms, mut reader, mut needs_ack) = (u64::MAX, None, None, true);
         let complaint = loop {
             args = match args {
                 [option, count, rest @ ..] if is(option, "COUNT") => {
@@ -200,9 +199,17 @@ impl<'a> Read<'a> {
                 [option, rest @ ..] if is(option, "STREAMS") && !rest.is_empty() => {
                     let (keys, ids) = rest.split_at(rest.len() / 2);
                     if keys.len() == ids.len() {
-                        return Ok(Self { keys, ids, limit, block_ms });
+                        return Ok(Self { keys, ids, limit, block_ms, reader, needs_ack });
                     }
                     break "Unbalanced XREAD list of streams: for each stream key an ID or '$' must be specified.";
+                }
+                [option, group, consumer, rest @ ..] if in_group && is(option, "GROUP") => {
+                    reader = Some([*group, *consumer]);
+                    rest
+                }
+                [option, rest @ ..] if in_group && is(option, "NOACK") => {
+                    needs_ack = false;
+                    rest
                 }
                 [option, _, _, ..] if is(option, "GROUP") => {
                     break "The GROUP option is only supported by XREADGROUP. You called XREAD instead.";
@@ -217,14 +224,14 @@ impl<'a> Read<'a> {
     }
 }
 
-/// The keys among the arguments of `XREAD`. A cluster client asks for those of `XREADGROUP` too, before it sends that.
+/// The keys among the arguments of `XREAD` or `XREADGROUP`.
 pub fn keys_to_read(args: Args<'_>) -> Result<Args<'_>, Error> {
-    if is(args[0], "GROUP") { Err(NO_GROUPS) } else { Ok(Read::parse(args)?.keys) }
+    Ok(Read::parse(args, true)?.keys)
 }
 
 /// It has one step for each key. The step for `$` outputs the id that this stands for, and no entries.
 pub fn xread(plan: &mut Plan, args: Args) -> Planned {
-    let Read { keys, ids, limit, .. } = Read::parse(args)?;
+    let Read { keys, ids, limit, .. } = Read::parse(args, false)?;
     for (key, after) in keys.iter().zip(ids) {
         let op = match *after {
             b"$" => StreamOp::LastId,
@@ -263,33 +270,4 @@ pub fn xsetid(plan: &mut Plan, args: Args) -> Planned {
         }
     }
     one(plan, args, StreamOp::SetCounters { last_id, max_deleted_id, entries_added }, Shape::Ok)
-}
-
-pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
-    let oldest = |limit| StreamOp::at_end(false, limit);
-    let (ranges, shape) = match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
-        (b"stream", [_]) => (vec![oldest(1), StreamOp::at_end(true, 1)], StreamShape::Info),
-        (b"stream", [_, full, options @ ..]) if is(full, "FULL") => {
-            let limit = match options {
-                [] => DEFAULT_INFO_COUNT,
-                [option, count] if is(option, "COUNT") => match integer(count)? {
-                    0 => u64::MAX,
-                    count => count.try_into().unwrap_or(DEFAULT_INFO_COUNT),
-                },
-                _ => return Err(Error::Syntax),
-            };
-            (vec![oldest(limit)], StreamShape::FullInfo)
-        }
-        (b"stream", [_, ..]) => return Err(Error::Syntax),
-        (b"groups", [_]) => (Vec::new(), StreamShape::Groups),
-        (b"consumers", _) => return Err(NO_GROUPS),
-        _ => return XINFO.plan_fall_back(args[0]),
-    };
-    [StreamOp::Info].into_iter().chain(ranges).try_for_each(|op| plan.push(args[1], op.into()))?;
-    Ok(Shape::Stream(shape))
-}
-
-/// `XGROUP`, `XREADGROUP` and the like.
-pub fn consumer_groups(_: &mut Plan, _: Args) -> Planned {
-    Err(NO_GROUPS)
 }

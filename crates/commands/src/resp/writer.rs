@@ -67,10 +67,13 @@ impl Writer<'_> {
     }
 
     /// A map in RESP3, and an array of pairs in RESP2.
-    pub fn named_outputs(&mut self, pairs: &[(&[u8], &Output)]) -> &mut Self {
-        self.line(self.either(b'*', b'%'), pairs.len());
-        let pair_header = self.either(&b"*2\r\n"[..], b"");
-        pairs.iter().fold(self, |out, (name, output)| out.raw(pair_header).bulk(name).output(output))
+    pub fn named_replies(&mut self, count: usize) -> &mut Self {
+        self.line(self.either(b'*', b'%'), count)
+    }
+
+    /// Begins one of those. The reply follows.
+    pub fn reply_named(&mut self, name: &[u8]) -> &mut Self {
+        self.raw(self.either(&b"*2\r\n"[..], b"")).bulk(name)
     }
 
     pub fn nested_pairs(&mut self, items: &[Output]) -> &mut Self {

@@ -164,6 +164,7 @@ impl<'r, 'a> Calls<'r, 'a> {
     ) -> Result<(), Error> {
         let Self { plan, recorder, outputs, .. } = self;
         plan.start_call();
+        plan.level = self.eval.level;
         // Steps of the golden ratio keep the seeds of a script's calls far apart.
         plan.seed =
             Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
@@ -177,9 +178,14 @@ impl<'r, 'a> Calls<'r, 'a> {
         }
         let position = call_position(self.position, self.count);
         let observe = if self.is_statement { Recorder::ignore } else { Recorder::show };
-        for step in plan.transaction.steps.drain(..).map(|step| Step { position, ..step }) {
+        for (index, step) in (0..).zip(plan.transaction.steps.drain(..).map(|step| Step { position, ..step }))
+        {
             match step.op.is_observed() {
-                true => outputs.extend(observe(recorder, step)?.map(|output| (position, output))),
+                true => outputs.extend(
+                    observe(recorder, step)
+                        .map_err(|error| shape.error(index, error))?
+                        .map(|output| (position, output)),
+                ),
                 false => recorder.keep(step)?,
             }
         }

@@ -64,7 +64,7 @@ impl Blocked {
         let (planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
         let first_attempt = match &goal {
             Goal::Pop { keys, .. } => transaction(keys.iter().map(|key| (key, Op::Exists))),
-            Goal::Move(_) => planned,
+            Goal::Move(_) | Goal::ReadNew(_) => planned,
             Goal::Read { .. } => {
                 let reads = planned.steps.iter().map(|step| (&step.key.name, step.op.clone()));
                 let last_ids = planned.steps.iter().map(|step| (&step.key.name, StreamOp::LastId.into()));
@@ -144,8 +144,14 @@ impl Blocked {
                 } else {
                     Want::Member
                 };
-                keys.iter().map(|key| (key.clone(), want)).collect()
+                keys.iter().map(|key| (key.clone(), want.clone())).collect()
             }
+            Goal::ReadNew(group) => self
+                .first_attempt
+                .steps
+                .iter()
+                .map(|step| (step.key.name.clone(), Want::NewTo(group.clone())))
+                .collect(),
             Goal::Move(source) => vec![(source.clone(), Want::Element)],
             Goal::Read { .. } => {
                 let keys = self.first_attempt.steps.iter().map(|step| step.key.name.clone());

@@ -11,8 +11,8 @@ use crate::error::Error;
 use crate::family::blocking::{self, Forms, WaitParser};
 use crate::family::scripts::{self, Call};
 use crate::family::{
-    Context, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, hashes, inspect,
-    keys, lists, scan, server, sets, sort, sorted_sets, streams, strings,
+    Context, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, groups, hashes,
+    inspect, keys, lists, scan, server, sets, sort, sorted_sets, stream_info, streams, strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
@@ -150,6 +150,10 @@ impl Command {
 
     const fn only(self, scope: Scope) -> Self {
         Self { scope, ..self }
+    }
+
+    const fn since(self, since: Level) -> Self {
+        Self { since, ..self }
     }
 
     const fn waits(self, parser: WaitParser) -> Self {
@@ -343,17 +347,17 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("xrange", -4, streams::xrange, "Returns the entries between two ids.").reads(First),
             data("xrevrange", -4, streams::xrevrange, "Returns the entries between two ids, newest first.").reads(First),
             data("xread", -4, streams::xread, "Returns the entries after an id in each of several streams.").reads(Streams).waits(blocking::xread),
-            data("xinfo", -2, streams::xinfo, "Describes a stream.").reads(Second),
+            data("xinfo", -2, stream_info::xinfo, "Describes a stream, its groups or their consumers.").reads(Second),
             data("xadd", -5, streams::xadd, "Appends an entry, and returns its id.").writes(First),
             data("xtrim", -4, streams::xtrim, "Removes the oldest entries.").writes(First),
             data("xdel", -3, streams::xdel, "Removes entries.").writes(First),
             data("xsetid", -3, streams::xsetid, "Sets the id that new entries must exceed.").writes(First),
-            data("xgroup", -2, streams::consumer_groups, "Fails: there are no consumer groups.").writes(Second),
-            data("xreadgroup", -7, streams::consumer_groups, "Fails: there are no consumer groups.").writes(Streams),
-            data("xack", -4, streams::consumer_groups, "Fails: there are no consumer groups.").writes(First),
-            data("xpending", -3, streams::consumer_groups, "Fails: there are no consumer groups.").reads(First),
-            data("xclaim", -6, streams::consumer_groups, "Fails: there are no consumer groups.").writes(First),
-            data("xautoclaim", -6, streams::consumer_groups, "Fails: there are no consumer groups.").writes(First),
+            data("xgroup", -2, groups::xgroup, "Adds, moves and removes consumer groups and consumers.").writes(Second).since(Level::GROUPS),
+            data("xreadgroup", -7, groups::xreadgroup, "Gives a consumer entries that are new to its group, or its own again.").writes(Streams).waits(blocking::xreadgroup).since(Level::GROUPS),
+            data("xack", -4, groups::xack, "Acknowledges pending entries.").writes(First).since(Level::GROUPS),
+            data("xpending", -3, groups::xpending, "Describes a group's pending entries.").reads(First).since(Level::GROUPS),
+            data("xclaim", -6, groups::xclaim, "Gives pending entries to another consumer.").writes(First).since(Level::GROUPS),
+            data("xautoclaim", -6, groups::xautoclaim, "Finds idle pending entries, and claims them.").writes(First).since(Level::GROUPS),
         ]),
         ("generic", &[
             procedure("copy", -3, copy::copy, "Copies a key's value and time to live.").writes(FirstTwo),

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use super::EditOp;
+use super::{EditOp, groups};
 use crate::executor::Executor;
 use crate::{
     Blob, Boundary, CollectionOp, Contents, End, HashOp, Key, ListOp, Output, Score, SetOp, SortedSetOp,
@@ -10,12 +10,6 @@ use crate::{
 };
 
 type Ops = Result<Vec<EditOp>, StepError>;
-
-impl EditOp {
-    pub(super) fn command(name: &str, args: impl IntoIterator<Item = Blob>) -> Self {
-        Self::Command { name: name.into(), args: args.into_iter().collect() }
-    }
-}
 
 fn word(value: impl Display) -> Blob {
     value.to_string().into()
@@ -53,6 +47,11 @@ impl<V: View> Executor<'_, V> {
                 list_edits(list, &self.collection_step(key, op)?, existed)
             }
             CollectionOp::SortedSet(sorted) => self.sorted_set_edits(key, op, sorted)?,
+            CollectionOp::Stream(StreamOp::Group(on)) => {
+                let mut events = Vec::new();
+                self.collection_step_noting(key, op, &mut events)?;
+                events.into_iter().flat_map(|event| groups::group_edits(&on.group, event)).collect()
+            }
             CollectionOp::Stream(stream) => self.stream_edits(key, op, stream)?,
             CollectionOp::Store(contents) => {
                 let fills = contents_edits(contents);
@@ -173,15 +172,22 @@ fn contents_edits(contents: &Contents) -> Vec<EditOp> {
         Contents::Set(members) => one("sadd", members.clone()),
         Contents::SortedSet(members) => zadd(members.clone()),
         Contents::List(elements) => one("rpush", elements.clone()),
-        Contents::Stream(stream) => {
-            let StreamContents { counters, entries } = &**stream;
-            let add = |(id, words): &(_, Vec<Blob>)| {
-                EditOp::command("xadd", [word(id)].into_iter().chain(words.clone()))
-            };
-            // Redis has no other way to make an empty stream.
-            let empty =
-                entries.is_empty().then(|| EditOp::command("xadd", ["MAXLEN", "0", "0-1", "", ""].map(word)));
-            entries.iter().map(add).chain(empty).chain([xsetid(*counters)]).collect()
+        Contents::Stream(stream) => stream_contents_edits(stream).collect(),
+        Contents::StreamWithGroups(both) => {
+            stream_contents_edits(&both.0).chain(both.1.iter().flat_map(groups::contents_edits)).collect()
         }
     }
+}
+
+/// Redis has no other way to make an empty stream without a group.
+fn empty_stream() -> EditOp {
+    EditOp::command("xadd", ["MAXLEN", "0", "0-1", "", ""].map(word))
+}
+
+fn stream_contents_edits(
+    StreamContents { counters, entries }: &StreamContents,
+) -> impl Iterator<Item = EditOp> {
+    let add =
+        |(id, words): &(_, Vec<Blob>)| EditOp::command("xadd", [word(id)].into_iter().chain(words.clone()));
+    entries.iter().map(add).chain(entries.is_empty().then(empty_stream)).chain([xsetid(*counters)])
 }

@@ -5,6 +5,7 @@
 
 mod commands;
 mod edits;
+mod groups;
 
 use std::collections::BTreeSet;
 
@@ -68,11 +69,17 @@ pub enum EditOp {
     Delete,
     /// A Redis command on a collection or its deadline. It involves no chance and no clock.
     Command {
-        /// Its name, in lower case.
+        /// Its name, in lower case. A subcommand, which stands before the key, follows after a space.
         name: Blob,
         /// Its arguments after the key.
         args: Vec<Blob>,
     },
+}
+
+impl EditOp {
+    fn command(name: &str, args: impl IntoIterator<Item = Blob>) -> Self {
+        Self::Command { name: name.into(), args: args.into_iter().collect() }
+    }
 }
 
 /// What a [`Change`] does to one row of a store.

@@ -9,7 +9,7 @@ use super::stream::OpenStream;
 use super::table::CHANGE_WORK_BYTES;
 use crate::layout::StreamState;
 use crate::limits::ELEMENT_OVERHEAD_BYTES;
-use crate::{Blob, Fields, Score, StreamContents, ValueType, View};
+use crate::{Blob, Fields, GroupContents, Score, StreamContents, ValueType, View};
 
 /// Up to this many elements are always removed one by one. Rebuilding would copy the large elements that stay.
 const MAX_ALWAYS_REMOVED: u64 = 1 << 10;
@@ -27,16 +27,27 @@ pub enum Contents {
     List(Vec<Blob>),
     /// A stream's entries and counters.
     Stream(Box<StreamContents>),
+    /// The same, with its consumer groups.
+    StreamWithGroups(Box<(StreamContents, Vec<GroupContents>)>),
 }
 
 impl Contents {
+    /// A stream. It takes [`Level::GROUPS`](crate::Level::GROUPS) only if it has any.
+    pub fn stream(stream: StreamContents, groups: Vec<GroupContents>) -> Self {
+        if groups.is_empty() {
+            Self::Stream(stream.into())
+        } else {
+            Self::StreamWithGroups((stream, groups).into())
+        }
+    }
+
     pub(super) fn value_type(&self) -> ValueType {
         match self {
             Self::Hash(_) => ValueType::Hash,
             Self::Set(_) => ValueType::Set,
             Self::SortedSet(_) => ValueType::SortedSet,
             Self::List(_) => ValueType::List,
-            Self::Stream(_) => ValueType::Stream,
+            Self::Stream(_) | Self::StreamWithGroups(_) => ValueType::Stream,
         }
     }
 
@@ -46,6 +57,9 @@ impl Contents {
             Self::Set(elements) | Self::List(elements) => payload_bytes(elements),
             Self::SortedSet(members) => payload_bytes(members.iter().map(|(_, member)| member)),
             Self::Stream(contents) => contents.payload_bytes(),
+            Self::StreamWithGroups(both) => {
+                both.0.payload_bytes() + both.1.iter().map(GroupContents::payload_bytes).sum::<usize>()
+            }
         }
     }
 }
@@ -73,6 +87,10 @@ impl<V: View> OpenCollection<'_, '_, V> {
                 self.fill_ordered(members)
             }
             Contents::Stream(contents) => OpenStream { tree: self, state }.fill(contents),
+            Contents::StreamWithGroups(both) => {
+                let mut stream = OpenStream { tree: self, state };
+                stream.fill(&both.0).and_then(|()| stream.fill_groups(&both.1))
+            }
         }
     }
 

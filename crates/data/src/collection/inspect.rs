@@ -52,7 +52,7 @@ impl<V: View> Executor<'_, V> {
         let record_bytes = RECORD_OVERHEAD_BYTES + key.name.len() as u64;
         let contents_bytes = match value {
             Value::String(text) => text.len() as u64,
-            Value::Stream(stream) => stream.state.size.bytes,
+            Value::Stream(stream) => stream.state.size.bytes + stream.collection.table.bytes,
             Value::Collection(header) => match header.value_type {
                 ValueType::List => self.list_bytes(key, header)?,
                 // The tree holds each member and score again.

@@ -9,6 +9,7 @@ mod bulk;
 mod hash;
 mod inspect;
 mod list;
+mod look;
 mod open;
 mod sample;
 mod set;
@@ -29,8 +30,12 @@ use self::open::{OpenCollection, Result};
 pub use self::sample::Sample;
 pub use self::set::SetOp;
 pub use self::sorted_set::{AddIf, Boundary, RangeQuery, SortedSetOp, Span};
+pub(crate) use self::stream::GroupEvent;
 use self::stream::OpenStream;
-pub use self::stream::{Keep, NewId, StreamContents, StreamOp, Trim};
+pub use self::stream::{
+    ClaimOptions, Claimant, ConsumerContents, GroupAction, GroupContents, GroupOp, GroupStart, GroupsQuery,
+    Keep, NewId, StreamContents, StreamOp, Trim,
+};
 use crate::executor::Executor;
 use crate::layout::{Slots, Stream, StreamState};
 use crate::{Collection, Condition, Key, Output, StepError, Value, ValueType, View};
@@ -88,8 +93,18 @@ impl CollectionOp {
 }
 
 impl<V: View> Executor<'_, V> {
-    #[inline(never)]
     pub(crate) fn collection_step(&mut self, key: &Key, op: &CollectionOp) -> Result<Output> {
+        self.collection_step_noting(key, op, &mut Vec::new())
+    }
+
+    /// `events` gets what the step has done to a consumer group.
+    #[inline(never)]
+    pub(crate) fn collection_step_noting(
+        &mut self,
+        key: &Key,
+        op: &CollectionOp,
+        events: &mut Vec<GroupEvent>,
+    ) -> Result<Output> {
         let is_blind = matches!(op, CollectionOp::Store(_));
         let old = if is_blind { None } else { self.get(key)? };
         let (mut state, is_stream) = (StreamState::default(), op.value_type() == ValueType::Stream);
@@ -112,7 +127,7 @@ impl<V: View> Executor<'_, V> {
             CollectionOp::List(op) => open.list_step(op),
             CollectionOp::Store(contents) => open.fill(contents, &mut state).map(|()| Output::Nil),
             CollectionOp::Stream(op) => {
-                OpenStream { tree: &mut open, state: &mut state }.step(op, old.is_some())
+                OpenStream { tree: &mut open, state: &mut state }.step(op, old.is_some(), events)
             }
         };
         let OpenCollection { mut header, changed, .. } = open;

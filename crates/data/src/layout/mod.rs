@@ -10,6 +10,7 @@
 //! A page or a slot is always written as it comes into use, and never read after it has gone out of use. So deleting or
 //! overwriting a collection writes only its key, and compaction drops the rest: see [`Collection::needs_page`].
 
+mod groups;
 mod node;
 mod packed;
 mod page;
@@ -19,12 +20,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::groups::{ALL_PENDING, ConsumerState, GroupField, GroupState, ListRow, ROSTER, RunKey};
+pub use self::groups::{GroupPosition, PendingEntry};
 pub use self::node::Node;
 pub(crate) use self::node::{Child, Item, NodeEntry};
 pub(crate) use self::packed::{Input, Text};
 pub use self::page::Page;
 pub(crate) use self::page::{Entry, Field};
-pub(crate) use self::stream::{Block, Size, StreamState, Summary};
+pub(crate) use self::stream::{Block, PackedEntry, Size, StreamState, Summary};
 pub use self::stream::{StreamCounters, StreamId};
 use crate::{Blob, Key, Space, ValueType};
 
@@ -45,7 +48,7 @@ pub struct Collection {
 /// What a stream keeps under its own key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stream {
-    /// Its tree holds the full blocks. Its hash table is empty, and is reserved for consumer groups.
+    /// Its tree holds the full blocks. Its hash table holds the consumer groups.
     pub(crate) collection: Collection,
     pub(crate) state: StreamState,
 }

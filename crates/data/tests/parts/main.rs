@@ -4,6 +4,7 @@ mod claims;
 mod collections;
 mod costs;
 mod expectations;
+mod groups;
 mod hashes;
 mod lifetimes;
 mod msetnx;

@@ -14,13 +14,13 @@ use crate::collections::any_changes;
 use crate::{Database, set, transaction};
 
 /// A Unix time in 2027.
-const NOW_MS: u64 = 1_800_000_000_000;
+pub const NOW_MS: u64 = 1_800_000_000_000;
 
-fn id(ms: u64, sequence: u64) -> StreamId {
+pub fn id(ms: u64, sequence: u64) -> StreamId {
     StreamId { ms, sequence }
 }
 
-fn shown(id: StreamId) -> Output {
+pub fn shown(id: StreamId) -> Output {
     Output::String(id.to_string().into())
 }
 
@@ -30,11 +30,11 @@ fn words(number: u32) -> Vec<Blob> {
     vec!["field".into(), format!("{}{number}", "x".repeat(padding)).into()]
 }
 
-fn add(id: NewId, number: u32, trim: Option<Trim>) -> Op {
+pub fn add(id: NewId, number: u32, trim: Option<Trim>) -> Op {
     StreamOp::Add { id, words: words(number), creates: true, trim }.into()
 }
 
-fn exactly(keep: Keep) -> Trim {
+pub fn exactly(keep: Keep) -> Trim {
     Trim { keep, lazy_limit: None }
 }
 
@@ -120,13 +120,13 @@ impl Database {
         database
     }
 
-    fn set_clock(&mut self, unix_ms: u64) {
+    pub fn set_clock(&mut self, unix_ms: u64) {
         self.window.now_ms += 1;
         self.window.offset_ms = self.window.now_ms as i64 - unix_ms as i64;
     }
 
     /// A stream of `len` small entries, a thousand in each millisecond.
-    fn with_stream(len: u64) -> Self {
+    pub fn with_stream(len: u64) -> Self {
         let mut database = Self::default();
         for ms in 0..len / 1_000 {
             database.set_clock(NOW_MS + ms);
@@ -135,7 +135,7 @@ impl Database {
         database
     }
 
-    fn stream(&mut self) -> StreamContents {
+    pub fn stream(&mut self) -> StreamContents {
         let contents = self
             .record("a")
             .is_some()
@@ -144,7 +144,7 @@ impl Database {
     }
 
     /// The transaction of a script that has run on a node whose clock says `unix_ms`.
-    fn script(&self, unix_ms: u64, run: impl FnOnce(&mut Recorder, Step)) -> Transaction {
+    pub fn script(&self, unix_ms: u64, run: impl FnOnce(&mut Recorder, Step)) -> Transaction {
         let source: &dyn Source = self;
         let mut recorder = Recorder::new(&source, unix_ms, Recorder::MAX_COST_BYTES);
         run(&mut recorder, Step { position: 0, key: Key::data("a"), op: add(NewId::Auto, 1, None) });

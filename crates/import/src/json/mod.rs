@@ -10,12 +10,15 @@
 //! ```
 //!
 //! - Any key, string, element or field name is a JSON string if it is UTF-8, and otherwise `{"base64": "…"}`.
+//! - A stream with consumer groups also has `"groups":[{"name":"mail","last_id":"1-0","entries_read":1,"consumers":[…]}]`. A consumer is
+//!   `{"name":"w1","seen_at_ms":1800000000000,"pending":[["1-0",1800000000000,1]]}`, with the time and the number of each delivery.
 //! - A score is a number, `"inf"` or `"-inf"`.
 //! - `expires_at_ms` is a Unix time, and is left out if the key has no lifetime.
 //!
 //! [`read`] also takes what people tend to write: an object for a hash or a sorted set, an integer for a string, a number in
 //! quotes, a stream without its counters, any white space and order of fields, and one array around all keys.
 
+mod groups;
 mod reader;
 #[cfg(test)]
 mod tests;

@@ -11,17 +11,20 @@ use serde_json::value::RawValue;
 use skein_data::{StreamCounters, ValueType};
 use skein_rdb::{Element, KeySink};
 
+use super::groups::Group;
 use super::words::{Id, Number, Word, type_named};
 
 /// The most input without an element. The parser holds a whole string in memory, and a value that precedes its key or its type.
 const MAX_HELD_BYTES: usize = 64 << 20;
+/// It also holds all consumer groups of a stream. These are about 30 million pending entries.
+const MAX_GROUPS_BYTES: usize = 1 << 30;
 
 /// Gives `sink` the keys in some JSON lines, as keys of `database`. An error says at which line and column it is.
 pub fn read(input: impl Read, database: u64, sink: &mut impl KeySink) -> serde_json::Result<()> {
-    let held_bytes = &Cell::new(0);
+    let room_bytes = &Cell::new(MAX_HELD_BYTES);
     let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-    let mut parser = serde_json::Deserializer::from_reader(BufReader::new(Metered { text, held_bytes }));
-    let mut keys = Keys { sink, database, held_bytes };
+    let mut parser = serde_json::Deserializer::from_reader(BufReader::new(Metered { text, room_bytes }));
+    let mut keys = Keys { sink, database, room_bytes };
     loop {
         match parser.end() {
             Err(more) if more.is_syntax() => keys.deserialize(&mut parser)?,
@@ -32,17 +35,17 @@ pub fn read(input: impl Read, database: u64, sink: &mut impl KeySink) -> serde_j
 
 struct Metered<'a, R> {
     text: R,
-    held_bytes: &'a Cell<usize>,
+    room_bytes: &'a Cell<usize>,
 }
 
 impl<R: Read> Read for Metered<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.held_bytes.get() > MAX_HELD_BYTES {
+        if self.room_bytes.get() == 0 {
             return Err(io::Error::other(
-                r#"over 64 MiB in one string, or in a "value" before its "key" and "type""#,
+                r#"over 64 MiB in one string, or in a "value" before its "key" and "type"; or 1 GiB of "groups""#,
             ));
         }
-        self.text.read(buffer).inspect(|count| self.held_bytes.update(|bytes| bytes + count))
+        self.text.read(buffer).inspect(|count| self.room_bytes.update(|bytes| bytes.saturating_sub(*count)))
     }
 }
 
@@ -50,7 +53,7 @@ impl<R: Read> Read for Metered<'_, R> {
 struct Keys<'a, S> {
     sink: &'a mut S,
     database: u64,
-    held_bytes: &'a Cell<usize>,
+    room_bytes: &'a Cell<usize>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -66,7 +69,7 @@ impl<'de, S: KeySink> DeserializeSeed<'de> for &mut Keys<'_, S> {
     type Value = ();
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
-        self.held_bytes.set(0);
+        self.room_bytes.set(MAX_HELD_BYTES);
         deserializer.deserialize_any(self)
     }
 }
@@ -153,7 +156,7 @@ impl<'de, S: KeySink> DeserializeSeed<'de> for Value<'_, '_, S> {
 
 impl<S: KeySink> Keys<'_, S> {
     fn add<E: Error>(&mut self, element: Element) -> Result<(), E> {
-        self.held_bytes.set(0);
+        self.room_bytes.set(MAX_HELD_BYTES);
         self.sink.element(element).map_err(E::custom)
     }
 
@@ -173,6 +176,7 @@ enum StreamField {
     LastId,
     MaxDeletedId,
     EntriesAdded,
+    Groups,
 }
 
 impl<'de, S: KeySink> Visitor<'de> for Stream<'_, '_, S> {
@@ -184,6 +188,7 @@ impl<'de, S: KeySink> Visitor<'de> for Stream<'_, '_, S> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
         let (mut implied, mut last_id, mut entries_added) = (StreamCounters::default(), None, None);
+        let mut groups: Vec<Group> = Vec::new();
         while let Some(field) = fields.next_key()? {
             match field {
                 StreamField::Entries => {
@@ -192,8 +197,16 @@ impl<'de, S: KeySink> Visitor<'de> for Stream<'_, '_, S> {
                 StreamField::LastId => last_id = Some(fields.next_value::<Id>()?.0),
                 StreamField::MaxDeletedId => implied.max_deleted_id = fields.next_value::<Id>()?.0,
                 StreamField::EntriesAdded => entries_added = fields.next_value()?,
+                StreamField::Groups => {
+                    self.keys.room_bytes.set(MAX_GROUPS_BYTES);
+                    groups.extend(fields.next_value::<Vec<Group>>()?);
+                }
             }
         }
+        groups
+            .into_iter()
+            .flat_map(|group| Element::of_group(group.into()))
+            .try_for_each(|it| self.keys.add(it))?;
         let (last_id, entries_added) =
             (last_id.unwrap_or(implied.last_id), entries_added.unwrap_or(implied.entries_added));
         self.keys.add(Element::Counters(StreamCounters { last_id, entries_added, ..implied }))

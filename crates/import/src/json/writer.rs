@@ -6,6 +6,7 @@ use serde_json::to_writer;
 use skein_data::{StreamCounters, ValueType};
 use skein_rdb::Element;
 
+use super::groups::Group;
 use super::words::{Id, Number, Word, type_name};
 
 /// Writes the line for a key, one element at a time. It writes nothing if there are no elements.
@@ -25,6 +26,7 @@ pub fn write_key(
     write!(out, r#"{{"key":"#)?;
     to_writer(&mut out, &Word(name.into()))?;
     write!(out, r#","type":"{}","value":{open}"#, type_name(value_type))?;
+    let mut groups = Vec::new();
     while let Some(element) = elements.next() {
         match element {
             Element::String(word) | Element::Item(word) | Element::Member(word) => {
@@ -35,16 +37,26 @@ pub fn write_key(
             Element::Entry(id, words) => {
                 to_writer(&mut out, &(Id(id), Vec::from_iter(words.into_iter().map(Word))))
             }
+            Element::Group(name, part) => {
+                part.add_to(name, &mut groups)
+                    .ok_or_else(|| io::Error::other("a group's parts are out of order"))?;
+                continue;
+            }
             Element::Counters(StreamCounters { last_id, max_deleted_id, entries_added }) => {
                 write!(
                     out,
                     r#"],"last_id":"{last_id}","max_deleted_id":"{max_deleted_id}","entries_added":"#
                 )?;
-                to_writer(&mut out, &entries_added)
+                to_writer(&mut out, &entries_added)?;
+                if !groups.is_empty() {
+                    write!(out, r#","groups":"#)?;
+                    to_writer(&mut out, &Vec::from_iter(groups.drain(..).map(Group::from)))?;
+                }
+                Ok(())
             }
         }?;
         match elements.peek() {
-            Some(Element::Counters(_)) => {}
+            Some(Element::Group(..) | Element::Counters(_)) => {}
             Some(_) => write!(out, ",")?,
             None => write!(out, "{close}")?,
         }

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use skein_client::{Command, Reply};
 use skein_data::limits::MAX_VALUE_BYTES;
 use skein_data::{Blob, StreamId, ValueType, slot_of};
-use skein_rdb::{Element, KeySink, Unsupported, ValueSink};
+use skein_rdb::{Element, GroupPart, KeySink, Unsupported, ValueSink};
 
 use super::connection::{Connector, info_field};
 use super::requests::Requests;
 use super::url::Address;
+use crate::group_replies::{self, GroupInfo, ask_consumers, ask_groups, ask_pending, pending_entry};
 use crate::json::type_named;
 use crate::replies::{
     integer, items, pair, parse_score, stream_entry, stream_info, string, strings, unexpected,
@@ -195,9 +196,32 @@ impl Scan<'_, '_> {
         let (counters, has_groups) =
             stream_info(self.server.call(Command::new("XINFO").arg("STREAM").arg(key))?)?;
         if has_groups {
-            self.intake.unsupported(Unsupported::ConsumerGroups)?;
+            self.groups(key)?;
         }
         Ok(self.intake.element(Element::Counters(counters))?)
+    }
+
+    fn groups(&mut self, key: &[u8]) -> Result<()> {
+        let clock = self.intake.clock;
+        for GroupInfo { name: group, position, .. } in
+            group_replies::groups(self.server.call(ask_groups(key))?)?
+        {
+            let element = |part: GroupPart| Element::Group(group.clone(), part.into());
+            self.intake.element(element(GroupPart::Position(position)))?;
+            let consumers = self.server.call(ask_consumers(key, &group))?;
+            for (name, seen_ms) in group_replies::consumers(consumers, clock.now_ms())? {
+                self.intake.element(element(GroupPart::Consumer { name: name.clone(), seen_ms }))?;
+                let take = |_, item| {
+                    pending_entry(item, clock.now_ms()).map(|(id, part)| (element(part), id.next()))
+                };
+                self.sequence(
+                    StreamId::MIN,
+                    |first, count| ask_pending([key, &group, &name], first, count),
+                    take,
+                )?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads the pages of a list or a stream. `take` reads the item at a place, and tells the place after it.
@@ -270,7 +294,7 @@ impl Scan<'_, '_> {
 fn is_change(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<io::Error>() {
         Some(error) => error.kind() == BROKEN_VALUE,
-        None => ["WRONGTYPE", "no such key"].iter().any(|words| error.to_string().contains(words)),
+        None => ["WRONGTYPE", "no such key", "NOGROUP"].iter().any(|words| error.to_string().contains(words)),
     }
 }
 

@@ -58,7 +58,7 @@ impl Entry {
             Element::String(_) => 0,
             Element::Item(_) => 48,
             Element::Member(_) | Element::Field(..) => 128,
-            Element::Scored(..) | Element::Counters(_) => 256,
+            Element::Scored(..) | Element::Counters(_) | Element::Group(..) => 256,
             Element::Entry(_, words) => 64 + 32 * words.len(),
         };
         // The name of every page has the key in it.

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::entry::{Entry, MAX_WEIGHT};
 use super::groups::{Groups, Record};
 use super::spool::Spool;
-use crate::options::Options;
+use crate::options::{Options, Skip};
 use crate::progress::{Progress, Stage};
 use crate::report::{Summary, Tally, quoted};
 use crate::time::{Clock, is_same_deadline};
@@ -141,6 +141,11 @@ impl<'a> Intake<'a> {
             Element::Entry(id, _) | Element::Counters(StreamCounters { last_id: id, .. }) => {
                 [id.ms, id.sequence]
             }
+            Element::Group(_, ref part) => {
+                let mut bytes = Vec::new();
+                skein_data::encode(&part.timeless(), &mut bytes);
+                [xxh3_64_with_seed(&bytes, 0), 0]
+            }
             _ => [0, 0],
         };
         let seed =
@@ -178,6 +183,12 @@ impl ValueSink for Intake<'_> {
         if self.stage != Stage::ReadingFile {
             self.progress.advance(1);
         }
+        if matches!(element, Element::Group(..)) {
+            self.key.has_consumer_groups = true;
+            if self.options.skip.contains(&Skip::ConsumerGroups) {
+                return Ok(());
+            }
+        }
         if !element.fits() {
             self.unsupported(Unsupported::ValueTooLarge)?;
         }
@@ -186,7 +197,8 @@ impl ValueSink for Intake<'_> {
         } else if !self.key.stream.admits(&element) {
             let name = quoted(&self.key.entry.name);
             let text = format!(
-                "the stream {name} needs ascending ids, a value for each name, and counters that fit"
+                "the stream {name} needs ascending ids, a value for each name, counters that fit, and \
+                 no group, consumer or pending id twice"
             );
             return Err(io::Error::new(BROKEN_VALUE, text));
         }
@@ -194,10 +206,7 @@ impl ValueSink for Intake<'_> {
     }
 
     fn unsupported(&mut self, what: Unsupported) -> io::Result<()> {
-        match what {
-            Unsupported::ConsumerGroups => self.key.has_consumer_groups = true,
-            _ => _ = self.key.unsupported.get_or_insert(what),
-        }
+        self.key.unsupported.get_or_insert(what);
         Ok(())
     }
 }
@@ -229,8 +238,11 @@ impl KeySink for Intake<'_> {
         } else if entry.count == 0 {
             summary.empty.add(&entry.name);
         } else {
-            if *has_consumer_groups {
-                summary.unsupported.entry(Unsupported::ConsumerGroups).or_default().add(&entry.name);
+            match *has_consumer_groups {
+                true if self.options.skip.contains(&Skip::ConsumerGroups) => {
+                    summary.skipped_groups.add(&entry.name)
+                }
+                has_groups => summary.has_groups |= has_groups,
             }
             if !self.add_key().map_err(|error| in_temp_dir(self.options, error))? {
                 let text =

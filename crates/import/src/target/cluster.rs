@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use skein_client::{Client, ClusterMap, Command, Credentials, Error, Outcome, Reply, Transaction};
 
 use crate::replies::strings;
@@ -26,6 +26,12 @@ impl Cluster {
         let time: Vec<_> = time.iter().filter_map(|part| skein_data::parse_integer(part)).collect();
         let [seconds, microseconds] = time[..] else { bail!("the cluster does not tell its time") };
         Ok(Self { clock: Clock::starting_at(1_000 * seconds + microseconds / 1_000), ..cluster })
+    }
+
+    /// Fails in the midst of an upgrade, before the cluster can hold consumer groups.
+    pub async fn check_groups(&self) -> Result<()> {
+        let help = self.read(Command::new("XGROUP").arg("HELP")).await;
+        help.map(drop).context("the source has consumer groups, which --skip consumer-groups would leave out")
     }
 
     pub(super) fn map(&self) -> &ClusterMap {

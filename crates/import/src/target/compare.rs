@@ -1,14 +1,18 @@
 //! Compares a key of the source with what the cluster has under its name.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use bytes::Bytes;
 use skein_client::{Command, Error, Reply};
 use skein_data::{StreamId, ValueType};
-use skein_rdb::Element;
+use skein_rdb::{Element, GroupPart};
 
 use super::cluster::Cluster;
 use super::marker::marker_of;
 use super::pace::Pace;
+use super::writes::pending;
+use crate::group_replies::{ask_consumers, ask_groups, ask_pending, consumers, groups, pending_entry};
 use crate::replies::{integer, items, parse_score, stream_entry, stream_info};
 use crate::staging::{Entry, Spool};
 use crate::time::is_same_deadline;
@@ -84,9 +88,11 @@ impl Comparer<'_> {
             ValueType::Set => ask("SCARD").await?,
             ValueType::SortedSet => ask("ZCARD").await?,
             ValueType::Hash => ask("HLEN").await?,
-            // Its counters are written with its last entry.
+            // Its counters are written with the last of its other elements.
             ValueType::Stream => {
-                ask("XLEN").await.map(|entries| entries + i64::from(entries as u64 + 1 == entry.count))?
+                let groups = groups(self.cluster.read(ask_groups(&entry.name)).await?)?;
+                let others = ask("XLEN").await? + groups.iter().map(|group| 1 + group.size).sum::<i64>();
+                others + i64::from(others as u64 + 1 == entry.count)
             }
         } as u64;
         if length > entry.count || !is_same_deadline(deadline_ms, entry.expires_at_ms) {
@@ -120,7 +126,8 @@ impl Comparer<'_> {
             ValueType::Hash => look_up("HMGET"),
             ValueType::Stream => {
                 let first = if let Element::Entry(id, _) = piece[0] { id } else { StreamId::MIN };
-                on_key("XRANGE").arg(first.to_string()).arg("+").arg("COUNT").integer(piece.len() as i64)
+                let entries = piece.iter().filter(|element| matches!(element, Element::Entry(..))).count();
+                on_key("XRANGE").arg(first.to_string()).arg("+").arg("COUNT").integer(entries.max(1) as i64)
             }
         };
         self.pace.admit(piece).await;
@@ -128,10 +135,47 @@ impl Comparer<'_> {
             string @ Reply::String(_) => vec![string],
             array => items(array)?,
         };
+        let is_of_group = |element: &&Element| matches!(element, Element::Group(..));
+        let others = piece.iter().filter(|element| !is_of_group(element));
         if let Some(Element::Counters(_)) = piece.last() {
+            replies.resize(others.clone().count() - 1, Reply::Nil);
             replies.push(self.cluster.read(Command::new("XINFO").arg("STREAM").key(&entry.name)).await?);
         }
-        Ok(piece.iter().zip(&replies).filter(|(element, reply)| matches(element, reply)).count())
+        let in_groups =
+            self.count_in_groups(&entry.name, &Vec::from_iter(piece.iter().filter(is_of_group))).await?;
+        Ok(in_groups + others.zip(&replies).filter(|(element, reply)| matches(element, reply)).count())
+    }
+
+    /// How many of these parts of a stream's consumer groups the cluster has, whatever their times are.
+    async fn count_in_groups(&self, key: &[u8], parts: &[&Element]) -> Result<usize> {
+        if parts.is_empty() {
+            return Ok(0);
+        }
+        let groups = groups(self.cluster.read(ask_groups(key)).await?)?;
+        let mut found =
+            HashSet::<_>::from_iter(groups.iter().map(|it| (&it.name, GroupPart::Position(it.position))));
+        let mut listed = HashSet::new();
+        for run in parts.chunk_by(|one, next| pending(one).is_some() && pending(next).is_some()) {
+            let Element::Group(group, part) = run[0] else { continue };
+            match &**part {
+                _ if groups.iter().all(|it| it.name != *group) => {}
+                GroupPart::Consumer { .. } if listed.insert(group) => {
+                    let all = consumers(self.cluster.read(ask_consumers(key, group)).await?, 0)?;
+                    found.extend(
+                        all.into_iter().map(|(name, _)| (group, GroupPart::Consumer { name, seen_ms: 0 })),
+                    );
+                }
+                GroupPart::Pending(consumer, first) => {
+                    let command = ask_pending([key, group, consumer], first.id, run.len() as i64);
+                    for item in items(self.cluster.read(command).await?)? {
+                        found.insert((group, pending_entry(item, 0)?.1.timeless()));
+                    }
+                }
+                _ => {}
+            }
+        }
+        let is_found = |it: &&&Element| matches!(it, Element::Group(group, part) if found.contains(&(group, part.timeless())));
+        Ok(parts.iter().filter(is_found).count())
     }
 }
 

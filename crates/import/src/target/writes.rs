@@ -1,8 +1,8 @@
 //! The commands that write a key.
 
 use skein_client::{Command, Transaction};
-use skein_data::ValueType;
-use skein_rdb::Element;
+use skein_data::{GroupPosition, PendingEntry, ValueType};
+use skein_rdb::{Element, GroupPart};
 
 use super::marker::marker_of;
 use crate::staging::Entry;
@@ -56,8 +56,37 @@ fn add_to_stream(transaction: Transaction, entry: &Entry, piece: &[Element]) -> 
     let empty =
         (entry.count == 1).then(|| ["MAXLEN", "0", "0-1", "", ""].iter().fold(on_key("XADD"), Command::arg));
     let name = |element: &Element| if matches!(element, Element::Counters(_)) { "XSETID" } else { "XADD" };
-    let commands = piece.iter().map(|element| with_words(on_key(name(element)), element));
-    empty.into_iter().chain(commands).fold(transaction, Transaction::command)
+    let command = |run: &[Element]| match &run[0] {
+        Element::Group(group, part) => add_to_group(&entry.name, group, part, run),
+        element => with_words(on_key(name(element)), element),
+    };
+    empty
+        .into_iter()
+        .chain(piece.chunk_by(|_, next| pending(next).is_some()).map(command))
+        .fold(transaction, Transaction::command)
+}
+
+pub(super) fn pending(element: &Element) -> Option<&PendingEntry> {
+    let Element::Group(_, part) = element else { return None };
+    if let GroupPart::Pending(_, entry) = &**part { Some(entry) } else { None }
+}
+
+/// Writes a `run` of elements: its `first` part, and the pending entries that follow that.
+fn add_to_group(key: &[u8], group: &[u8], first: &GroupPart, run: &[Element]) -> Command {
+    let on_group = |subcommand| Command::new("XGROUP").arg(subcommand).key(key).arg(group);
+    let command = match first {
+        GroupPart::Position(GroupPosition { last_id, entries_read }) => {
+            let create = on_group("CREATE").arg(last_id.to_string()).arg("MKSTREAM");
+            create.arg("ENTRIESREAD").integer(entries_read.map_or(-1, |count| count as i64))
+        }
+        GroupPart::Consumer { name, seen_ms } => {
+            on_group("RESTORE").arg(name).arg("SEEN").integer(*seen_ms as i64)
+        }
+        GroupPart::Pending(consumer, _) => on_group("RESTORE").arg(consumer),
+    };
+    run.iter().filter_map(pending).fold(command, |command, entry| {
+        command.arg(entry.id.to_string()).integer(entry.delivered_ms as i64).integer(entry.deliveries as i64)
+    })
 }
 
 fn with_words(command: Command, element: &Element) -> Command {

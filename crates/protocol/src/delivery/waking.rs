@@ -1,11 +1,13 @@
 //! Wakes the [blocked clients](crate::waiters) of all nodes when their keys have something for them.
 //!
 //! A waiter holds no lock. Its key is looked at when it arrives, after each write, and whenever another waiter gives a wake-up back.
-//! A list or a sorted set wakes as many as it has elements, the oldest first. A stream wakes all that it has entries for.
+//! A list or a sorted set wakes as many as it has elements, the oldest first. A stream wakes all that it has entries for,
+//! but of each consumer group only as many as it has entries that are new to that.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
-use skein_data::{Blob, Key, Map, Offer, Space, StreamId, View, WaiterId, Want, Write};
+use skein_data::{Blob, Key, Map, Offer, Space, StreamId, Value, View, WaiterId, Want, Write};
 
 use super::Scheduler;
 use crate::context::Context;
@@ -36,14 +38,25 @@ struct Line {
     waiters: Map<Who, Waiter>,
     /// By what they want, and then by their arrival.
     asleep: BTreeMap<(Want, u64), Who>,
+    /// The places of the others.
+    awake: BTreeSet<(Want, u64)>,
+    /// Of a list or a sorted set.
+    stock: Stock,
+    /// Of each consumer group that has waiters.
+    groups: BTreeMap<Blob, Stock>,
+    needs_look: bool,
+}
+
+/// What can be taken only once.
+#[derive(Clone, Debug, Default)]
+struct Stock {
     /// How many elements the key had at the last look.
     elements: u64,
     /// How many of those the woken waiters are expected to take.
     spoken_for: u64,
-    needs_look: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Waiter {
     place: (Want, u64),
     named_us: u64,
@@ -51,9 +64,33 @@ struct Waiter {
     due_us: Option<u64>,
 }
 
+impl Stock {
+    /// Those of the `sleepers` who should be woken, now that there are so many elements and so many waiters are awake.
+    fn choose<'a>(
+        &mut self,
+        elements: u64,
+        awake: usize,
+        sleepers: impl Iterator<Item = &'a Who>,
+    ) -> Vec<Who> {
+        let taken = std::mem::replace(&mut self.elements, elements).saturating_sub(elements);
+        self.spoken_for = self.spoken_for.saturating_sub(taken).min(awake as u64);
+        let spare = (elements - self.spoken_for) as usize;
+        let chosen = Vec::from_iter(sleepers.copied().take(spare));
+        self.spoken_for += chosen.len() as u64;
+        chosen
+    }
+}
+
+fn places(want: Want) -> Range<(Want, u64)> {
+    (want.clone(), 0)..(want, u64::MAX)
+}
+
 impl Line {
     fn remove(&mut self, who: Who) -> Option<Waiter> {
-        self.waiters.remove(&who).inspect(|waiter| _ = self.asleep.remove(&waiter.place))
+        self.waiters.remove(&who).inspect(|waiter| {
+            self.asleep.remove(&waiter.place);
+            self.awake.remove(&waiter.place);
+        })
     }
 
     fn remove_all(&mut self, is_gone: impl Fn(Who, &Waiter) -> bool, cx: &mut Context) {
@@ -62,6 +99,7 @@ impl Line {
             let is_gone = is_gone(who, waiter);
             if is_gone {
                 self.asleep.remove(&waiter.place);
+                self.awake.remove(&waiter.place);
             }
             !is_gone
         });
@@ -75,23 +113,32 @@ impl Line {
 
     /// Those who should be woken now.
     fn choose(&mut self, offer: Option<Offer>) -> Vec<Who> {
-        let elements = if let Some(Offer::ToTake(_, elements)) = offer { elements } else { 0 };
-        let taken = std::mem::replace(&mut self.elements, elements).saturating_sub(elements);
-        let awake = (self.waiters.len() - self.asleep.len()) as u64;
-        self.spoken_for = self.spoken_for.saturating_sub(taken).min(awake);
-        let between = |first, end| self.asleep.range(first..end).map(|(_, &who)| who);
-        match offer {
-            None => Vec::new(),
-            Some(Offer::ToRead(last)) => {
-                between((Want::EntryAfter(StreamId::MIN), 0), (Want::EntryAfter(last), 0)).collect()
-            }
-            Some(Offer::ToTake(want, _)) => {
-                let spare = (elements - self.spoken_for) as usize;
-                let chosen = Vec::from_iter(between((want, 0), (want, u64::MAX)).take(spare));
-                self.spoken_for += chosen.len() as u64;
-                chosen
-            }
+        let sleepers = |places: Range<_>| self.asleep.range(places).map(|(_, who)| who);
+        if let Some(Offer::ToTake(want, elements)) = offer {
+            return self.stock.choose(elements, self.awake.len(), sleepers(places(want)));
         }
+        self.stock = Stock::default();
+        let Some(Offer::ToRead(last)) = offer else { return Vec::new() };
+        sleepers((Want::EntryAfter(StreamId::MIN), 0)..(Want::EntryAfter(last), 0)).copied().collect()
+    }
+
+    /// The same among the consumers of groups. `count_new` counts the entries that are new to a group up to a limit, if it exists.
+    fn choose_in_groups(&mut self, count_new: impl Fn(&[u8], u64) -> Option<u64>) -> Vec<Who> {
+        let mut chosen = Vec::new();
+        self.groups.retain(|group, stock| {
+            let own = places(Want::NewTo(group.clone()));
+            let awake = self.awake.range(own.clone()).count();
+            let mut sleepers = self.asleep.range(own).map(|(_, who)| who).peekable();
+            if sleepers.peek().is_none() {
+                return awake > 0;
+            }
+            match count_new(group, self.waiters.len() as u64) {
+                Some(entries) => chosen.extend(stock.choose(entries, awake, sleepers)),
+                None => chosen.extend(sleepers),
+            }
+            true
+        });
+        chosen
     }
 }
 
@@ -103,15 +150,19 @@ impl AwaitedKeys {
             // Its node has missed the news of a move. An attempt will find the new owner.
             strays.extend(want.take_if(|_| cx.settings.slots.shard_of(&key) != cx.me.shard).map(|_| waiter));
             let (who, line) = ((from, waiter), self.lines.entry(key.clone()).or_default());
-            let is_unchanged = |old: &&mut Waiter| old.due_us.is_none() && Some(old.place.0) == want;
+            let is_unchanged =
+                |old: &&mut Waiter| old.due_us.is_none() && Some(&old.place.0) == want.as_ref();
             if let Some(old) = line.waiters.get_mut(&who).filter(is_unchanged) {
                 old.named_us = cx.now_us;
                 continue;
             }
             self.arrivals += 1;
             let arrival = line.remove(who).map_or(self.arrivals, |old| old.place.1);
+            if let Some(Want::NewTo(group)) = &want {
+                line.groups.entry(group.clone()).or_default();
+            }
             if let Some(place) = want.map(|want| (want, arrival)) {
-                line.waiters.insert(who, Waiter { place, named_us: cx.now_us, due_us: None });
+                line.waiters.insert(who, Waiter { place: place.clone(), named_us: cx.now_us, due_us: None });
                 line.asleep.insert(place, who);
             }
             line.ask_for_look(&key, &mut self.to_look_at);
@@ -125,6 +176,10 @@ impl AwaitedKeys {
     pub fn on_written(&mut self, writes: &[Write]) {
         if self.lines.is_empty() {
             return;
+        }
+        if writes.first().is_some_and(|(key, _)| key.space == Space::All) {
+            let with_groups = self.lines.iter_mut().filter(|(_, line)| !line.groups.is_empty());
+            with_groups.for_each(|(key, line)| line.ask_for_look(key, &mut self.to_look_at));
         }
         for (key, _) in writes.iter().filter(|(key, _)| key.space == Space::Data) {
             if let Some(line) = self.lines.get_mut(&key.name) {
@@ -168,11 +223,18 @@ impl AwaitedKeys {
                 continue;
             };
             line.needs_look = false;
-            let chosen = line.choose(data.get(&Key::data(key.clone())).and_then(|it| Offer::of(&it.value)));
-            cx.count_steps(1 + chosen.len());
+            let whole_key = Key::data(key.clone());
+            let value = data.get(&whole_key).map(|record| record.value);
+            let mut chosen = line.choose(value.as_ref().and_then(Offer::of));
+            chosen.extend(line.choose_in_groups(|group, limit| match &value {
+                Some(Value::Stream(stream)) => stream.undelivered(&whole_key, data, group, limit),
+                _ => None,
+            }));
+            cx.count_steps(1 + chosen.len() + line.groups.len());
             for who in chosen {
                 let waiter = line.waiters.get_mut(&who).expect("whoever sleeps is a waiter");
                 line.asleep.remove(&waiter.place);
+                line.awake.insert(waiter.place.clone());
                 self.woken.push_back((*waiter.due_us.insert(cx.now_us + PATIENCE_US), key.clone(), who));
                 notices.entry(who.0).or_default().push(who.1);
             }

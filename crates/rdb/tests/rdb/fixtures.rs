@@ -5,7 +5,7 @@ use std::io;
 
 use skein_data::{Blob, Score, StreamId};
 use skein_rdb::Element::{self, Field, Item, Member, Scored};
-use skein_rdb::{Error, KeySink, Unsupported, ValueSink, read_file};
+use skein_rdb::{Error, GroupPart, KeySink, Unsupported, ValueSink, read_file};
 
 const SERVERS: [&str; 6] = ["redis-2.8", "redis-6.2", "redis-7.0", "redis-8.8", "redis-8.12", "valkey-9.1"];
 
@@ -139,7 +139,6 @@ fn a_file_of_redis_2_4_has_zipmaps_and_deadlines_in_seconds() {
 #[test]
 fn what_skein_cannot_hold_is_named_and_the_rest_is_read() {
     let all = [
-        ("stream", Unsupported::ConsumerGroups),
         ("large:string", Unsupported::ValueTooLarge),
         ("large:element", Unsupported::ValueTooLarge),
         ("module", Unsupported::Module("test___dt".into())),
@@ -150,8 +149,7 @@ fn what_skein_cannot_hold_is_named_and_the_rest_is_read() {
         ("members:small", Unsupported::FieldLifetimes),
         ("members:large", Unsupported::FieldLifetimes),
     ];
-    let counts =
-        [("redis-6.2", 4), ("redis-7.0", 5), ("valkey-9.1", 7), ("redis-8.8", 8), ("redis-8.12", 10)];
+    let counts = [("redis-6.2", 3), ("redis-7.0", 4), ("valkey-9.1", 6), ("redis-8.8", 7), ("redis-8.12", 9)];
     for (server, count) in counts {
         let found = read(&fixture(&format!("{server}-foreign"))).unwrap();
         let expected = all[..count].iter().map(|(name, what)| (Blob::from(*name), what.clone()));
@@ -163,6 +161,21 @@ fn what_skein_cannot_hold_is_named_and_the_rest_is_read() {
         assert!(
             !stream.contains(&entry(3, ["b", "3"])) && matches!(stream.last(), Some(Element::Counters(_)))
         );
+        let described = |element: &Element| {
+            let Element::Group(group, part) = element else { return None };
+            Some(match &**part {
+                GroupPart::Position(position) => {
+                    format!("{} {}", group.escape_ascii(), position.last_id.ms.min(3))
+                }
+                GroupPart::Pending(name, entry) => format!("{} {}", name.escape_ascii(), entry.id),
+                GroupPart::Consumer { .. } => return None,
+            })
+        };
+        let groups = match server.starts_with("redis-8") {
+            true => ["group 2", "consumer 2-1", "(released by XNACK) 1-1", "idle 3"],
+            false => ["group 2", "consumer 1-1", "consumer 2-1", "idle 3"],
+        };
+        assert_eq!(Vec::from_iter(stream.iter().filter_map(described)), groups, "{server}");
         assert_eq!(found.databases, [0, 3].into());
         assert_eq!(found.keys[&b"plain"[..]].0, string("1"));
         assert_eq!(found.keys[&b"fields:persisted"[..]].0, [Field("a".into(), "1".into())]);

@@ -1,4 +1,4 @@
-//! A queue run: workers block on lists and on a stream, and leave, while nodes fail and slots move.
+//! A queue run: workers block on lists, on a stream and in its consumer group, and leave, while nodes fail and slots move.
 //!
 //! Each job is a number of its own. It is pushed to a list and added to the stream in one transaction.
 
@@ -22,7 +22,7 @@ const STEPS: usize = 250;
 const SETTLING_STEPS: usize = 400;
 
 const LISTS: [&str; 3] = ["a", "b", "c"];
-const WORKERS: usize = 8;
+const WORKERS: usize = 12;
 
 struct Worker {
     connection: Connection,
@@ -30,6 +30,8 @@ struct Worker {
     /// Those of its last command. It has none if it reads the stream.
     lists: Vec<&'static str>,
     reads_stream: bool,
+    /// It reads the stream as a consumer of its group.
+    is_consumer: bool,
     left_us: Option<u64>,
 }
 
@@ -62,6 +64,7 @@ impl Queues {
 
     pub fn play(mut self, world: &mut World) -> CheckResult {
         self.sessions.run(world, 1_000_000)?;
+        self.read(world, "EVAL return{redis.call(unpack(ARGV))} 0 XGROUP CREATE log g 0 MKSTREAM")?;
         let (job_percent, move_percent) = (self.rng.pick(&[5, 20, 60]), self.rng.pick(&[0, 3]));
         for step in 0..STEPS + SETTLING_STEPS {
             let is_lively = step < STEPS;
@@ -119,12 +122,14 @@ impl Queues {
         let present =
             Vec::from_iter((0..self.workers.len()).filter(|&at| self.is_present(&self.workers[at])));
         if present.len() < WORKERS && is_lively {
-            let (connection, reads_stream) = (self.send_anew(world, ""), self.rng.percent(20));
+            let (connection, reads_stream) = (self.send_anew(world, ""), self.rng.percent(45));
+            let is_consumer = reads_stream && self.rng.percent(70);
             self.workers.push(Worker {
                 connection,
                 commands: 0,
                 lists: Vec::new(),
                 reads_stream,
+                is_consumer,
                 left_us: None,
             });
         }
@@ -146,6 +151,9 @@ impl Queues {
         let (first, second) = (self.rng.pick(&LISTS), self.rng.pick(&LISTS));
         let after = last_id(self.sessions.replies(worker.connection));
         let (command, lists) = match self.rng.index(4) {
+            count if worker.is_consumer => {
+                (format!("XREADGROUP GROUP g c{at} COUNT {count} BLOCK {timeout_ms} STREAMS log >"), vec![])
+            }
             _ if worker.reads_stream => (format!("XREAD BLOCK {timeout_ms} STREAMS log {after}"), vec![]),
             0 => (format!("BLPOP {first} {seconds}"), vec![first]),
             1 => (format!("BRPOP {first} {second} {seconds}"), vec![first, second]),
@@ -169,8 +177,39 @@ impl Queues {
         self.sessions.replies(worker.connection).iter().flat_map(|reply| jobs_in(&reply.text)).collect()
     }
 
+    /// Nobody acknowledges anything, so each job stays pending with the consumer that has got it, or has lost its last reply.
+    fn audit_group(&mut self, world: &mut World, log: &[usize]) -> CheckResult {
+        let (mut given, mut is_awaited) = (Vec::new(), false);
+        for at in 0..self.workers.len() {
+            if self.workers[at].is_consumer {
+                let pending = self.read(world, &format!("XREADGROUP GROUP g c{at} STREAMS log 0"))?;
+                let (seen, is_present) =
+                    (self.jobs_of(&self.workers[at]), self.is_present(&self.workers[at]));
+                let is_right = if is_present { pending == seen } else { pending.starts_with(&seen) };
+                ensure!(
+                    is_right,
+                    StrictSerializability,
+                    "c{at} has got {seen:?}, and {pending:?} are pending"
+                );
+                is_awaited |= is_present;
+                given.extend(pending);
+            }
+        }
+        let is_once = log
+            .get(..given.len())
+            .is_some_and(|first| BTreeSet::from_iter(first) == BTreeSet::from_iter(&given));
+        ensure!(is_once, StrictSerializability, "the group has given {given:?} of {log:?}");
+        ensure!(
+            given.len() == log.len() || !is_awaited,
+            Liveness,
+            "a consumer waits while there are new entries"
+        );
+        Ok(())
+    }
+
     fn audit(&mut self, world: &mut World) -> CheckResult {
         let log = self.read(world, "XRANGE log - +")?;
+        self.audit_group(world, &log)?;
         let mut found = Vec::new();
         for list in LISTS {
             let left = self.read(world, &format!("LRANGE {list} 0 -1"))?;
@@ -184,7 +223,7 @@ impl Queues {
             );
             found.extend(left);
         }
-        for worker @ Worker { connection, .. } in &self.workers {
+        for worker @ Worker { connection, .. } in self.workers.iter().filter(|worker| !worker.is_consumer) {
             let jobs = self.jobs_of(worker);
             if worker.reads_stream {
                 ensure!(

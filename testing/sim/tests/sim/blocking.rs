@@ -215,3 +215,54 @@ fn a_node_that_is_cut_off_lets_its_waiters_go() -> TestResult {
     stage.expect(worker, &[])?;
     ensure(stage.sessions.has_ended(worker), "it is still connected")
 }
+
+impl Stage {
+    /// The consumers of a new group of the stream `b`, which wait at these nodes.
+    fn consumers<const N: usize>(&mut self, group: &str, nodes: [&str; N]) -> TestResult<Vec<Connection>> {
+        self.send("s1c", &format!("XGROUP CREATE b {group} $ MKSTREAM"))?;
+        let wait =
+            |node| self.send(node, &format!("XREADGROUP GROUP {group} {node} COUNT 1 BLOCK 0 STREAMS b >"));
+        nodes.into_iter().map(wait).collect()
+    }
+
+    fn expect_entry(&self, consumer: Connection, key: &str, ms: u8) -> TestResult {
+        self.expect(consumer, &[&format!("*1 *2 $1 {key} *1 *2 $3 {ms}-0 *2 $1 f $1 v")])
+    }
+}
+
+#[test]
+fn an_entry_wakes_the_oldest_consumer_of_each_group() -> TestResult {
+    let mut stage = Stage::new()?;
+    let (first, second) = (stage.consumers("g", ["s2b", "s0a"])?, stage.consumers("h", ["s1b"])?);
+    stage.send("s1c", "XADD b 1 f v")?;
+    stage.expect_entry(first[0], "b", 1)?;
+    stage.expect_entry(second[0], "b", 1)?;
+    stage.expect(first[1], &[])?;
+    stage.send("s1c", "XGROUP SETID b g 0")?;
+    stage.expect_entry(first[1], "b", 1)
+}
+
+#[test]
+fn the_end_of_a_group_ends_the_waits_of_its_consumers() -> TestResult {
+    for end in ["XGROUP DESTROY b g", "DEL b", "RENAME b a", "PEXPIRE b 1", "FLUSHALL"] {
+        let mut stage = Stage::new()?;
+        let consumers = stage.consumers("g", ["s2b", "s0a"])?;
+        stage.send("s1c", end)?;
+        stage.run(500)?;
+        let error = "-NOGROUP No such key 'b' or consumer group 'g' in XREADGROUP with GROUP option";
+        consumers.into_iter().try_for_each(|consumer| stage.expect(consumer, &[error]))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_consumer_follows_its_group_to_another_shard() -> TestResult {
+    let mut stage = Stage::new()?;
+    let consumers = stage.consumers("g", ["s2b", "s0a"])?;
+    stage.send("s1c", "XADD b 1 f v")?;
+    stage.move_key()?;
+    stage.send("s1c", "XADD b 2 f v")?;
+    stage.expect_entry(consumers[1], "b", 2)?;
+    let acknowledged = stage.send("s1c", "XACK b g 1 2")?;
+    stage.expect(acknowledged, &[":2"])
+}

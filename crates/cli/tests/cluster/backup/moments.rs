@@ -30,7 +30,9 @@ fn write_every_type(cluster: &Cluster, from: u32) {
     ];
     let entries = (from + 1..from + 200).map(|n| format!("XADD stream {n}-1 seat {n:050}"));
     let large = (0..5).map(|n| format!("RPUSH large {}", n.to_string().repeat(1_000_000)));
-    for write in writes.into_iter().chain(entries).chain(large) {
+    let group =
+        [format!("XGROUP CREATE stream g{from} 0"), format!("XREADGROUP GROUP g{from} ada STREAMS stream >")];
+    for write in writes.into_iter().chain(entries).chain(group).chain(large) {
         assert!(!cluster.ask("s0a", &[write]).is_error(""));
     }
 }
@@ -86,6 +88,7 @@ fn every_type_comes_back_from_a_restore_and_from_an_export() {
         "ZRANGE sorted 0 -1 WITHSCORES",
         "LRANGE list 0 -1",
         "XRANGE stream - +",
+        "XINFO STREAM stream FULL COUNT 0",
         "DBSIZE",
     ] {
         assert_eq!(restored.ask("s2a", &[read]), cluster.ask("s0a", &[read]), "{read}");

@@ -21,7 +21,9 @@ const COMMANDS: &str = "SET S V, SET S V NX, SET S V XX KEEPTTL, SET S V PX T, M
     ZREMRANGEBYSCORE Z (1 2.5, ZUNIONSTORE Z 2 Z Z, ZADD lex 0 M 0 M, ZREMRANGEBYLEX lex (m1 [m3, \
     RPUSH L M V M M, LPUSH L V M, LPUSHX L M, LPOP L, RPOP L 2, LSET L I V, LINSERT L AFTER M V, LREM L I M, LTRIM L 1 -2, LMOVE L L LEFT RIGHT, \
     XADD X * M V, XADD X * M V, XADD X MAXLEN ~ 20 * M V, XADD X NOMKSTREAM MAXLEN 30 * M V, XTRIM X MAXLEN N, COPY X X REPLACE, \
-    XADD numbered 1-* M V, XDEL numbered D D, XSETID X 9999999999999-0";
+    XADD numbered 1-* M V, XDEL numbered D D, XSETID X 9999999999999-0, \
+    XADD jobs 1-* M V, XGROUP CREATE J G 0 MKSTREAM, XREADGROUP GROUP G M COUNT 3 STREAMS J >, XREADGROUP GROUP G M STREAMS J 0, \
+    XACK J G D D D, XCLAIM J G M 0 D D FORCE, XAUTOCLAIM J G M N D COUNT 4, XGROUP Q, COPY jobs copied REPLACE";
 
 /// The transfers between these keep their sum at 0.
 const ACCOUNTS: u8 = 8;
@@ -38,6 +40,11 @@ fn word(word: &str, rng: &mut Rng) -> String {
         "I" => rng.i8(-5..12).to_string(),
         "F" => rng.choice(["1", "2", "2.5", "-0.1", "1e300", "inf", "-inf"]).unwrap().to_owned(),
         "T" => rng.choice(["5", "100", "9000000"]).unwrap().to_owned(),
+        "J" => rng.choice(["jobs", "jobs", "copied"]).unwrap().to_owned(),
+        "G" => format!("g{}", rng.u8(..2)),
+        "Q" => {
+            rng.choice(["DESTROY jobs g0", "SETID jobs g1 1-9", "DELCONSUMER jobs g1 m1"]).unwrap().to_owned()
+        }
         "D" => format!("1-{}", rng.u8(..)),
         word => word.to_owned(),
     }
@@ -127,6 +134,18 @@ impl Copy {
     }
 }
 
+/// The feed does not say when a consumer was last seen.
+fn hide_seen_times(items: &mut [Reply]) {
+    if matches!(items.get(2), Some(Reply::Text(name)) if name == "seen-time") {
+        items[3] = Reply::Null;
+    }
+    for item in items {
+        if let Reply::Array(inner) = item {
+            hide_seen_times(inner);
+        }
+    }
+}
+
 fn contents(cluster: &Cluster) -> BTreeMap<String, Vec<Reply>> {
     let ask = |command: String| cluster.ask("s0a", &[command]);
     let read = |key: Reply| {
@@ -140,7 +159,8 @@ fn contents(cluster: &Cluster) -> BTreeMap<String, Vec<Reply>> {
             "list" => format!("LRANGE {key} 0 -1"),
             _ => format!("XRANGE {key} - +"),
         })];
-        if let Reply::Array(info) = ask(format!("XINFO STREAM {key}")) {
+        if let Reply::Array(mut info) = ask(format!("XINFO STREAM {key} FULL COUNT 0")) {
+            hide_seen_times(&mut info);
             let is_layout =
                 |pair: &[Reply]| matches!(&pair[0], Reply::Text(name) if name.starts_with("radix"));
             value.extend(info.chunks(2).filter(|pair| !is_layout(pair)).flatten().cloned());

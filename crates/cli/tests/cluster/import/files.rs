@@ -65,9 +65,7 @@ fn keys_and_elements_of_the_largest_sizes_are_imported() {
 fn what_skein_cannot_hold_is_named_before_anything_is_written() {
     let (cluster, rdb) = (Cluster::start(1), fixture("redis-8.8-foreign"));
     let skips = ["--skip", "consumer-groups,modules,other-types,field-lifetimes,functions,too-large"];
-    for name in
-        [r#""stream""#, "test___dt", "array", "fields:small", "name=library", "large:element", "kkkk", "--db"]
-    {
+    for name in ["test___dt", "array", "fields:small", "name=library", "large:element", "kkkk", "--db"] {
         fails_saying(&mut import(&cluster, &rdb), name);
     }
     fails_saying(import(&cluster, &rdb).args(skips), r#"database 3, with 1 key: "elsewhere""#);

@@ -23,6 +23,14 @@ const FILL: &str = "for i = 1, 300 do
         redis.call('HSET', 'hash:' .. i % 50, 'f' .. i, string.rep('v', i))
         redis.call('XADD', 'stream:' .. i % 50, i .. '-' .. 300 - i, 'f' .. i % 4, string.rep('v', i), 'n', i)
     end
+    for i = 1, 2 do
+        redis.call('XGROUP', 'CREATE', 'stream:' .. i, 'mail', 0)
+        redis.call('XGROUP', 'CREATE', 'stream:' .. i, 'idle', '$')
+        redis.call('XGROUP', 'CREATECONSUMER', 'stream:' .. i, 'idle', 'cy')
+        redis.call('XREADGROUP', 'GROUP', 'mail', 'bob', 'COUNT', 4, 'STREAMS', 'stream:' .. i, '>')
+        redis.call('XAUTOCLAIM', 'stream:' .. i, 'mail', 'ann', 0, 40, 'COUNT', 2)
+    end
+    redis.call('XGROUP', 'CREATE', 'stream', 'mail', 0, 'MKSTREAM')
     redis.call('XDEL', 'stream:1', '51-249', '251-49')
     redis.call('XTRIM', 'stream:2', 'MAXLEN', 0)
     redis.call('XADD', 'stream:3', '18446744073709551615-18446744073709551615', 'f', string.rep('v', 16378))
@@ -34,6 +42,7 @@ const FILL: &str = "for i = 1, 300 do
         redis.call('ZADD', 'zset', i * 7919 % 1000 / 3, 'm' .. i)
         redis.call('HSET', 'hash', 'f' .. i, i)
         redis.call('XADD', 'stream', '*', 'f', i)
+        if i % 4 == 0 then redis.call('XREADGROUP', 'GROUP', 'mail', 'c' .. i % 3, 'COUNT', 2, 'STREAMS', 'stream', '>') end
     end
     for i, key in ipairs({'string:1', 'list:1', 'set:1', 'zset:1', 'hash:1', 'list', 'hash'}) do
         redis.call('EXPIREAT', key, 4102444830 + 60 * i)
@@ -68,8 +77,24 @@ fn words(reply: Reply) -> Vec<String> {
         Reply::Text(word) | Reply::Status(word) => vec![word],
         Reply::Integer(number) => vec![number.to_string()],
         Reply::Array(items) => items.into_iter().flat_map(words).collect(),
+        Reply::Null => vec!["null".into()],
         other => panic!("{other:?}"),
     }
+}
+
+/// Leaves out the times of deliveries, which a server that is read key by key tells only as ages.
+fn stream_words(ask: &mut impl FnMut(String) -> Vec<String>, key: &str) -> Vec<String> {
+    let is_recent =
+        |word: &String| word.parse().is_ok_and(|ms| skein_check::unix_ms().abs_diff(ms) < 3_600_000);
+    let info =
+        ask(format!("XINFO STREAM {key} FULL")).into_iter().skip_while(|word| word != "last-generated-id");
+    let mut all = Vec::from_iter(info.filter(|word| !is_recent(word)));
+    let groups = all.windows(2).filter(|pair| pair[1] == "last-delivered-id").map(|pair| pair[0].clone());
+    for group in Vec::from_iter(groups) {
+        let pending = ask(format!("XPENDING {key} {group} - + 999999"));
+        all.extend(pending.chunks(4).map(|row| format!("{} {} {}", row[0], row[1], row[3])));
+    }
+    [all, ask(format!("XRANGE {key} - +"))].concat()
 }
 
 /// For each key its type, the minute of its deadline, and its elements.
@@ -85,10 +110,7 @@ fn contents(mut connection: Connection) -> Contents {
             "string" => ask(format!("GET {key}")),
             "list" => ask(format!("LRANGE {key} 0 -1")),
             "set" => ask(format!("SMEMBERS {key}")),
-            "stream" => {
-                let info = ask(format!("XINFO STREAM {key} FULL COUNT 0"));
-                info.into_iter().skip_while(|word| word != "last-generated-id").collect()
-            }
+            "stream" => stream_words(&mut ask, &key),
             "zset" => ask(format!("ZRANGE {key} 0 -1 WITHSCORES")).chunks(2).map(score).collect(),
             _ => ask(format!("HGETALL {key}")).chunks(2).map(|pair| pair.join(" ")).collect(),
         };

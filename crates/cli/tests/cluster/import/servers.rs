@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use skein_cluster::{Authority, Credentials, Spec};
 
+use skein_cluster::resp::Reply;
+
 use super::{Contents, ask, assert_has, contents, filled_redis, import, words};
 use crate::harness::{Cluster, SKEIN, eventually, fails_saying, ok, printed, succeeds, text};
 use crate::redis::Redis;
@@ -45,8 +47,9 @@ fn a_redis_is_copied_with_or_without_a_snapshot() {
         assert_eq!(said.contains("key by key"), options == NO_SYNC);
         assert_has(cluster.connect("s0a"), &source);
         let mut second = import(&cluster, format!("redis://default:p%40ss@{address}/2"));
-        fails_saying(&mut second, r#"consumer groups, in 1 key: "jobs""#);
-        succeeds(second.args(["--skip", "consumer-groups"]));
+        let said = succeeds(second.args(["--skip", "consumer-groups"]));
+        assert!(said.contains(r#"Skipped consumer groups, in 1 key: "jobs""#), "{said}");
+        assert_eq!(cluster.ask("s0a", &["XINFO GROUPS jobs"]), Reply::Array(Vec::new()));
         assert_eq!(cluster.ask("s0a", &["GET other"]), text(2));
     }
 }

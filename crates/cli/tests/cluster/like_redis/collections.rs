@@ -141,6 +141,7 @@ fn essence(command: &[String], mut reply: Frame) -> Frame {
             *items = BTreeSet::from_iter(items.chunks(2)).into_iter().flatten().cloned().collect()
         }
         ("XINFO", Frame::Aggregate(_, info)) => hide_layout(info),
+        ("XPENDING", Frame::Aggregate(_, entries)) => round_times(entries),
         ("TTL", Frame::Simple(':', left)) if !left.starts_with('-') => {
             *left = ((left.parse::<i64>().unwrap() + GRAIN_S / 2) / GRAIN_S).to_string();
         }
@@ -149,11 +150,31 @@ fn essence(command: &[String], mut reply: Frame) -> Frame {
     reply
 }
 
-/// Leaves out of `XINFO STREAM` the two figures that depend on how a server stores a stream.
+/// Leaves out of `XINFO` the two figures that depend on how a server stores a stream.
 fn hide_layout(info: &mut [Frame]) {
     for pair in info.chunks_mut(2) {
         if matches!(&pair[0], Frame::Simple(_, name) if name.starts_with("radix-tree-")) {
             pair[1] = Frame::Null(':');
+        }
+    }
+    round_times(info);
+}
+
+/// Turns the times of consumers and of pending entries into their ages, in [`GRAIN_S`].
+fn round_times(items: &mut [Frame]) {
+    let time = match items {
+        [_, _, Frame::Simple(_, name), time, ..] if name == "seen-time" => Some(time),
+        [.., Frame::Simple(_, name), time] if name == "idle" => Some(time),
+        [Frame::Simple('$', _), .., time @ Frame::Simple(':', _), Frame::Simple(':', _)] => Some(time),
+        _ => None,
+    };
+    if let Some(Frame::Simple(_, time)) = time {
+        let (ms, now_ms) = (time.parse::<i64>().unwrap(), skein_check::unix_ms() as i64);
+        *time = ((ms.min(now_ms - ms) / 1_000 + GRAIN_S / 2) / GRAIN_S).to_string();
+    }
+    for item in items {
+        if let Frame::Aggregate(_, inner) = item {
+            round_times(inner);
         }
     }
 }

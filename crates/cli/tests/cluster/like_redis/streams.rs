@@ -44,7 +44,7 @@ const MISTAKES: &str = "XADD none 0-0 f v, XADD none 0 f v, XADD none x f v, XAD
     XINFO GROUPS none x, COMMAND GETKEYS XREAD COUNT 1 STREAMS a b 0 0, COMMAND GETKEYS XINFO STREAM a, COMMAND GETKEYS XADD a * f v";
 
 impl Dealer {
-    fn stream_command(&mut self, templates: &str, round: u64) -> String {
+    pub(super) fn stream_command(&mut self, templates: &str, round: u64) -> String {
         let template = self.pick(templates);
         let mut pieces = template.split('$');
         let mut filled = pieces.next().unwrap().to_owned();
@@ -65,6 +65,15 @@ impl Dealer {
             "LEN" => return self.rng.u32(..200).to_string(),
             "X" if self.rng.u8(..25) == 0 => "t, u",
             "X" => "x1, x2, {h}v",
+            "G" => "g, g, g, h",
+            "WHO" => "ann, bob, cy",
+            "IDLE" => "0, 0, -1, 150000000, 250000000",
+            "CLAIM" => {
+                "FORCE, justid, IDLE 100000000, IDLE 300000000, IDLE -5, TIME 99999999999999, RETRYCOUNT $N, LASTID $ID, , "
+            }
+            "READ" => "COUNT $N, COUNT $N, COUNT 1 NOACK, ",
+            "FROM" => ">, >, >, 0, $ID",
+            "READS" => "ENTRIESREAD $LEN, ENTRIESREAD -1, , ",
             "ID" => "$OLD, $OLD-0, $OLD-1, $OLD-$N",
             "BOUND" => "$ID, $ID, ($ID, -, +",
             "AFTER" => "$ID, $ID, $NEW, 0, $",

@@ -9,8 +9,6 @@ use crate::{StreamId, View};
 
 /// Only a block of one entry is larger. Each append writes the tail, and each full block a path of the tree.
 const MAX_BLOCK_BYTES: usize = 1024;
-/// Dropping a block from the tree costs about as much as copying this many bytes of the others to a new tree.
-const DROP_COST_BYTES: u64 = 200;
 
 const _: () = assert!(Summary::BYTES <= PREFIX_BYTES);
 
@@ -163,18 +161,32 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
         Ok((rank, before))
     }
 
-    /// Removes the `count` oldest entries. Of their blocks it reads only the last.
-    pub(super) fn remove_oldest(&mut self, count: u64) -> Result<()> {
+    /// The number of entries after `id`, up to `limit`. It reads no large block.
+    pub(super) fn count_after(&mut self, id: StreamId, limit: u64) -> Result<u64> {
+        let Some(first) = id.next().filter(|_| id < self.state.counters.last_id) else { return Ok(0) };
+        let (rank, end) = (self.rank_of(first)?, self.tail_rank());
+        let (mut in_first, mut later) = (None, 0);
+        self.visit_sizes(rank..end, false, |size| {
+            later += if in_first.is_some() { size.entries } else { 0 };
+            in_first.get_or_insert(size.entries);
+            later < limit
+        })?;
+        later += if rank < end { self.state.tail.size().entries } else { 0 };
+        let in_first = match in_first {
+            Some(1) => 1,
+            _ => self.block(rank)?.entries().filter(|entry| entry.id > id).count() as u64,
+        };
+        Ok(limit.min(in_first + later))
+    }
+
+    /// Begins to remove the `count` oldest entries, and returns how many whole blocks must still be dropped. It reads none of those.
+    pub(super) fn cut_oldest(&mut self, count: u64) -> Result<u64> {
         let (rank, before) = self.locate(count)?;
         if let partly @ 1.. = count.saturating_sub(before.entries) {
             let old = self.block(rank)?;
             self.shrink_block(rank, &old, old.entries().skip(partly as usize).collect())?;
         }
         self.state.size = self.state.size - before;
-        match 0..rank {
-            dropped if dropped.is_empty() => Ok(()),
-            dropped if self.state.size.bytes > rank * DROP_COST_BYTES => self.tree.splice(dropped, []),
-            dropped => self.tree.remove_ranges(&[dropped]).map(drop),
-        }
+        Ok(rank)
     }
 }

@@ -1,11 +1,19 @@
 //! The operations on streams. A stream is a tree of [blocks](crate::layout::Block), which is searched by id.
 
 mod blocks;
+mod entries;
+mod group_op;
+mod groups;
 mod op;
 
 use std::ops::{ControlFlow, RangeInclusive};
 
 pub(super) use self::blocks::OpenStream;
+use self::entries::{entry_output, id_output};
+pub use self::group_op::{
+    ClaimOptions, Claimant, ConsumerContents, GroupAction, GroupContents, GroupOp, GroupStart, GroupsQuery,
+};
+pub(crate) use self::groups::GroupEvent;
 pub use self::op::{Keep, NewId, StreamContents, StreamOp, Trim};
 use super::open::{ArrayBuilder, Result};
 use crate::layout::{Block, Size};
@@ -16,20 +24,23 @@ use crate::{Blob, Output, StepError, StreamCounters, StreamId, View};
 const TRIM_BATCH: Size = Size { entries: 100, bytes: 4096 };
 /// The work that is charged for an append, which copies the tail.
 const APPEND_WORK_BYTES: u64 = 256;
-
-fn id_output(id: StreamId) -> Output {
-    Output::String(id.to_string().into())
-}
+/// Dropping a block from the tree costs about as much as copying this many bytes of the others to a new tree.
+const DROP_COST_BYTES: u64 = 200;
 
 impl<V: View> OpenStream<'_, '_, '_, V> {
-    pub fn step(&mut self, op: &StreamOp, exists: bool) -> Result<Output> {
+    /// `events` gets what it has done to a group.
+    pub fn step(&mut self, op: &StreamOp, exists: bool, events: &mut Vec<GroupEvent>) -> Result<Output> {
         Ok(match *op {
-            StreamOp::Info | StreamOp::SetCounters { .. } if !exists => return Err(StepError::NoSuchKey),
+            StreamOp::Info | StreamOp::Groups(_) | StreamOp::SetCounters { .. } if !exists => {
+                return Err(StepError::NoSuchKey);
+            }
             StreamOp::Add { creates: false, .. } if !exists => Output::Nil,
             StreamOp::Range { limit: 0, .. } if exists => Output::Nil,
             StreamOp::Length => Output::count(self.state.size.entries),
             StreamOp::LastId => id_output(self.state.counters.last_id),
-            StreamOp::Info => self.info(),
+            StreamOp::Info => self.info()?,
+            StreamOp::Group(ref op) => self.group_step(op, exists, events)?,
+            StreamOp::Groups(query) => self.groups(query)?,
             StreamOp::Range { first, last, reverse, limit } => self.range(first..=last, reverse, limit)?,
             StreamOp::Add { id, ref words, trim, .. } => {
                 let id = self.add(id, words)?;
@@ -51,16 +62,19 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
         self.append(contents.entries.iter().map(|(id, words)| Block::of(*id, words)))
     }
 
-    fn info(&self) -> Output {
+    fn info(&mut self) -> Result<Output> {
         let (counters, slots) = (self.state.counters, &self.tree.header.slots);
-        Output::Array(vec![
+        let mut figures = vec![
             Output::count(self.state.size.entries),
             Output::count(self.tail_rank() + u64::from(self.state.tail.bytes() > 0)),
             Output::count(1 + u64::from(slots.total.saturating_sub(slots.free))),
             id_output(counters.last_id),
             id_output(counters.max_deleted_id),
             Output::count(counters.entries_added),
-        ])
+        ];
+        let groups = self.tree.group_names()?.len() as u64;
+        figures.extend((groups > 0).then(|| Output::count(groups)));
+        Ok(Output::Array(figures))
     }
 
     fn range(&mut self, ids: RangeInclusive<StreamId>, reverse: bool, mut limit: u64) -> Result<Output> {
@@ -78,10 +92,7 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
                 entries.reverse();
             }
             for entry in entries.iter().filter(|entry| ids.contains(&entry.id)).take(limit as usize) {
-                let words = entry.words().ok_or_else(|| tree.inconsistent("an entry is malformed"))?;
-                tree.executor.charge((ELEMENT_OVERHEAD_BYTES * (words.len() + 2)) as u64)?;
-                let words = Output::Array(words.into_iter().map(Output::String).collect());
-                array.push(Output::Array(vec![id_output(entry.id), words]))?;
+                array.push(entry_output(tree, entry)?)?;
                 limit -= 1;
             }
             let is_last = |id| if reverse { id <= *ids.start() } else { id >= *ids.end() };
@@ -112,6 +123,20 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
             self.remove_oldest(count)?;
         }
         Ok(count)
+    }
+
+    fn remove_oldest(&mut self, count: u64) -> Result<()> {
+        let dropped = 0..self.cut_oldest(count)?;
+        match (dropped.end * DROP_COST_BYTES).checked_sub(self.state.size.bytes) {
+            _ if dropped.is_empty() => Ok(()),
+            Some(saved_bytes) if saved_bytes >= self.groups_copy_bytes()? => {
+                // This may build a new collection from the blocks that stay, and then from the groups.
+                let groups = self.group_contents()?;
+                self.tree.remove_ranges(&[dropped])?;
+                if self.tree.header.table.fields == 0 { self.fill_groups(&groups) } else { Ok(()) }
+            }
+            _ => self.tree.splice(dropped, []),
+        }
     }
 
     /// It rewrites each block once, however many of its entries go.
@@ -147,7 +172,7 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
         if last_id < old.max_deleted_id {
             return Err(StepError::LastIdBelowDeleted);
         }
-        if !self.step(&StreamOp::after(last_id, 1), true)?.items().is_empty() {
+        if !self.step(&StreamOp::after(last_id, 1), true, &mut Vec::new())?.items().is_empty() {
             return Err(StepError::LastIdBelowEntry);
         }
         if entries_added.is_some_and(|added| added < self.state.size.entries) {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::ELEMENT_OVERHEAD_BYTES;
-use crate::{Blob, Output, StepError, StreamCounters, StreamId};
+use crate::{Blob, GroupAction, GroupOp, GroupsQuery, Output, StepError, StreamCounters, StreamId};
 
 /// How far a [pinned](NewId::Pinned) time may be behind its shard's. It is longer than any run of a script.
 const MAX_PINNED_BEHIND_MS: u64 = 5_000;
@@ -59,6 +59,7 @@ pub enum StreamOp {
     /// Outputs the last id, which is `0-0` if the key is missing.
     LastId,
     /// Outputs an array of the numbers of entries, blocks and records, and then the three [`StreamCounters`]. The key must exist.
+    /// A stream with consumer groups adds their number.
     Info,
     /// Outputs an array of entries. Each is an array of its id and of an array of its names and values.
     Range {
@@ -95,21 +96,29 @@ pub enum StreamOp {
         /// It must not be below the number of entries.
         entries_added: Option<u64>,
     },
+    /// On one of its consumer groups.
+    Group(Box<GroupOp>),
+    /// Describes all its consumer groups. The key must exist.
+    Groups(GroupsQuery),
+}
+
+/// The Unix time of a step that a script may have pinned to its own, in a transaction that was logged with `unix_ms`.
+pub(super) fn trusted_ms(pinned_ms: Option<u64>, unix_ms: u64) -> u64 {
+    let trusted = unix_ms.saturating_sub(MAX_PINNED_BEHIND_MS)..=unix_ms.saturating_add(MAX_PINNED_AHEAD_MS);
+    pinned_ms.filter(|&ms| trusted.contains(&ms)).unwrap_or(unix_ms)
 }
 
 impl NewId {
     /// The id in a stream whose last one is `last`, for a transaction that was logged with this Unix time.
     pub(super) fn resolve(self, last: StreamId, unix_ms: u64) -> Result<StreamId, StepError> {
         let next = last.next().ok_or(StepError::StreamIdsExhausted)?;
-        let trusted =
-            unix_ms.saturating_sub(MAX_PINNED_BEHIND_MS)..=unix_ms.saturating_add(MAX_PINNED_AHEAD_MS);
         let first_of = |ms| StreamId { ms, sequence: 0 };
         let if_new = |id| if id > last { Ok(id) } else { Err(StepError::StreamIdNotNew) };
         let time_ms = match self {
             Self::Exact(id) => return if_new(id),
             Self::NextIn(ms) => return if_new(if ms == next.ms { next } else { first_of(ms) }),
-            Self::Pinned(ms) if trusted.contains(&ms) => ms,
-            Self::Auto | Self::Pinned(_) => unix_ms,
+            Self::Pinned(ms) => trusted_ms(Some(ms), unix_ms),
+            Self::Auto => unix_ms,
         };
         Ok(first_of(time_ms).max(next))
     }
@@ -130,6 +139,11 @@ impl StreamOp {
         Self::Range { first, last, reverse: false, limit }
     }
 
+    /// An action on the group with this name.
+    pub fn on_group(group: Blob, action: GroupAction) -> Self {
+        Self::Group(Box::new(GroupOp { group, action, pinned_ms: None }))
+    }
+
     /// What an entry with these names and values counts for, toward
     /// [`MAX_STREAM_ENTRY_BYTES`](crate::limits::MAX_STREAM_ENTRY_BYTES) and the size of its transaction.
     pub fn entry_bytes(words: &[Blob]) -> usize {
@@ -137,7 +151,13 @@ impl StreamOp {
     }
 
     pub(crate) fn writes(&self) -> bool {
-        !matches!(self, Self::Length | Self::LastId | Self::Info | Self::Range { .. })
+        match self {
+            Self::Group(op) => op.writes(),
+            _ => !matches!(
+                self,
+                Self::Length | Self::LastId | Self::Info | Self::Range { .. } | Self::Groups(_)
+            ),
+        }
     }
 
     pub(crate) fn payload_bytes(&self) -> usize {
@@ -145,23 +165,33 @@ impl StreamOp {
             Self::Add { words, .. } => Self::entry_bytes(words),
             Self::Delete(ids) => ELEMENT_OVERHEAD_BYTES * ids.len(),
             Self::Length | Self::LastId | Self::Info | Self::Range { .. } => 0,
-            Self::Trim(_) | Self::SetCounters { .. } => 0,
+            Self::Trim(_) | Self::SetCounters { .. } | Self::Groups(_) => 0,
+            Self::Group(op) => op.payload_bytes(),
         }
     }
 
-    /// Makes an automatic id count from this Unix time, and not from the transaction's.
+    /// Makes an automatic id or an idle time count from this Unix time, and not from the transaction's.
     pub(crate) fn pin(&mut self, unix_ms: u64) {
         if let Self::Add { id: id @ NewId::Auto, .. } = self {
             *id = NewId::Pinned(unix_ms);
+        } else if let Self::Group(op) = self {
+            op.pinned_ms.get_or_insert(unix_ms);
         }
     }
 }
 
 impl StreamContents {
+    /// Whether an output of [`StreamOp::Info`] shows consumer groups.
+    pub fn has_groups(info: &Output) -> bool {
+        matches!(info.items(), [_, _, _, _, _, _, _groups])
+    }
+
     /// From the outputs of [`StreamOp::Info`] and [`StreamOp::ALL`].
     pub fn from_outputs(info: &Output, all: &Output) -> Option<Self> {
         let id = |output: &Output| StreamId::parse(output.string()?, 0);
-        let [.., last_id, max_deleted_id, Output::Integer(added)] = info.items() else { return None };
+        let [_, _, _, last_id, max_deleted_id, Output::Integer(added), ..] = info.items() else {
+            return None;
+        };
         let counters = StreamCounters {
             last_id: id(last_id)?,
             max_deleted_id: id(max_deleted_id)?,

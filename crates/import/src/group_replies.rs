@@ -1,0 +1,71 @@
+//! Asks a server about a stream's consumer groups. Its replies have idle times, which become Unix times by the clock's `now_ms`.
+
+use anyhow::{Result, bail};
+use skein_client::{Command, Reply};
+use skein_data::{Blob, GroupPosition, PendingEntry, StreamId};
+use skein_rdb::GroupPart;
+
+use crate::replies::{field, integer, items, stream_id, string};
+
+/// What `XINFO GROUPS` says of a group.
+pub(crate) struct GroupInfo {
+    pub name: Blob,
+    pub position: GroupPosition,
+    /// The number of its consumers and its pending entries together.
+    pub size: i64,
+}
+
+pub(crate) fn ask_groups(key: &[u8]) -> Command {
+    Command::new("XINFO").arg("GROUPS").key(key)
+}
+
+pub(crate) fn ask_consumers(key: &[u8], group: &[u8]) -> Command {
+    Command::new("XINFO").arg("CONSUMERS").key(key).arg(group)
+}
+
+pub(crate) fn ask_pending([key, group, consumer]: [&[u8]; 3], first: StreamId, count: i64) -> Command {
+    Command::new("XPENDING").key(key).arg(group).arg(first.to_string()).arg("+").integer(count).arg(consumer)
+}
+
+fn each_map<T>(
+    reply: Reply,
+    read: impl Fn(Blob, &dyn Fn(&'static str) -> Reply) -> Result<T>,
+) -> Result<Vec<T>> {
+    let read = |map| {
+        let map = items(map)?;
+        let get = |name| field(&map, name).unwrap_or(Reply::Nil);
+        read(Blob::new(&string(get("name"))?), &get)
+    };
+    items(reply)?.into_iter().map(read).collect()
+}
+
+pub(crate) fn groups(reply: Reply) -> Result<Vec<GroupInfo>> {
+    each_map(reply, |name, get| {
+        let entries_read = integer(get("entries-read")).ok().and_then(|count| count.try_into().ok());
+        let position = GroupPosition { last_id: stream_id(get("last-delivered-id"))?, entries_read };
+        Ok(GroupInfo {
+            name,
+            position,
+            size: integer(get("consumers"))?.saturating_add(integer(get("pending"))?),
+        })
+    })
+}
+
+fn unix_ms(now_ms: i64, idle: Reply) -> Result<u64> {
+    Ok(now_ms.saturating_sub(integer(idle)?).max(0) as u64)
+}
+
+/// Each one's name, and when it was seen.
+pub(crate) fn consumers(reply: Reply, now_ms: i64) -> Result<Vec<(Blob, u64)>> {
+    each_map(reply, |name, get| Ok((name, unix_ms(now_ms, get("idle"))?)))
+}
+
+/// Reads an item of the reply to `XPENDING`.
+pub(crate) fn pending_entry(reply: Reply, now_ms: i64) -> Result<(StreamId, GroupPart)> {
+    let Ok([id, consumer, idle, deliveries]) = <[_; 4]>::try_from(items(reply)?) else {
+        bail!("a pending entry is malformed")
+    };
+    let (id, deliveries) = (stream_id(id)?, integer(deliveries)?.max(0) as u64);
+    let entry = PendingEntry { id, delivered_ms: unix_ms(now_ms, idle)?, deliveries };
+    Ok((id, GroupPart::Pending(Blob::new(&string(consumer)?), entry)))
+}

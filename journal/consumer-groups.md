@@ -1,0 +1,63 @@
+# Consumer groups
+
+## The problem
+
+[Streams](streams.md) had no groups, so a worker had to keep its own last id, and `skein import` stopped at any Redis that used them. Three things made them hard. A group whose workers forget `XACK`
+gathers millions of pending entries, and must still be cheap to use and possible to destroy. Idle times must be the same on every replica, and in a script's rerun. And a stream without groups had
+to keep its bytes and its costs, because groups are the first format that a rolling upgrade turns on.
+
+## The layout
+
+| Option | Verdict |
+| --- | --- |
+| Pending entries as fields of the hash table | Not built. `XPENDING` and `XAUTOCLAIM` need them in order |
+| One element of a tree for each | Not built. By the meter's own figures, destroying a group of a million would cost over twice the limit, so it would need a collector of garbage |
+| Marks in the stream's own blocks | Not built. A pending entry outlives its entry, and a consumer's history would read everybody's |
+| **Runs of up to 192 entries as the elements of a tree for each group** | Chosen. An entry takes about 5 bytes, and a read of 100 rewrites one or two runs of each list |
+
+Each entry is in two lists of that tree, the group's and its consumer's. A run of up to about 20 lies in its node, so workers that keep up change one node. Groups and consumers are fields of the
+stream's hash table. All these are pages of the key, so moves, backups, repair, `DEL` and expiry needed no change.
+
+Bytes of cost, with two consumers that take 50 in turn (`one_entry_is_cheap_among_many_pending_and_all_can_be_dropped_at_once`). The limit is 33.5 million.
+
+| Pending entries | 10,000 | 1,000,000 |
+| --- | --- | --- |
+| `XREADGROUP` of 10 | 16,923 | 36,794 |
+| `XREADGROUP` of its own 10 | 30,264 | 42,200 |
+| `XACK` | 22,850 | 32,722 |
+| `XCLAIM` | 39,349 | 54,052 |
+| `XAUTOCLAIM` of 10 | 39,893 | 55,364 |
+| `XPENDING` | 11,548 | 17,765 |
+| `XPENDING` of a consumer's 10 | 7,921 | 9,258 |
+| `XINFO GROUPS` | 1,741 | 1,269 |
+| `XPENDING IDLE` that finds none | 108,901 | 10,618,901 |
+| `XGROUP DELCONSUMER` | 252,340 | 24,340,909 |
+| `XGROUP DESTROY` | 55,891 | 4,906,879 |
+| `XTRIM MAXLEN 0` | 124,874 | 11,161,881 |
+
+## The level
+
+`StreamOp::Info` outputs one more item only if the stream has groups. `COPY`, `RENAME` and `DUMP` ask for groups only after they have seen that. Going by the node's own level would have lost data: a node
+that learned of the level a moment late would have renamed a stream without its groups.
+
+## Time
+
+A delivery gets the Unix time that is logged with its proposal, as an id does, and a script pins its own in the same way. A [date](dating.md) would cost three message delays across shards. Without one, an entry looks
+idle early by as long as its read waited for locks, or by up to 5 s after a slow script.
+
+## Waking
+
+A waiter names its group, and the leader counts the entries that are new to that, from the blocks' summaries. It wakes that many, as for [a list](blocking.md), or all if the group is gone.
+Waiting for an id, as `XREAD` does, needed no new message. But it would wake every consumer for each entry, each into a logged write, and would miss `XGROUP SETID` and `DESTROY`.
+
+## Importing
+
+Redis's append-only file rebuilds a group with `XCLAIM … FORCE`, which drops pending entries that the stream has lost. The feed does the same, since its commands must suit any Redis. Adding and deleting
+a stand-in would show its readers entries that never were. An import must find exactly its source when it is run again, so it has a subcommand of its own, `XGROUP RESTORE`.
+
+## What is not solved
+
+- After each write to a stream, the leader looks up every group that has a sleeping consumer.
+- The names of a stream's groups are one field. So they may have 1 MiB together, and `XGROUP CREATE` rewrites them all.
+- A trim that drops millions of entries copies the groups, and can be too expensive if those have hundreds of thousands of pending entries. Smaller trims work.
+- Replies are those of Redis 7.0. So `XINFO CONSUMERS` lacks `inactive`, and a read that finds nothing creates no consumer and writes nothing.
