@@ -41,6 +41,10 @@ use pool::Pool;
 const DRAIN: Duration = Duration::from_secs(if cfg!(test) { 10 } else { 60 });
 /// Requests a second that keep one driver less than half busy, so that it soon catches up after a hiccup.
 const DRIVER_REQUESTS_PER_S: usize = 40_000;
+/// Sending a packet and receiving its answer cost a driver as much as this many requests.
+const PACKET_WEIGHT: usize = 2;
+/// About the most packets that go to one shard: one for each tick of the timer, and one for each packet of replies.
+const LINK_PACKETS_PER_S: usize = 2_000;
 /// A pool begins with a connection for each booking that comes in this time.
 const POOLED_S: f64 = 0.04;
 
@@ -105,9 +109,11 @@ fn driver_count(railway: &Railway, worker: Worker) -> usize {
         Traffic::Surge => 4,
         _ => 2,
     };
+    let requests = plan.rate as usize * requests;
     // Without ASYNC every request has packets of its own.
-    let weight = if plan.style.is_plain() { 3 } else { 1 };
-    (plan.rate as usize * requests * weight).div_ceil(worker.count * DRIVER_REQUESTS_PER_S).min(cores())
+    let shared = usize::from(railway.shards()) * LINK_PACKETS_PER_S;
+    let packets = if plan.style.is_plain() { requests } else { requests.min(shared) };
+    (requests + PACKET_WEIGHT * packets).div_ceil(worker.count * DRIVER_REQUESTS_PER_S).min(cores())
 }
 
 /// What differs between Skein and the databases that it is compared with.
