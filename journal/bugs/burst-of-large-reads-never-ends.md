@@ -16,7 +16,7 @@ A reply is dropped while a copy is queued, as [a part is](burst-of-large-writes-
 
 ## Test
 
-`a_reply_is_not_sent_again_while_it_is_queued` and `a_reply_that_nobody_waits_for_is_dropped_unless_it_has_begun`, in `crates/server/src/net/peers/tests.rs`.
+`a_reply_is_not_sent_again_while_it_is_queued` and `a_reply_that_nobody_waits_for_is_dropped_unless_it_has_begun`, in `crates/server/src/net/peers/tests/mod.rs`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ silently, so that the peer is not suspected. `TCP_NOTSENT_LOWAT` keeps the kerne
 ## Test
 
 `a_part_is_not_sent_again_while_it_is_queued`, `the_blocks_for_a_recovering_replica_are_not_sent_again_while_they_are_queued`,
-`smaller_replies_do_not_pile_up_on_the_main_link` and `a_vote_for_another_timestamp_is_no_copy`, in `crates/server/src/net/peers/tests.rs`.
+`smaller_replies_do_not_pile_up_on_the_main_link` and `a_vote_for_another_timestamp_is_no_copy`, in `crates/server/src/net/peers/tests/mod.rs`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ while a large message passes between the two.
 ## Test
 
 `a_block_that_is_long_on_its_way_causes_no_election`, `a_node_that_exchanges_a_large_message_with_a_leader_does_not_depose_it` and `a_leader_that_dies_in_the_middle_of_a_block_is_replaced`, in `testing/sim/tests/sim/slow_links.rs`.
-`a_large_message_waits_for_the_bulk_link_unless_that_cannot_be_dialled` and `part_of_a_large_frame_is_reported_with_the_read_that_it_answers`, in `crates/server/src/net/peers/tests.rs`.
+`a_large_message_waits_for_the_bulk_link_unless_that_cannot_be_dialled` and `part_of_a_large_frame_is_reported_with_the_read_that_it_answers`, in `crates/server/src/net/peers/tests/mod.rs`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Each `Append` says whether the leader hears that follower, and a follower that i
 
 ## Test
 
-`a_link_falls_back_on_the_connection_that_the_peer_has_opened`, in `crates/server/src/net/peers/tests.rs`, and
+`a_link_falls_back_on_the_connection_that_the_peer_has_opened`, in `crates/server/src/net/peers/tests/mod.rs`, and
 `a_replica_that_hears_its_leader_but_is_not_heard_is_cut_off`, in `testing/sim/tests/sim/readiness.rs`, at both tolerances.
 
 ## Cost

@@ -18,7 +18,7 @@ does not fit is skipped, and its sender repeats it.
 
 ## Test
 
-`stalled_links_share_one_budget_and_hold_up_nothing_else` and `frames_that_arrive_at_once_share_one_budget`, in `crates/server/src/net/peers/tests.rs`.
+`stalled_links_share_one_budget_and_hold_up_nothing_else` and `frames_that_arrive_at_once_share_one_budget`, in `crates/server/src/net/peers/tests/mod.rs`.
 
 ## Cost
 

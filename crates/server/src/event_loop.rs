@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_data::SlotMap;
-use skein_disk::{Disk, DiskState, Prefetcher};
+use skein_disk::{Disk, DiskState};
 use skein_protocol::{
     Effect, Event, MoveError, MoveReport, NodeId, Origin, Prepared, Refusal, Replica, Status, Ticket, Waiting,
 };
@@ -13,8 +13,9 @@ use tokio::sync::oneshot;
 use crate::clock::{self, thread_cpu_us};
 use crate::error::Error;
 use crate::frontend::{Frontend, Frontends};
+use crate::loop_load::LoopLoad;
 use crate::net::connector::{Connector, Purpose};
-use crate::net::{LinkTask, PeerEvent, Peers};
+use crate::net::{LinkTask, Links, PeerEvent};
 use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::shutdown::Shutdown;
 use crate::stats::{LoopStats, Stats};
@@ -43,7 +44,6 @@ pub(crate) struct Handles {
     pub connector: Arc<Connector>,
     pub stats: Arc<Stats>,
     pub disk_state: Arc<DiskState>,
-    pub prefetcher: Prefetcher,
     pub batching_delay: Arc<BatchingDelay>,
     pub time_note: TimeNote,
     pub shutdown: Shutdown,
@@ -59,7 +59,8 @@ pub(crate) struct EventLoop {
     handles: Handles,
     replica: Replica,
     disk: Disk,
-    peers: Peers,
+    peers: Links,
+    load: LoopLoad,
     inboxes: Inboxes,
     /// Only if the node has no I/O threads.
     frontend: Option<Frontend>,
@@ -105,7 +106,10 @@ impl Worker for EventLoop {
 
     fn has_mail(&self) -> bool {
         let Inboxes { replica, links } = &self.inboxes;
-        replica.has_mail() || links.has_mail() || self.frontend.as_ref().is_some_and(Frontend::has_mail)
+        replica.has_mail()
+            || links.has_mail()
+            || self.peers.has_mail()
+            || self.frontend.as_ref().is_some_and(Frontend::has_mail)
     }
 }
 
@@ -114,7 +118,7 @@ impl EventLoop {
         handles: Handles,
         replica: Replica,
         disk: Disk,
-        peers: Peers,
+        peers: Links,
         inboxes: Inboxes,
         frontend: Option<Frontend>,
     ) -> Self {
@@ -127,6 +131,7 @@ impl EventLoop {
             replica,
             disk,
             peers,
+            load: LoopLoad::default(),
             inboxes,
             frontend,
             requests,
@@ -190,21 +195,18 @@ impl EventLoop {
             let cpu_us = thread_cpu_us();
             self.replica.handle_busy(cpu_us - self.cpu_read.1);
             self.cpu_read = (now_us, cpu_us);
+            if let Some(is_near_limit) = self.load.is_near_limit(now_us, cpu_us) {
+                // A node without I/O threads has been told that there are no cores to spare.
+                self.peers.set_lent(is_near_limit && self.replica.leads() && self.frontend.is_none());
+            }
         }
     }
 
     fn hear_peers(&mut self, events: &mio::Events, now_us: u64) {
-        let Self { replica, peers, inboxes, handles, .. } = self;
+        let Self { replica, peers, inboxes, .. } = self;
         inboxes.links.take().into_iter().for_each(|task| peers.run(task, now_us));
-        peers.on_ready(events);
-        let mut read_bytes = 0;
-        peers.receive(|peer, event| match event {
-            // A request whose keys are not in memory comes back later, as a disk event.
-            PeerEvent::Message(message) => {
-                if let Some(message) = handles.prefetcher.pass_message(peer, message, &mut read_bytes) {
-                    replica.handle_message(peer, message);
-                }
-            }
+        peers.receive(events, now_us, |peer, event| match event {
+            PeerEvent::Message(message) => replica.handle_message(peer, message),
             PeerEvent::Unsent(message) => replica.handle_unsent(peer, message),
             PeerEvent::Arriving(read) => replica.handle_arriving(peer, read),
             PeerEvent::Lost => replica.handle_peer_lost(peer),

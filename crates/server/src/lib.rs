@@ -35,6 +35,7 @@ mod http;
 mod interrupts;
 mod key_counts;
 mod levels;
+mod loop_load;
 mod membership;
 mod monitoring;
 mod net;

@@ -19,7 +19,14 @@ impl Replica {
         let inputs = || self.inbox.iter().take(BATCH);
         let requests =
             || inputs().filter_map(|input| if let Input::Submit(_, it) = input { Some(it) } else { None });
-        let parts = || requests().flat_map(|request| &request.parts);
+        let submitted = requests().flat_map(|request| &request.parts).map(|(shard, part)| (*shard, part));
+        // Another thread may have decoded these.
+        let received = inputs().filter_map(|input| match input {
+            Input::Message(_, Message::Request(Request::Part { part, .. })) => Some((self.cx.me.shard, part)),
+            _ => None,
+        });
+        let all: SmallVec<[_; 2 * BATCH]> = submitted.chain(received).collect();
+        let parts = || all.iter();
         parts().for_each(|(_, part)| warm_shared(part));
         self.warm_messages(
             inputs().filter_map(|input| if let Input::Message(_, it) = input { Some(it) } else { None }),

@@ -16,4 +16,4 @@ pub(crate) mod socket;
 pub(crate) mod tcp_state;
 
 pub(crate) use link_task::LinkTask;
-pub(crate) use peers::{PeerEvent, Peers};
+pub(crate) use peers::{Links, PeerEvent, Peers};

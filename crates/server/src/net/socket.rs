@@ -61,6 +61,11 @@ impl Socket {
         })
     }
 
+    pub fn move_to(&mut self, from: &mio::Registry, to: &mio::Registry, token: Token) -> io::Result<()> {
+        from.deregister(&mut self.stream)?;
+        to.register(&mut self.stream, token.into(), Interest::READABLE | Interest::WRITABLE)
+    }
+
     pub fn on_ready(&mut self, event: &mio::event::Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;

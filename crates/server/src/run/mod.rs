@@ -24,8 +24,8 @@ use crate::key_counts::KeyCounts;
 use crate::membership::Membership;
 use crate::monitoring::files::FileWatch;
 use crate::monitoring::{Observer, monitor};
-use crate::net::Peers;
 use crate::net::connector::Connector;
+use crate::net::{Links, Peers};
 use crate::replica_handle::ReplicaHandle;
 use crate::seals::Seals;
 use crate::security::Security;
@@ -261,12 +261,15 @@ fn start_threads(
         connector: connector.clone(),
         stats: stats.clone(),
         disk_state: host.state.clone(),
-        prefetcher,
         batching_delay: spawner.batching_delay.clone(),
         time_note,
         shutdown: shutdown.clone(),
     };
     let peers = Peers::new(connector.clone(), pollers.event_loop.registry()?);
+    // A request whose keys are not in memory comes back later, as a disk event.
+    let prefetch =
+        move |peer, message, read_bytes: &mut _| prefetcher.pass_message(peer, message, read_bytes);
+    let peers = Links::new(peers, Arc::new(prefetch), &pollers.event_loop, spawner.clone());
     // A frontend is left over only if there are no I/O threads.
     let event_loop = EventLoop::new(handles, replica, disk, peers, inboxes, frontends.next());
     workers.insert(0, (pollers.event_loop, Box::new(event_loop)));

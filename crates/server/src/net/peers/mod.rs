@@ -7,6 +7,7 @@
 //! requests do not wait behind them. They wait for it in a [queue](super::bulk). It is dialled when the first large message
 //! is sent. If that fails they take the main link, and its failure does not count as losing the peer.
 
+mod lending;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use skein_protocol::{Message, NodeId, TxnId};
 use skein_trust::Channel;
 use slab::Slab;
 
+pub(crate) use self::lending::Links;
 use super::bulk::{BACKLOG_BYTES, BulkQueues};
 use super::connector::{Connector, Purpose};
 use super::frame::{Deframer, Framer};
@@ -60,7 +62,7 @@ const REDIAL_US: u64 = 20_000;
 
 pub(crate) struct Peers {
     connector: Arc<Connector>,
-    registry: mio::Registry,
+    registry: Arc<mio::Registry>,
     links: Map<NodeId, Link>,
     bulk_links: Map<NodeId, BulkLink>,
     bulk_queues: BulkQueues,
@@ -122,7 +124,7 @@ impl Peers {
             delayed: DelayLine::new(connector.membership.config.delay),
             delayed_bulk: DelayLine::new(connector.membership.config.delay),
             connector,
-            registry,
+            registry: registry.into(),
             links: Map::default(),
             bulk_links: Map::default(),
             bulk_queues: BulkQueues::default(),

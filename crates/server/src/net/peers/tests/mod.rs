@@ -1,5 +1,7 @@
 //! One node's links on real sockets, with the test in the place of its replica, its peers and the clock.
 
+mod lending;
+
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
@@ -89,6 +91,20 @@ fn sequences(messages: &[Message]) -> Vec<u64> {
     messages.iter().filter_map(sequence).collect()
 }
 
+/// The far end takes in little unless it is read.
+fn connection() -> (Box<Channel>, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(128 << 10).unwrap();
+    let tcp = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let far = listener.accept().unwrap().0;
+    for end in [&tcp, &far] {
+        end.set_nonblocking(true).unwrap();
+        // Or its port would stay taken for a minute.
+        socket2::SockRef::from(end).set_linger(Some(Duration::ZERO)).unwrap();
+    }
+    (Box::new(Channel { tcp, cipher: None }), far)
+}
+
 impl Rig {
     fn new() -> Self {
         let shard = |n| {
@@ -110,18 +126,10 @@ impl Rig {
         Self { peers, poll, now_us: 0, events: Vec::new(), _runtime: runtime, _folder: folder }
     }
 
-    /// Gives the node a connection, and returns its other end. That takes in little unless it is read.
+    /// Gives the node a connection, and returns its other end.
     fn connect(&mut self, task: impl FnOnce(Box<Channel>) -> LinkTask) -> TcpStream {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        socket2::SockRef::from(&listener).set_recv_buffer_size(128 << 10).unwrap();
-        let tcp = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let far = listener.accept().unwrap().0;
-        for end in [&tcp, &far] {
-            end.set_nonblocking(true).unwrap();
-            // Or its port would stay taken for a minute.
-            socket2::SockRef::from(end).set_linger(Some(Duration::ZERO)).unwrap();
-        }
-        self.peers.run(task(Box::new(Channel { tcp, cipher: None })), self.now_us);
+        let (near, far) = connection();
+        self.peers.run(task(near), self.now_us);
         far
     }
 
