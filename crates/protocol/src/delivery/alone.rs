@@ -70,7 +70,8 @@ impl Scheduler {
         token_delay_ms: u64,
         env: &mut Env,
     ) -> Unannounced {
-        self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
+        let work_bytes = part.run_bytes(&applied) + part.logging_bytes(&applied.verdict);
+        self.throttle.charge_run(work_bytes, part, &applied, env.cx);
         let replies_bytes = part.reply_bytes(&applied) + part.others_replies_bytes();
         self.throttle.rest_after_writing(applied.written_bytes() + replies_bytes, env);
         let Applied { verdict, writes, cost, .. } = applied;

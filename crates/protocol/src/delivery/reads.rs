@@ -263,7 +263,7 @@ impl Scheduler {
             self.defer_read(id, part.clone(), env);
             return None;
         };
-        self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
+        self.throttle.charge_run(part.run_bytes(&run).max(part.handling_bytes()), part, &run, env.cx);
         let verdict = run.verdict;
         let bytes = verdict.size_bytes() as u64;
         env.cx.tracer.on_evaluated(id, None, env.cx.monotonic_us);

@@ -140,3 +140,29 @@ fn a_stream_of_cheap_reads_does_not_starve_large_requests() -> TestResult {
 fn nor_does_one_of_cheap_writes() -> TestResult {
     serves_large_requests_beside(|n| format!("set k{n}x0 {}", "v".repeat(3_000)))
 }
+
+/// Each append takes a turn of its own, and earns a pause of a millisecond for each 8,000 bytes of the value.
+#[test]
+fn only_short_pauses_are_skipped_and_only_while_no_cheap_request_is_about() -> TestResult {
+    for (value_bytes, cheap, pauses) in [
+        (20_000, None, false),
+        (20_000, Some("get y0"), true),
+        (20_000, Some("set y0 a"), true),
+        (20_000, Some("get x0"), true),
+        (80_000, None, true),
+    ] {
+        let mut settings = settings(1);
+        (settings.limits.expensive_bytes_per_us, settings.limits.block_bytes) = (16, 20_000);
+        let mut cluster = TestCluster::new(settings)?;
+        cluster.ask("s0a", &format!("set x0 {}", "v".repeat(value_bytes)))?;
+        cluster.ask("s0a", "get y0")?;
+        cluster.run(100 * DELAY_US)?;
+        cheap.map(|request| cluster.ask("s0a", request)).transpose()?;
+        let appends = (0..10).map(|_| cluster.ask("s0a", "append x0 a")).collect::<TestResult<Vec<_>>>()?;
+        cluster.run(200 * DELAY_US)?;
+        let last_us = cluster.committed_after_us(appends[9])?;
+        let is_right = if pauses { last_us > 20 * DELAY_US } else { last_us < 10 * DELAY_US };
+        ensure(is_right, (value_bytes, cheap, last_us))?;
+    }
+    Ok(())
+}

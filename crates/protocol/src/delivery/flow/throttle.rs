@@ -6,6 +6,9 @@
 //! the allowance is small. A request that needs more stops early without changing anything, and waits in a queue that
 //! cheap requests bypass. One that waits there too long is refused.
 //!
+//! A short pause is skipped while no request has lately been cheap or bulky, so loading a collection has an otherwise idle leader to
+//! itself. The first cheap request then waits for one short turn, and brings the pauses back.
+//!
 //! Cheap work alone is no backlog in the log or among the replies. A steady stream of it always has a round trip's worth
 //! under way, and would keep expensive work waiting for as long as it lasts.
 //!
@@ -16,15 +19,21 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Cost, Map};
+use skein_data::{Applied, Cost, Map};
 
 use super::{ExpiryDebt, PartCosts};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::delivery::{Env, Open, Scheduler};
-use crate::{Index, Mark, Request, TxnId};
+use crate::{Index, Mark, PreparedPart, Request, TxnId};
 
 /// Work may take this many times as long as its bytes suggest. The rest of a longer turn is put down to other things.
 const MAX_UNDERESTIMATE: u64 = 16;
+
+/// The longest pause that may be skipped. A longer turn would also hold up heartbeats, and this node's requests for other shards.
+const MAX_SKIPPED_PAUSE_US: u64 = 6_000;
+
+/// No pause is skipped for this long after a request that [needs them](Throttle::charge_run).
+const NEEDS_PAUSES_US: u64 = 50_000;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::delivery) struct Throttle {
@@ -42,6 +51,8 @@ pub(in crate::delivery) struct Throttle {
     /// When this turn began, on the host's monotonic clock.
     turn_began_us: u64,
     rest_until_us: u64,
+    /// No pause is skipped until then.
+    needs_pauses_until_us: u64,
     /// No later block of the log has any expensive work of an earlier turn.
     expensive_index: Index,
     /// No large vote or outcome is sent a second time before then.
@@ -77,6 +88,17 @@ impl Throttle {
     pub fn charge(&mut self, bytes: u64, cx: &Context) {
         let is_cheap = bytes <= cx.settings.limits.cheap_bytes;
         *if is_cheap { &mut self.cheap_bytes } else { &mut self.expensive_bytes } += bytes;
+    }
+
+    /// The same for a whole run of a part, which shows whether pauses are needed: it is cheap, or much of it is input and output.
+    /// Those are mostly paid for in later turns and on the links, where they would pile up.
+    pub fn charge_run(&mut self, bytes: u64, part: &PreparedPart, run: &Applied, cx: &Context) {
+        self.charge(bytes, cx);
+        let cheap_bytes = cx.settings.limits.cheap_bytes;
+        if bytes <= cheap_bytes || part.packed().len() as u64 + run.output_bytes > cheap_bytes.max(bytes / 4)
+        {
+            self.needs_pauses_until_us = cx.now_us + NEEDS_PAUSES_US;
+        }
     }
 
     /// Notes that the answer to a read was sent. Its bytes were charged for, but encoding it may make this turn long too.
@@ -198,6 +220,8 @@ impl Scheduler {
         let rest_us = took_us.clamp(work_us, MAX_UNDERESTIMATE * (work_us + answers_us));
         // The pause alone must not make the next request miss its deadline.
         let rest_us = rest_us.min(cx.timing.refuse_us / 8);
+        let is_needless = rest_us <= MAX_SKIPPED_PAUSE_US && cx.now_us >= throttle.needs_pauses_until_us;
+        let rest_us = if is_needless { 0 } else { rest_us };
         (throttle.rest_until_us, throttle.cheap_bytes) = (throttle.rest_until_us.max(cx.now_us + rest_us), 0);
     }
 
