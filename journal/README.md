@@ -74,6 +74,7 @@ A few words come up everywhere:
 - [Bursts on the busiest shard, and the core that takes the interrupts](interrupts.md)
 - [Packets, wake-ups and syncs](packets.md)
 - [Pacing](pacing.md)
+- [Reads in two delays, again](two-delay-reads.md)
 - [The fixed cost of a shard](cheap-rounds.md)
 - [Where a slow request waited](traces.md)
 - [The frozen job on 180 machines: passive leaders, and fewer restarts](passive-leaders.md)

@@ -1,5 +1,7 @@
 # A read in two delays, and why no rate holds at 5 ms
 
+Witnesses have since [come back](two-delay-reads.md).
+
 **Problem.** At 5 ms of delay no rate holds: the p99 was 61 at 2,000 a second. A cross-shard booking takes nine delays at best, and four of
 them are its read: to the leader, a [poll](polls.md) of a follower, and back. A lease would save the poll, at the price of trusting clocks.
 

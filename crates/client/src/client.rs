@@ -26,7 +26,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(256);
 /// Far more than a node takes, yet less than what makes it close the connection.
 const MAX_REQUEST_BYTES: usize = 8 * MAX_TRANSACTION_BYTES;
 
-/// A handle on a cluster. Clones share their connections: one to each shard that has been used.
+/// A handle on a cluster. Clones share their connections: one to each shard that has been used, and one to each follower of a shard
+/// that has been read.
 ///
 /// A write that may have reached the cluster is pursued until its outcome is known, however long the shard
 /// is down. To stop waiting, use [`commit_as`](Self::commit_as), drop the future, and
@@ -35,6 +36,7 @@ const MAX_REQUEST_BYTES: usize = 8 * MAX_TRANSACTION_BYTES;
 pub struct Client {
     shared: Arc<Shared>,
     retry_timeout: Duration,
+    has_witnesses: bool,
 }
 
 #[derive(Debug)]
@@ -78,13 +80,19 @@ impl Client {
         let random = || u128::from(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0));
         let name = random() << 64 | random();
         let shared = Shared { shards: ByShard::default(), map, name, tokens_made: AtomicU64::new(0) };
-        Self { shared: Arc::new(shared), retry_timeout: DEFAULT_RETRY_TIMEOUT }
+        Self { shared: Arc::new(shared), retry_timeout: DEFAULT_RETRY_TIMEOUT, has_witnesses: true }
     }
 
     /// A handle on the same connections that tries for `retry_timeout` before it gives [`Error::Refused`].
     #[must_use]
     pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), retry_timeout }
+        Self { retry_timeout, ..self.clone() }
+    }
+
+    /// A handle on the same connections whose reads the leaders confirm. They take a round trip longer, but need no connections to followers.
+    #[must_use]
+    pub fn without_witnesses(&self) -> Self {
+        Self { has_witnesses: false, ..self.clone() }
     }
 
     /// The cluster's map.
@@ -205,6 +213,7 @@ impl Client {
             return Reply::Error("ERR the request is too large".into());
         }
         let writes = token.inspect(|token| token.begin_call()).is_some();
+        let takes_witnesses = self.has_witnesses && !writes && shards.len() == 1;
         let spawn = || Route::spawn(self.map(), shards[0]);
         let route = self.shard(shards[0]).route.get_or_init(spawn);
         let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
@@ -212,7 +221,8 @@ impl Client {
         let mut in_doubt = false;
         let mut backoff = FIRST_BACKOFF;
         loop {
-            let response = route.send(Request { encoded: encoded.clone(), writes, deadline }).await;
+            let response =
+                route.send(Request { encoded: encoded.clone(), writes, takes_witnesses, deadline }).await;
             // Once a copy has been lost track of, only the token can say what happened: keep asking.
             in_doubt |= writes && response.resent;
             if encoding == ScriptEncoding::Digest && response.reply.is_no_script() {
@@ -236,7 +246,11 @@ impl Client {
                 // Another copy may have committed, or may yet. If it has, a resend gets its replies.
                 let mut outcome = Vec::new();
                 token.encode(b"OUTCOME", &mut outcome);
-                match route.send(Request { encoded: outcome.into(), writes, deadline }).await.reply {
+                match route
+                    .send(Request { encoded: outcome.into(), writes, takes_witnesses, deadline })
+                    .await
+                    .reply
+                {
                     Reply::Status(status) if status == "ABORTED" => return response.reply,
                     Reply::Error(text) if text.starts_with("EXPIRED ") => return Reply::Error(text),
                     _ => {}

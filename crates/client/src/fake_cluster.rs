@@ -45,6 +45,8 @@ impl Store {
 pub enum Response {
     /// Gives this answer.
     Answer(Answer),
+    /// Gives the first answer under this term if the client has witnesses, and otherwise the second.
+    Unconfirmed(u64, Answer, Answer),
     /// Says `REFUSED`.
     Refuse,
     /// Never answers this one.
@@ -60,6 +62,8 @@ pub enum Health {
     Leading(u64),
     /// It serves.
     Following,
+    /// It serves, and is a witness of this term.
+    Testifying(u64),
     /// It leads under ballot 1, and a new connection may only read, as after a restart with another role for its user.
     ReadOnly,
     /// It keeps its connections and does nothing. What was sent to it runs when it wakes.
@@ -199,7 +203,13 @@ impl Node {
             };
             let (store, hook) = &mut *self.shared.state.lock().expect("the hook has not panicked");
             match hook(self.number, store, transaction) {
-                Response::Answer(answer) => session.complete(ticket, Ok::<_, &str>(answer)),
+                Response::Unconfirmed(term, answer, _) if session.is_witnessed(ticket) => {
+                    session.leave_unconfirmed(ticket, term);
+                    session.complete(ticket, Ok::<_, &str>(answer))
+                }
+                Response::Answer(answer) | Response::Unconfirmed(.., answer) => {
+                    session.complete(ticket, Ok::<_, &str>(answer))
+                }
                 Response::Refuse => session.complete(ticket, Err("the test says so")),
                 Response::Withhold => {}
                 Response::HangUp => return Err(io::ErrorKind::ConnectionAborted.into()),
@@ -238,6 +248,16 @@ impl NodeInfo for Node {
             Health::ReadOnly => 1,
             _ => 0,
         }
+    }
+
+    fn testimony(&self) -> Option<[u64; 3]> {
+        let Health::Testifying(term) = self.health.borrow()[self.number] else { return None };
+        Some([term, (self.number % REPLICAS) as u64, REPLICAS as u64])
+    }
+
+    fn extra_info(&self) -> Vec<(&'static str, String)> {
+        let has_witnesses = self.health.borrow().iter().any(|health| matches!(health, Health::Testifying(_)));
+        vec![("skein_wants_witnesses", u8::from(has_witnesses).to_string())]
     }
 
     fn authenticate(&self, _: &[u8], _: &[u8]) -> Option<Rights> {

@@ -46,6 +46,8 @@
 //! stuck delays no other. When the link closes or falls silent, the route *searches* the shard's replicas for
 //! the new leader and sends everything unanswered again. A `REFUSED` comes back to [`Client`], which backs
 //! off and retries as long as the *budgets* of the request's shards allow.
+//!
+//! A route that reads also connects to the shard's followers. They are *witnesses* that the leader still leads, which spares that a round trip.
 
 mod budget;
 mod by_shard;
@@ -67,6 +69,7 @@ mod search;
 #[cfg(test)]
 mod tests;
 mod transaction;
+mod witnesses;
 
 pub use client::{Client, DEFAULT_RETRY_TIMEOUT};
 pub use command::Command;

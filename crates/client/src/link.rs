@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use skein_multicast::Term;
 use skein_trust::Stream;
 use tokio::io::AsyncWrite;
 use tokio_util::io::{poll_read_buf, poll_write_buf};
@@ -69,20 +70,23 @@ impl Link {
     }
 
     /// Queues a request. Everything queued before the next [`transfer`](Self::transfer) leaves in one write.
-    pub fn queue(&mut self, id: u64, request: &[u8]) {
-        put_command(&mut self.output, &[b"ASYNC", itoa::Buffer::new().format(id).as_bytes()]);
+    pub fn queue(&mut self, id: u64, request: &[u8], is_witnessed: bool) {
+        let mut digits = itoa::Buffer::new();
+        let words = [b"ASYNC", digits.format(id).as_bytes(), b"WITNESSED"];
+        put_command(&mut self.output, &words[..2 + usize::from(is_witnessed)]);
         self.output.extend_from_slice(request);
         self.bytes_after_check = self.bytes_after_check.saturating_add(request.len() as u32);
     }
 
     /// Writes and reads what is possible, and waits if nothing is. Safe to cancel.
     pub async fn transfer(&mut self) -> io::Result<()> {
+        poll_fn(|context| self.poll_transfer(context)).await
+    }
+
+    pub fn poll_transfer(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         self.input.reserve(READ_BYTES);
-        poll_fn(|context| {
-            let (written, read) = (self.poll_write(context)?, self.poll_read(context)?);
-            if written.is_ready() || read.is_ready() { Poll::Ready(Ok(())) } else { Poll::Pending }
-        })
-        .await
+        let (written, read) = (self.poll_write(context)?, self.poll_read(context)?);
+        if written.is_ready() || read.is_ready() { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
     fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -100,17 +104,21 @@ impl Link {
         Poll::Ready(moved(read))
     }
 
-    /// The next reply that has arrived, with its request's id.
-    pub fn next_reply(&mut self) -> io::Result<Option<(u64, Reply)>> {
+    /// The next reply that has arrived, with its request's id, and with a term if it needs witnesses of that.
+    pub fn next_reply(&mut self) -> io::Result<Option<(u64, Option<Term>, Reply)>> {
         let garbled = || io::Error::from(io::ErrorKind::InvalidData);
         loop {
             match Reply::take(&mut self.input)? {
                 None => return Ok(None),
-                Some(Reply::Array(pair)) => {
-                    let Ok([Reply::Integer(id), reply]) = <[Reply; 2]>::try_from(pair) else {
-                        return Err(garbled());
+                Some(Reply::Array(mut items)) => {
+                    let reply = items.pop().ok_or_else(garbled)?;
+                    return match items[..] {
+                        [Reply::Integer(id)] => Ok(Some((id as u64, None, reply))),
+                        [Reply::Integer(id), Reply::Integer(term)] => {
+                            Ok(Some((id as u64, Some(Term(term as u64)), reply)))
+                        }
+                        _ => Err(garbled()),
                     };
-                    return Ok(Some((id as u64, reply)));
                 }
                 Some(info) => {
                     self.status = NodeStatus::of(&info).ok_or_else(garbled)?;
@@ -156,7 +164,7 @@ mod tests {
             let start = Instant::now();
             let mut link =
                 Link::new(Found { connection: Connection::open(&address).await.unwrap(), status }, start);
-            link.queue(0, &vec![0; request_bytes]);
+            link.queue(0, &vec![0; request_bytes], false);
             let mut is_alive = |seconds| link.check(start + CHECK_EVERY + Duration::from_secs(seconds), 0);
             assert_eq!([0, alive_s, 3 * alive_s].map(&mut is_alive), [true, true, false]);
         }

@@ -8,6 +8,7 @@
 //! up the lead still answers what it was sent, so its link is kept a little longer for that.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,11 +17,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use skein_data::ShardId;
+use skein_multicast::Term;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::link::Link;
 use crate::search::{Found, Goal, search};
+use crate::witnesses::Witnesses;
 use crate::{ClusterMap, Credentials, Reply};
 
 /// The most requests that a route holds. Beyond it they are refused.
@@ -41,6 +44,8 @@ pub(crate) struct Request {
     pub encoded: Bytes,
     /// A request that writes cannot be refused here once it has been sent.
     pub writes: bool,
+    /// It is a read that [witnesses](crate::witnesses) may confirm.
+    pub takes_witnesses: bool,
     /// When to refuse it, if that is still possible and the shard is not answering.
     pub deadline: Instant,
 }
@@ -64,6 +69,8 @@ struct Pending {
     request: Request,
     caller: oneshot::Sender<Response>,
     copies_sent: u32,
+    /// The first question to the witnesses that came after it.
+    question: u64,
 }
 
 impl Pending {
@@ -98,7 +105,7 @@ impl Route {
 
     pub async fn send(&self, request: Request) -> Response {
         let (caller, response) = oneshot::channel();
-        match self.inbox.try_send(Pending { request, caller, copies_sent: 0 }) {
+        match self.inbox.try_send(Pending { request, caller, copies_sent: 0, question: u64::MAX }) {
             Err(mpsc::error::TrySendError::Full(_)) => Response::refusal(TOO_MANY),
             _ => response.await.expect("a client must not outlive the runtime on which it was first used"),
         }
@@ -127,6 +134,7 @@ struct RouteTask {
     linked: watch::Sender<String>,
     link: Option<Link>,
     former: Option<FormerLink>,
+    witnesses: Witnesses,
     /// How many links have failed their health check since the last reply.
     links_given_up: u32,
     /// The ballot of the last leader that was linked; `None` before the first link.
@@ -155,6 +163,7 @@ impl RouteTask {
             linked,
             link: None,
             former: None,
+            witnesses: Witnesses::default(),
             links_given_up: 0,
             ballot: None,
             search: None,
@@ -191,10 +200,12 @@ impl RouteTask {
                         self.drop_former();
                     }
                 }
+                () = poll_fn(|context| self.witnesses.poll(context)) => self.dispatch_confirmed(),
                 found = if_some(self.search.as_mut()) => self.relink(found),
                 _ = ticks.tick(), if busy => self.tick(Instant::now()),
             }
             self.send_unsent();
+            self.witnesses.ask();
         }
     }
 
@@ -206,7 +217,8 @@ impl RouteTask {
                 let _ = pending.caller.send(Response::refusal(TOO_MANY));
                 continue;
             }
-            self.pending.insert(self.next_id, pending);
+            self.pending
+                .insert(self.next_id, Pending { question: self.witnesses.next_question(), ..pending });
             self.unsent.push_back(self.next_id);
             self.next_id += 1;
         }
@@ -225,7 +237,12 @@ impl RouteTask {
         {
             if let Some(pending) = self.pending.get_mut(&id) {
                 pending.copies_sent += 1;
-                link.queue(id, &pending.request.encoded);
+                let is_witnessed = pending.request.takes_witnesses && link.status.wants_witnesses && {
+                    let followers = self.replicas.iter().filter(|&address| *address != link.address);
+                    self.witnesses.keep_up(followers, self.credentials.as_ref(), self.used_at);
+                    pending.copies_sent == 1 && self.witnesses.take_on(pending.question, self.used_at)
+                };
+                link.queue(id, &pending.request.encoded, is_witnessed);
             }
         }
     }
@@ -233,12 +250,9 @@ impl RouteTask {
     fn dispatch_replies(&mut self) -> io::Result<()> {
         let Some(link) = &mut self.link else { return Ok(()) };
         let mut answered = false;
-        while let Some((id, reply)) = link.next_reply()? {
+        while let Some(reply) = link.next_reply()? {
             self.links_given_up = 0;
-            answered |= !reply.is_refusal();
-            if let Some(pending) = self.pending.remove(&id) {
-                pending.answer(reply);
-            }
+            answered |= dispatch(reply, &mut self.pending, &mut self.witnesses);
         }
         if answered {
             self.waiting_since = (!self.pending.is_empty()).then(Instant::now);
@@ -261,13 +275,23 @@ impl RouteTask {
 
     fn dispatch_former_replies(&mut self) -> io::Result<()> {
         let Some(former) = &mut self.former else { return Ok(()) };
-        while let Some((id, reply)) = former.link.next_reply()? {
+        while let Some(reply) = former.link.next_reply()? {
+            dispatch(reply, &mut self.pending, &mut self.witnesses);
+        }
+        self.waiting_since.take_if(|_| self.pending.is_empty());
+        Ok(())
+    }
+
+    fn dispatch_confirmed(&mut self) {
+        let before = self.pending.len();
+        for (id, reply) in self.witnesses.take_confirmed() {
             if let Some(pending) = self.pending.remove(&id) {
                 pending.answer(reply);
             }
         }
-        self.waiting_since.take_if(|_| self.pending.is_empty());
-        Ok(())
+        if self.pending.len() < before {
+            self.waiting_since = (!self.pending.is_empty()).then(Instant::now);
+        }
     }
 
     fn drop_former(&mut self) {
@@ -276,6 +300,7 @@ impl RouteTask {
     }
 
     fn tick(&mut self, now: Instant) {
+        self.unsent.extend(self.witnesses.take_overdue(now));
         if self.former.as_ref().is_some_and(|former| now >= former.deadline) {
             self.drop_former();
         }
@@ -350,6 +375,7 @@ impl RouteTask {
             self.ballot = Some(found.status.ballot);
         }
         self.drop_former();
+        self.witnesses.on_new_leader();
         let former = self.link.replace(Link::new(found, now)).filter(|link| !link.status.leads);
         self.search = None;
         self.waiting_since = (!self.pending.is_empty()).then_some(now);
@@ -361,6 +387,24 @@ impl RouteTask {
             self.unsent = VecDeque::from_iter(ids);
         }
     }
+}
+
+/// Gives a reply to its caller, unless it lacks witnesses. Returns whether it shows that the shard serves.
+fn dispatch(
+    (id, term, reply): (u64, Option<Term>, Reply),
+    pending: &mut HashMap<u64, Pending>,
+    witnesses: &mut Witnesses,
+) -> bool {
+    let confirmed = match term {
+        Some(term) => pending.get(&id).and_then(|it| witnesses.on_reply(id, it.question, term, reply)),
+        None => Some(reply),
+    };
+    let Some(reply) = confirmed else { return false };
+    let is_answer = !reply.is_refusal();
+    if let Some(pending) = pending.remove(&id) {
+        pending.answer(reply);
+    }
+    is_answer
 }
 
 /// Awaits `future`, or for ever if there is none.
@@ -390,9 +434,14 @@ mod tests {
         let mut task = RouteTask::new([address.clone()].into(), None, watch::channel(String::new()).0);
         task.relink(leader().await);
         let [answered, _ignored] = [(); 2].map(|()| {
-            let request = Request { encoded: "PING\r\n".into(), writes: true, deadline: Instant::now() };
+            let request = Request {
+                encoded: "PING\r\n".into(),
+                writes: true,
+                takes_witnesses: false,
+                deadline: Instant::now(),
+            };
             let (caller, response) = oneshot::channel();
-            task.admit(&mut vec![Pending { request, caller, copies_sent: 0 }]);
+            task.admit(&mut vec![Pending { request, caller, copies_sent: 0, question: u64::MAX }]);
             response
         });
         task.send_unsent();
@@ -418,9 +467,14 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let mut task = RouteTask::new([address.clone()].into(), None, watch::channel(String::new()).0);
-        let request = Request { encoded: vec![0; 1_000_000].into(), writes: true, deadline: Instant::now() };
+        let request = Request {
+            encoded: vec![0; 1_000_000].into(),
+            writes: true,
+            takes_witnesses: false,
+            deadline: Instant::now(),
+        };
         let (caller, _response) = oneshot::channel();
-        task.admit(&mut vec![Pending { request, caller, copies_sent: 0 }]);
+        task.admit(&mut vec![Pending { request, caller, copies_sent: 0, question: u64::MAX }]);
         let mut links_kept = Vec::new();
         for _ in 0..5 {
             let status = NodeStatus::of(&Reply::String("skein_role:leader\nskein_ballot:1".into())).unwrap();

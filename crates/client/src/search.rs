@@ -28,6 +28,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) struct NodeStatus {
     pub leads: bool,
     recovering: bool,
+    pub wants_witnesses: bool,
     pub ballot: u64,
     /// The servers of its shard, some of which may have replaced those that the map names.
     pub replicas: Option<Arc<[String]>>,
@@ -46,6 +47,7 @@ impl NodeStatus {
         Some(Self {
             leads: role == "leader",
             recovering: role == "recovering",
+            wants_witnesses: field("skein_wants_witnesses:") == Some("1"),
             ballot,
             replicas,
             owners: field("skein_slots:").map(str::to_owned),
@@ -136,7 +138,7 @@ async fn probe(
     }
 }
 
-async fn ask(
+pub(crate) async fn ask(
     address: &str,
     credentials: Option<&Credentials>,
     kept: Option<Connection>,

@@ -67,9 +67,15 @@ impl Work {
 /// One command or one whole `MULTI` block, with the encoding of its reply.
 pub(crate) struct Unit {
     pub work: Work,
-    /// The id given with `ASYNC`.
-    pub tag: Option<u64>,
+    pub tag: Option<Tag>,
     pub protocol: Protocol,
+}
+
+/// What was given with `ASYNC`.
+#[derive(Clone, Copy)]
+pub(crate) struct Tag {
+    pub id: u64,
+    pub is_witnessed: bool,
 }
 
 pub(crate) struct Interpreter {
@@ -81,8 +87,8 @@ pub(crate) struct Interpreter {
     database: Database,
     /// What `DISCARD` goes back to.
     database_at_multi: Database,
-    /// The id of the `ASYNC` unit that is being read.
-    tag: Option<u64>,
+    /// That of the `ASYNC` unit that is being read.
+    tag: Option<Tag>,
     commands_before_login: usize,
     /// The size of the replies that the interpreter has formatted itself. The session resets it, and charges it to its
     /// budget.
@@ -332,8 +338,13 @@ impl Interpreter {
         Ok(Some(match (control, &mut self.block) {
             (Control::Async, block) => {
                 let id = parse_integer(args[0]).and_then(|id| u64::try_from(id).ok());
-                self.tag =
-                    Some(id.filter(|_| block.is_none() && self.tag.is_none()).ok_or(ProtocolError::Async)?);
+                let is_witnessed = match args {
+                    [_] => false,
+                    [_, option] if is(option, "WITNESSED") => true,
+                    _ => return Err(Error::Arity("async")),
+                };
+                let id = id.filter(|_| block.is_none() && self.tag.is_none()).ok_or(ProtocolError::Async)?;
+                self.tag = Some(Tag { id, is_witnessed });
                 return Ok(None);
             }
             (Control::Multi, None) => {

@@ -69,6 +69,10 @@ pub trait NodeInfo: ScriptHost {
     fn role(&self) -> &str;
     /// The highest ballot that this node has promised.
     fn ballot(&self) -> u64;
+    /// If it follows a leader: that one's term, its own number within the shard, and the number of replicas. This must never be out of date.
+    fn testimony(&self) -> Option<[u64; 3]> {
+        None
+    }
     /// This node's HTTP address, as `host:port`.
     fn http_address(&self) -> String;
     /// The active level. A node without peers of another release has the newest.

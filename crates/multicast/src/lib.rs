@@ -88,7 +88,9 @@
 mod leader;
 mod learner;
 mod quorum;
+mod witness;
 
 pub use leader::{Duty, Leader, Phase, Progress, Step};
 pub use learner::{Grant, Learned, Learner, Proposal};
 pub use quorum::majority_of;
+pub use witness::{Tally, Term, Testimony};

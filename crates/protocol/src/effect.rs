@@ -29,6 +29,8 @@ pub enum Effect {
         /// Ties the answer to this question.
         asked_us: u64,
     },
+    /// Answer a [witnessed](crate::Prepared::mark_witnessed) read, in place of a [`Effect::Reply`]. Its client must have witnesses of this term.
+    ReplyUnconfirmed(Ticket, Answer, crate::Term),
     /// Make this durable, then call [`handle_saved`](crate::Replica::handle_saved).
     Save(Save),
     /// Set the seal with which the next process may [keep this epoch](crate::Settings::sealed_epoch), or erase it. That must be

@@ -1,11 +1,11 @@
-//! The effects that the host has yet to take. An [`Effect`] is hundreds of bytes, but the two kinds that every request causes are small.
+//! The effects that the host has yet to take. An [`Effect`] is hundreds of bytes, but the kinds that every request causes are small.
 
 use std::collections::VecDeque;
 
 use skein_data::Answer;
 
 use crate::warming::pop_rewinding;
-use crate::{Effect, Message, NodeId, Refusal, Ticket};
+use crate::{Effect, Message, NodeId, Refusal, Term, Ticket};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct EffectQueue(VecDeque<Queued>);
@@ -14,6 +14,7 @@ pub(crate) struct EffectQueue(VecDeque<Queued>);
 enum Queued {
     Send(NodeId, Message),
     Reply(Ticket, Result<Answer, Refusal>),
+    ReplyUnconfirmed(Ticket, Answer, Term),
     Other(Box<Effect>),
 }
 
@@ -23,6 +24,7 @@ impl EffectQueue {
         self.0.push_back(match effect {
             Effect::Send(to, message) => Queued::Send(to, message),
             Effect::Reply(ticket, answer) => Queued::Reply(ticket, answer),
+            Effect::ReplyUnconfirmed(ticket, answer, term) => Queued::ReplyUnconfirmed(ticket, answer, term),
             other => Queued::Other(Box::new(other)),
         });
     }
@@ -32,6 +34,7 @@ impl EffectQueue {
         Some(match pop_rewinding(&mut self.0)? {
             Queued::Send(to, message) => Effect::Send(to, message),
             Queued::Reply(ticket, answer) => Effect::Reply(ticket, answer),
+            Queued::ReplyUnconfirmed(ticket, answer, term) => Effect::ReplyUnconfirmed(ticket, answer, term),
             Queued::Other(effect) => *effect,
         })
     }

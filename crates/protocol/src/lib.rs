@@ -59,6 +59,7 @@ pub use refusal::Refusal;
 pub use replica::Replica;
 pub use settings::{Limits, Order, Settings, Timing};
 pub use skein_format::*;
+pub use skein_multicast::{Tally, Term, Testimony};
 pub use status::{DiskLoss, LearnerState, LogRegression, Role, Shortfall, Stall, Status, Waiting};
 pub use time::Now;
 pub use time::clock_skew::MAX_CLOCK_SKEW_US;

@@ -125,6 +125,8 @@ marks! {
     ReadQueued,
     /// Reads gave up their place behind a transaction in doubt.
     ReadYielded,
+    /// A read was answered at once, for its client to confirm.
+    ReadLeftToWitnesses,
     /// A leader asked the other shards for the status of a transaction.
     StatusQueried,
     /// A leader abandoned a transaction of which it had no record.

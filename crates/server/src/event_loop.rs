@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::clock::{self, thread_cpu_us};
 use crate::error::Error;
-use crate::frontend::{Frontend, Frontends};
+use crate::frontend::{Frontend, Frontends, Unconfirmed};
 use crate::loop_load::LoopLoad;
 use crate::net::connector::{Connector, Purpose};
 use crate::net::{LinkTask, Links, PeerEvent};
@@ -168,6 +168,7 @@ impl EventLoop {
             self.handles.frontends.set_slots(&self.slots);
             self.publish_us = 0;
         }
+        *self.handles.replica.testimony.lock() = self.replica.testimony();
         self.carry_out_effects(now_us);
         self.answer_initializations();
 
@@ -323,23 +324,22 @@ impl EventLoop {
         moved.take().into_iter().for_each(|reply| _ = reply.send(result));
     }
 
+    fn check_leader(&self, peer: NodeId, asked_us: u64) {
+        let timeout_us = || self.replica.status().election_timeout_us;
+        tracing::debug!(target: "skein::failover", timeout_ms = timeout_us() / 1_000, "checks its leader");
+        let Handles { connector, replica, .. } = &self.handles;
+        connector.runtime.spawn(check_alive(connector.clone(), replica.mailbox.clone(), peer, asked_us));
+    }
+
     fn carry_out_effects(&mut self, now_us: u64) {
         let (membership, mut replies) = (&self.handles.connector.membership, Vec::new());
+        let mut unconfirmed = Unconfirmed::default();
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send(to, message) => self.peers.run(LinkTask::Send(to, message), now_us),
-                Effect::CheckAlive { peer, asked_us } => {
-                    let timeout_us = || self.replica.status().election_timeout_us;
-                    tracing::debug!(target: "skein::failover", timeout_ms = timeout_us() / 1_000, "checks its leader");
-                    let Handles { connector, replica, .. } = &self.handles;
-                    connector.runtime.spawn(check_alive(
-                        connector.clone(),
-                        replica.mailbox.clone(),
-                        peer,
-                        asked_us,
-                    ));
-                }
+                Effect::CheckAlive { peer, asked_us } => self.check_leader(peer, asked_us),
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
+                Effect::ReplyUnconfirmed(ticket, answer, term) => unconfirmed.push(ticket, answer, term),
                 Effect::Report(Event::Heard(_)) if self.handles.frontends.subscribers.is_empty() => {
                     self.replica.stop_listening()
                 }
@@ -390,9 +390,8 @@ impl EventLoop {
                 other => assert!(self.disk.carry_out(other).is_none(), "the other effects are the disk's"),
             }
         }
-        if !replies.is_empty() {
-            self.handles.frontends.answer(replies);
-        }
+        unconfirmed.pass_on(&self.handles.frontends);
+        self.handles.frontends.answer(replies);
     }
 }
 

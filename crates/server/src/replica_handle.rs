@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use skein_data::{RosterChange, ShardId, Walk};
 use skein_protocol::{
-    Admission, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS, Tick,
+    Admission, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS, Testimony, Tick,
 };
 use tokio::sync::oneshot;
 
@@ -18,6 +18,8 @@ pub(crate) struct ReplicaHandle {
     pub mailbox: Mailbox<Mail>,
     /// A [`Mail::LeaderNeeded`] is in the mailbox.
     pub is_leader_needed: AtomicBool,
+    /// A copy of the [replica's](skein_protocol::Replica::testimony). Fresh reads depend on it.
+    pub testimony: Mutex<Option<Testimony>>,
 }
 
 impl ReplicaHandle {
@@ -26,6 +28,7 @@ impl ReplicaHandle {
             admission: Mutex::new(Admission::new(shard, TURN_REQUESTS)),
             mailbox,
             is_leader_needed: false.into(),
+            testimony: Mutex::default(),
         }
     }
 

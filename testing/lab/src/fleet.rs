@@ -34,6 +34,9 @@ pub struct Args {
     /// A fault to inject a third into the run. Only later bookings then count
     #[arg(long, value_parser = PossibleValuesParser::new(FleetFault::NAMED.map(|(name, _)| name)).try_map(fault_named))]
     fault: Option<FleetFault>,
+    /// Have leaders confirm all reads, as they do for stock clients
+    #[arg(long)]
+    no_witnesses: bool,
     /// Decides the arrivals, and how each host behaves
     #[arg(long, default_value = "0")]
     seed: u64,
@@ -59,7 +62,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     ensure!(args.sync <= Duration::from_millis(50), "give a --sync of at most 50ms");
     let hosts = Hosts { steal_percent: args.steal, sync_us: args.sync.as_micros() as u64 };
-    let fleet = Fleet { shards, rate, duration_us: args.duration.as_micros() as u64, hosts, fault };
+    let fleet = Fleet {
+        shards,
+        rate,
+        duration_us: args.duration.as_micros() as u64,
+        hosts,
+        has_witnesses: !args.no_witnesses,
+        fault,
+    };
     let report = fleet.run(seed).with_context(|| format!("fleet seed {seed} fails"))?;
     say!("{report}");
     for (mark, count) in report.marks.iter().filter(|(_, count)| args.marks && *count > 0) {

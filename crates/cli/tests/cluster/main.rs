@@ -66,4 +66,5 @@ mod twins;
 mod types;
 mod upgrades;
 mod verdicts;
+mod witnesses;
 mod zones;

@@ -131,6 +131,13 @@ pub fn write_pong(args: Args, out: &mut Writer) -> Result<(), Error> {
     Ok(())
 }
 
+pub fn witness(context: &mut Context, _: Args) -> Result<(), Error> {
+    let numbers = context.node.testimony();
+    context.out.array(numbers.map_or(0, |numbers| numbers.len()));
+    numbers.into_iter().flatten().for_each(|number| _ = context.out.integer(number));
+    Ok(())
+}
+
 pub fn echo(context: &mut Context, args: Args) -> Result<(), Error> {
     context.out.bulk(args[0]);
     Ok(())

@@ -13,6 +13,7 @@ mod waiting;
 mod warming;
 mod watches;
 mod window;
+mod witnessed;
 
 use std::fmt::Display;
 
@@ -26,7 +27,7 @@ use crate::NodeInfo;
 use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Topology;
 use crate::family::scripts::may_compile_long;
-use crate::interpreter::{Interpreter, Unit, Work};
+use crate::interpreter::{Interpreter, Tag, Unit, Work};
 use crate::limits::{
     MAX_ASYNC_MAPS, MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN,
     MAX_UNREAD_OUTPUT_BYTES, PAUSE_OUTPUT_BYTES,
@@ -76,7 +77,9 @@ pub enum Request {
 
 /// An `ASYNC` unit that the node is working on.
 struct AsyncUnit {
-    tag: u64,
+    tag: Tag,
+    /// Its answer is unconfirmed, and from the leader of this term.
+    term: Option<u64>,
     protocol: Protocol,
     size_bytes: usize,
     stamp_us: u64,
@@ -393,8 +396,12 @@ impl Session {
         }
         self.finish_request(id, |unit, output, pipeline| match unit {
             None => pipeline.complete(answer, output),
-            Some(AsyncUnit { tag, protocol, awaited: Awaited::Answer(format), .. }) => {
-                format.write(answer, Writer { bytes: output.tail(), protocol }.tag(tag));
+            Some(AsyncUnit { tag, term, protocol, awaited: Awaited::Answer(format), .. }) => {
+                let out = &mut Writer { bytes: output.tail(), protocol };
+                format.write(
+                    answer,
+                    if let Some(term) = term { out.tag_unconfirmed(tag.id, term) } else { out.tag(tag.id) },
+                );
             }
             Some(_) => panic!("{id:?} is not for a transaction"),
         });
@@ -405,7 +412,7 @@ impl Session {
         self.finish_request(id, |unit, output, pipeline| match unit {
             None => pipeline.write_topology(node, output),
             Some(AsyncUnit { tag, protocol, awaited: Awaited::Leaders(topology), .. }) => {
-                topology.write(node, Writer { bytes: output.tail(), protocol }.tag(tag));
+                topology.write(node, Writer { bytes: output.tail(), protocol }.tag(tag.id));
             }
             Some(_) => panic!("{id:?} is for a transaction"),
         });
@@ -518,7 +525,7 @@ impl Session {
     }
 
     /// Starts an `ASYNC` unit. It does not wait for the pipeline, and ignores the watched keys.
-    fn start_async(&mut self, work: Work, tag: u64, protocol: Protocol) -> Option<(RequestId, Request)> {
+    fn start_async(&mut self, work: Work, tag: Tag, protocol: Protocol) -> Option<(RequestId, Request)> {
         let size_bytes = work.size_bytes();
         let (request, awaited) = match work {
             Work::Run(plan, format) if !plan.is_empty() => {
@@ -529,9 +536,9 @@ impl Session {
                 self.has_answer = true;
                 let mut out = Writer { bytes: self.output.tail(), protocol };
                 match local {
-                    Work::Run(_, format) => format.write_commit(&[], out.tag(tag)),
-                    Work::Reply(text) | Work::Unwatch(text) => _ = out.tag(tag).raw(&text),
-                    Work::FailWatch(error) => _ = out.tag(tag).error(&error),
+                    Work::Run(_, format) => format.write_commit(&[], out.tag(tag.id)),
+                    Work::Reply(text) | Work::Unwatch(text) => _ = out.tag(tag.id).raw(&text),
+                    Work::FailWatch(error) => _ = out.tag(tag.id).error(&error),
                     Work::Topology(_)
                     | Work::Inquiry(_)
                     | Work::Subscribe(_)
@@ -550,6 +557,7 @@ impl Session {
             id,
             AsyncUnit {
                 tag,
+                term: None,
                 protocol,
                 size_bytes,
                 stamp_us: self.reader.stamp_us(),

@@ -404,7 +404,8 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             local("script", -2, scripts::script, "Loads, finds or forgets this node's scripts.").for_readers(),
         ]),
         ("connection", &[
-            control("async", 2, Async, "Lets the next command or transaction be answered out of order."),
+            control("async", -2, Async, "Lets the next command or transaction be answered out of order."),
+            local("witness", 1, connection::witness, "Names the leadership that this node follows."),
             control("reset", 1, Reset, "Makes the connection as new.").only(NotAsync).before_login(),
             control("quit", -1, Quit, "Closes the connection.").only(NotAsync).before_login(),
             local("auth", -2, connection::auth, "Logs in.").only(TopLevel).before_login(),

@@ -28,12 +28,15 @@ impl<H: Host> Clients<H> {
         Some(request)
     }
 
-    /// Marks a request as sparse if it is a quiet client's only one, and as impatient if clients have been timing out.
+    /// Marks a request as sparse if it is a quiet client's only one, as impatient if clients have been timing out, and as witnessed.
     fn classify(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) {
         if now_us < self.impatient_until_us {
             request.mark_impatient();
         }
-        let id = self.tickets[ticket as usize].client;
+        let Pending { client: id, request_id, .. } = self.tickets[ticket as usize];
+        if !request.writes() && self.find(id).is_some_and(|client| client.session.is_witnessed(request_id)) {
+            request.mark_witnessed();
+        }
         let Some(client) = self.find(id).filter(|client| client.session.requests() == 1) else { return };
         // A script's work is partly measured by the clock, so even one line of Lua can make its connection busy for a turn.
         // That is no flood: the work is done, and the replica gets only the steps.

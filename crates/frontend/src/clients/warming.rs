@@ -1,24 +1,29 @@
 //! [Warms](Warm) what a frontend is about to use.
 
 use skein_data::{Answer, Warm};
-use skein_protocol::{Prepared, Ticket};
+use skein_protocol::{Prepared, Term, Ticket};
 
-use super::{Clients, Reply};
+use super::{Clients, Pending, Reply};
 use crate::host::Host;
 
 /// What this many replies touch fits in the first-level cache.
 const BATCH_REPLIES: usize = 12;
 
 impl<H: Host> Clients<H> {
-    /// As [`reply`](Self::reply) for each.
-    pub fn reply_all(&mut self, replies: Vec<(Ticket, Reply)>, now_us: u64) {
+    /// As [`reply`](Self::reply) for each. With a `term`, they are [unconfirmed](skein_protocol::Effect::ReplyUnconfirmed).
+    pub fn reply_all(&mut self, replies: Vec<(Ticket, Reply)>, term: Option<Term>, now_us: u64) {
         let mut replies = replies.into_iter();
         while replies.len() > 0 {
             self.warm(&replies.as_slice()[..replies.len().min(BATCH_REPLIES)]);
-            replies
-                .by_ref()
-                .take(BATCH_REPLIES)
-                .for_each(|(ticket, reply)| self.reply(ticket, reply, now_us));
+            for (ticket, reply) in replies.by_ref().take(BATCH_REPLIES) {
+                if let (Some(term), &Pending { client, request_id, .. }) =
+                    (term, &self.tickets[ticket as usize])
+                    && let Some(client) = self.find(client)
+                {
+                    client.session.leave_unconfirmed(request_id, term.0);
+                }
+                self.reply(ticket, reply, now_us);
+            }
         }
     }
 

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::provisional::Provisional;
 use crate::routing::Directory;
 use crate::warming::{BATCH, pop_rewinding};
-use crate::{Decision, Event, Index, Mark, OriginTag, Outcome, Request};
+use crate::{Decision, Effect, Event, Index, Mark, OriginTag, Outcome, Request, Term};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Direct {
@@ -90,20 +90,24 @@ impl Delegate {
         !self.direct.unserved.is_empty()
     }
 
-    /// What the scheduler should be given next.
+    /// What the scheduler should be given next, and whether its client has witnesses.
     #[inline]
-    pub fn next_unserved(&self, directory: &Directory, cx: &Context) -> Option<Request> {
+    pub fn next_unserved(&self, directory: &Directory, cx: &Context) -> Option<(Request, bool)> {
         let (sequence, job) = self.direct.unserved.front()?;
-        Some(job.request(self.id(*sequence, cx), 0, Some(cx.origin()), directory, cx))
+        let request = job.request(self.id(*sequence, cx), 0, Some(cx.origin()), directory, cx);
+        Some((request, job.is_witnessed && job.guards_lapse_us.is_none()))
     }
 
     /// The scheduler has been given the [next](Self::next_unserved) request.
     #[inline]
-    pub fn on_served(&mut self, result: Option<Provisional>, directory: &Directory, cx: &Context) {
+    pub fn on_served(&mut self, result: Option<Provisional>, directory: &Directory, cx: &mut Context) {
         let (sequence, job) = pop_rewinding(&mut self.direct.unserved).expect("it has just been served");
         let sent = Sent { sequence, at_us: cx.now_us, origin: cx.origin() };
         let (line, awaits, answer, decision) = match result {
             None => return self.await_as_attempt(sent, job, directory, cx),
+            Some(Provisional::Witnessed { term, verdict }) => {
+                return self.answer_unconfirmed(sent, job, verdict.into(), term, cx);
+            }
             Some(Provisional::Read { round, verdict }) => {
                 (&mut self.direct.reads, round, verdict.into(), None)
             }
@@ -138,12 +142,28 @@ impl Delegate {
             self.conclude(job, answer, cx);
         }
         while let Some(Served { sent, job, answer, .. }) = pop_ready(&mut self.direct.reads, confirmed) {
-            let id = self.id(sent.sequence, cx);
-            cx.tracer.on_read_reply(id, cx.me, cx.monotonic_us);
-            cx.tracer.end(id, true, cx.monotonic_us);
-            self.leave_windows_answered(&job, sent.at_us, false, cx);
+            self.end_read(sent, &job, cx);
             self.conclude_read(job, answer, cx);
         }
+    }
+
+    #[inline]
+    fn answer_unconfirmed(&mut self, sent: Sent, job: Job, answer: Answer, term: Term, cx: &mut Context) {
+        let Requester::Client(ticket) = job.requester else {
+            unreachable!("only clients' requests are direct")
+        };
+        self.end_read(sent, &job, cx);
+        self.quotas.leave(job.footprint);
+        cx.mark(Mark::ReadLeftToWitnesses);
+        cx.emit(Effect::ReplyUnconfirmed(ticket, answer, term));
+    }
+
+    #[inline]
+    fn end_read(&mut self, sent: Sent, job: &Job, cx: &mut Context) {
+        let id = self.id(sent.sequence, cx);
+        cx.tracer.on_read_reply(id, cx.me, cx.monotonic_us);
+        cx.tracer.end(id, true, cx.monotonic_us);
+        self.leave_windows_answered(job, sent.at_us, false, cx);
     }
 
     /// Says whether the node has a scheduler that answers requests. One that waits for slow disks answers no reads.

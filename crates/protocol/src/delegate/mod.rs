@@ -107,6 +107,7 @@ struct Job {
     footprint: Footprint,
     /// No other command of its client waits behind it.
     is_last: bool,
+    is_witnessed: bool,
     /// When it reached this node.
     arrived_us: u64,
     /// After this time it is refused, unless an attempt is in flight.
@@ -181,6 +182,7 @@ impl Job {
             guards_lapse_us: request.guards_lapse_us,
             footprint,
             is_last,
+            is_witnessed: request.is_witnessed && request.script_run.is_none(),
             arrived_us,
             deadline_us,
             not_before_us: 0,

@@ -20,6 +20,7 @@ impl Scheduler {
     pub fn receive_direct(
         &mut self,
         request: Request,
+        is_witnessed: bool,
         store: &impl View,
         env: &mut Env,
     ) -> Option<Provisional> {
@@ -36,11 +37,18 @@ impl Scheduler {
             }
             Request::Read(id, part) if self.turns.is_empty() => {
                 self.throttle.charge(RECORD_COST_BYTES, env.cx);
-                let (round, read) = self.on_read(id, part, store, env)?;
+                let read = self.on_read(id, part, store, env)?;
+                if is_witnessed && read.is_settled && read.bytes <= most_bytes {
+                    return Some(Provisional::Witnessed {
+                        term: env.group.term(env.cx),
+                        verdict: read.verdict,
+                    });
+                }
                 if read.bytes <= most_bytes && read.needs <= env.group.commit() {
+                    let round = env.group.leader().read_index.request();
                     return Some(Provisional::Read { round, verdict: read.verdict });
                 }
-                self.reads.keep(Some((round, read)), env.cx);
+                self.reads.keep(Some(read), env);
             }
             other => self.receive(env.cx.me, other, store, env),
         }

@@ -63,6 +63,8 @@ struct Row {
     record: OnceCell<Option<Record>>,
     /// The record shows a tentative write until this block has committed.
     rests_on: Index,
+    /// The block of its last write, tentative or not.
+    written_in: Index,
 }
 
 /// The rows of a part's keys, so that each is looked up once. It is out of date as soon as the overlay gains or loses a row.
@@ -155,6 +157,7 @@ impl Overlay {
                 pins: 0,
                 record: OnceCell::new(),
                 rests_on: 0,
+                written_in: 0,
             });
             self.by_key.insert(hash, row.try_into().unwrap_or(u32::MAX));
             row
@@ -232,7 +235,7 @@ impl Overlay {
         }
         for (&(_, row), (_, record)) in self.written.range(first..).zip(writes) {
             let row = &mut self.rows[row];
-            (row.pins, row.record) = (row.pins + 1, OnceCell::from(record));
+            (row.pins, row.record, row.written_in) = (row.pins + 1, OnceCell::from(record), index);
             if is_tentative {
                 row.rests_on = index;
             }
@@ -303,7 +306,13 @@ impl Overlay {
     }
 
     pub fn over<'a, V: View>(&'a self, store: &'a V) -> Layered<'a, V> {
-        Layered { overlay: self, store, located: None, rests_on: self.all_rest_on.into() }
+        Layered {
+            overlay: self,
+            store,
+            located: None,
+            rests_on: self.all_rest_on.into(),
+            written_in: self.flushed.unwrap_or(0).into(),
+        }
     }
 }
 
@@ -313,6 +322,7 @@ pub(super) struct Layered<'a, V> {
     store: &'a V,
     located: Option<&'a Located<'a>>,
     rests_on: Cell<Index>,
+    written_in: Cell<Index>,
 }
 
 impl<'a, V> Layered<'a, V> {
@@ -329,6 +339,11 @@ impl<'a, V> Layered<'a, V> {
     pub fn rests_on(&self) -> Index {
         self.rests_on.get()
     }
+
+    /// The last block that has written any of them, if the store may lack it.
+    pub fn written_in(&self) -> Index {
+        self.written_in.get()
+    }
 }
 
 impl<V: View> Layered<'_, V> {
@@ -343,6 +358,7 @@ impl<V: View> Layered<'_, V> {
         let row = self.located.map_or_else(|| self.overlay.find(key), |it| it.row(key, self.overlay));
         let Some(row) = row else { return self.overlay.hides(key).then_some(None) };
         self.rests_on.update(|index| index.max(self.overlay.rows[row].rests_on));
+        self.written_in.update(|index| index.max(self.overlay.rows[row].written_in));
         self.overlay.record(row, self.store).map(Option::<&Record>::cloned)
     }
 }

@@ -14,7 +14,8 @@
 //! safety. It keeps a client from checking a value that is about to change.
 //!
 //! A majority confirms the leadership (read index) *after* the evaluation. The other order would be wrong: a deposed
-//! leader goes on learning outcomes from other shards, so its data may be a state that never existed.
+//! leader goes on learning outcomes from other shards, so its data may be a state that never existed. Only a **settled** read may be
+//! left to its client's [witnesses](skein_multicast::Tally), who speak in any order.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -52,6 +53,8 @@ pub(super) struct Evaluated {
     pub bytes: u64,
     /// The last block that its result depends on.
     pub needs: Index,
+    /// Its result follows from the committed log alone, whatever the time.
+    pub is_settled: bool,
 }
 
 /// The waiting reads of one set of keys.
@@ -71,7 +74,7 @@ impl Reads {
         }
         let bytes = verdict.size_bytes() as u64;
         self.count_answer(bytes, env.cx);
-        self.confirmed.push(Evaluated { id, verdict, bytes, needs });
+        self.confirmed.push(Evaluated { id, verdict, bytes, needs, is_settled: false });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,12 +96,12 @@ impl Reads {
         self.large_answer_bytes
     }
 
-    /// Keeps a read, if it has been evaluated, until its round confirms it.
+    /// Keeps a read, if it has been evaluated, until the next round confirms it.
     #[inline]
-    pub fn keep(&mut self, evaluated: Option<(u64, Evaluated)>, cx: &Context) {
-        if let Some((round, read)) = evaluated {
-            self.count_answer(read.bytes, cx);
-            self.evaluated.push_back((round, read));
+    pub fn keep(&mut self, evaluated: Option<Evaluated>, env: &mut Env) {
+        if let Some(read) = evaluated {
+            self.count_answer(read.bytes, env.cx);
+            self.evaluated.push_back((env.group.leader().read_index.request(), read));
         }
     }
 
@@ -113,14 +116,14 @@ fn if_large(bytes: u64, cx: &Context) -> u64 {
 }
 
 impl Scheduler {
-    /// If it can be evaluated at once, returns it with the round that will confirm it. The caller must then see to its answer.
+    /// If it can be evaluated at once, returns it. The caller must then see to its confirmation and its answer.
     pub(super) fn on_read(
         &mut self,
         id: TxnId,
         part: Arc<PreparedPart>,
         store: &impl View,
         env: &mut Env,
-    ) -> Option<(u64, Evaluated)> {
+    ) -> Option<Evaluated> {
         // The delegate asks again, or refuses.
         if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())
             >= env.cx.settings.limits.open
@@ -236,7 +239,7 @@ impl Scheduler {
 
     pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
         let read = self.evaluate_at(id, &part, &self.overlay.locate(&part), store, env);
-        self.reads.keep(read, env.cx);
+        self.reads.keep(read, env);
     }
 
     fn evaluate_at(
@@ -246,7 +249,7 @@ impl Scheduler {
         located: &Located,
         store: &impl View,
         env: &mut Env,
-    ) -> Option<(u64, Evaluated)> {
+    ) -> Option<Evaluated> {
         if let Err(Objection { notice, .. }) = self.slots.screen(id, part, env.cx) {
             notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
             self.reads.answer_once_committed(id, Verdict::Moved, 0, env);
@@ -264,12 +267,13 @@ impl Scheduler {
             return None;
         };
         self.throttle.charge_run(part.run_bytes(&run).max(part.handling_bytes()), part, &run, env.cx);
+        let is_timeless = matches!(run.verdict, Verdict::Yes(_)) && !run.depends_on_time();
+        let is_settled = is_timeless && view.written_in().max(self.slots.index) <= env.group.commit();
         let verdict = run.verdict;
         let bytes = verdict.size_bytes() as u64;
         env.cx.tracer.on_evaluated(id, None, env.cx.monotonic_us);
-        let read_round = env.group.leader().read_index.request();
         let needs = view.rests_on();
-        Some((read_round, Evaluated { id, verdict, bytes, needs }))
+        Some(Evaluated { id, verdict, bytes, needs, is_settled })
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {

@@ -41,6 +41,7 @@ mod saving;
 mod sealing;
 mod slow_disks;
 mod succession;
+mod term;
 mod timers;
 
 use self::condition::StoreProgress;
@@ -60,6 +61,7 @@ use self::rollback::Witnesses;
 use self::saving::Saving;
 use self::sealing::Sealing;
 use self::succession::Succession;
+use self::term::KnownTerm;
 use crate::context::Context;
 use crate::{Ballot, BootId, DiskLoss, Event, GroupMessage, HardState, History, Index, NodeId, Stored};
 
@@ -88,6 +90,7 @@ pub(crate) struct Group {
     sealing: Sealing,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,
+    known_term: KnownTerm,
     pub succession: Succession,
     // No vote, ack or commit depends on the rest, which others may therefore use directly.
     pub store: StoreProgress,
@@ -136,6 +139,7 @@ impl Group {
             sealing: Sealing::Unsealed,
             disk_loss: None,
             witnesses: Witnesses::default(),
+            known_term: KnownTerm::default(),
             succession: Succession::default(),
             retention: Retention::default(),
             detector: Detector::new(),

@@ -425,6 +425,12 @@ impl Replica {
         self.cx.pacing.batching_delay_us()
     }
 
+    /// What it says to a client that confirms its own reads. A host that keeps a copy must renew it after each [`Replica::advance`], and
+    /// before it carries out any effect.
+    pub fn testimony(&mut self) -> Option<crate::Testimony> {
+        self.group.testimony(&self.cx)
+    }
+
     /// Whether it leads, and serves.
     pub fn leads(&self) -> bool {
         self.scheduler.is_some()

@@ -327,10 +327,10 @@ impl Replica {
                     scheduler.receive(from, request, store, &mut env);
                 }
                 while scheduler.takes_requests(env.cx)
-                    && let Some(request) = delegate.next_unserved(env.directory, env.cx)
+                    && let Some((request, is_witnessed)) = delegate.next_unserved(env.directory, env.cx)
                 {
                     delegate.on_served(
-                        scheduler.receive_direct(request, store, &mut env),
+                        scheduler.receive_direct(request, is_witnessed, store, &mut env),
                         env.directory,
                         env.cx,
                     );

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use skein_commands::{ClientFilter, ClientRow, SlowScript};
 use skein_data::{ShardId, SlotMap, WaiterId};
 use skein_frontend::{ClientMemory, Closing, Completion, Reply};
-use skein_protocol::{Heard, Refusal, Ticket};
+use skein_protocol::{Heard, Refusal, Term, Ticket};
 use tokio::sync::{oneshot, watch};
 
 use super::mail::FrontendMail;
@@ -125,11 +125,17 @@ impl Frontends {
     }
 
     /// Passes each reply to the frontend that its request came from.
-    pub fn answer(&self, mut replies: Vec<(Ticket, Reply)>) {
+    pub fn answer(&self, replies: Vec<(Ticket, Reply)>) {
+        self.answer_under(None, replies);
+    }
+
+    /// The same. With a `term`, they hold only if their clients have witnesses of that.
+    pub(super) fn answer_under(&self, term: Option<Term>, mut replies: Vec<(Ticket, Reply)>) {
         while let Some(&(first, _)) = replies.first() {
             let frontend = split_ticket(first).0;
             let others = replies.extract_if(.., |(ticket, _)| split_ticket(*ticket).0 != frontend).collect();
-            self.mailboxes[frontend].post(FrontendMail::Replies(std::mem::replace(&mut replies, others)));
+            self.mailboxes[frontend]
+                .post(FrontendMail::Replies(std::mem::replace(&mut replies, others), term));
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use skein_commands::{ClientFilter, ClientRow};
 use skein_data::{ShardId, SlotMap, WaiterId};
 use skein_frontend::{Closing, Completion, Permit, Reply};
-use skein_protocol::Ticket;
+use skein_protocol::{Term, Ticket};
 use tokio::sync::oneshot;
 
 use super::newcomers::Newcomer;
@@ -13,7 +13,8 @@ use super::newcomers::Newcomer;
 /// A message for a frontend.
 pub(crate) enum FrontendMail {
     Accepted(Box<Newcomer>, Permit),
-    Replies(Vec<(Ticket, Reply)>),
+    /// With a term, they are unconfirmed.
+    Replies(Vec<(Ticket, Reply)>, Option<Term>),
     /// A blocked client should try again.
     Woken(WaiterId),
     /// Another frontend's client, or one of its own, asks about connections.

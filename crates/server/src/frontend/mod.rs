@@ -17,6 +17,7 @@ mod slow_scripts;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod unconfirmed;
 
 pub(crate) use self::slow_scripts::lower_priority;
 pub(crate) use skein_frontend::Closing;
@@ -26,3 +27,4 @@ pub(crate) use self::mail::FrontendMail;
 pub(crate) use self::newcomers::Arrival;
 pub(crate) use self::session_host::SessionHost;
 pub(crate) use self::thread::{Frontend, Handles};
+pub(crate) use self::unconfirmed::Unconfirmed;

@@ -1,11 +1,12 @@
 //! What sessions need from the node: logins, scripts, and local commands such as `INFO` and `CLUSTER SLOTS`.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 
 use skein_commands::script::{HotKeys, ScriptCache, ScriptHost};
 use skein_commands::{Figures, Member, NodeInfo, Session, SlowLog};
+use skein_config::Config;
 use skein_data::{Key, Level, Record, Rights, ShardId, SlotMap};
 use skein_storage::Reader;
 use skein_trust::Keys;
@@ -43,6 +44,17 @@ impl SessionHost {
     /// The same with this map, for one thread.
     pub fn with_slots(&self, slots: &SlotMap) -> Arc<Self> {
         Arc::new(Self { slots: slots.unshared(), ..self.clone() })
+    }
+
+    /// Whether its clients had better confirm their own reads. That wakes the followers more often, which delays everybody if the nodes of
+    /// several shards outnumber the cores. See `journal/two-delay-reads.md`.
+    fn wants_witnesses(&self, config: &Config) -> bool {
+        static CORES: LazyLock<usize> =
+            LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let neighbours = config.nodes().filter(|(_, node)| node.peer.host == self.membership.own().peer.host);
+        self.stats.leads.load(Relaxed)
+            && config.replicas() > 1
+            && neighbours.count() <= config.replicas().max(*CORES)
     }
 
     /// The session for a connection that has come in at `local`.
@@ -116,6 +128,10 @@ impl NodeInfo for SessionHost {
         self.membership.levels.active()
     }
 
+    fn testimony(&self) -> Option<[u64; 3]> {
+        self.replica.testimony.lock().map(|it| [it.term.0, it.replica.into(), it.replicas.into()])
+    }
+
     fn http_address(&self) -> String {
         self.membership.own().http.to_string()
     }
@@ -133,6 +149,7 @@ impl NodeInfo for SessionHost {
             ("skein_replicas", replicas.map(|node| node.client.to_string()).collect::<Vec<_>>().join(",")),
             ("skein_level", self.level().to_string()),
             ("skein_lag_blocks", self.stats.follower_lag_blocks.load(Relaxed).to_string()),
+            ("skein_wants_witnesses", u8::from(self.wants_witnesses(&config)).to_string()),
         ]
     }
 

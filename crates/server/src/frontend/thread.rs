@@ -196,9 +196,9 @@ impl Frontend {
                     clients.adopt(accepted, now_us);
                 }
             }
-            FrontendMail::Replies(mut replies) => {
+            FrontendMail::Replies(mut replies, term) => {
                 replies.iter_mut().for_each(|(ticket, _)| *ticket = split_ticket(*ticket).1);
-                clients.reply_all(replies, now_us);
+                clients.reply_all(replies, term, now_us);
             }
             FrontendMail::Survey(filter, reply) => _ = reply.send(clients.survey(&filter, now_us)),
             FrontendMail::Finished(ticket, completion) => {

@@ -129,6 +129,7 @@ pub(super) const COMMANDS: &[&str] = &[
     "MEMORY USAGE $list SAMPLES $count; OBJECT ENCODING $list",
     "MEMORY USAGE $string; OBJECT ENCODING $string",
     "ECHO $value",
+    "WITNESS",
     "COMMAND",
     "COMMAND DOCS ... get",
     "CONFIG GET ... $pattern",

@@ -35,6 +35,8 @@ pub struct Fleet {
     pub duration_us: u64,
     /// How bad the machines are.
     pub hosts: Hosts,
+    /// Whether riders confirm their own reads, as Skein's client does.
+    pub has_witnesses: bool,
     /// It comes a third into the run.
     pub fault: Option<FleetFault>,
 }
@@ -63,6 +65,10 @@ pub struct FleetReport {
     pub commits_again_us: u64,
     /// How many requests were refused.
     pub refusals: u64,
+    /// The share of the bookings that met a change of fare, and began again.
+    pub began_again: f64,
+    /// The packets between nodes, for each booking of the whole run.
+    pub packets: f64,
     /// How often each rare branch was taken in that time.
     pub marks: Vec<(Mark, u64)>,
 }
@@ -113,6 +119,7 @@ impl Fleet {
         world.run_until(BOOT_US)?;
         let span_us = WARM_US + self.fault.map_or(0, |_| self.duration_us / 3)..WARM_US + self.duration_us;
         let riders = &mut Riders::new(self.rate, span_us.end, world, rng);
+        riders.has_witnesses = self.has_witnesses;
         riders.run_until(span_us.start, world)?;
         let earlier_marks = world.coverage.marks;
         self.fault.map_or(Ok(()), |fault| fault.inject(span_us.clone(), riders, world))?;
@@ -131,6 +138,10 @@ impl Fleet {
             cross_shard: Waits::of(bookings().filter(|booking| booking.shards[0] != booking.shards[1])),
             commits_again_us: (0..self.shards).map(first_commit_us).max().unwrap_or(0),
             refusals: riders.refusals,
+            began_again: bookings().filter(|it| it.began_again).count() as f64
+                / bookings().count().max(1) as f64,
+            packets: world.noise.as_ref().map_or(0, |noise| noise.packets_sent) as f64
+                / riders.bookings.len().max(1) as f64,
             marks: Mark::ALL.iter().map(|&mark| (mark, count(mark))).collect(),
         })
     }
@@ -178,6 +189,7 @@ impl fmt::Display for FleetReport {
                 us => write!(f, "{name}={:.1} ", us as f64 / 1e3)?,
             }
         }
+        write!(f, "restarts={:.2}% packets={:.2} ", 100.0 * self.began_again, self.packets)?;
         write!(f, "elections={} refusals={}", self.count(Mark::Elected), self.refusals)
     }
 }

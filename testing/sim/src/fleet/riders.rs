@@ -38,11 +38,13 @@ pub(super) struct Riders {
     /// In the order of their arrival.
     pub bookings: Vec<Booking>,
     pub refusals: u64,
+    pub has_witnesses: bool,
 }
 
 pub(super) struct Booking {
     pub arrived_us: u64,
     pub answered_us: Option<u64>,
+    pub began_again: bool,
     /// Those of the train, the wallet and the points.
     pub shards: [ShardId; 3],
     train: usize,
@@ -88,6 +90,7 @@ impl Riders {
             tries: BTreeMap::new(),
             bookings: Vec::new(),
             refusals: 0,
+            has_witnesses: false,
         }
     }
 
@@ -115,7 +118,7 @@ impl Riders {
         match timer {
             Timer::Arrival if world.now_us() > self.last_arrival_us => {}
             Timer::Arrival => self.arrive(world),
-            Timer::Request(number, node) => match world.submit(node, self.request(number)) {
+            Timer::Request(number, node) => match self.submit(number, node, world) {
                 Some(ticket) => _ = self.tries.insert(ticket, (number, node)),
                 None => {
                     self.find_leader(node.shard, world);
@@ -133,6 +136,21 @@ impl Riders {
                 self.timers.add(world.now_us() + SECOND, timer);
             }
         }
+    }
+
+    /// A question to a witness leaves with its read. Here it leaves when that arrives, and takes only what its way is longer than a usual one.
+    fn submit(&mut self, number: usize, node: NodeId, world: &mut World) -> Option<Ticket> {
+        if !self.has_witnesses || self.bookings[number].write.is_some() {
+            return world.submit(node, self.request(number));
+        }
+        let ticket = world.submit_witnessed(node, self.request(number), 0)?;
+        let witness = NodeId { replica: (node.replica + 1 + (number % 2) as u8) % 3, ..node };
+        let now_us = world.now_us();
+        let stalled_us =
+            world.noise.as_mut().map_or(0, |noise| noise.machine(witness).runs_at_us(now_us) - now_us);
+        let [there_us, usual_us] = [witness, node].map(|to| transit_us(to, world) + transit_us(to, world));
+        world.ask_witness(witness, stalled_us + there_us.saturating_sub(usual_us));
+        Some(ticket)
     }
 
     fn find_leader(&mut self, shard: ShardId, world: &World) {
@@ -155,6 +173,7 @@ impl Riders {
         self.bookings.push(Booking {
             arrived_us: world.now_us(),
             answered_us: None,
+            began_again: false,
             shards,
             train,
             write: None,
@@ -178,7 +197,7 @@ impl Riders {
                 return self.bookings[number].answered_us = Some(world.now_us() + after_us);
             }
             // The fare has changed, so it begins again.
-            (Some(Ok(_)), _) => {}
+            (Some(Ok(_)), _) => self.bookings[number].began_again = true,
             (_, write) => {
                 (self.bookings[number].write, self.refusals) = (write, self.refusals + 1);
                 after_us += BACKOFF_US;

@@ -17,6 +17,7 @@ mod returns;
 mod scripts;
 mod seals;
 mod sequences;
+mod witnesses;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -382,10 +383,14 @@ impl Nemesis {
                 let anywhere = rng.up_to(u64::from(world.settings.slots.shards()) - 1) as ShardId;
                 let home = near.filter(|_| rng.percent(70)).map_or(anywhere, |node| node.shard);
                 let delegate = near.filter(|_| rng.percent(40)).unwrap_or(self.workload.delegate(rng));
-                world.submit(delegate, self.workload.request(kind, home, world, rng));
+                let request = self.workload.request(kind, home, world, rng);
+                witnesses::read_too(&request, self.tick_us, world, rng);
+                world.submit(delegate, request);
             }
             Action::AskAt(kind, node) => {
-                _ = world.submit(node, self.workload.request(kind, node.shard, world, rng))
+                let request = self.workload.request(kind, node.shard, world, rng);
+                witnesses::read_too(&request, self.tick_us, world, rng);
+                world.submit(node, request);
             }
             Action::Open => {
                 _ = self.workload.opening().map(|first| world.submit(self.workload.delegate(rng), first))

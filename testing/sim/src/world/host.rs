@@ -85,7 +85,13 @@ impl World {
                 let snapshots = &mut self.process(node).key_snapshots;
                 *snapshots = ids.into_iter().map(|id| (id, snapshots.remove(&id).flatten())).collect();
             }
-            Effect::Reply(ticket, reply) => self.answer(node, ticket, reply)?,
+            Effect::Reply(ticket, reply) => {
+                self.witnessing.on_reply(ticket);
+                self.answer(node, ticket, reply)?
+            }
+            Effect::ReplyUnconfirmed(ticket, answer, term) => {
+                self.on_unconfirmed(node, ticket, answer, term)?
+            }
             Effect::Report(event) => self.on_report(node, event)?,
         }
         Ok(())

@@ -24,6 +24,7 @@ mod storage;
 mod trace;
 mod trigger;
 mod turns;
+mod witnesses;
 
 use skein_commands::script::Execution;
 use skein_data::{Answer, Due, Export, Map, ShardId, Transaction, Walk};
@@ -43,6 +44,7 @@ pub use self::revert::MachineImage;
 use self::storage::{HostCall, Storage};
 pub use self::trace::{Topic, TraceLine};
 pub(crate) use self::trigger::{Milestone, Trigger};
+use self::witnesses::{WitnessEvent, Witnessing};
 use crate::check::history::CallRole;
 use crate::check::{CheckResult, Checkers, Invariant, ensure, serializability};
 use crate::coverage::Coverage;
@@ -96,6 +98,7 @@ pub struct World {
     script_runs: Map<Ticket, skein_data::script::ScriptRun>,
     /// Each chunk of a walk takes this much longer.
     walk_delay_us: u64,
+    witnessing: Witnessing,
     links: Vec<Link>,
     lines: Option<Vec<TraceLine>>,
     /// Only in a storage run. It comes last, because the machines' processes belong to it.
@@ -117,11 +120,21 @@ pub enum Device {
 
 enum Event {
     /// A message reaches its receiver's machine. `process_id` is the sender's at the time.
-    Arrival { from: NodeId, process_id: u32, to: NodeId, message: Message },
+    Arrival {
+        from: NodeId,
+        process_id: u32,
+        to: NodeId,
+        message: Message,
+    },
     /// An event within one machine. It is dropped if the process has died since.
-    Local { node: NodeId, process_id: u32, what: Local },
+    Local {
+        node: NodeId,
+        process_id: u32,
+        what: Local,
+    },
     /// A fault of some volume ends.
     VolumeFaultEnds,
+    Witness(WitnessEvent),
 }
 
 enum Local {
@@ -232,6 +245,7 @@ impl World {
             heard: Vec::new(),
             script_runs: Map::default(),
             walk_delay_us: 0,
+            witnessing: Witnessing::default(),
             links: vec![Link::default(); count * count],
             lines: None,
             storage,
@@ -336,6 +350,10 @@ impl World {
 
     /// A client sends a request to `node`. `None` if that is down.
     pub fn submit(&mut self, node: NodeId, transaction: Transaction) -> Option<Ticket> {
+        self.submit_after(0, node, transaction)
+    }
+
+    fn submit_after(&mut self, transit_us: u64, node: NodeId, transaction: Transaction) -> Option<Ticket> {
         let node = self.recipient(node, true);
         self.machine(node).process.as_ref()?;
         let role = self.checkers.history.role_of(&transaction);
@@ -343,7 +361,7 @@ impl World {
         self.trace(node, Topic::Client, || trace::request(ticket, &transaction));
         let is_plain = role == CallRole::Plain;
         self.input(
-            0,
+            transit_us,
             node,
             if is_plain { Input::Request(ticket, transaction) } else { Input::RunScripts(ticket) },
         );
@@ -395,6 +413,7 @@ impl World {
                 (Some(node), Local::Start) => self.start(node),
                 (Some(node), Local::Superseded) => self.restart_superseded(node),
             },
+            Event::Witness(event) => self.on_witness_event(event)?,
             Event::VolumeFaultEnds => self.expire_volume_faults(),
         }
         Ok(true)

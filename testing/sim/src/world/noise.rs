@@ -43,6 +43,8 @@ pub(crate) struct Noise {
     machines: Map<NodeId, NoisyMachine>,
     /// For each link that is open, when its last packet was sent, and when that arrives.
     packets: Map<(NodeId, NodeId), (u64, u64)>,
+    /// How many have gone between nodes.
+    pub packets_sent: u64,
 }
 
 pub(crate) struct NoisyMachine {
@@ -68,7 +70,7 @@ pub(crate) struct NoisyMachine {
 
 impl NoisyMachine {
     /// The first time from `now_us` on at which the machine runs.
-    fn runs_at_us(&mut self, now_us: u64) -> u64 {
+    pub fn runs_at_us(&mut self, now_us: u64) -> u64 {
         while self.stall_us.end <= now_us {
             if self.stall_us.end >= self.spell_ends_us {
                 self.spell_ends_us += self.host.exponential(SPELL_US);
@@ -132,7 +134,12 @@ impl Noise {
             rested_us: 0,
             waking: None,
         };
-        Self { hosts, machines: nodes.map(|node| (node, machine())).collect(), packets: Map::default() }
+        Self {
+            hosts,
+            machines: nodes.map(|node| (node, machine())).collect(),
+            packets: Map::default(),
+            packets_sent: 0,
+        }
     }
 
     pub fn machine(&mut self, node: NodeId) -> &mut NoisyMachine {
@@ -157,6 +164,7 @@ impl Noise {
         if let Some((_, arrives_us)) = last.filter(|&(sent_us, _)| sent_us == now_us) {
             return arrives_us - now_us;
         }
+        self.packets_sent += 1;
         let sender = self.machine(from);
         sender.tunnel_free_us = sender.tunnel_free_us.max(now_us) + sender.stretched_us(PACKET_US);
         let (leaves_us, sending_us) = (sender.tunnel_free_us, sender.wakes_us(WAKES_PER_TUNNEL));

@@ -97,6 +97,9 @@ impl World {
             request.set_guards_lapse(lapse_us);
         }
         request.set_taken_up(now_us);
+        if self.witnessing.has(ticket) {
+            request.mark_witnessed();
+        }
         if self.rng.percent(self.conditions.sparse_percent) {
             request.mark_sparse(true);
         }

@@ -13,6 +13,9 @@
 //! In a third, `no_course_of_scripts`, a script appends to one of the keys, and its first run is stale. So that key's shard decides
 //! last. It is either shard, and the second transaction is such a script or a plain one.
 //!
+//! In a fourth, a client also reads at the doomed leader, and asks a follower as its witness, each at any point. That leader may be cut off
+//! from everybody, and there is one stall less.
+//!
 //! Timers fire when nothing else can happen. All that is held up comes through after [`STORMY_TICKS`] of them, and by
 //! [`MAX_TICKS`] both clients must have their answers. Disks take no time, and nobody restarts.
 //!
@@ -24,6 +27,7 @@
 
 mod facts;
 mod node;
+mod reader;
 mod scripts;
 
 use std::collections::BTreeMap;
@@ -34,6 +38,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::facts::Facts;
 use crate::node::{Input, Kept, Node, Nodes};
+use crate::reader::Reader;
 
 const TICK_US: u64 = 10_000;
 const STORMY_TICKS: u8 = 2;
@@ -52,6 +57,7 @@ const WALLS_US: [u64; 6] = [500_000, 500_000, 500_000, 900_000, 100_000, 100_000
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Plain,
+    Witnessed,
     Dated,
     /// So many of the requests have a script, which reads this shard.
     Scripts {
@@ -68,6 +74,7 @@ struct Case {
     requests: [Transaction; 2],
     submissions: [Kept<Input>; 2],
     tick: Kept<Input>,
+    read: Kept<Input>,
     leader_lost: Kept<Input>,
 }
 
@@ -82,6 +89,7 @@ struct State {
     has_second: bool,
     ticks: u8,
     facts: Facts,
+    reader: Reader,
 }
 
 /// The numbers of a sender and a receiver.
@@ -91,6 +99,7 @@ type Link = [usize; 2];
 enum Fate {
     Dead,
     CutOff,
+    Isolated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -101,6 +110,8 @@ enum Action {
     SubmitSecond,
     Replace(Fate),
     Tick,
+    Read,
+    AskWitness(usize),
 }
 
 fn id(number: usize) -> NodeId {
@@ -147,7 +158,8 @@ impl State {
     }
 
     fn is_open(&self, link @ [from, to]: Link) -> bool {
-        let is_cut = self.fate == Some(Fate::CutOff) && link.contains(&DOOMED) && from / 3 == to / 3;
+        let is_cut = link.contains(&DOOMED)
+            && (self.fate == Some(Fate::Isolated) || self.fate == Some(Fate::CutOff) && from / 3 == to / 3);
         !self.is_stormy() || !(is_cut || self.stalled.contains(&link))
     }
 
@@ -186,6 +198,7 @@ impl Case {
             }
             Transaction { steps, token: None }
         };
+        let read = Step { position: 0, key: Key::data(KEYS[1]), op: Op::Get };
         let submission = |ticket| Kept::new(Input::Request(ticket, request(ticket), Box::default()));
         let (tick, leader_lost) = (Kept::new(Input::Wait(TICK_US)), Kept::new(Input::PeerLost(id(DOOMED))));
         Self {
@@ -196,6 +209,7 @@ impl Case {
             requests: [0, 1].map(request),
             submissions: [0, 1].map(submission),
             tick,
+            read: Kept::new(Input::WitnessedRead(Transaction { steps: vec![read], token: None })),
             leader_lost,
         }
     }
@@ -239,6 +253,7 @@ impl Case {
             has_second: false,
             ticks: 0,
             facts: Facts::default(),
+            reader: Reader::default(),
         };
         let who_leads =
             (0..6).map(|node| Kept::new(Input::Message(id(node), Message::Routing(Routing::WhoLeads))));
@@ -279,8 +294,14 @@ impl Model for Case {
                 .extend(state.stalled.iter().copied().filter(|_| self.resumes_anywhere).map(Action::Resume));
             actions.extend((!state.has_second).then_some(Action::SubmitSecond));
         }
+        if self.kind == Kind::Witnessed {
+            actions.extend(state.reader.found.is_none().then_some(Action::Read));
+            actions
+                .extend((DOOMED + 1..6).filter(|_| state.reader.testimony.is_none()).map(Action::AskWitness));
+        }
         if state.ticks == 0 && state.fate.is_none() {
-            actions.extend([Fate::Dead, Fate::CutOff].map(Action::Replace));
+            let gone = if self.kind == Kind::Witnessed { Fate::Isolated } else { Fate::Dead };
+            actions.extend([gone, Fate::CutOff].map(Action::Replace));
         }
     }
 
@@ -311,9 +332,19 @@ impl Model for Case {
                     match fate {
                         // The end of a connection comes after the last message on it.
                         Fate::Dead => state.in_flight.push(([DOOMED, follower], self.leader_lost)),
-                        Fate::CutOff => self.give(&mut state, follower, self.leader_lost),
+                        Fate::CutOff | Fate::Isolated => self.give(&mut state, follower, self.leader_lost),
                     }
                 }
+            }
+            // A read that is answered at once leaves nothing behind, so the node's state from before it is kept.
+            Action::Read => {
+                let (answer, term) = self.nodes.react(state.nodes[DOOMED], self.read).unconfirmed.as_ref()?;
+                state.reader.begin(&state.facts);
+                state.reader.on_answer(answer, *term);
+            }
+            Action::AskWitness(follower) => {
+                state.reader.begin(&state.facts);
+                state.reader.testimony = Some(state.nodes[follower].testimony?);
             }
             Action::Tick => {
                 state.ticks += 1;
@@ -332,6 +363,15 @@ impl Model for Case {
             Property::<Self>::always("strict serializability", |_, state| {
                 state.facts.is_strictly_serializable()
             }),
+            Property::<Self>::always("fresh reads", |_, State { reader, .. }| {
+                !(reader.is_confirmed() && reader.has_found_too_little())
+            }),
+            Property::<Self>::sometimes("a read is confirmed", |case, state| {
+                case.kind != Kind::Witnessed || state.reader.is_confirmed()
+            }),
+            Property::<Self>::sometimes("a deposed leader answers", |case, state| {
+                case.kind != Kind::Witnessed || state.reader.has_found_too_little()
+            }),
             Property::<Self>::always("liveness", |_, state| state.ticks < MAX_TICKS || state.is_answered()),
             Property::<Self>::sometimes("the second comes first", |_, state| {
                 state.facts.lengths[1] == Some([1, 1])
@@ -344,7 +384,7 @@ impl Model for Case {
             Property::<Self>::sometimes(
                 "a timestamp changes, a new leader dates, or a shard decides last",
                 |case, state| match case.kind {
-                    Kind::Plain => state.has_marked(Mark::Revoted),
+                    Kind::Plain | Kind::Witnessed => state.has_marked(Mark::Revoted),
                     Kind::Scripts { .. } => state.has_marked(Mark::DecidedLast),
                     Kind::Dated => state.nodes[DOOMED + 1..].iter().any(|node| has_marked(node, Mark::Dated)),
                 },
@@ -368,6 +408,11 @@ fn search(case: Case) {
 #[test]
 fn no_course_within_the_bounds_breaks_an_invariant() {
     search(Case::new(Kind::Plain));
+}
+
+#[test]
+fn no_course_gives_a_witnessed_read_an_old_value() {
+    search(Case::new(Kind::Witnessed));
 }
 
 #[test]

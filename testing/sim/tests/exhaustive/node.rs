@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard, RwLock};
 
 use skein_data::script::Snapshot;
 use skein_data::{Answer, Key, Map, Record, Transaction};
-use skein_protocol::{Effect, Event, Message, NodeId, Now, Refusal, Replica, Settings, Stored, Ticket};
+use skein_protocol::{Effect, Event, Message, NodeId, Now, Refusal, Replica, Settings, Stored, Term, Ticket};
 
 use crate::scripts::attempt;
 
@@ -65,6 +65,7 @@ pub enum Input {
     Message(NodeId, Message),
     /// With what its last attempt has brought, if that was stale.
     Request(Ticket, Transaction, Box<[Snapshot]>),
+    WitnessedRead(Transaction),
     PeerLost(NodeId),
     /// This many microseconds pass.
     Wait(u64),
@@ -74,6 +75,7 @@ pub struct Node {
     pub id: NodeId,
     /// Locked only because a replica is not `Sync`.
     replica: Mutex<Replica>,
+    pub testimony: Option<skein_protocol::Testimony>,
     store: BTreeMap<Key, Record>,
     now: Now,
     reactions: RwLock<Map<u64, &'static Reaction>>,
@@ -97,6 +99,7 @@ pub struct Reaction {
     pub sends: Vec<(NodeId, Kept<Input>)>,
     pub events: Vec<Event>,
     pub replies: Vec<(Ticket, Result<Answer, Refusal>)>,
+    pub unconfirmed: Option<(Answer, Term)>,
 }
 
 /// Every state that any node has been in.
@@ -134,7 +137,15 @@ impl Nodes {
     fn keep(&self, id: NodeId, replica: Replica, store: BTreeMap<Key, Record>, now: Now) -> Kept<Node> {
         let fingerprint = fingerprint(&(format!("{replica:?}{now:?}"), &store));
         *self.known.lock().expect("no thread has panicked").entry(fingerprint).or_insert_with(|| {
-            let node = Node { id, replica: Mutex::new(replica), store, now, reactions: RwLock::default() };
+            let testimony = replica.clone().testimony();
+            let node = Node {
+                id,
+                testimony,
+                replica: Mutex::new(replica),
+                store,
+                now,
+                reactions: RwLock::default(),
+            };
             Kept { fingerprint, value: Box::leak(Box::new(node)) }
         })
     }
@@ -155,11 +166,16 @@ impl Nodes {
             Input::Request(ticket, transaction, snapshots) => {
                 replica.handle_request(*ticket, attempt(transaction, snapshots, &replica.settings().slots))
             }
+            Input::WitnessedRead(transaction) => {
+                let mut read = attempt(transaction, &[], &replica.settings().slots);
+                read.mark_witnessed();
+                replica.handle_request(Ticket::MAX, read)
+            }
             Input::PeerLost(peer) => replica.handle_peer_lost(*peer),
             Input::Wait(us) => now = Now { monotonic_us: now.monotonic_us + us, wall_us: now.wall_us + us },
         }
         let (mut sends, mut events, mut replies) = (Vec::new(), Vec::new(), Vec::new());
-        let mut has_news = true;
+        let (mut has_news, mut unconfirmed) = (true, None);
         while std::mem::take(&mut has_news) {
             replica.advance(now, &store);
             while let Some(effect) = replica.poll_effect() {
@@ -180,12 +196,13 @@ impl Nodes {
                     }
                     Effect::FindDue { .. } => replica.handle_due(Vec::new(), false),
                     Effect::Reply(ticket, reply) => replies.push((ticket, reply)),
+                    Effect::ReplyUnconfirmed(_, answer, term) => unconfirmed = Some((answer, term)),
                     Effect::Report(event) => events.push(event),
                     Effect::Seal(_) => {}
                     other => panic!("the logs are too short for {other:?}"),
                 }
             }
         }
-        Reaction { node: self.keep(node.id, replica, store, now), sends, events, replies }
+        Reaction { node: self.keep(node.id, replica, store, now), sends, events, replies, unconfirmed }
     }
 }

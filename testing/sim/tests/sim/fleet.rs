@@ -5,7 +5,8 @@ use skein_sim::fleet::{Fleet, FleetFault, Hosts};
 use crate::cluster::{TestResult, ensure};
 
 const HOSTS: Hosts = Hosts { steal_percent: 7, sync_us: 200 };
-const FLEET: Fleet = Fleet { shards: 6, rate: 1_500, duration_us: 3_000_000, hosts: HOSTS, fault: None };
+const FLEET: Fleet =
+    Fleet { shards: 6, rate: 1_500, duration_us: 3_000_000, hosts: HOSTS, has_witnesses: false, fault: None };
 
 #[test]
 fn steal_and_slow_syncs_each_lengthen_the_tail() -> TestResult {

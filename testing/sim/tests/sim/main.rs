@@ -71,3 +71,4 @@ mod unsafe_recovery;
 mod verdicts;
 mod walks;
 mod watches;
+mod witnesses;

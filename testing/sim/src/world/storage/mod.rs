@@ -245,7 +245,7 @@ impl World {
                 });
             }
             // A refusal may come while a turn has the disk.
-            Effect::Reply(..) => return Ok(Some(effect)),
+            Effect::Reply(..) | Effect::ReplyUnconfirmed(..) => return Ok(Some(effect)),
             _ => {}
         }
         Ok(self.runtime(node).opened().disk.borrow_mut().carry_out(effect))

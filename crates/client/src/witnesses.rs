@@ -1,0 +1,289 @@
+//! Confirming a route's reads by asking the shard's followers, as [`Tally`] explains.
+//!
+//! One question serves all reads that began before it. Under load the followers get questions in turn, so one that stalls delays a read only
+//! until the next question is answered. Whenever that does not work, reads go to the leader as ordinary ones, which it confirms itself.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use skein_multicast::{Tally, Term, Testimony};
+
+use crate::link::Link;
+use crate::search::{Found, ask};
+use crate::{Credentials, Reply};
+
+const QUESTION: &[u8] = b"*1\r\n$7\r\nWITNESS\r\n";
+
+/// A follower is sent no more than this in one round trip, however many reads there are.
+const MAX_UNANSWERED: usize = 2;
+/// If questions are further apart, the next would come too late to make up for a slow follower. So all are asked.
+const SPARSE: Duration = Duration::from_millis(5);
+/// An answer that has lacked witnesses for this long is asked for again, and no read has any for [`REST`].
+const PATIENCE: Duration = Duration::from_millis(10);
+const REST: Duration = Duration::from_millis(200);
+/// A follower that owes an answer for this long is not counted on, and after [`DEAD_AFTER`] it loses its link.
+const LATE: Duration = Duration::from_millis(100);
+const DEAD_AFTER: Duration = Duration::from_secs(2);
+/// How often links are mended, and followers that are not counted on are asked again.
+const UPKEEP_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    tally: Tally,
+    followers: Vec<Follower>,
+    /// The first question that counts for the latest read.
+    needed_question: u64,
+    asked_at: Option<Instant>,
+    upkeep_at: Option<Instant>,
+    rest_until: Option<Instant>,
+    /// The oldest first.
+    unconfirmed: Vec<Unconfirmed>,
+}
+
+/// A leader's answer that may not be used yet.
+struct Unconfirmed {
+    id: u64,
+    question: u64,
+    term: Term,
+    reply: Reply,
+    came_at: Instant,
+}
+
+struct Follower {
+    address: String,
+    line: Line,
+    /// When each of its unanswered questions was sent.
+    unanswered: VecDeque<Instant>,
+    /// How many witnesses a read needs, if its last answer was a testimony.
+    needed: Option<usize>,
+}
+
+enum Line {
+    Dialling(Pin<Box<dyn Future<Output = Option<Link>> + Send>>),
+    Up(Box<Link>),
+    Down,
+}
+
+impl Witnesses {
+    /// The first question that counts for a read which begins now.
+    pub fn next_question(&self) -> u64 {
+        self.tally.next_question()
+    }
+
+    /// The route has changed its link.
+    pub fn on_new_leader(&mut self) {
+        self.upkeep_at = None;
+    }
+
+    /// Now and then, sees to it that it has links to just these followers.
+    pub fn keep_up<'a>(
+        &mut self,
+        addresses: impl Iterator<Item = &'a String> + Clone,
+        credentials: Option<&Credentials>,
+        now: Instant,
+    ) {
+        if self.upkeep_at > Some(now) {
+            return;
+        }
+        self.upkeep_at = Some(now + UPKEEP_EVERY);
+        self.followers.retain(|it| {
+            let is_dead = matches!(it.line, Line::Down) || it.has_owed_for(DEAD_AFTER, now);
+            !is_dead && addresses.clone().any(|address| *address == it.address)
+        });
+        for address in addresses {
+            match self.followers.iter_mut().find(|it| it.address == *address) {
+                Some(it) if it.needed.is_none() => it.ask(self.tally.ask(), now),
+                Some(_) => {}
+                None => self.followers.push(Follower::dial(address.clone(), credentials.cloned())),
+            }
+        }
+    }
+
+    /// Whether a read that needs `question` is likely to get its witnesses. If so, [`ask`](Self::ask) must follow.
+    pub fn take_on(&mut self, question: u64, now: Instant) -> bool {
+        let is_ready = self.rest_until <= Some(now) && self.needed(now).is_some();
+        if is_ready {
+            self.needed_question = self.needed_question.max(question);
+        }
+        is_ready
+    }
+
+    /// How many witnesses a read needs, if that many can be counted on.
+    fn needed(&self, now: Instant) -> Option<usize> {
+        let fit = self.followers.iter().filter(|it| it.is_fit(now));
+        fit.clone().find_map(|it| it.needed).filter(|&needed| fit.count() >= needed)
+    }
+
+    /// Sends a question if a read needs one, unless the followers have too many.
+    pub fn ask(&mut self) {
+        if self.needed_question < self.tally.next_question() {
+            return;
+        }
+        let now = Instant::now();
+        let is_free = |it: &Follower| it.is_fit(now) && it.unanswered.len() < MAX_UNANSWERED;
+        let free = self.followers.iter().filter(|it| is_free(it)).count();
+        let Some(needed) = self.needed(now).filter(|&needed| free >= needed) else { return };
+        self.followers.sort_by_key(|it| (!is_free(it), it.unanswered.len()));
+        let is_sparse = self.asked_at.replace(now).is_none_or(|last| now > last + SPARSE);
+        let (question, count) = (self.tally.ask(), if is_sparse { free } else { needed });
+        self.followers[..count].iter_mut().for_each(|it| it.ask(question, now));
+        self.followers.rotate_left(count);
+    }
+
+    /// Gives the leader's `reply` back if it is confirmed already, and otherwise keeps it.
+    pub fn on_reply(&mut self, id: u64, question: u64, term: Term, reply: Reply) -> Option<Reply> {
+        if self.tally.confirms(term, question) {
+            return Some(reply);
+        }
+        self.unconfirmed.push(Unconfirmed { id, question, term, reply, came_at: Instant::now() });
+        None
+    }
+
+    /// Serves the links, until something has happened on one.
+    pub fn poll(&mut self, context: &mut Context) -> Poll<()> {
+        let mut result = Poll::Pending;
+        for follower in &mut self.followers {
+            let Poll::Ready(served) = follower.poll(&mut self.tally, context) else { continue };
+            if served.is_err() {
+                (follower.line, follower.needed) = (Line::Down, None);
+                // The question may have been lost with it.
+                if !follower.unanswered.is_empty() {
+                    self.needed_question = self.tally.next_question();
+                }
+            }
+            result = Poll::Ready(());
+        }
+        result
+    }
+
+    /// The replies that have been confirmed by now, with their ids.
+    pub fn take_confirmed(&mut self) -> impl Iterator<Item = (u64, Reply)> {
+        let confirmed = self.unconfirmed.extract_if(.., |it| self.tally.confirms(it.term, it.question));
+        confirmed.map(|it| (it.id, it.reply))
+    }
+
+    /// The ids of the reads that must be sent again, without witnesses.
+    pub fn take_overdue(&mut self, now: Instant) -> impl Iterator<Item = u64> {
+        let count = self.unconfirmed.partition_point(|it| now >= it.came_at + PATIENCE);
+        if count > 0 {
+            self.rest_until = Some(now + REST);
+        }
+        self.unconfirmed.drain(..count).map(|it| it.id)
+    }
+}
+
+impl Follower {
+    fn dial(address: String, credentials: Option<Credentials>) -> Self {
+        let to = address.clone();
+        let line = Line::Dialling(Box::pin(async move {
+            let (connection, status) =
+                tokio::time::timeout(DEAD_AFTER, ask(&to, credentials.as_ref(), None)).await.ok()??;
+            Some(Link::new(Found { connection, status }, Instant::now()))
+        }));
+        Self { address, line, unanswered: VecDeque::new(), needed: None }
+    }
+
+    fn has_owed_for(&self, time: Duration, now: Instant) -> bool {
+        self.unanswered.front().is_some_and(|&asked_at| now > asked_at + time)
+    }
+
+    fn is_fit(&self, now: Instant) -> bool {
+        self.needed.is_some() && !self.has_owed_for(LATE, now)
+    }
+
+    fn ask(&mut self, question: u64, now: Instant) {
+        if let Line::Up(link) = &mut self.line {
+            link.queue(question, QUESTION, false);
+            self.unanswered.push_back(now);
+        }
+    }
+
+    fn poll(&mut self, tally: &mut Tally, context: &mut Context) -> Poll<io::Result<()>> {
+        match &mut self.line {
+            Line::Down => return Poll::Pending,
+            Line::Dialling(dialling) => {
+                let link = ready!(dialling.as_mut().poll(context)).ok_or(io::ErrorKind::NotConnected)?;
+                self.line = Line::Up(Box::new(link));
+                self.ask(tally.ask(), Instant::now());
+            }
+            Line::Up(link) => {
+                ready!(link.poll_transfer(context))?;
+                while let Some((question, _, reply)) = link.next_reply()? {
+                    let testimony = testimony(reply);
+                    self.unanswered.pop_front();
+                    self.needed = testimony.map(|it| usize::from(it.replicas / 2));
+                    testimony.into_iter().for_each(|it| tally.hear(question, it));
+                }
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Reads the reply to `WITNESS`. A node that follows nobody has none, nor has one of an earlier version.
+fn testimony(reply: Reply) -> Option<Testimony> {
+    let Reply::Array(items) = reply else { return None };
+    let [Reply::Integer(term), Reply::Integer(replica), Reply::Integer(replicas)] = items[..] else {
+        return None;
+    };
+    Some(Testimony {
+        term: Term(term as u64),
+        replica: replica.try_into().ok()?,
+        replicas: replicas.try_into().ok()?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{Answer, Output};
+
+    use super::*;
+    use crate::Client;
+    use crate::fake_cluster::{FakeCluster, Health, Response};
+
+    const TERM: u64 = 7;
+
+    /// Every value says who was to confirm it.
+    async fn start() -> (FakeCluster, Client) {
+        let answer = |value: &str| Answer::Committed(vec![(0, Output::String(value.into()))]);
+        let hook = move |_, _: &mut _, _| Response::Unconfirmed(TERM, answer("witnesses"), answer("leader"));
+        let cluster = FakeCluster::start(1, hook).unwrap();
+        [1, 2].into_iter().for_each(|follower| cluster.set(follower, Health::Testifying(TERM)));
+        let client =
+            Client::connect([cluster.address(0)]).await.unwrap().with_retry_timeout(Duration::from_secs(60));
+        until_witnessed(&client).await;
+        (cluster, client)
+    }
+
+    async fn is_witnessed(client: &Client) -> bool {
+        client.get("key").await.unwrap().unwrap() == "witnesses"
+    }
+
+    async fn until_witnessed(client: &Client) {
+        let reading = async { while !is_witnessed(client).await {} };
+        tokio::time::timeout(Duration::from_secs(60), reading).await.expect("no read is left to witnesses");
+    }
+
+    #[tokio::test]
+    async fn an_answer_without_witnesses_is_never_used_and_they_are_asked_again_once_they_are_back() {
+        for trouble in [Health::Testifying(TERM + 1), Health::Following, Health::Paused, Health::Dead] {
+            let (cluster, client) = start().await;
+            [1, 2].into_iter().for_each(|follower| cluster.set(follower, trouble));
+            for _ in 0..3 {
+                let reads = futures_util::future::join_all((0..50).map(|_| is_witnessed(&client))).await;
+                assert_eq!(reads, [false; 50], "{trouble:?}");
+            }
+            cluster.set(2, Health::Testifying(TERM));
+            until_witnessed(&client).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_handle_can_do_without_witnesses() {
+        let (_cluster, client) = start().await;
+        assert!(!is_witnessed(&client.without_witnesses().with_retry_timeout(Duration::from_secs(60))).await);
+    }
+}
