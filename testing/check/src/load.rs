@@ -9,9 +9,9 @@ use fastrand::Rng;
 use skein_cluster::Config;
 
 use crate::client::{Client, ClientContext};
-use crate::history::{Clock, Operation};
+use crate::history::{Answer, Clock, Operation};
 use crate::workload::Workload;
-use crate::{Stats, Violation, checker};
+use crate::{Violation, checker};
 
 const ROAMING_CLIENTS: usize = 32;
 const PINNED_CLIENTS_PER_NODE: usize = 2;
@@ -58,11 +58,11 @@ impl Load {
 
     /// Lets the clients finish, reads everything back, and checks the history. The cluster must be serving.
     pub fn audit(self, timeout: Duration) -> Vec<Violation> {
-        self.audit_and_count(timeout).0
+        self.audit_with_refusals(timeout).0
     }
 
-    /// The same, with what the clients have got.
-    pub fn audit_and_count(mut self, timeout: Duration) -> (Vec<Violation>, Stats) {
+    /// The same, with a description of each refusal.
+    pub fn audit_with_refusals(mut self, timeout: Duration) -> (Vec<Violation>, Vec<String>) {
         let deadline = Instant::now() + timeout;
         let finishes = |load: &Self| {
             while !load.is_idle() && Instant::now() < deadline {
@@ -80,7 +80,11 @@ impl Load {
         if !finished {
             violations.push(Violation::new("stuck", format!("clients still waited after {timeout:?}")));
         }
-        (violations, Stats::of(&operations, &[]))
+        let exchanges = operations.iter().flat_map(|operation| &operation.exchanges);
+        (
+            violations,
+            exchanges.filter(|it| it.answer() == Answer::Refused).map(|it| format!("{it:?}")).collect(),
+        )
     }
 
     pub(crate) fn clock(&self) -> Arc<Clock> {

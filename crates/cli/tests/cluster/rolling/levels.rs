@@ -35,8 +35,8 @@ fn an_upgrade_rolls_forward_back_and_forward_under_load_and_nobody_is_refused() 
     }
     fails_saying(cluster.tool("restart").arg("--binary").arg(&old), "is too old");
     commit_on(&load);
-    let (violations, stats) = load.audit_and_count(TIMEOUT);
-    assert!(violations.is_empty() && stats.refusals == 0, "{stats}\n{violations:#?}");
+    let (violations, refusals) = load.audit_with_refusals(TIMEOUT);
+    assert!(violations.is_empty() && refusals.is_empty(), "{refusals:#?}\n{violations:#?}");
     let active = cluster.metric("s2c", "skein_level", |labels| labels.contains("\"active\""));
     assert_eq!(active, u64::from(Level::NEWEST.0));
 }

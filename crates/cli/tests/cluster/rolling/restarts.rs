@@ -80,8 +80,8 @@ fn nodes_without_a_supervisor_restart_themselves_for_two_commands_at_once() {
         assert!(output.status.success(), "{}", crate::harness::printed(&output));
     }
     assert!(all_differ(&before, &cluster.of_each(|it| it.started_ms)) && cluster.local.pid("s0a") == pid);
-    let (violations, stats) = load.audit_and_count(TIMEOUT);
-    assert!(violations.is_empty() && stats.refusals == 0, "{stats}\n{violations:#?}");
+    let (violations, refusals) = load.audit_with_refusals(TIMEOUT);
+    assert!(violations.is_empty() && refusals.is_empty(), "{refusals:#?}\n{violations:#?}");
 }
 
 #[test]
