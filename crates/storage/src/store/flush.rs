@@ -1,6 +1,7 @@
 //! The store's background thread. It flushes memtables, estimates garbage, starts a thread for each compaction, and
 //! purges tables while the disk is full.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,13 +15,15 @@ use super::burst::Burst;
 use super::compaction::Compaction;
 use super::encoding::{self, SPACES, SortPrefix};
 use super::filter::{Group, Member};
+use super::garbage::Remedy;
 use super::purge::Purge;
 use super::rate_limiter::Urgency;
 use super::rows::Row;
 use super::run::{ROWS_AT_ONCE, Run, RunWriter};
 use super::shared::Store;
+use super::table::fresh_number;
 use super::version_set::{PendingFlush, Task};
-use super::{garbage, policy};
+use super::{garbage, policy, vacated};
 use crate::error::{At, Error};
 use crate::files;
 
@@ -53,13 +56,15 @@ struct Flusher<'a> {
     skipped: bool,
     /// For each space with too much garbage, the ids of the runs to compact. The compaction waits for others to end.
     wasteful: [Option<Vec<u64>>; SPACES.len()],
+    /// The [`vacated`] tables that have had their purge. Any that is still there has too little to free.
+    purged: BTreeSet<u64>,
     written_at: Instant,
     estimated_at: Instant,
     /// Whether the last estimate was of an idle store. `None` if the store has changed since.
     estimated_idle: Option<bool>,
 }
 
-/// A compaction under way.
+/// A compaction under way, or a purge of [`vacated`] tables.
 struct RunningCompaction {
     id: u64,
     space: Space,
@@ -79,6 +84,7 @@ pub(super) fn run(store: &Arc<Store>) {
         wants_pass: true,
         skipped: false,
         wasteful: Default::default(),
+        purged: BTreeSet::new(),
         written_at: Instant::now(),
         estimated_at: Instant::now(),
         estimated_idle: None,
@@ -183,13 +189,22 @@ impl Flusher<'_> {
                 let chosen = match is_collecting {
                     true => Ok(None),
                     false if runs.iter().any(Run::is_damaged) => Ok(None),
-                    false => {
-                        garbage::estimate(self.store, &manifest, space, is_idle, |run| self.is_busy(run))
-                    }
+                    false => garbage::estimate(
+                        self.store,
+                        &manifest,
+                        space,
+                        is_idle,
+                        |run| self.is_busy(run),
+                        &self.purged,
+                    ),
                 };
                 self.wasteful[space as usize] = match chosen {
-                    Err(Error::Damaged { .. }) => None,
-                    chosen => chosen?.map(|chosen| runs[chosen].iter().map(|run| run.id).collect()),
+                    Ok(None) | Err(Error::Damaged { .. }) => None,
+                    Ok(Some(Remedy::Compact(chosen))) => {
+                        Some(runs[chosen].iter().map(|run| run.id).collect())
+                    }
+                    Ok(Some(Remedy::Purge(tables))) => self.start_purge(space, tables).map(|()| None)?,
+                    Err(error) => return Err(error),
                 };
             }
         }
@@ -343,7 +358,8 @@ impl Flusher<'_> {
                 tracing::debug!(?space, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "compacting");
                 let mut compaction = Compaction::new(&manifest, space, chosen);
                 compaction.judges_deadlines = is_for_garbage;
-                self.start(space, compaction, is_for_garbage)?;
+                let (id, runs) = (compaction.id, compaction.run_ids.clone());
+                self.start(id, space, runs, is_for_garbage, |store| compaction.run(store))?;
             }
         }
         Ok(())
@@ -360,11 +376,30 @@ impl Flusher<'_> {
         Some(groups[chosen.start].runs.start..groups[chosen.end - 1].runs.end)
     }
 
-    fn start(&mut self, space: Space, compaction: Compaction, is_for_garbage: bool) -> Result<(), Error> {
-        let (id, runs, store) = (compaction.id, compaction.run_ids.clone(), self.store.clone());
+    fn start_purge(&mut self, space: Space, tables: Vec<(u64, u64)>) -> Result<(), Error> {
+        let (mut runs, numbers): (Vec<_>, Vec<_>) = tables.into_iter().unzip();
+        runs.dedup();
+        tracing::debug!(?space, tables = numbers.len(), "purging");
+        let manifest = self.store.versions.manifest();
+        let listed = manifest.tables().map(|table| table.file.number);
+        self.purged = listed.filter(|number| self.purged.contains(number)).chain(numbers.clone()).collect();
+        self.start(fresh_number(), space, runs, true, move |store| {
+            vacated::purge(store, space, numbers.into_iter())
+        })
+    }
+
+    fn start(
+        &mut self,
+        id: u64,
+        space: Space,
+        runs: Vec<u64>,
+        is_for_garbage: bool,
+        work: impl FnOnce(&Store) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        let store = self.store.clone();
         let thread = thread::Builder::new().name("store-compact".into()).spawn(move || {
             let began = Instant::now();
-            let outcome = compaction.run(&store);
+            let outcome = work(&store);
             tracing::debug!(?space, took_ms = began.elapsed().as_millis(), "compacted");
             store.versions.end_compaction(id);
             outcome

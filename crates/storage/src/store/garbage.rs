@@ -5,6 +5,7 @@
 //! checks whether they are live. That sees overwrites, deletes, expired tokens, orphaned pages and stale deadlines alike, and data that
 //! only grows is never rewritten needlessly.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use skein_data::Space;
@@ -16,6 +17,7 @@ use super::policy;
 use super::run::Run;
 use super::shared::Store;
 use super::table::{OwnedRow, Table};
+use super::vacated::Survey;
 use crate::Error;
 
 /// The estimate's standard error is then under 2% of the space's size.
@@ -40,14 +42,24 @@ impl Tolerance {
     }
 }
 
-/// If the space has too much garbage, the fewest neighbouring runs whose compaction leaves a third of what it may hold.
+/// What to do about a space's garbage.
+#[derive(Debug, PartialEq)]
+pub(super) enum Remedy {
+    /// It has too much. These are the fewest neighbouring runs whose compaction leaves a third of what it may hold.
+    Compact(Range<usize>),
+    /// Purging these [vacated](super::vacated) tables is enough. Each comes with its run's id, and the oldest come first.
+    Purge(Vec<(u64, u64)>),
+}
+
+/// No table is to be purged whose number is among the `purged`.
 pub(super) fn estimate(
     store: &Store,
     manifest: &Manifest,
     space: Space,
     is_idle: bool,
     is_compacting: impl Fn(&Run) -> bool,
-) -> Result<Option<Range<usize>>, Error> {
+    purged: &BTreeSet<u64>,
+) -> Result<Option<Remedy>, Error> {
     let runs = manifest.runs(space);
     let bytes_in = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
     let bytes = bytes_in(runs);
@@ -55,24 +67,31 @@ pub(super) fn estimate(
     if bytes <= for_deleted.of(bytes) {
         return Ok(None);
     }
-    // For each dead sample, the run that a compaction must take in to free it. Those that nothing has replaced are in both.
+    // For each dead sample, the run that a compaction must take in to free it, and its table. Those that nothing has replaced are in both.
     let (mut dead, mut deleted, step_bytes) = (Vec::new(), Vec::new(), bytes.div_ceil(SAMPLES));
     let (mut rules, mut offset) =
         (Compaction::new(manifest, space, 0..runs.len()), fastrand::u64(..step_bytes));
+    let mut survey = Survey::default();
     for (at, run) in runs.iter().enumerate() {
         for table in &run.tables {
             while offset < table.bytes() {
                 let (key, value) = row_at(table, space, offset)?;
-                let (freed_at, successor_bytes) =
-                    match manifest.value_bytes(space, ..at, key.prefix, &key.name)? {
-                        // The compaction that took it over frees it, unless that was broken off.
-                        _ if key.prefix < run.first => ((!is_compacting(run)).then_some(at), 0),
-                        Some(bytes) => (Some(at), bytes),
-                        None if value == TOMBSTONE => {
-                            (Some(if space.is_dated() { at } else { runs.len() - 1 }), 0)
-                        }
-                        None => (rules.is_dead(&key.name, &value, store)?.then_some(at), 0),
-                    };
+                let newest_bytes = manifest.value_bytes(space, ..at, key.prefix, &key.name)?;
+                let is_deleted = newest_bytes.unwrap_or(value.len()) == TOMBSTONE.len();
+                let (freed_at, successor_bytes) = match newest_bytes {
+                    // The compaction that took it over frees it, unless that was broken off.
+                    _ if key.prefix < run.first => ((!is_compacting(run)).then_some(at), 0),
+                    Some(bytes) => (Some(at), bytes),
+                    None if value == TOMBSTONE => {
+                        (Some(if space.is_dated() { at } else { runs.len() - 1 }), 0)
+                    }
+                    None => (rules.is_dead(&key.name, &value, store)?.then_some(at), 0),
+                };
+                // Rows that have expired lie everywhere, and so do former versions.
+                if key.prefix >= run.first && (is_deleted || freed_at.is_none()) {
+                    survey.add(key.prefix, !is_deleted);
+                }
+                let freed_at = freed_at.map(|at| (at, table.file.number));
                 dead.extend(freed_at);
                 // A value that has shrunk is deleted in part.
                 deleted.extend(freed_at.filter(|_| fastrand::usize(..value.len().max(1)) >= successor_bytes));
@@ -81,8 +100,21 @@ pub(super) fn estimate(
             offset -= table.bytes();
         }
     }
-    let choose = |mut samples: Vec<usize>, tolerance: Tolerance| {
-        let allowed = (tolerance.of(bytes) / step_bytes) as usize;
+    let (vacated, mut tables) = (survey.finish(), Vec::new());
+    for run in runs.iter().rev().filter(|run| space != Space::Deadline && !is_compacting(run)) {
+        let covered = run.tables.iter().filter(|table| vacated.covers(table)).map(|table| table.file.number);
+        tables.extend(covered.filter(|number| !purged.contains(number)).map(|number| (run.id, number)));
+    }
+    let numbers = BTreeSet::from_iter(tables.iter().map(|&(_, number)| number));
+    let kinds = [(dead, Tolerance::ANY), (deleted, for_deleted)]
+        .map(|(samples, tolerance)| (samples, (tolerance.of(bytes) / step_bytes) as usize));
+    let left =
+        |samples: &[(usize, u64)]| samples.iter().filter(|(_, table)| !numbers.contains(table)).count();
+    if !tables.is_empty() && kinds.iter().all(|(samples, allowed)| left(samples) <= *allowed) {
+        return Ok(Some(Remedy::Purge(tables)));
+    }
+    let choose = |(samples, allowed): (Vec<(usize, u64)>, usize)| {
+        let mut samples = Vec::from_iter(samples.into_iter().map(|(at, _)| at));
         samples.sort_unstable();
         // Dated rows expire, oldest runs first. Any other row is made obsolete by a newer one, which the compaction must
         // include.
@@ -91,12 +123,12 @@ pub(super) fn estimate(
             false => 0..samples[samples.len() - 1 - allowed / 3] + 1,
         })
     };
-    let chosen = [choose(dead, Tolerance::ANY), choose(deleted, for_deleted)].into_iter().flatten();
+    let chosen = kinds.into_iter().filter_map(choose);
     Ok(chosen.max_by_key(Range::len).map(|chosen| {
         // Include the remaining runs if the policy would compact them with the output straight away.
         let is_outgrown =
             bytes_in(&runs[chosen.end..]) * policy::growth(space) <= bytes_in(&runs[chosen.clone()]);
-        if is_outgrown { chosen.start..runs.len() } else { chosen }
+        Remedy::Compact(if is_outgrown { chosen.start..runs.len() } else { chosen })
     }))
 }
 

@@ -255,10 +255,16 @@ impl Memtable {
         Some((buffer, hiding))
     }
 
-    /// Calls `visit` with all rows, holding one stripe's lock at a time. Of one key's rows the newest comes first.
+    /// Calls `visit` with all rows. Of one key's rows the newest comes first. It holds no lock meanwhile, since the event loop needs those.
     pub fn visit(&self, mut visit: impl FnMut(Row<'_>)) {
         for stripe in &self.stripes {
-            stripe.0.lock().newest_first().flat_map(Rows::iter).for_each(|(row, _)| visit(row));
+            let layers = stripe.0.lock();
+            let (mut active, frozen) =
+                (Vec::with_capacity(layers.active.appended_bytes()), layers.frozen.clone());
+            layers.active.iter().for_each(|(_, bytes)| active.extend_from_slice(bytes));
+            drop(layers);
+            Row::all_in(&active).for_each(|(row, _)| visit(row));
+            frozen.iter().flat_map(|rows| rows.iter()).for_each(|(row, _)| visit(row));
         }
     }
 

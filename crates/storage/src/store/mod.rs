@@ -11,7 +11,7 @@
 //! waits for any of them.
 //!
 //! A lookup asks the newest runs all at once ([`filter`]). Compactions keep the others few ([`policy`]) and free dead rows
-//! ([`garbage`]). Damage is looked for ([`scrub`]), and mended with a peer's help ([`repair`]).
+//! ([`garbage`], [`vacated`]). Damage is looked for ([`scrub`]), and mended with a peer's help ([`repair`]).
 
 mod burst;
 mod compaction;
@@ -43,6 +43,7 @@ mod sorted_rows;
 mod table;
 #[cfg(test)]
 mod tests;
+mod vacated;
 mod version_set;
 
 use std::path::Path;

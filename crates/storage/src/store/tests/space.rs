@@ -20,7 +20,16 @@ impl Rig {
 
     fn is_wasteful_when_idle(&self) -> bool {
         let store = &self.reader.store;
-        garbage::estimate(store, &store.versions.manifest(), Space::Data, true, |_| false).unwrap().is_some()
+        garbage::estimate(
+            store,
+            &store.versions.manifest(),
+            Space::Data,
+            true,
+            |_| false,
+            &Default::default(),
+        )
+        .unwrap()
+        .is_some()
     }
 }
 
@@ -76,9 +85,19 @@ fn what_a_compaction_has_taken_over_is_garbage_only_once_that_compaction_is_gone
     let mut manifest = Manifest::clone(&rig.reader.store.versions.manifest());
     manifest.runs_mut(Space::Data)[0].first = encoding::SortPrefix::END;
     let estimate = |is_compacting| {
-        garbage::estimate(&rig.reader.store, &manifest, Space::Data, false, |_| is_compacting)
+        garbage::estimate(
+            &rig.reader.store,
+            &manifest,
+            Space::Data,
+            false,
+            |_| is_compacting,
+            &Default::default(),
+        )
     };
-    assert_eq!([true, false].map(|is_compacting| estimate(is_compacting).unwrap()), [None, Some(0..1)]);
+    assert_eq!(
+        [true, false].map(|is_compacting| estimate(is_compacting).unwrap()),
+        [None, Some(garbage::Remedy::Compact(0..1))]
+    );
 }
 
 #[test]
@@ -133,4 +152,36 @@ fn the_sizes_of_slots_follow_what_is_alive_in_tables_and_in_memory() {
         let bytes = sizes[usize::from(skein_data::slot_of(tag.as_bytes()))];
         assert!(bytes.abs_diff(count * VALUE_BYTES) <= count * VALUE_BYTES / 10, "{tag} has {bytes}");
     }
+}
+
+#[test]
+fn slots_that_have_moved_away_are_freed_without_rewriting_the_others() {
+    let mut rig = Rig::new(0);
+    let keys = || (0..1_000).map(|number| (Key::data(format!("{number}")), number));
+    rig.write_all(keys().map(|(key, number)| (key, Some(record(number, VALUE_BYTES as usize)))).collect());
+    rig.checkpoint(0);
+    rig.settle();
+    let last_table = |rig: &Rig| rig.reader.store.versions.manifest().tables().last().unwrap().file.number;
+    let before = last_table(&rig);
+    let moved = keys().filter(|(key, _)| skein_data::slot_of(&key.name) < skein_data::SLOTS / 3);
+    rig.write_all(moved.map(|(key, _)| (key, None)).collect());
+    rig.checkpoint(0);
+    rig.write(key(1), None);
+    eventually("a purge", || rig.reader.disk_bytes() < LIVE_BYTES * 3 / 4);
+    assert_eq!(last_table(&rig), before);
+    keys().for_each(|(key, _)| assert_eq!(rig.reader.get(&key).unwrap().as_ref(), rig.model.get(&key)));
+}
+
+#[test]
+fn measuring_the_memtable_holds_up_no_read() {
+    let mut rig = Rig::new(0);
+    rig.write(key(1), Some(record(1, 10)));
+    let (found, reads) = mpsc::channel();
+    let mut answers = Vec::new();
+    rig.reader.store.memtable.visit(|_| {
+        let (reader, found) = (rig.reader.clone(), found.clone());
+        thread::spawn(move || found.send(reader.get(&key(1)).unwrap().is_some()));
+        answers.push(reads.recv_timeout(PATIENCE));
+    });
+    assert_eq!(answers, [Ok(true)]);
 }
