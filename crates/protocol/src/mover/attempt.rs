@@ -65,6 +65,8 @@ enum Phase {
         after: Option<Key>,
         reading: Reading,
         began_us: u64,
+        /// When the rate allows the next rows to be read.
+        next_us: u64,
     },
     /// A round sends this much more, and then waits until the target's store has it all.
     CatchingUp {
@@ -209,7 +211,7 @@ impl Attempt {
                 };
                 // Times are in whole milliseconds.
                 self.shift_ms = lead_ms + 1 + self.margin_ms as i64;
-                Phase::Copying { after: None, reading: Reading::default(), began_us: now_us }
+                Phase::Copying { after: None, reading: Reading::default(), began_us: now_us, next_us: now_us }
             }
             Phase::Copying { .. } => return self.copy(tools),
             Phase::CatchingUp { .. } => return self.catch_up(tools),
@@ -233,13 +235,12 @@ impl Attempt {
 
     /// Loads the next rows of the store.
     fn copy(&mut self, tools: &mut Tools) -> bool {
-        let Phase::Copying { after, reading, began_us } = &mut self.phase else { return false };
+        let Phase::Copying { after, reading, began_us, next_us } = &mut self.phase else { return false };
         let (cx, enough_bytes) = (&tools.env.cx, tools.chunk_bytes());
         let (took_us, refuse_us) = (cx.now_us - *began_us, cx.timing.refuse_us);
         let is_long = took_us > COPY_DEADLINES * refuse_us
             || self.report.bytes > COPY_CHECKPOINTS * cx.settings.limits.checkpoint_bytes;
-        let is_early = u128::from(self.report.bytes) * 1_000_000
-            > u128::from(self.order.bytes_per_s) * u128::from(took_us);
+        let is_early = cx.now_us < *next_us;
         if is_early {
             self.deadline_us = cx.now_us + STALL_DEADLINES * refuse_us;
         }
@@ -250,6 +251,11 @@ impl Attempt {
         let slots = self.handover.slots();
         let export = || Export { slots, after: after.clone(), enough_bytes, has_records: true };
         let Some(exported) = reading.poll(export, tools) else { return false };
+        let (cx, gap_us) =
+            (&tools.env.cx, exported.rows.cost().bytes * 1_000_000 / self.order.bytes_per_s.max(1));
+        // Time that a stall has taken is not made up for, since that burst would cause the next.
+        *next_us = cx.now_us.saturating_sub(cx.settings.timing.patience_us).max(*next_us)
+            + self.loads.stretch(gap_us, cx);
         let is_first = std::mem::replace(after, exported.last).is_none();
         match after.as_ref().and_then(Key::moves_with) {
             None => self.phase = Phase::CatchingUp { rounds: 0, left_bytes: 0 },
