@@ -1,18 +1,22 @@
 """What the machine and the nodes of a local cluster did during the worst stalls of a bench."""
 
 import collections
+import contextlib
 import datetime
+import json
 import mmap
 import os
 import pathlib
 import re
 import threading
 import time
+import urllib.request
 from collections.abc import Callable
 from typing import Any
 
 LOG = "info,skein::stalls=debug"
 BOUND_MS = 50
+TRACES_S = 15
 
 
 class Watch:
@@ -27,6 +31,10 @@ class Watch:
         self.disk = pathlib.Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
         probes = {"sync": lambda: os.pwrite(self.file, page, 0), "sleep": self.count}
         self.threads = [threading.Thread(target=self.repeat, args=probe) for probe in probes.items()]
+        self.threads.append(threading.Thread(target=self.fetch_traces))
+        self.fetched: list[tuple[float, bytes]] = []
+        self.waits: list[tuple[float, str, int]] = []
+        self.failed_moves: collections.Counter[str] = collections.Counter()
 
     def __enter__(self) -> "Watch":
         for thread in self.threads:
@@ -54,8 +62,23 @@ class Watch:
             if took_ms > 15:
                 self.pauses.append((last, name, "probe", took_ms))
 
-    def read_logs(self) -> None:
+    def fetch_traces(self) -> None:
+        """They are parsed only at the end, which would delay the probes."""
+        opener, since = urllib.request.build_opener(urllib.request.ProxyHandler({})), collections.defaultdict[str, float](float)
+        while not self.done.is_set():
+            self.done.wait(TRACES_S)
+            for address in re.findall(r'http = "(.*?)"', (self.folder / "cluster.toml").read_text()):
+                with contextlib.suppress(OSError), opener.open(f"http://{address}/traces", timeout=2) as traces:
+                    self.fetched.append((since[address], traces.read()))
+                    since[address] = time.time()
+
+    def read_records(self) -> None:
+        for since, traces in self.fetched:
+            for trace in json.loads(traces):
+                if trace["at_ms"] / 1e3 > since and trace["took_us"] > 500 * BOUND_MS:
+                    self.waits += [(trace["at_ms"] / 1e3, f"{span['stage']}@{span['node']}", span["wait_us"]) for span in trace["spans"]]
         for log in (self.folder / "logs").glob("*.log"):
+            self.failed_moves.update(re.findall(r"moved no slots: (.{0,30})", log.read_text()))
             for at, what, ms in re.findall(r"^(\S+) .*stalls: (?:an? )?(\w+).* took (\d+) ms", log.read_text(), re.M):
                 self.pauses.append((datetime.datetime.fromisoformat(at).timestamp(), what, log.stem, float(ms)))
 
@@ -70,11 +93,15 @@ class Watch:
             (first_at, first), (last_at, last) = near[0], near[-1]
             written, discarded, idle, stolen = ((b - a) / (last_at - first_at) for a, b in zip(first, last, strict=True))
             words.append(f"MiB/s {written:.0f}-{discarded:.0f}, idle {idle / 100:.0f} stolen {stolen / 100:.1f}")
-        return ", ".join(words)
+        waits: collections.Counter[str] = collections.Counter()
+        for at, what, wait_us in self.waits:
+            if start <= at <= end + 0.7:
+                waits[what] += wait_us
+        return ", ".join(words + [f"{what} {wait_us / waits.total():.0%}" for what, wait_us in waits.most_common(2)])
 
     def describe(self, series: list[dict[str, Any]], began: float, most: int) -> None:
         """A stall is a run of tenths of a second whose p99 is over the bound. A pause is given as its longest in ms, times its nodes."""
-        self.read_logs()
+        self.read_records()
         stalls: list[list[tuple[float, float]]] = []
         for bucket in series:
             at, p99 = bucket["at_s"], bucket["p99_ms"] or (9999 if bucket["unanswered"] else 0)
@@ -83,6 +110,8 @@ class Watch:
                     stalls.append([])
                 stalls[-1].append((at, p99))
         print(f"{len(stalls)} stalls. In all: {self.between(began, began + series[-1]['at_s'])}")
+        tenths = [[bucket["p99_ms"] or 0 for bucket in series[at : at + 100]] for at in range(0, len(series), 100)]
+        print("The median p99 of each 10 s:", *(f"{sorted(some)[len(some) // 2]:.0f}" for some in tenths), "Failed pieces:", dict(self.failed_moves))
         for stall in sorted(sorted(stalls, key=lambda stall: -sum(p99 for _, p99 in stall))[:most]):
             start, end = stall[0][0], stall[-1][0] + 0.1
             print(f"{start:.1f}-{end:.1f} s, p99 {max(p99 for _, p99 in stall):.0f}: {self.between(began + start - 0.1, began + end + 0.1)}")
