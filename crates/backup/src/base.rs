@@ -124,7 +124,8 @@ impl Copier {
         slots @ [first, _]: [u16; 2],
         share: &mut Share,
     ) -> Result<Result<Piece>> {
-        let mut stream = match self.nodes.piece(node, slots, self.resolved).await {
+        let mut stream = match self.nodes.piece(node, slots, self.resolved, !self.progress.has_limit()).await
+        {
             Ok(stream) => stream,
             Err(error) => return Ok(Err(error)),
         };

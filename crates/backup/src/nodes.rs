@@ -68,15 +68,18 @@ impl Nodes {
         Ok(Link { node: node.clone(), connection })
     }
 
-    /// Asks for a piece that begins with the first of `slots`, and has all changes up to the counter `resolved`.
+    /// Asks for a piece that begins with the first of `slots`, and has all changes up to the counter `resolved`. One that `yields`
+    /// comes slowly while its shard is busy.
     pub async fn piece(
         &self,
         node: &NodeReport,
         [first, last]: [u16; 2],
         resolved: u64,
+        yields: bool,
     ) -> Result<PieceStream> {
+        let query = if yields { "?yields" } else { "" };
         let (mut link, path) =
-            (self.link(node).await?, format!("/backup/{}/piece/{first}/{last}/{resolved}", self.id()));
+            (self.link(node).await?, format!("/backup/{}/piece/{first}/{last}/{resolved}{query}", self.id()));
         Ok(PieceStream {
             body: link.send(Method::GET, &path, Bytes::new()).await?,
             link,

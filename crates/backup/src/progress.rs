@@ -33,6 +33,10 @@ impl Progress {
         Self { say, bytes_per_s, count: Arc::new(count.into()) }
     }
 
+    pub(crate) fn has_limit(&self) -> bool {
+        self.bytes_per_s.is_some()
+    }
+
     pub(crate) fn say(&self, line: &str) {
         (self.say)(line);
     }

@@ -182,8 +182,10 @@ impl Target {
         let counts = |(key, _): &Write| matches!(key.space, Space::Data | Space::Token);
         while first <= last {
             let end_of_empty_piece = async || {
-                let mut piece =
-                    self.nodes.piece(&leader(&self.nodes, shard).await?, [first, last], closed).await?;
+                let mut piece = self
+                    .nodes
+                    .piece(&leader(&self.nodes, shard).await?, [first, last], closed, false)
+                    .await?;
                 loop {
                     match piece.next().await? {
                         PieceFrame::Rows(rows) if rows.unpack().iter().any(counts) => return Ok(None),

@@ -68,7 +68,7 @@ pub struct ExportArgs {
 
 #[derive(clap::Args)]
 pub struct RateArgs {
-    /// Copy at most this much of the data a second, before compression, such as 100MB [default: no limit]
+    /// Copy at most this much of the data a second, before compression, such as 100MB [default: no limit, but 16MB from each busy shard]
     #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     rate: Option<NonZeroU64>,
 }

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes};
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
+use futures_util::{FutureExt, StreamExt};
 use skein_data::limits::MAX_TRANSACTION_BYTES;
 use skein_data::{Control, Export, SLOTS};
 use skein_protocol::{PieceFrame, PieceSource, TxnTable};
@@ -26,6 +27,10 @@ const FRAME_BYTES: usize = 4 << 20;
 
 /// A piece ends with the slot that takes it to this many frames. So no checkpoint is pinned for long, and a failure loses little.
 const PIECE_FRAMES: usize = 8;
+
+/// A piece that yields is sent at this rate once its shard has so many transactions a second, and faster in proportion while it has fewer.
+const BUSY_BYTES_PER_S: f64 = 16e6;
+const BUSY_TRANSACTIONS_PER_S: f64 = 1e3;
 
 /// How often it looks for the checkpoint that it has asked for, and how many times.
 const LOOK_AGAIN: (Duration, u32) = (Duration::from_millis(20), 750);
@@ -59,10 +64,11 @@ fn check_cluster(node: &Observer, cluster: u64) -> Result<(), Failure> {
         .ok_or(unavailable("it is a node of another cluster"))
 }
 
-/// Sends the slot `first`, and perhaps more up to `last`, with all changes up to the counter `resolved`.
+/// Sends the slot `first`, and perhaps more up to `last`, with all changes up to the counter `resolved`. With `?yields` it goes slowly while the shard is busy.
 async fn piece(
     State(node): State<Arc<Observer>>,
     Path((cluster, first, last, resolved)): Path<(u64, u16, u16, u64)>,
+    RawQuery(query): RawQuery,
 ) -> Result<Body, Failure> {
     check_cluster(&node, cluster)?;
     if first > last || last >= SLOTS {
@@ -92,9 +98,8 @@ async fn piece(
     let work = move || {
         let _permit = permit;
         lower_priority();
-        let send = |frame: PieceFrame| {
-            runtime.block_on(sender.send_timeout(Ok::<_, Infallible>(frame.to_bytes()), SEND_TIMEOUT)).is_ok()
-        };
+        let send =
+            |frame: PieceFrame| runtime.block_on(sender.send_timeout(frame.to_bytes(), SEND_TIMEOUT)).is_ok();
         if let Err(error) = send_piece(&pinned, first..=last.min(range.last), source, send) {
             tracing::warn!("cannot send rows to a backup: {error}");
         }
@@ -103,7 +108,18 @@ async fn piece(
         .name("backup".into())
         .spawn(work)
         .or(Err(unavailable("it cannot start a thread")))?;
-    Ok(Body::from_stream(futures_util::stream::poll_fn(move |cx| frames.poll_recv(cx))))
+    let yields = query.is_some_and(|query| query == "yields");
+    let frames = futures_util::stream::poll_fn(move |cx| frames.poll_recv(cx));
+    Ok(Body::from_stream(frames.then(move |frame| {
+        let transactions_per_s = if yields { node.report.lock().recent.applied_per_s } else { 0 };
+        tokio::time::sleep(pause_before(frame.len(), transactions_per_s)).map(|()| Ok::<_, Infallible>(frame))
+    })))
+}
+
+/// It varies, or the frames of all shards would reach the backup's disk at once.
+fn pause_before(bytes: usize, transactions_per_s: u64) -> Duration {
+    let busy = (transactions_per_s as f64 / BUSY_TRANSACTIONS_PER_S).min(1.0);
+    Duration::from_secs_f64(bytes as f64 / BUSY_BYTES_PER_S * busy * (0.5 + fastrand::f64()))
 }
 
 async fn checkpoint(node: &Observer, resolved: u64) -> Result<(Pinned, TxnTable), Failure> {
@@ -177,4 +193,16 @@ async fn restore(
     let (reply, replied) = oneshot::channel();
     node.event_loop.post(Mail::Restore(Box::new(control), reply));
     replied.await.map(|counter| counter.to_string()).or(Err(unavailable("the step has not committed")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_is_slowed_as_far_as_its_shard_is_busy() {
+        for (transactions_per_s, pause_ms) in [(0, 0..=0), (100, 49..=150), (1_000_000, 500..=1_500)] {
+            assert!(pause_ms.contains(&pause_before(16_000_000, transactions_per_s).as_millis()));
+        }
+    }
 }
