@@ -55,8 +55,6 @@ is the next suspect: it allows 2 MiB of uncommitted large work, and rests as lon
 - A plain backup that comes later than `keep_changes` after the last copies everything.
 - An export holds one slot's collections in memory, and a restore one slot's changes.
 - While a leader's wall clock is ahead, its transactions end any `--until` that lies before their time. That errs on the early side.
-- If a following backup is stalled for longer than `--keep` while another backup is taken, pruning deletes its base. Once it goes on, restoring the latest moment is an error until it has a new one, which it begins within 10 s.
-  `verify-backup` fails until the next pruning.
 - No checker of the simulator knows backups. It has directed tests of a restore's steps, and the replay has a model of its own.
 
 ## Cold copies

@@ -6,10 +6,15 @@
 //! runs/RUN/base           its Pieces, if it has taken a base
 //! runs/RUN/rows/SLOT-A-N  the Rows of the piece that begins at that slot
 //! runs/RUN/changes/N      a segment: the Parts of consecutive transactions
+//! closed/RUN              nothing: pruning has been about to delete this run's base
 //! ```
 //!
 //! A **run** is one command's work, and only that command writes to its folder. So commands need no lock. It writes its head before anything else,
 //! and again after whatever the head names. So whenever it is killed, what the head names is there, and anything that is missing has been lost.
+//!
+//! Only pruning touches the folders of others, and a stalled command may still add to the chain that it deletes. So pruning **closes** a base
+//! before it reads the heads for the last time, and a command looks for that after it has written a head. At least one of them sees the other.
+//! A head whose base is closed and gone counts for nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -25,6 +30,7 @@ use crate::progress::{Time, now_ms};
 
 const LABEL: &str = "skein-backup";
 const RUNS: &str = "runs";
+const CLOSED: &str = "closed";
 
 /// How many objects are read or deleted at once.
 pub(crate) const AT_ONCE: usize = 16;
@@ -65,6 +71,10 @@ impl RunId {
 
     pub fn base(self) -> String {
         self.folder() + "/base"
+    }
+
+    pub fn closing(self) -> String {
+        format!("{CLOSED}/{:016x}", self.0)
     }
 
     pub fn rows(self, slot: u16, attempt: u32, number: u32) -> String {
@@ -127,6 +137,8 @@ pub(crate) struct Chain {
     /// Uncompressed.
     pub base_bytes: u64,
     pub change_bytes: u64,
+    /// For how long after its end a following backup can still go on with it.
+    pub open_for_ms: u64,
 }
 
 impl Chain {
@@ -139,6 +151,11 @@ impl Chain {
             .iter()
             .flat_map(|&(run, count)| (0..count).map(move |number| run.segment(number)))
             .collect()
+    }
+
+    /// If so, what has just been added to it may be deleted with it.
+    pub async fn is_closed(&self, place: &Place) -> Result<bool> {
+        place.has(&self.base().closing()).await
     }
 
     pub async fn pieces(&self, place: &Place) -> Result<Vec<Piece>> {
@@ -241,6 +258,9 @@ async fn read_head(place: &Place, label: &Label, run: RunId) -> Result<Option<Ch
     match place.get::<Option<Chain>>(&run.head()).await {
         Ok(Some(chain)) if chain.cluster != label.cluster => {
             bail!("{place}/{} is from another cluster", run.folder())
+        }
+        Ok(Some(chain)) if chain.is_closed(place).await? && !place.has(&chain.base().base()).await? => {
+            Ok(None)
         }
         // A kill can leave an empty folder.
         Err(_) if label.latest != Some(run) && place.objects(&run.folder()).await?.is_empty() => Ok(None),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use skein_client::feed::{Batch, Cursor, FeedError, Reader, Source};
@@ -41,7 +41,14 @@ pub struct Backup {
     source: Source,
     place: Place,
     progress: Progress,
+    /// See [`Chain::open_for_ms`].
+    open_for_ms: u64,
 }
+
+/// The error of a run that has added to a [closed](Chain::is_closed) chain.
+#[derive(Debug, thiserror::Error)]
+#[error("its base is being pruned")]
+struct Pruned;
 
 fn is_long(chain: &Chain) -> bool {
     Duration::from_millis(chain.span.to_ms - chain.span.from_ms) > CHAIN_LIMITS.0
@@ -50,6 +57,9 @@ fn is_long(chain: &Chain) -> bool {
 
 /// Why only a new base can help, if that is so.
 fn reason_for_base(error: &anyhow::Error) -> Option<&'static str> {
+    if error.is::<Pruned>() {
+        return Some("the last backup has been pruned meanwhile");
+    }
     match error.downcast_ref()? {
         FeedError::Gap(_) => {
             Some("the cluster no longer has all changes since the last backup; see `keep_changes`")
@@ -66,7 +76,7 @@ impl Backup {
     pub async fn new(cluster: &RemoteCluster, place: Place, progress: Progress) -> Result<Self> {
         let seeds = cluster.config.nodes().map(|(_, node)| &node.http);
         let source = Source::at(seeds, cluster.credentials.clone()).await?;
-        Ok(Self { nodes: Nodes::new(cluster), source, place, progress })
+        Ok(Self { nodes: Nodes::new(cluster), source, place, progress, open_for_ms: 0 })
     }
 
     /// Takes one backup. It adds to the last one if it can, unless it `is_full`.
@@ -82,6 +92,8 @@ impl Backup {
         stop: impl Future<Output = ()>,
     ) -> Result<Span> {
         self.source = self.source.named("backup")?;
+        // The nodes delete their changes a file at a time, and so keep some for longer.
+        self.open_for_ms = 2 * self.nodes.cluster.config.keep_changes.as_millis() as u64;
         let mut stop = pin!(stop);
         let mut run = tokio::select! {
             run = self.first_run(is_full) => run?,
@@ -89,7 +101,9 @@ impl Backup {
         };
         on_restorable(run.chain.span);
         loop {
-            let is_due = is_long(&run.chain) || !self.place.has(&run.chain.base().base()).await?;
+            let is_due = is_long(&run.chain)
+                || run.chain.is_closed(&self.place).await?
+                || !self.place.has(&run.chain.base().base()).await?;
             // The old chain goes on until the new one can be restored, so that no moment is lost.
             let next = async {
                 let next = if is_due {
@@ -120,9 +134,14 @@ impl Backup {
                 }
             }
         }
+        run.chain.open_for_ms = 0;
         match timeout(LAST_CHANGES_TIMEOUT, self.source.mark()).await {
             Ok(Ok(mark)) => run.finish(mark).await?,
             _ => self.progress.say("The cluster does not answer, so its last changes may be missing."),
+        }
+        if run.chain.is_closed(&self.place).await? {
+            self.open_for_ms = 0;
+            return self.take(false).await.context(Pruned);
         }
         Ok(run.chain.span)
     }
@@ -181,7 +200,7 @@ impl Backup {
 
     /// Archives up to a new mark: from the end of `parent`, or else from a new base.
     pub(crate) async fn run(&self, id: RunId, parent: Option<&Chain>) -> Result<Run> {
-        let Self { nodes, source, place, progress } = self;
+        let Self { nodes, source, place, progress, open_for_ms } = self;
         place.put(&id.head(), &None::<Chain>).await?;
         let cursor: Cursor = match parent {
             Some(parent) => parent.cursor.parse()?,
@@ -192,6 +211,7 @@ impl Backup {
         let mut chain =
             parent.cloned().unwrap_or(Chain { cluster: nodes.id(), keep_tokens_ms, ..Chain::default() });
         chain.links.push((id, 0));
+        chain.open_for_ms = *open_for_ms;
         let (resolved, mut base_bytes) = (cursor.timestamp().counter, chain.base_bytes);
         let mut run = Run::new(self, id, chain, cursor);
         let mark = run.read_during(async {
@@ -209,6 +229,7 @@ impl Backup {
         let mark = mark.await??;
         run.chain.base_bytes = base_bytes;
         run.finish(mark).await?;
+        ensure!(!run.chain.is_closed(place).await?, Pruned);
         Ok(run)
     }
 }

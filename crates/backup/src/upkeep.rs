@@ -51,36 +51,64 @@ impl Place {
         archive.unreadable.pop_last().map_or(Ok(()), |(_, error)| Err(error))?;
         archive.choose(None)?;
         check(self, &archive.longest(), progress).await?;
-        Ok(archive.longest().iter().map(|chain| chain.span).collect())
+        Ok(spans(&archive))
     }
 
     /// Deletes what is needed neither for the latest backup, nor for any moment within `keep`. Returns how many runs that was, and what is left.
     pub async fn prune(&self, keep: Duration, progress: &Progress) -> Result<(usize, Vec<Span>)> {
-        let (archive, now_ms) = (Archive::load(self).await?, now_ms());
-        let latest = archive.choose(None)?;
+        let archive = Archive::load(self).await?;
+        let plan = Plan::new(&archive, keep).await?;
+        if plan.runs.is_empty() {
+            return Ok((0, spans(&archive)));
+        }
+        check(self, &[archive.choose(None)?], progress).await.context("nothing was deleted")?;
+        for base in &plan.bases {
+            self.put(&base.closing(), &()).await?;
+        }
+        let again = Plan::new(&Archive::load(self).await?, keep).await?;
+        for base in &plan.bases & &again.bases {
+            self.delete(&base.base()).await?;
+        }
+        let runs = Vec::from_iter(&plan.runs & &again.runs);
+        delete(self, &runs).await?;
+        Ok((runs.len(), spans(&Archive::load(self).await?)))
+    }
+}
+
+fn spans(archive: &Archive) -> Vec<Span> {
+    archive.longest().iter().map(|chain| chain.span).collect()
+}
+
+/// What pruning may delete.
+struct Plan {
+    runs: BTreeSet<RunId>,
+    /// Those of them on which chains are based.
+    bases: BTreeSet<RunId>,
+}
+
+impl Plan {
+    async fn new(archive: &Archive, keep: Duration) -> Result<Self> {
+        let now_ms = now_ms();
         let is_kept = |(run, chain): &(&RunId, &Chain)| {
-            u128::from(chain.span.to_ms) + keep.as_millis() >= now_ms.into()
+            u128::from(chain.span.to_ms) + keep.as_millis().max(chain.open_for_ms.into()) >= now_ms.into()
                 || Some(**run) == archive.label.latest
         };
         let kept = archive.chains.iter().filter(is_kept).map(|(_, chain)| chain.base());
-        let kept = BTreeSet::from_iter(kept.chain([latest.base()]));
+        let kept = BTreeSet::from_iter(kept.chain([archive.choose(None)?.base()]));
         let chains = archive.chains.values().filter(|chain| kept.contains(&chain.base()));
         let needed = BTreeSet::from_iter(chains.flat_map(|chain| &chain.links).map(|&(run, _)| run));
         let mut runs = BTreeSet::from_iter(archive.chains.keys().copied());
         for &run in archive.unfinished.iter().chain(archive.unreadable.keys()) {
             let idle_ms = if archive.unreadable.contains_key(&run) { keep.as_millis() as u64 } else { 0 };
             let since_ms = now_ms.saturating_sub(idle_ms.max(ABANDONED_AFTER_MS)) as i64;
-            let objects = self.objects(&run.folder()).await?;
+            let objects = archive.place.objects(&run.folder()).await?;
             runs.extend(
                 objects.iter().all(|it| it.last_modified.timestamp_millis() < since_ms).then_some(run),
             );
         }
-        let runs = Vec::from_iter(&runs - &needed);
-        if !runs.is_empty() {
-            check(self, &[latest], progress).await.context("nothing was deleted")?;
-            delete(self, &runs).await?;
-        }
-        let left = archive.longest().into_iter().filter(|chain| kept.contains(&chain.base()));
-        Ok((runs.len(), left.map(|chain| chain.span).collect()))
+        Ok(Self {
+            runs: &runs - &needed,
+            bases: &BTreeSet::from_iter(archive.chains.values().map(Chain::base)) - &kept,
+        })
     }
 }

@@ -46,10 +46,18 @@ fn without_jitter(mut keys: BTreeMap<String, Value>) -> BTreeMap<String, Value> 
     keys
 }
 
+fn keeping_changes_for_5_s() -> Cluster {
+    Cluster::start_after(Spec::default(), 1, |local, _| {
+        let config = fs::read_to_string(local.config_path()).unwrap();
+        fs::write(local.config_path(), format!("keep_changes = \"5s\"\n{config}")).unwrap();
+        local
+    })
+}
+
 /// The last moment that the place can restore.
 fn reach_ms(place: &Place) -> u64 {
     let said = succeeds(&mut place.command("verify-backup --from"));
-    said.rsplit_once('(').unwrap().1.split(')').next().unwrap().parse().unwrap()
+    said.split(['(', ')']).filter_map(|ms| ms.parse().ok()).max().unwrap()
 }
 
 #[test]
@@ -187,11 +195,7 @@ fn a_following_backup_outlasts_the_shards_that_it_began_with() {
 
 #[test]
 fn a_following_backup_that_has_missed_changes_takes_a_new_base_and_restores_no_moment_in_between() {
-    let cluster = Cluster::start_after(Spec::default(), 1, |local, _| {
-        let config = fs::read_to_string(local.config_path()).unwrap();
-        fs::write(local.config_path(), format!("keep_changes = \"5s\"\n{config}")).unwrap();
-        local
-    });
+    let cluster = keeping_changes_for_5_s();
     let place = Place::folder();
     let following = place.follow(&cluster);
     kill_process(Pid::from_child(&following.0), Signal::STOP).unwrap();
@@ -219,4 +223,46 @@ fn a_backup_after_all_folders_were_rolled_back_has_nothing_that_was_undone() {
     cluster.ask("s0a", &["ADD wallet -1"]);
     succeeds(&mut place.backup(&cluster, ""));
     assert_eq!(place.restore(1, "").ask("s0a", &["GET wallet"]), text(99));
+}
+
+#[test]
+fn pruning_spares_a_stalled_backup_that_can_still_go_on() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    let mut following = place.follow(&cluster);
+    let (pid, prune) =
+        (Pid::from_child(&following.0), || succeeds(&mut place.command("prune-backup --keep 0s --from")));
+    kill_process(pid, Signal::STOP).unwrap();
+    succeeds(&mut place.backup(&cluster, "--full"));
+    assert!(prune().contains("Deleted 0"));
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    sleep(Duration::from_secs(1));
+    let stalled_ms = unix_ms();
+    kill_process(pid, Signal::CONT).unwrap();
+    eventually("the archive", || reach_ms(&place) > stalled_ms);
+    assert_eq!(place.restore(1, &format!("--until {stalled_ms}")).ask("s0a", &["GET seat"]), text("ann"));
+
+    kill_process(pid, Signal::TERM).unwrap();
+    assert!(following.0.wait().unwrap().success());
+    succeeds(&mut place.backup(&cluster, "--full"));
+    assert!(prune().contains("Deleted 2"));
+}
+
+#[test]
+fn what_a_stalled_backup_adds_to_a_pruned_base_hides_no_other_backup() {
+    let (cluster, place) = (keeping_changes_for_5_s(), Place::folder());
+    let following = place.follow(&cluster);
+    kill_process(Pid::from_child(&following.0), Signal::STOP).unwrap();
+    let head = place.files().into_iter().find(|file| file.ends_with("head")).unwrap();
+    let late_upload = fs::read(&head).unwrap();
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    succeeds(&mut place.backup(&cluster, "--full"));
+    eventually("its time to be up", || {
+        succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 1")
+    });
+    fs::create_dir_all(head.parent().unwrap()).and_then(|()| fs::write(&head, late_upload)).unwrap();
+    let pruned_ms = unix_ms();
+    assert!(reach_ms(&place) < pruned_ms);
+    kill_process(Pid::from_child(&following.0), Signal::CONT).unwrap();
+    eventually("a new base", || reach_ms(&place) > pruned_ms);
+    assert_eq!(place.restore(1, "").ask("s0a", &["GET seat"]), text("ann"));
 }
