@@ -49,7 +49,13 @@ impl World {
         let (stores, mut rng) =
             (Vec::from_iter(stores.iter().map(|(_, store)| &store.data)), self.rng.clone());
         let check = |changes: &crate::check::changes::Changes| {
-            changes.check(self.founding.shards(), &stores, &self.checkers.history, &mut rng)
+            changes.check(
+                self.founding.shards(),
+                self.latest_map().roster(),
+                &stores,
+                &self.checkers.history,
+                &mut rng,
+            )
         };
         self.checkers.changes.as_ref().map_or(Ok(()), check)
     }

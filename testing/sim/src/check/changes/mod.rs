@@ -104,6 +104,7 @@ impl Changes {
     pub fn check(
         &self,
         founding_shards: ShardId,
+        roster: &skein_data::Roster,
         stores: &[&Records],
         history: &History,
         rng: &mut Rng,
@@ -128,7 +129,7 @@ impl Changes {
             .collect();
         all.sort_by_key(|&(shard, change)| (change.timestamp, shard));
         replay::check(&all, stores)?;
-        reader::check(&self.logs, founding_shards, &all, rng)?;
+        reader::check(&self.logs, founding_shards, roster, &all, rng)?;
         self.check_marks(&all, history)
     }
 

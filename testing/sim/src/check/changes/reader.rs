@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use skein_changes::{Cursor, Frame, Merge, Want};
-use skein_data::{Change, ShardId, Timestamp};
+use skein_data::{Change, Roster, ShardId, Timestamp};
 use skein_protocol::Stretch;
 
 use crate::check::{CheckResult, Invariant, Violation, ensure};
@@ -33,6 +33,7 @@ impl Log {
 fn start(
     logs: &BTreeMap<ShardId, Log>,
     founding_shards: ShardId,
+    roster: &Roster,
     all: &[(ShardId, &Change)],
 ) -> Option<Cursor> {
     let first = |shard| logs.get(&shard)?.stretches.iter().min_by_key(|it| it.from.index);
@@ -45,11 +46,12 @@ fn start(
     }
     // A reader that starts after a shard's removal does not hear of it.
     let is_gone = |shard| {
-        logs[&shard]
-            .stretches
-            .iter()
-            .max_by_key(|it| (it.to.index, it.resolved))
-            .is_some_and(|it| !it.has_slots && it.resolved < counter)
+        roster.is_removed(shard)
+            && logs[&shard]
+                .stretches
+                .iter()
+                .max_by_key(|it| (it.to.index, it.resolved))
+                .is_some_and(|it| !it.has_slots && it.resolved < counter)
     };
     let shards = BTreeSet::from_iter(
         needed.filter(|&(shard, from)| from <= counter && !is_gone(shard)).map(|(shard, _)| shard),
@@ -62,10 +64,11 @@ fn start(
 pub(super) fn check(
     logs: &BTreeMap<ShardId, Log>,
     founding_shards: ShardId,
+    roster: &Roster,
     all: &[(ShardId, &Change)],
     rng: &mut Rng,
 ) -> CheckResult {
-    let Some(start) = start(logs, founding_shards, all) else { return Ok(()) };
+    let Some(start) = start(logs, founding_shards, roster, all) else { return Ok(()) };
     let failed = |what: &str| Violation { invariant: Invariant::Changes, evidence: what.into() };
     // After a forced recovery the reader must stop, although none in the simulator loses a commit.
     let was_recovered =
