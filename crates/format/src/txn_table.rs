@@ -127,12 +127,6 @@ impl TxnTable {
             || self.shard_state.roster.is_removed(id.delegate.shard)
     }
 
-    /// Whether this shard may still have to ask `shard` about a transaction.
-    pub fn needs(&self, shard: ShardId) -> bool {
-        self.open.values().any(|proposed| proposed.destinations.contains(&shard))
-            || self.ended.iter().any(|(_, ended)| ended.others().any(|other| other == shard))
-    }
-
     /// Applies the log's next block to the table, and collects its deliveries, skipped parts and messages.
     pub fn absorb(
         &mut self,

@@ -73,6 +73,17 @@ impl Forgetting {
         }
     }
 
+    /// Whether this shard may still have to ask `shard` about a transaction. A confirmation counts before it is logged, which waits for
+    /// those of all destinations. A later leader takes the shard's removal for it.
+    pub fn needs(&self, shard: ShardId, txn_table: &TxnTable) -> bool {
+        let has_confirmed = |id| self.confirmed.get(&id).is_some_and(|done| done.contains(&shard));
+        txn_table.open.values().any(|proposed| proposed.destinations.contains(&shard))
+            || txn_table
+                .ended
+                .iter()
+                .any(|(id, ended)| ended.others().any(|it| it == shard) && !has_confirmed(id))
+    }
+
     /// Brings the next sweep forward, because other work waits for it.
     pub fn hurry(&mut self, cx: &Context) {
         self.due_us = self.due_us.min(cx.now_us + cx.timing.patience_us);
@@ -87,12 +98,13 @@ impl Forgetting {
 
         env.cx.count_steps(env.txn_table.ended.len());
         let mut confirmed = std::mem::take(&mut self.confirmed);
-        let mut ended_everywhere = Vec::new();
+        let (mut ended_everywhere, roster) = (Vec::new(), &env.txn_table.shard_state.roster);
         let mut questions = BTreeMap::<ShardId, Vec<TxnId>>::new();
         for (id, ended) in env.txn_table.ended.iter().filter(|(_, ended)| !ended.is_ended_everywhere()) {
             let done = confirmed.remove(&id).unwrap_or_default();
             let mut is_confirmed = true;
-            for missing in ended.others().filter(|shard| !done.contains(shard)) {
+            for missing in ended.others().filter(|&shard| !done.contains(&shard) && !roster.is_removed(shard))
+            {
                 questions.entry(missing).or_default().push(id);
                 is_confirmed = false;
             }

@@ -16,6 +16,7 @@ use skein_data::{
 use super::certify::Run;
 use super::changes::Changes;
 use super::flow::Objection;
+use super::forgetting::Forgetting;
 use super::{Entry, Env, Open, Scheduler};
 use crate::context::Context;
 use crate::{Decision, Index, Mark, Notice, PreparedPart, TxnId};
@@ -90,13 +91,14 @@ impl Slots {
 
     /// Objects to a part that has just arrived, if its delegate has another list of shards.
     ///
-    /// No transaction that names a leaving shard is proposed. So once the committed log has none, it may be removed, and not before.
+    /// No transaction that names a leaving shard is proposed. So once it has confirmed the end of each, it may be removed, and not before.
     #[inline]
     pub(super) fn screen_shards(
         &self,
         id: TxnId,
         part: &PreparedPart,
         destinations: &[ShardId],
+        forgetting: &Forgetting,
         env: &Env,
     ) -> Result<(), Objection> {
         let roster = &self.ownership.state().roster;
@@ -109,7 +111,8 @@ impl Slots {
         let Some(ControlOp::Resize(next, _)) = part.control().map(|it| &it.action) else { return Ok(()) };
         let committed = &env.txn_table.shard_state.roster;
         let mut removed = next.roster.removed.iter().filter(|&&shard| !committed.is_removed(shard));
-        let is_early = removed.any(|&shard| !committed.is_closed(shard) || env.txn_table.needs(shard));
+        let is_early =
+            removed.any(|&shard| !committed.is_closed(shard) || forgetting.needs(shard, env.txn_table));
         if is_early { Err(Mark::AbandonedControl.into()) } else { Ok(()) }
     }
 

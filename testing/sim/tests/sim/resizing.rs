@@ -75,6 +75,37 @@ fn a_walk_over_an_old_share_is_refused_once_its_leader_has_proposed_a_shards_lea
 }
 
 #[test]
+fn a_leaving_shard_that_is_down_keeps_no_other_from_being_removed() -> TestResult {
+    const SECOND_US: u64 = 1_000_000;
+    let mut cluster = TestCluster::new(Settings { listed_shards: vec![0, 1, 2, 3], ..settings(3) })?;
+    for (shard, leader) in [(1, "s1a"), (2, "s2a")] {
+        let (first, last) = settings(3).slots.slots(shard).next().ok_or("no slots")?.into_inner();
+        cluster.world.move_slots(node(leader)?, MoveOrder { first, last, to: 0, bytes_per_s: u64::MAX });
+        cluster.run_until(leader, "ends its order: Ok")?;
+        cluster.run(5 * SECOND_US)?;
+    }
+    cluster.world.change_roster(node("s2a")?, RosterChange::Leave(2));
+    cluster.run(100 * DELAY_US)?;
+    let down = [node("s2a")?, node("s2b")?, node("s2c")?];
+    down.into_iter().for_each(|node| cluster.world.crash(node, 100));
+    for change in [RosterChange::Leave(1), RosterChange::Remove(1)] {
+        cluster.run(5 * SECOND_US)?;
+        cluster.world.change_roster(node("s1a")?, change);
+    }
+    cluster.run(SECOND_US)?;
+    let map = cluster.world.latest_map();
+    ensure(map.roster().is_closed(2) && map.roster().is_removed(1), map.roster())?;
+
+    // Only this leader has heard the removed shard's confirmation.
+    cluster.world.take_away(1);
+    cluster.world.crash(node("s0a")?, 100);
+    down.into_iter().for_each(|node| cluster.world.start(node));
+    cluster.run(15 * SECOND_US)?;
+    let remembered = cluster.world.status(node("s0b")?).map(|status| status.remembered_transactions);
+    ensure(remembered == Some(0), remembered)
+}
+
+#[test]
 fn no_seed_with_resizing_fails() {
     let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
     let run = |number| skein_sim::run(skein_sim::seed_with_resizing(number));
