@@ -35,6 +35,29 @@ Bytes of cost, with two consumers that take 50 in turn (`one_entry_is_cheap_amon
 | `XGROUP DESTROY` | 55,891 | 4,906,879 |
 | `XTRIM MAXLEN 0` | 124,874 | 11,161,881 |
 
+## Beside Redis
+
+By `scripts/groups-beside-redis`: a release build with one shard of three replicas, and one Redis 7.0.15 that syncs every write. These are medians of one run, on 32 cores at a load of 62 to 76. They include redis-py's own time,
+which is most of the second row. Deleting and destroying were each done once.
+
+| Milliseconds | Skein, 1,000 pending | Redis | Skein, 1,000,000 pending | Redis |
+| --- | --- | --- | --- | --- |
+| `XREADGROUP` of 1 | 1.51 | 0.44 | 1.07 | 0.76 |
+| `XREADGROUP` of 1,000, which leaves 20,000 more pending for the rows below | 10.7 | 10.6 | 10.8 | 11.4 |
+| `XCLAIM` | 1.74 | 0.55 | 1.18 | 0.51 |
+| `XAUTOCLAIM` of 100 | 2.87 | 2.43 | 2.61 | 2.57 |
+| `XPENDING` | 0.27 | 0.05 | 0.32 | 0.04 |
+| `XPENDING … IDLE` that finds none | 1.13 | 2.30 | 44 | 81 |
+| `XACK` | 1.20 | 0.43 | 1.17 | 0.45 |
+| `XGROUP DELCONSUMER` | 1.12 | 0.58 | 157 | 169 |
+| `XGROUP DESTROY` | 1.13 | 3.30 | 60 | 102 |
+
+**Pipelined reads of one entry are 8 times slower than in Redis:** 11,200 a second against 93,000 to 100,000, and 7,600 under a profiler. The leader spends 86 µs on each, over its prefetcher, its event loop and its applier.
+The profile is flat, and packing runs is about a fifth of it, so a shortcut for appends was not built. With `NOACK` it was 23,000 a second, and with `COUNT 100`, 108,000 entries.
+
+Of 60 tests of groups in Valkey's branch 7.2, Skein passed 50 and Redis 7.0.15 passed 46. Two more were left out, since they leave clients blocked when they fail. Only Skein failed two: one needs `INFO errorstats`, and the other showed
+that a payload of Redis 6 got no `entries-read`, which is fixed.
+
 ## The level
 
 `StreamOp::Info` outputs one more item only if the stream has groups. `COPY`, `RENAME` and `DUMP` ask for groups only after they have seen that. Going by the node's own level would have lost data: a node

@@ -16,16 +16,22 @@ const NOBODY: &str = "(released by XNACK)";
 const DAMAGED: Error = Error::Corrupt("a consumer group is damaged");
 
 impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
-    /// `code` is its stream's type code.
-    pub fn consumer_group(&mut self, code: u8) -> Result<()> {
+    /// `code` is its stream's type code. Before Redis 7 a group did not count what it has read, which then follows from `entries_up_to`.
+    pub fn consumer_group(
+        &mut self,
+        code: u8,
+        entries_up_to: impl Fn(StreamId) -> Option<u64>,
+    ) -> Result<()> {
         let (has_counter, has_active_times, has_nacks) = (code >= 19, code >= 21, code >= 27);
         let name = self.string(MAX_KEY_BYTES)?.map(Blob::from);
         let emit = |this: &mut Self, part: Option<GroupPart>| {
             this.emit(name.clone().zip(part).map(|(name, part)| Element::Group(name, part.into())))
         };
         let last_id = StreamId { ms: self.input.number()?, sequence: self.input.number()? };
-        let entries_read =
-            has_counter.then(|| self.input.number()).transpose()?.filter(|&count| count as i64 >= 0);
+        let entries_read = match has_counter {
+            true => Some(self.input.number()?).filter(|&count| count as i64 >= 0),
+            false => entries_up_to(last_id),
+        };
         emit(self, Some(GroupPart::Position(GroupPosition { last_id, entries_read })))?;
         let mut unowned = BTreeMap::new();
         for _ in 0..self.input.number()? {

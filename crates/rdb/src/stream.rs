@@ -22,7 +22,9 @@ const DAMAGED: Error = Error::Corrupt("a stream is damaged");
 
 impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
     pub fn stream(&mut self, code: u8) -> Result<()> {
-        let length = (0..self.input.number()?).map(|_| self.stream_node()).sum::<Result<u64>>()?;
+        let mut first_id = None;
+        let length =
+            (0..self.input.number()?).map(|_| self.stream_node(&mut first_id)).sum::<Result<u64>>()?;
         let (_length, last_id) = (self.input.number()?, self.stream_id()?);
         let mut counters = StreamCounters { last_id, max_deleted_id: StreamId::MIN, entries_added: length };
         if code >= STREAM {
@@ -30,7 +32,11 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
             counters.max_deleted_id = self.stream_id()?.min(last_id);
             counters.entries_added = self.input.number()?.max(length);
         }
-        (0..self.input.number()?).try_for_each(|_| self.consumer_group(code))?;
+        let entries_up_to = |id| match first_id {
+            Some(first_id) if id != last_id => (id <= first_id).then_some(u64::from(id == first_id)),
+            _ => Some(length),
+        };
+        (0..self.input.number()?).try_for_each(|_| self.consumer_group(code, entries_up_to))?;
         foreign::skip_producers(&mut self.input, code)?;
         self.emit(Some(Element::Counters(counters)))
     }
@@ -40,7 +46,7 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
     }
 
     /// Returns the number of its entries.
-    fn stream_node(&mut self) -> Result<u64> {
+    fn stream_node(&mut self, first_id: &mut Option<StreamId>) -> Result<u64> {
         let first =
             self.string(16)?.and_then(|id| id.try_into().ok()).map(u128::from_be_bytes).ok_or(DAMAGED)?;
         let Some(bytes) = self.string(MAX_PACKED_BYTES)? else { return self.emit(None).map(|()| 0) };
@@ -65,6 +71,7 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
             let Some(words) = words else { return self.emit(None).map(|()| 0) };
             if flags & IS_DELETED == 0 {
                 self.emit(Some(Element::Entry(id, words)))?;
+                first_id.get_or_insert(id);
                 count += 1;
             }
         }

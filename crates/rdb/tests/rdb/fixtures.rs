@@ -165,6 +165,10 @@ fn what_skein_cannot_hold_is_named_and_the_rest_is_read() {
             let Element::Group(group, part) = element else { return None };
             Some(match &**part {
                 GroupPart::Position(position) => {
+                    assert!(
+                        server != "redis-6.2"
+                            || position.entries_read == (position.last_id.ms == 3).then_some(2)
+                    );
                     format!("{} {}", group.escape_ascii(), position.last_id.ms.min(3))
                 }
                 GroupPart::Pending(name, entry) => format!("{} {}", name.escape_ascii(), entry.id),

@@ -109,14 +109,13 @@ pub(super) const COMMANDS: &[&str] = &[
     "XDEL $stream ... $id; XADD $stream * $field $short",
     "XTRIM $stream MINID $id; XSETID $stream $id ENTRIESADDED $count",
     "XINFO STREAM $stream; XINFO STREAM $stream FULL COUNT $count",
-    "XGROUP CREATE $stream $short 0 MKSTREAM ENTRIESREAD $count",
+    "XGROUP CREATE $stream $short 0 MKSTREAM ENTRIESREAD $count; XGROUP DESTROY $stream $short",
     "XGROUP CREATE $stream $field $id; XINFO GROUPS $stream",
-    "XREADGROUP GROUP $short $field COUNT $count STREAMS $stream $stream > $id",
-    "XCLAIM $stream $short $field $integer ... $id; XACK $stream $short $id $id",
-    "XAUTOCLAIM $stream $short $short 0 $id COUNT 2000; XINFO CONSUMERS $stream $short",
-    "XPENDING $stream $short; XPENDING $stream $short IDLE $integer - + $count",
-    "XGROUP RESTORE $stream $short $field ... $id $count $count",
-    "XGROUP SETID $stream $short $id; XGROUP DELCONSUMER $stream $short $short; XGROUP DESTROY $stream x",
+    "XGROUP SETID $stream $group $id; XREADGROUP GROUP $group $field COUNT $count STREAMS $stream $stream > $id",
+    "XCLAIM $stream $group $field $integer ... $id; XACK $stream $group $id $id",
+    "XAUTOCLAIM $stream $group $short 0 $id COUNT 2000; XINFO CONSUMERS $stream $group",
+    "XPENDING $stream $group; XPENDING $stream $group IDLE $integer - + $count",
+    "XGROUP RESTORE $stream $group $short ... $id $count $count; XGROUP DELCONSUMER $stream $group $short",
     "COPY $stream $copy REPLACE; RENAME $stream $stream",
     "COPY $zset $copy REPLACE",
     "COPY $list $copy REPLACE; DEL $copy",
@@ -274,6 +273,15 @@ impl Grammar {
                 encode(&[b"SET".into(), self.key("string", tag, number), value], &mut script);
             }
         }
+        if template.contains("$group") {
+            let commands = ["XGROUP CREATE $stream $group 0", "XREADGROUP GROUP $group x STREAMS $stream >"];
+            for (tag, command) in self.tags.iter().flat_map(|tag| commands.map(|command| (tag, command))) {
+                encode(
+                    &Vec::from_iter(command.split(' ').map(|word| self.word(word, tag, rng))),
+                    &mut script,
+                );
+            }
+        }
         script
     }
 
@@ -331,6 +339,7 @@ impl Grammar {
                 self.key(&word[1..], tag, 0)
             }
             "$token" => self.key("token", tag, rng.usize(..self.spread)),
+            "$group" => "g".into(),
             "$now" => unix_ms().to_string().into(),
             "$field" => self.field(tag, rng.usize(..self.spread)),
             "$value" => {
