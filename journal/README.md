@@ -134,6 +134,7 @@ A few words come up everywhere:
 - [Loading a large collection](sorted-set-loads.md)
 - [Streams](streams.md)
 - [Consumer groups](consumer-groups.md)
+- [Packaging](packaging.md)
 - [Blocking commands](blocking.md)
 - [Figures for Redis's tools](redis-tools.md)
 - [Pub/sub](channels.md)
