@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use super::lists::List;
 use crate::collection::open::{OpenCollection, Result};
 use crate::layout::{ALL_PENDING, ConsumerState, GroupField, GroupState, ListRow, ROSTER, Text};
-use crate::limits::MAX_VALUE_BYTES;
+use crate::limits::{ELEMENT_OVERHEAD_BYTES, MAX_VALUE_BYTES};
 use crate::{Blob, ConsumerContents, GroupPosition, PendingEntry, StepError, StreamId, Value, View, encode};
 
 /// One thing that a step has done to a group, as the feed needs to know it.
@@ -57,7 +57,8 @@ impl<V: View> OpenCollection<'_, '_, V> {
 
     /// It costs nothing if the stream has no groups.
     pub(in crate::collection::stream) fn group_names(&mut self) -> Result<Vec<Blob>> {
-        Ok(self.load(GroupField::Names)?.unwrap_or_default())
+        let names: Vec<Blob> = self.load(GroupField::Names)?.unwrap_or_default();
+        self.executor.charge((ELEMENT_OVERHEAD_BYTES * names.len()) as u64).map(|()| names)
     }
 
     fn store_group_names(&mut self, names: &[Blob]) -> Result<()> {
