@@ -81,6 +81,7 @@ a stand-in would show its readers entries that never were. An import must find e
 ## What is not solved
 
 - After each write to a stream, the leader looks up every group that has a sleeping consumer.
+- Destroying a group worked with 25,000 consumers, in 0.2 s, and was too expensive with 30,000. Some must then be deleted first.
 - The names of a stream's groups are one field. So they may have 1 MiB together, and `XGROUP CREATE` rewrites them all.
 - A trim that drops millions of entries copies the groups, and can be too expensive if those have hundreds of thousands of pending entries. Smaller trims work.
 - Replies are those of Redis 7.0. So `XINFO CONSUMERS` lacks `inactive`, and a read that finds nothing creates no consumer and writes nothing.
