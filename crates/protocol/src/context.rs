@@ -72,7 +72,7 @@ impl Context {
             me,
             timing: measurements.timing(&settings.timing),
             measurements,
-            pacing: Pacing::new(settings.timing.starved_us.is_some()),
+            pacing: Pacing::new(settings.timing.starved_us.is_some(), settings.shares_hosts),
             tracer: Tracer::new(me),
             is_learner: settings.starts_as_learner,
             peers_keep_tokens_ms: std::array::from_fn(|replica| {

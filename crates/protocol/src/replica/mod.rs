@@ -202,7 +202,7 @@ impl Replica {
     /// Reports that the host's thread has worked for about this long since the last [`Replica::advance`] began, so
     /// that the time does not count as a stall: a follower would do that work no faster. Calling this is optional.
     pub fn handle_busy(&mut self, busy_us: u64) {
-        self.cx.pacing.on_busy(busy_us);
+        self.cx.pacing.on_busy(busy_us, self.cx.now_us);
         if self.leads() {
             self.stopwatch.excuse(busy_us);
         }

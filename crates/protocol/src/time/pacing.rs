@@ -5,7 +5,8 @@
 //! things that its own waiting cannot inflate:
 //!
 //! - The **write time** is how long the log writer itself takes for a save. It grows when the disk is congested.
-//! - The **lateness** is how long after its timers the host's thread gets a core. It grows when the machine is crowded.
+//! - The **lateness** is how long after its timers the host's thread gets a core. It grows when the machine is crowded. A node
+//!   that has a machine to itself counts only as much of that as its own load explains, since no batch shortens a neighbour's steal.
 //!
 //! Longer waits lower both, so the batches settle at the size that the machine can bear. `journal/pacing.md` has the
 //! measurements behind the constants.
@@ -19,6 +20,11 @@ const USUAL_LATENESS_US: u64 = 80;
 
 /// Further lateness adds this many times itself to the batching delay.
 const LATENESS_FACTOR: u64 = 6;
+
+/// An event loop with this load may have caused all of its lateness, together with its node's other threads.
+const CROWDING_PERCENT: u64 = 60;
+/// That load is measured over this long.
+const LOAD_SPAN_US: u64 = 100_000;
 
 /// A shorter sleep costs more than it saves.
 const MIN_DELAY_US: u64 = 100;
@@ -43,6 +49,8 @@ const MAX_LATENESS_US: u64 = 4_000;
 pub(crate) struct Pacing {
     /// No other node of the cluster waits for this one's disk.
     has_own_disk: bool,
+    /// The event loop's load, if no other node of the cluster shares its cores.
+    own_load: Option<Load>,
     write: Average<8>,
     lateness: Average<64>,
     delay_us: u64,
@@ -51,6 +59,24 @@ pub(crate) struct Pacing {
     turns: u64,
     /// The batching delay that the host was last told.
     nap_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Load {
+    /// In the last span that has ended.
+    percent: u64,
+    began_us: u64,
+    busy_us: u64,
+}
+
+impl Load {
+    fn add(&mut self, busy_us: u64, now_us: u64) {
+        self.busy_us += busy_us;
+        if now_us - self.began_us >= LOAD_SPAN_US {
+            *self =
+                Self { percent: 100 * self.busy_us / (now_us - self.began_us), began_us: now_us, busy_us: 0 };
+        }
+    }
 }
 
 /// A moving average over about this many samples.
@@ -70,8 +96,8 @@ impl<const SAMPLES: u64> Average<SAMPLES> {
 }
 
 impl Pacing {
-    pub fn new(has_own_disk: bool) -> Self {
-        Self { has_own_disk, ..Self::default() }
+    pub fn new(has_own_disk: bool, shares_host: bool) -> Self {
+        Self { has_own_disk, own_load: (has_own_disk && !shares_host).then(Load::default), ..Self::default() }
     }
 
     pub fn on_written(&mut self, took_us: u64) {
@@ -82,7 +108,8 @@ impl Pacing {
         self.lateness.add(late_us.min(MAX_LATENESS_US));
         let roomy_us = ((round_trip_us + self.write.us()) / DELAYS_PER_COMMIT).min(MAX_ROOMY_DELAY_US);
         let crowded_us = LATENESS_FACTOR * self.lateness.us().saturating_sub(USUAL_LATENESS_US);
-        let delay_us = (roomy_us + crowded_us).min(MAX_DELAY_US);
+        let percent = self.own_load.map_or(CROWDING_PERCENT, |load| load.percent.min(CROWDING_PERCENT));
+        let delay_us = (roomy_us + crowded_us * percent / CROWDING_PERCENT).min(MAX_DELAY_US);
         self.delay_us = if delay_us < MIN_DELAY_US { 0 } else { delay_us };
     }
 
@@ -92,7 +119,8 @@ impl Pacing {
         self.nap_us = if requests >= MIN_REQUESTS { self.delay_us } else { 0 };
     }
 
-    pub fn on_busy(&mut self, busy_us: u64) {
+    pub fn on_busy(&mut self, busy_us: u64, now_us: u64) {
+        self.own_load.iter_mut().for_each(|load| load.add(busy_us, now_us));
         self.work.add(busy_us / std::mem::take(&mut self.turns).max(1));
     }
 
@@ -152,7 +180,18 @@ mod tests {
 
     #[test]
     fn a_disk_that_no_other_node_uses_gets_no_rest() {
-        assert_eq!(settle(&mut Pacing::new(true), 400, 2_000, 20), [200, 2_000, 2_000]);
+        assert_eq!(settle(&mut Pacing::new(true, true), 400, 2_000, 20), [200, 2_000, 2_000]);
+    }
+
+    #[test]
+    fn a_machine_of_its_own_is_crowded_only_by_its_own_load() {
+        for (shares_host, percent, delay_us) in
+            [(false, 0, 200), (false, 10, 300), (false, 90, 800), (true, 0, 800)]
+        {
+            let pacing = &mut Pacing::new(true, shares_host);
+            pacing.on_busy(percent * LOAD_SPAN_US / 100, LOAD_SPAN_US);
+            assert_eq!(settle(pacing, 2_000, 400, 180)[0], delay_us);
+        }
     }
 
     #[test]

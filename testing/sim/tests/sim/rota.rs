@@ -66,3 +66,15 @@ fn a_replica_that_fails_costs_one_round_and_then_nothing() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn an_idle_machine_of_its_own_does_not_wait_for_batches_because_its_host_is_late() -> TestResult {
+    let longest_us = |lateness_us| {
+        let usual = settings(1);
+        let settings =
+            Settings { timing: usual.timing.avoiding_slow_leaders(), shares_hosts: false, ..usual };
+        bustle(&mut stage(settings, lateness_us)?, 100)
+    };
+    let waits_us = [longest_us(0)?, longest_us(10 * CROWDED_US)?];
+    ensure(waits_us[0] == waits_us[1], waits_us)
+}
