@@ -138,7 +138,14 @@ impl Link {
 
     /// Before requests, so that a link which has lain idle is checked as soon as it is used.
     pub fn ask_if_due(&mut self, now: Instant) {
-        if !self.check_unanswered && now >= self.checked_at + CHECK_EVERY {
+        if now >= self.checked_at + CHECK_EVERY {
+            self.ask(now);
+        }
+    }
+
+    /// Sends a health check, unless one is under way.
+    pub fn ask(&mut self, now: Instant) {
+        if !self.check_unanswered {
             put_command(&mut self.output, &[b"INFO", b"skein"]);
             (self.checked_at, self.check_unanswered) = (now, true);
             self.bytes_before_check = std::mem::take(&mut self.bytes_after_check);

@@ -200,7 +200,10 @@ impl RouteTask {
                         self.drop_former();
                     }
                 }
-                () = poll_fn(|context| self.witnesses.poll(context)) => self.dispatch_confirmed(),
+                has_news = poll_fn(|context| self.witnesses.poll(context)) => {
+                    self.link.iter_mut().filter(|_| has_news).for_each(|link| link.ask(Instant::now()));
+                    self.dispatch_confirmed();
+                }
                 found = if_some(self.search.as_mut()) => self.relink(found),
                 _ = ticks.tick(), if busy => self.tick(Instant::now()),
             }

@@ -57,8 +57,8 @@ struct Follower {
     line: Line,
     /// When each of its unanswered questions was sent.
     unanswered: VecDeque<Instant>,
-    /// How many witnesses a read needs, if its last answer was a testimony.
-    needed: Option<usize>,
+    /// Its last answer.
+    testimony: Option<Testimony>,
 }
 
 enum Line {
@@ -95,7 +95,7 @@ impl Witnesses {
         });
         for address in addresses {
             match self.followers.iter_mut().find(|it| it.address == *address) {
-                Some(it) if it.needed.is_none() => it.ask(self.tally.ask(), now),
+                Some(it) if it.testimony.is_none() => it.ask(self.tally.ask(), now),
                 Some(_) => {}
                 None => self.followers.push(Follower::dial(address.clone(), credentials.cloned())),
             }
@@ -114,7 +114,9 @@ impl Witnesses {
     /// How many witnesses a read needs, if that many can be counted on.
     fn needed(&self, now: Instant) -> Option<usize> {
         let fit = self.followers.iter().filter(|it| it.is_fit(now));
-        fit.clone().find_map(|it| it.needed).filter(|&needed| fit.count() >= needed)
+        fit.clone()
+            .find_map(|it| Some(usize::from(it.testimony?.replicas / 2)))
+            .filter(|&needed| fit.count() >= needed)
     }
 
     /// Sends a question if a read needs one, unless the followers have too many.
@@ -142,19 +144,21 @@ impl Witnesses {
         None
     }
 
-    /// Serves the links, until something has happened on one.
-    pub fn poll(&mut self, context: &mut Context) -> Poll<()> {
+    /// Serves the links, until something has happened on one. Returns whether a follower has given up its term, which suggests a new leader.
+    pub fn poll(&mut self, context: &mut Context) -> Poll<bool> {
         let mut result = Poll::Pending;
         for follower in &mut self.followers {
+            let before = follower.testimony;
             let Poll::Ready(served) = follower.poll(&mut self.tally, context) else { continue };
             if served.is_err() {
-                (follower.line, follower.needed) = (Line::Down, None);
-                // The question may have been lost with it.
-                if !follower.unanswered.is_empty() {
-                    self.needed_question = self.tally.next_question();
-                }
+                (follower.line, follower.testimony) = (Line::Down, None);
             }
-            result = Poll::Ready(());
+            let has_changed = before.is_some() && follower.testimony != before;
+            if has_changed {
+                // Another follower must make up for its questions.
+                self.needed_question = self.tally.next_question();
+            }
+            result = Poll::Ready(has_changed || result == Poll::Ready(true));
         }
         result
     }
@@ -183,7 +187,7 @@ impl Follower {
                 tokio::time::timeout(DEAD_AFTER, ask(&to, credentials.as_ref(), None)).await.ok()??;
             Some(Link::new(Found { connection, status }, Instant::now()))
         }));
-        Self { address, line, unanswered: VecDeque::new(), needed: None }
+        Self { address, line, unanswered: VecDeque::new(), testimony: None }
     }
 
     fn has_owed_for(&self, time: Duration, now: Instant) -> bool {
@@ -191,7 +195,7 @@ impl Follower {
     }
 
     fn is_fit(&self, now: Instant) -> bool {
-        self.needed.is_some() && !self.has_owed_for(LATE, now)
+        self.testimony.is_some() && !self.has_owed_for(LATE, now)
     }
 
     fn ask(&mut self, question: u64, now: Instant) {
@@ -212,10 +216,9 @@ impl Follower {
             Line::Up(link) => {
                 ready!(link.poll_transfer(context))?;
                 while let Some((question, _, reply)) = link.next_reply()? {
-                    let testimony = testimony(reply);
                     self.unanswered.pop_front();
-                    self.needed = testimony.map(|it| usize::from(it.replicas / 2));
-                    testimony.into_iter().for_each(|it| tally.hear(question, it));
+                    self.testimony = testimony(reply);
+                    self.testimony.into_iter().for_each(|it| tally.hear(question, it));
                 }
             }
         }
