@@ -258,7 +258,9 @@ pub struct Ack {
     /// How fit it is to become leader.
     pub fitness: Fitness,
     /// How long its saves take, by which its leader judges whether it would lead better.
-    pub save_us: u64,
+    pub save_us: u32,
+    /// How much longer they took when it last led, if that may have been an accident.
+    pub surcharge_us: u32,
     /// Its setting, because a steady leader gets no [`GroupHeader`](crate::GroupHeader) from its followers.
     pub keep_tokens_ms: u64,
 }

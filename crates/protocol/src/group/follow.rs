@@ -2,6 +2,7 @@
 
 use super::detector::LeaderWatch;
 use super::lead::add_listeners;
+use super::leadership::Speed;
 use super::{Group, Log, Phase};
 use crate::context::Context;
 use crate::{Ack, Append, Ballot, Fitness, GroupMessage, HardState, Index, Mark, Message, NodeId};
@@ -117,7 +118,7 @@ impl Follower {
         &mut self,
         hard: HardState,
         log: &Log,
-        (fitness, save_us): (Fitness, u64),
+        (fitness, Speed { save_us, surcharge_us }): (Fitness, Speed),
         cx: &Context,
         out: &mut Vec<(NodeId, Message)>,
     ) {
@@ -132,6 +133,7 @@ impl Follower {
             round: self.round,
             fitness,
             save_us,
+            surcharge_us,
             keep_tokens_ms: cx.settings.keep_tokens_ms,
         };
         out.extend(

@@ -52,6 +52,26 @@ fn one_that_was_slow_only_for_a_moment_can_soon_take_over_again() -> TestResult 
 }
 
 #[test]
+fn one_that_gave_way_under_a_burst_takes_over_again_from_worse_machines() -> TestResult {
+    let moves = moves(10, |at_s, replica, leads| match (at_s, replica) {
+        (0, 0) if leads => 8,
+        (4.., 1..) => 5,
+        _ => 0,
+    })?;
+    ensure(matches!(moves[..], [(0, _), (4, 0)]), moves)
+}
+
+#[test]
+fn one_that_is_slow_whenever_it_leads_gets_only_one_more_chance() -> TestResult {
+    let moves = moves(28, |at_s, replica, leads| match (at_s, replica) {
+        (_, 0) if leads => 8,
+        (4.., 1..) => 3,
+        _ => 0,
+    })?;
+    ensure(moves.len() == 3, moves)
+}
+
+#[test]
 fn one_that_is_not_much_slower_than_its_followers_stays() -> TestResult {
     let moves = moves(10, |_, replica, _| if replica == 0 { 5 } else { 3 })?;
     ensure(moves.is_empty(), moves)

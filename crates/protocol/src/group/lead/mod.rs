@@ -16,6 +16,7 @@ use serde::Serialize;
 use self::heartbeats::Heartbeats;
 use self::read_index::ReadIndex;
 use self::rounds::FULL_ROUND;
+use super::leadership::Speed;
 use super::slow_disks::SlowPeers;
 use super::timers::ANSWER;
 use super::{Group, Phase};
@@ -71,7 +72,7 @@ struct Progress {
     /// This leader has heard it at all.
     has_answered: bool,
     fitness: Fitness,
-    save_us: u64,
+    speed: Speed,
     /// The last round that it was sent, and the end of the log at the time.
     pushed_round: u64,
     sent: Index,
@@ -119,6 +120,7 @@ impl Leader {
             round: self.round,
             fitness: Fitness::Unfit,
             save_us: 0,
+            surcharge_us: 0,
             keep_tokens_ms: cx.settings.keep_tokens_ms,
         };
         if let Some(listeners) = self.ack_due.take() {
@@ -238,7 +240,8 @@ impl Group {
         progress.round = progress.round.max(ack.round);
         // Only the leader can tell that a follower's clock is wrong.
         let best = if cx.peer_clocks.is_outlier(from.replica) { Fitness::Able } else { Fitness::Ready };
-        (progress.fitness, progress.save_us) = (ack.fitness.min(best), ack.save_us);
+        progress.fitness = ack.fitness.min(best);
+        progress.speed = Speed { save_us: ack.save_us, surcharge_us: ack.surcharge_us };
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
         self.retention.everyone_holds =

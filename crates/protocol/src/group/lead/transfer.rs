@@ -42,10 +42,9 @@ impl Group {
         };
         seen.own.is_leaving |= is_leaving;
         for node in cx.peers().filter(|&peer| leader.is_alive(peer, cx)) {
-            let Progress { matched, fitness, save_us, round, .. } = leader.progress(node);
+            let Progress { matched, fitness, speed, round, .. } = leader.progress(node);
             let log_wait_us = leader.slow_peers.wait_us(node, round);
-            seen.peers[usize::from(node.replica)] =
-                Some(Peer { node, matched, fitness, save_us, log_wait_us });
+            seen.peers[usize::from(node.replica)] = Some(Peer { node, matched, fitness, speed, log_wait_us });
         }
         self.leadership.advise(&seen, cx).inspect(|&advice| self.take_advice(advice, cx));
         self.start().is_none()

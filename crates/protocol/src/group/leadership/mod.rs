@@ -26,6 +26,7 @@ mod turns;
 
 use self::complaints::{Complainant, Complaints};
 use self::save_time::SaveTime;
+pub(super) use self::save_time::Speed;
 use self::turns::Turns;
 use super::condition::Condition;
 use super::timers::{CLOCK_SKEW, STALL, Streak, UNFIT};
@@ -64,7 +65,7 @@ pub(super) struct Peer {
     pub matched: Index,
     /// What its own policy has [reported](Leadership::report).
     pub fitness: Fitness,
-    pub save_us: u64,
+    pub speed: Speed,
     /// How long the save has taken that held up its last ack, if that was slow.
     pub log_wait_us: u64,
 }
@@ -173,14 +174,15 @@ impl Observation {
 
 impl Leadership {
     /// What a follower tells its leader: how fit it is to lead, and how long its saves take.
-    pub(super) fn report(&self, own: &Condition, cx: &Context) -> (Fitness, u64) {
+    pub(super) fn report(&self, own: &Condition, cx: &Context) -> (Fitness, Speed) {
         let cooldown = self.backoff.cooldown(cx);
         let best = if matches!(cooldown, Some(ProcessStalls | Unreachable)) {
             Fitness::Able
         } else {
             Fitness::Ready
         };
-        (own.fitness(cx).min(best), self.save_time.save_us(cooldown == Some(SlowMachine)))
+        let has_recurred = self.backoff.doublings(SlowMachine, cx) > 1;
+        (own.fitness(cx).min(best), self.save_time.speed(cooldown == Some(SlowMachine), has_recurred))
     }
 
     pub(super) fn on_saved(&mut self, took_us: u64, leads: bool, cx: &Context) {
@@ -236,9 +238,10 @@ impl Leadership {
     /// summed over time (CUSUM), so a very slow machine is left at once, and a slightly slow one only if that lasts.
     fn quicker_peer(&mut self, seen: &Observation, cx: &Context) -> Option<(NodeId, bool)> {
         let (harm_us, added_us) = self.term.harm.take().unwrap_or((0, cx.now_us));
-        let quickest = seen.transferees(Fitness::Ready).min_by_key(|peer| peer.save_us)?;
+        let as_leader_us = |peer: &&Peer| self.save_time.expected_of(peer.speed);
+        let quickest = seen.transferees(Fitness::Ready).min_by_key(as_leader_us)?;
         let more_us =
-            self.save_time.harm_percent(quickest.save_us, cx)? * (cx.now_us - added_us) as i64 / 100;
+            self.save_time.harm_percent(as_leader_us(&quickest), cx)? * (cx.now_us - added_us) as i64 / 100;
         let (harm_us, most_us) =
             (harm_us.saturating_add_signed(more_us), ELECTIONS_OF_HARM * cx.timing.election_us);
         self.term.harm = Some((harm_us, cx.now_us));
@@ -254,8 +257,7 @@ impl Leadership {
     /// For how long the preferred leader has kept up, if it is a follower that is well.
     fn preferred_well_us(&mut self, seen: &Observation, cx: &Context) -> Option<u64> {
         let Term { preferred_is_well, goal: (index, due_us), .. } = &mut self.term;
-        let is_well =
-            |it: &Peer| it.fitness == Fitness::Ready && self.save_time.is_matched_by(it.save_us, cx);
+        let is_well = |it: &Peer| it.fitness == Fitness::Ready && self.save_time.is_matched_by(it.speed, cx);
         let (well, is_due) = (seen.peers[0].filter(is_well), cx.now_us >= *due_us);
         let keeps_up = well.is_some_and(|peer| !is_due || peer.matched >= *index);
         if is_due {

@@ -11,6 +11,9 @@
 //! the leadership therefore adds a **surcharge** to the save times that it reports in its cooldown: how much slower its
 //! best time as leader was than its time as follower. A large surcharge keeps the leadership from moving in circles.
 //! A small one shows that the machine was the cause, and lets the replica lead again as soon as that has passed.
+//!
+//! One burst of writes, such as a bulk load, can give the best machine a large surcharge. So the first one counts only as far as leading
+//! slows the present leader too.
 
 use crate::context::Context;
 
@@ -23,6 +26,14 @@ const RECENT_SAVES: u64 = 8;
 /// A save counts for at most this many times [`Timing::starved_us`](crate::Timing), so that one outlier barely moves
 /// the average.
 const LONGEST_SAVE: u64 = 8;
+
+/// What a follower reports of its machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::group) struct Speed {
+    pub save_us: u32,
+    /// A surcharge that is not part of that, because it has been earned only once.
+    pub surcharge_us: u32,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct SaveTime {
@@ -48,7 +59,7 @@ impl SaveTime {
         self.recent_us = ((RECENT_SAVES - 1) * self.recent_us + took_us) / RECENT_SAVES;
         if leads {
             self.saves_as_leader += 1;
-            self.surcharge_us = if self.saves_as_leader > 2 * SAVES {
+            self.surcharge_us = if self.saves_as_leader > 4 * SAVES {
                 self.surcharge_us.min(self.average_us().saturating_sub(self.as_follower_us))
             } else {
                 // At first the average is still partly that of a follower, so this takes one over fewer saves.
@@ -60,8 +71,18 @@ impl SaveTime {
     }
 
     /// How long its saves take, as far as the choice of a leader goes.
-    pub fn save_us(&self, has_surcharge: bool) -> u64 {
-        self.average_us().max(self.recent_us) + if has_surcharge { self.surcharge_us } else { 0 }
+    pub fn speed(&self, has_surcharge: bool, has_recurred: bool) -> Speed {
+        let surcharge_us = if has_surcharge { self.surcharge_us as u32 } else { 0 };
+        let proven_us = if has_recurred { surcharge_us } else { 0 };
+        Speed {
+            save_us: self.average_us().max(self.recent_us) as u32 + proven_us,
+            surcharge_us: surcharge_us - proven_us,
+        }
+    }
+
+    /// How long a follower's saves would take if it led in place of this one.
+    pub fn expected_of(&self, other: Speed) -> u64 {
+        u64::from(other.save_us) + self.surcharge_us.min(other.surcharge_us.into())
     }
 
     /// Whether it has been slower throughout its term than it was as a follower.
@@ -76,9 +97,10 @@ impl SaveTime {
         Some((100 * self.recent_us / fair_us).pow(2) as i64 / 100 - 100)
     }
 
-    /// Whether one that reports `other_us` is about as quick as this one, or quicker.
-    pub fn is_matched_by(&self, other_us: u64, cx: &Context) -> bool {
-        let own_us = self.average_us();
+    /// Whether the `other` is about as quick as this one, or quicker, even with all its surcharge.
+    pub fn is_matched_by(&self, other: Speed, cx: &Context) -> bool {
+        let (own_us, other_us) =
+            (self.average_us(), u64::from(other.save_us) + u64::from(other.surcharge_us));
         cx.timing.starved_us.is_none_or(|starved_us| other_us <= own_us + own_us / 2 + starved_us / 4)
     }
 }

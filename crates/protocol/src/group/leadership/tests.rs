@@ -11,7 +11,7 @@ const THIRD: NodeId = NodeId { shard: 0, replica: 2 };
 fn leading(node: NodeId, fitness: Fitness) -> (Leadership, Observation, Context) {
     let mut seen = Observation::default();
     seen.peers[usize::from(node.replica)] =
-        Some(Peer { node, matched: 1, fitness, save_us: 0, log_wait_us: 0 });
+        Some(Peer { node, matched: 1, fitness, speed: Speed::default(), log_wait_us: 0 });
     let mut cx =
         Context::new(NodeId { replica: 1, ..node }, Settings::new(SlotMap::even(1), 3), Now::default());
     cx.timing = cx.timing.avoiding_slow_leaders();
