@@ -16,7 +16,7 @@ pub struct PreparedPart {
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
-    /// Its request is the only one of a client that has no more to send. This field and the next four are sent to the
+    /// Its request is the only one of a client that has no more to send. This field and the next five are sent to the
     /// leader, but not logged.
     pub is_sparse: bool,
     /// Its request has waited for a hot key for so long that it has bypassed the key's window, or it has its turn there.
@@ -25,6 +25,8 @@ pub struct PreparedPart {
     pub program: Option<Arc<Transaction>>,
     /// If the request has other parts, this shard may decide it last.
     pub others: Option<Box<OtherParts>>,
+    /// The other shard that may do so.
+    pub decider: Option<ShardId>,
     /// How large the verdicts may be.
     pub announced: AnnouncedReplies,
     /// The records that this node has prefetched. They are not sent.
@@ -132,6 +134,7 @@ impl PreparedPart {
             is_urgent: false,
             program: None,
             others: None,
+            decider: None,
             announced: AnnouncedReplies::default(),
             fetched: OnceLock::new(),
         }
@@ -204,17 +207,25 @@ impl Deref for PreparedPart {
 
 impl Serialize for PreparedPart {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.is_sparse, self.is_urgent, &self.program, &self.others, self.announced, self.packed())
-            .serialize(serializer)
+        let Self { is_sparse, is_urgent, program, others, decider, announced, .. } = self;
+        (is_sparse, is_urgent, program, others, decider, announced, self.packed()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for PreparedPart {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (is_sparse, is_urgent, program, others, announced, packed) =
-            <(bool, bool, _, _, _, Packed)>::deserialize(deserializer)?;
+        let (is_sparse, is_urgent, program, others, decider, announced, packed) =
+            <(bool, bool, _, _, _, _, Packed)>::deserialize(deserializer)?;
         let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
-        Ok(Self { is_sparse, is_urgent, program, others, announced, ..Self::new(part, packed.into()) })
+        Ok(Self {
+            is_sparse,
+            is_urgent,
+            program,
+            others,
+            decider,
+            announced,
+            ..Self::new(part, packed.into())
+        })
     }
 }
 

@@ -53,11 +53,12 @@ pub enum Learned<V, N> {
     Decided(Timestamp, SmallVec<[V; 2]>),
 }
 
-/// Collects the evidence that reaches one node. `V` is a vote, and `N` is the note in a [`Grant`].
+/// Collects the evidence that reaches one node. `V` is a vote, `N` is the note in a [`Grant`], and `O` is what comes with a grant
+/// that is ahead of its vote.
 #[derive(Clone, Debug)]
-pub struct Learner<V, N> {
+pub struct Learner<V, N, O = ()> {
     own: ShardId,
-    transactions: Map<TxnId, Evidence<V, N>>,
+    transactions: Map<TxnId, Evidence<V, N, O>>,
     shards: PerShard<ShardAcks>,
     learned: VecDeque<(TxnId, Learned<V, N>)>,
 }
@@ -72,9 +73,9 @@ struct ShardAcks {
 
 /// What has been heard of one transaction.
 #[derive(Clone, Debug)]
-struct Evidence<V, N> {
+struct Evidence<V, N, O> {
     /// One for each destination that has been heard, in the order of the shards.
-    sides: Vec<Side<V, N>>,
+    sides: Vec<Side<V, N, O>>,
     /// The number of destinations, once any proposal has said it.
     destinations: usize,
     /// The largest proposal. It is `None` until every destination has made one.
@@ -93,15 +94,15 @@ enum Acks {
 }
 
 #[derive(Clone, Debug)]
-struct Side<V, N> {
+struct Side<V, N, O> {
     shard: ShardId,
     /// The one with the highest ballot.
     proposal: Option<Proposal>,
-    grant: Option<Grant<N>>,
+    grant: Option<(Grant<N>, O)>,
     vote: Option<(Grant<N>, V)>,
 }
 
-impl<V, N: Copy + Ord> Learner<V, N> {
+impl<V, N: Copy + Ord, O> Learner<V, N, O> {
     /// For a node of the shard `own`, in a cluster whose shards have `replicas` each.
     pub fn new(own: ShardId, replicas: u8) -> Self {
         let shards = PerShard::new(ShardAcks { quorum: Quorum::new(replicas), waiting: Vec::new() });
@@ -140,11 +141,11 @@ impl<V, N: Copy + Ord> Learner<V, N> {
     }
 
     /// Takes a grant that comes ahead of its vote.
-    pub fn hear_grant(&mut self, id: TxnId, from: ShardId, grant: Grant<N>, now_us: u64) {
+    pub fn hear_grant(&mut self, id: TxnId, from: ShardId, grant: Grant<N>, offer: O, now_us: u64) {
         let txn = self.evidence(id, now_us);
         let (largest, side) = (txn.largest, txn.side(from));
-        if side.grant.is_none_or(|old| grant.replaces(&old, largest)) {
-            side.grant = Some(grant);
+        if side.grant.as_ref().is_none_or(|(old, _)| grant.replaces(old, largest)) {
+            side.grant = Some((grant, offer));
             self.conclude(id);
         }
     }
@@ -229,17 +230,27 @@ impl<V, N: Copy + Ord> Learner<V, N> {
         }
     }
 
-    /// The votes of the other destinations, with `None` for each that has only granted its lock. It is `None` as a whole unless
+    /// The votes of the other destinations, or else what came with their grants. It is `None` unless
     /// `timestamp` is final, and all their grants count. A leader that has never voted may then decide in its log.
-    pub fn others_votes(&self, id: TxnId, timestamp: Timestamp) -> Option<impl Iterator<Item = Option<&V>>> {
+    pub fn others_votes(
+        &self,
+        id: TxnId,
+        timestamp: Timestamp,
+    ) -> Option<impl Iterator<Item = Result<&V, &O>>> {
         let txn = self.transactions.get(&id).filter(|txn| txn.acks == Acks::Complete)?;
-        let votes = txn.sides.iter().filter(|side| side.shard != self.own).map(move |side| {
-            side.vote.as_ref().filter(|(grant, _)| side.counts(grant, timestamp)).map(|(_, vote)| vote)
+        let votes = txn.sides.iter().filter(|side| side.shard != self.own).filter_map(move |side| {
+            let vote = side.vote.as_ref().filter(|(grant, _)| side.counts(grant, timestamp));
+            vote.map(|(_, vote)| Ok(vote)).or(side.grant.as_ref().map(|(_, offer)| Err(offer)))
         });
         txn.others_have_granted(self.own, timestamp).then_some(votes)
     }
 
-    fn evidence(&mut self, id: TxnId, now_us: u64) -> &mut Evidence<V, N> {
+    /// The latest proposal of `shard` that it has heard.
+    pub fn proposal(&self, id: TxnId, shard: ShardId) -> Option<Proposal> {
+        self.transactions.get(&id)?.sides.iter().find(|side| side.shard == shard)?.proposal
+    }
+
+    fn evidence(&mut self, id: TxnId, now_us: u64) -> &mut Evidence<V, N, O> {
         let nothing = || Evidence {
             sides: Vec::with_capacity(3),
             destinations: 0,
@@ -266,12 +277,12 @@ impl<V, N: Copy + Ord> Learner<V, N> {
     }
 }
 
-impl<V, N: Copy> Evidence<V, N> {
+impl<V, N: Copy, O> Evidence<V, N, O> {
     fn others_have_granted(&self, own: ShardId, timestamp: Timestamp) -> bool {
         self.sides.iter().all(|side| side.shard == own || side.note(timestamp).is_some())
     }
 
-    fn side(&mut self, shard: ShardId) -> &mut Side<V, N> {
+    fn side(&mut self, shard: ShardId) -> &mut Side<V, N, O> {
         let at = self.sides.binary_search_by_key(&shard, |side| side.shard).unwrap_or_else(|at| {
             self.sides.insert(at, Side { shard, proposal: None, grant: None, vote: None });
             at
@@ -285,7 +296,7 @@ impl<V, N: Copy> Evidence<V, N> {
     }
 }
 
-impl<V, N: Copy> Side<V, N> {
+impl<V, N: Copy, O> Side<V, N, O> {
     /// A vote or a grant counts if it is for the final timestamp, and from the leader whose proposal a majority has acked.
     fn counts(&self, grant: &Grant<N>, timestamp: Timestamp) -> bool {
         self.proposal.is_some_and(|proposal| grant.ballot == proposal.ballot) && grant.timestamp == timestamp
@@ -293,7 +304,8 @@ impl<V, N: Copy> Side<V, N> {
 
     /// The note of its vote or else of its grant, if either counts.
     fn note(&self, timestamp: Timestamp) -> Option<N> {
-        let mut grants = self.vote.iter().map(|(grant, _)| grant).chain(&self.grant);
+        let mut grants =
+            self.vote.iter().map(|(grant, _)| grant).chain(self.grant.iter().map(|(grant, _)| grant));
         grants.find(|grant| self.counts(grant, timestamp)).map(|grant| grant.note)
     }
 }

@@ -83,11 +83,11 @@ fn a_vote_counts_only_for_the_final_timestamp_and_the_proposals_ballot() {
 #[test]
 fn the_last_shard_is_shown_only_the_votes_that_count() {
     let shown = |learner: &Learner| {
-        learner.others_votes(id(), HIGH).map(|it| Vec::from_iter(it.map(|vote| vote.copied())))
+        learner.others_votes(id(), HIGH).map(|it| Vec::from_iter(it.map(|vote| vote.ok().copied())))
     };
     let mut learner = learner(&[0]);
     learner.hear_vote(id(), 1, grant(1, LOW, 0), 'x', 10);
-    learner.hear_grant(id(), 1, grant(1, HIGH, 0), 10);
+    learner.hear_grant(id(), 1, grant(1, HIGH, 0), (), 10);
     assert_eq!(shown(&learner), None);
     learner.hear_held(1, saved(1, 3, 9));
     assert_eq!(shown(&learner), Some(vec![None]));
@@ -107,10 +107,10 @@ fn a_late_copy_of_an_earlier_vote_does_not_displace_the_one_that_counts() {
 #[test]
 fn grants_count_as_votes_do_and_bring_the_other_shards_note() {
     let mut learner = learner(&[0, 1]);
-    learner.hear_grant(id(), 0, grant(1, HIGH, 7), 10);
-    learner.hear_grant(id(), 1, grant(0, HIGH, 1), 10);
+    learner.hear_grant(id(), 0, grant(1, HIGH, 7), (), 10);
+    learner.hear_grant(id(), 1, grant(0, HIGH, 1), (), 10);
     assert_eq!(learned(&mut learner), []);
-    learner.hear_grant(id(), 1, grant(1, HIGH, 3), 10);
+    learner.hear_grant(id(), 1, grant(1, HIGH, 3), (), 10);
     learner.hear_vote(id(), 1, grant(1, HIGH, 2), 'b', 10);
     assert_eq!(learned(&mut learner), [LockedEverywhere(Some(3)), LockedEverywhere(Some(2))]);
 }

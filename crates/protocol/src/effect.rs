@@ -156,6 +156,8 @@ pub enum Event {
     /// As leader, it has run a single-shard transaction before replicating it. That counts only once a majority holds
     /// the entry.
     RanAhead(TxnId, Timestamp),
+    /// As leader, it has made an [`Offer`](crate::Offer) at this time of its shard.
+    Offered(TxnId, u64),
     /// As leader, it has amended a script with steps on these further keys.
     TookKeys(TxnId, Vec<Key>),
     /// As leader, it has delivered a transaction.

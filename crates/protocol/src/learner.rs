@@ -12,7 +12,8 @@ use crate::context::Context;
 use crate::routing::LogWatch;
 use crate::warming::pop_rewinding;
 use crate::{
-    Ack, Ballot, Dating, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote,
+    Ack, Ballot, Dating, Decision, Event, Evidence, NodeId, Offer, Outcome, Proposal, QuorumAck, TxnId,
+    Validity, Vote,
 };
 
 /// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
@@ -31,7 +32,7 @@ pub(crate) enum Learned {
 
 /// What all the other shards have said of a transaction.
 pub(crate) enum Others {
-    /// Their votes count, and these are their verdicts.
+    /// Their votes or offers count, and these are their verdicts.
     Voted(SmallVec<[Verdict; 2]>),
     /// The outcome must come from votes: one shard waits for this one's lock, or has been through an unsafe recovery.
     NeedVote,
@@ -40,7 +41,7 @@ pub(crate) enum Others {
 #[derive(Clone, Debug)]
 pub(crate) struct Learner {
     /// A vote is a verdict, and whether it [spans origins](Vote::spans_origins).
-    multicast: multicast::Learner<(Verdict, bool), Dating>,
+    multicast: multicast::Learner<(Verdict, bool), Dating, Option<Box<Offer>>>,
     learned: VecDeque<(TxnId, Learned)>,
     pub logs: LogWatch,
 }
@@ -73,12 +74,23 @@ impl Learner {
     }
 
     /// `None` until `timestamp` is final, and every other shard has granted its lock for that.
-    pub fn others(&self, id: TxnId, timestamp: Timestamp) -> Option<Others> {
-        let verdict = |vote: Option<&(Verdict, bool)>| {
-            Some(vote.filter(|(_, spans_origins)| !spans_origins)?.0.clone())
+    pub fn others(
+        &self,
+        id: TxnId,
+        timestamp: Timestamp,
+        mut is_valid: impl FnMut(Validity) -> bool,
+    ) -> Option<Others> {
+        let verdict = |said: Result<&(Verdict, bool), &Option<Box<Offer>>>| match said {
+            Ok((verdict, spans_origins)) => (!spans_origins).then(|| verdict.clone()),
+            Err(offer) => Some(offer.as_ref().filter(|offer| is_valid(offer.validity))?.verdict.clone()),
         };
         let verdicts: Option<_> = self.multicast.others_votes(id, timestamp)?.map(verdict).collect();
         Some(verdicts.map_or(Others::NeedVote, Others::Voted))
+    }
+
+    /// The ballot of the latest proposal of `shard` that it has heard.
+    pub fn proposer(&self, id: TxnId, shard: ShardId) -> Option<Ballot> {
+        Some(self.multicast.proposal(id, shard)?.ballot)
     }
 
     pub fn hear(&mut self, from: ShardId, evidence: Evidence, cx: &mut Context) {
@@ -93,8 +105,8 @@ impl Learner {
                 let grant = Grant { ballot, timestamp, note };
                 self.multicast.hear_vote(id, from, grant, (verdict, spans_origins), cx.now_us);
             }
-            Evidence::Locked(id, ballot, timestamp, note) => {
-                self.multicast.hear_grant(id, from, Grant { ballot, timestamp, note }, cx.now_us);
+            Evidence::Locked(id, ballot, timestamp, note, offer) => {
+                self.multicast.hear_grant(id, from, Grant { ballot, timestamp, note }, offer, cx.now_us);
             }
             Evidence::QuorumAck(held) => {
                 let rechecked = self.multicast.hear_held(from, held);

@@ -87,6 +87,8 @@ marks! {
     ScriptTookKeys,
     /// A leader delivered a script of several shards in place of its vote.
     DecidedLast,
+    /// A leader offered that decider a verdict that depends on the time.
+    Offered,
     /// A delegate made a script wait for its turn at a key.
     AwaitedTurn,
     /// A leader granted such a turn.

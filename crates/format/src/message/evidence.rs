@@ -24,7 +24,25 @@ pub enum Evidence {
     /// The outcome, from any node that knows it.
     Outcome(TxnId, Outcome),
     /// The leader of this ballot has granted the transaction its lock for this timestamp. It votes once all shards have.
-    Locked(TxnId, Ballot, Timestamp, Dating),
+    Locked(TxnId, Ballot, Timestamp, Dating, Option<Box<Offer>>),
+}
+
+/// A verdict that depends on the time. While it is valid, the shard that decides last may count it as a vote.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Offer {
+    /// The verdict at the time of the part's proposal.
+    pub verdict: Verdict,
+    /// For how long it stays true.
+    pub validity: Validity,
+}
+
+/// A span of time that the deciding shard can measure on its own clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Validity {
+    /// It began after that shard's leader of this ballot had proposed the transaction.
+    pub after: Ballot,
+    /// It lasts at least this long.
+    pub for_ms: u16,
 }
 
 /// What a part that has its lock means for the dates of the other shards. Of several, the greatest counts.

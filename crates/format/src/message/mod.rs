@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
 pub use self::channels::{Bookmark, Detour, Poll, Polled};
-pub use self::evidence::{Dating, Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
+pub use self::evidence::{
+    Dating, Decision, Destinations, Evidence, Offer, Outcome, Proposal, QuorumAck, Validity, Vote,
+};
 pub use self::group::{
     Ack, Append, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
 };

@@ -21,7 +21,7 @@ impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
         let is_revocable = self.part.is_cross_shard_read
             && (!self.progress.is_inherited() || self.part.takes_snapshot().is_some());
-        self.progress.is_undecided() && (self.progress.is_unvoted() || is_revocable)
+        self.progress.is_undecided() && self.offer.is_none() && (self.progress.is_unvoted() || is_revocable)
     }
 }
 

@@ -12,7 +12,8 @@
 //! - A successor that finds the new steps without the delivery votes on them. They fit the other parts as well as the old ones.
 //! - Until then the leader may [abandon](super::abandoning) the script, so the failure of another shard leaves no hot key in doubt.
 //!
-//! If another shard's part needs a [date](super::dating), it waits for word of this shard's lock. Then this leader votes after all.
+//! If another shard's part needs a [date](super::dating), it waits for word of this shard's lock. Then this leader votes after all,
+//! unless it has a valid [offer](super::offers).
 
 use std::sync::Arc;
 
@@ -58,7 +59,8 @@ impl Scheduler {
             return;
         }
         let is_contended = self.note_rivals(id, env.cx);
-        match env.learner.others(id, timestamp).filter(|_| self.open[&id].progress.is_final()) {
+        let others = env.learner.others(id, timestamp, |validity| self.is_valid(id, validity, env));
+        match others.filter(|_| self.open[&id].progress.is_final()) {
             Some(Others::Voted(verdicts)) => {
                 self.run_last(id, timestamp, &verdicts, is_contended, store, env)
             }

@@ -9,7 +9,7 @@ use super::LockId;
 
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Dating, Decision, Index, Outcome, PreparedPart, Proposed, TimeLimit, TxnId, Vote};
+use crate::{Dating, Decision, Index, Offer, Outcome, PreparedPart, Proposed, TimeLimit, TxnId, Vote};
 
 pub(super) type Progress = skein_multicast::Progress<Vote, Arc<Decision>>;
 
@@ -34,6 +34,8 @@ pub(super) struct Open {
     pub kept_run: Option<KeptRun>,
     /// Present only if the time matters to some part of the transaction.
     pub dating: Option<Box<DatingRecord>>,
+    /// This leader's last [offer](super::offers), and the timestamp that it was for.
+    pub offer: Option<Box<(Timestamp, Offer)>>,
 }
 
 /// The run that a vote came from; see [`kept_run`](super::kept_run).
@@ -162,6 +164,7 @@ impl Open {
             withheld,
             kept_run: None,
             dating,
+            offer: None,
         })
     }
 

@@ -139,12 +139,8 @@ impl Scheduler {
         } else if let Some(open) = open {
             env.group.send_as_leader(to, env.proposal(id, open), env.cx);
             env.group.send_as_leader(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)), env.cx);
-            if let Some((timestamp, dating)) = open.dating().grant {
-                env.group.send_as_leader(
-                    to,
-                    Evidence::Locked(id, self.leader.ballot(), timestamp, dating),
-                    env.cx,
-                );
+            if let Some(grant) = open.word_of_lock(id, self.leader.ballot()) {
+                env.group.send_as_leader(to, grant, env.cx);
             }
             if let Some(vote) =
                 open.progress.vote().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))

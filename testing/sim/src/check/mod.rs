@@ -10,7 +10,8 @@ mod hidden;
 pub(crate) mod history;
 pub(crate) mod lifetimes;
 pub(crate) mod memory;
-pub(crate) mod order;
+pub(crate) mod offers;
+mod order;
 mod procedures;
 pub(crate) mod replication;
 pub(crate) mod scratch;
@@ -279,6 +280,7 @@ impl Checkers {
             | Event::OtherDiskFilled
             | Event::LogRegression(_)
             | Event::Moved(_)
+            | Event::Offered(..)
             | Event::TookKeys(..)
             | Event::Woken(_)
             | Event::Heard(_)

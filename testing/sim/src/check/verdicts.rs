@@ -10,17 +10,23 @@ use skein_data::{
 };
 use skein_protocol::{Delivery, NodeId, Settings};
 
+use super::offers::Offers;
 use super::{CheckResult, Invariant, Violation, deletions, ensure};
 use crate::disk::StoreImage;
 
 pub(crate) struct Verdicts {
     pub slots: SlotMap,
+    pub offers: Offers,
     budget: Budget,
 }
 
 impl Verdicts {
     pub fn new(settings: &Settings) -> Self {
-        Self { slots: settings.slots.clone(), budget: settings.limits.budget(u64::MAX) }
+        Self {
+            slots: settings.slots.clone(),
+            offers: Offers::default(),
+            budget: settings.limits.budget(u64::MAX),
+        }
     }
 
     /// `timestamp` goes into the versions that a batch's members write, which its later members may compare.
@@ -63,7 +69,10 @@ impl Verdicts {
             "{id:?} was voted {voted:?}, but {node:?} finds {found:?}"
         );
         ensure!(
-            proposed.is_dated || proposed.destinations.len() == 1 || !depends_on_time,
+            proposed.is_dated
+                || proposed.destinations.len() == 1
+                || !depends_on_time
+                || self.offers.was_taken_before(*id, shard, run.true_until_ms),
             Invariant::StableVerdicts,
             "{id:?} depends on the time, but has no date"
         );

@@ -273,6 +273,11 @@ const BOOKINGS: &[&str] = &[
      local owner = redis.call('GET', KEYS[5]) or ''
      if #owner % 2 == 0 then redis.call('ADD', KEYS[6], ARGV[2]) end
      return {ticket, owner}",
+    // The wallet has a lifetime, which some bookings renew.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     redis.call('ADD', KEYS[6], ARGV[2])
+     if ARGV[2] % 2 == 0 then redis.call('PEXPIRE', KEYS[6], ARGV[4]) end
+     return ticket",
     // Both shards are hot.
     "return {redis.call('APPEND', KEYS[1], ARGV[1]), redis.call('APPEND', KEYS[4], ARGV[1])}",
 ];

@@ -91,6 +91,7 @@ impl FaultSequence {
             Mark::DecidedLast,
             Mark::ScriptAmended,
             Mark::ScriptTookKeys,
+            Mark::Offered,
             Mark::Inherited,
         ];
         Self::draw_around(&steps, &[Script, Script, Script, Count, Append, Read, Resend], rng)

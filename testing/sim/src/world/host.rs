@@ -130,6 +130,8 @@ impl World {
             let was_emptied = self.reinitialized.contains(&regression.shard);
             ensure!(was_emptied, Invariant::Durability, "{node:?} {regression}");
         }
+        let true_wall_us = self.true_wall_us();
+        self.checkers.verdicts.offers.on_event(node.shard, &event, true_wall_us);
         self.checkers.on_event(self.replica_on(node), &event)
     }
 

@@ -220,6 +220,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Final(id, timestamp) => format!("knows the final timestamp of {id:?}: {timestamp:?}"),
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
         Event::RanAhead(id, timestamp) => format!("runs {id:?} at once, at {timestamp:?}"),
+        Event::Offered(id, _) => format!("makes an offer on {id:?}"),
         Event::TookKeys(id, keys) => format!("gives {id:?} {} more keys", keys.len()),
         Event::Skipped(id, _) => format!("skips {id:?}"),
         Event::Delivered(id, timestamp) => format!("delivers {id:?} at {timestamp:?}"),
@@ -298,8 +299,13 @@ pub(super) fn message(message: &Message) -> String {
                 verdict(&vote.verdict)
             )
         }
-        Message::Evidence(Evidence::Locked(id, ballot, timestamp, dating)) => {
-            format!("lock of {id:?} at {timestamp:?} under {ballot:?}, {dating:?}")
+        Message::Evidence(Evidence::Locked(id, ballot, timestamp, dating, offer)) => {
+            let offer =
+                offer.as_ref().map(|it| format!(", offering {}, {:?}", verdict(&it.verdict), it.validity));
+            format!(
+                "lock of {id:?} at {timestamp:?} under {ballot:?}, {dating:?}{}",
+                offer.unwrap_or_default()
+            )
         }
         Message::Evidence(Evidence::QuorumAck(held)) => {
             format!("majority holds {:?} up to {}, clock {}", held.ballot, held.index, held.clock)

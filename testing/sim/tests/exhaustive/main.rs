@@ -11,7 +11,8 @@
 //! A second search, `no_dated_course`, gives both keys lifetimes, which the transactions read. So each shard must date them.
 //!
 //! In a third, `no_course_of_scripts`, a script appends to one of the keys, and its first run is stale. So that key's shard decides
-//! last. It is either shard, and the second transaction is such a script or a plain one.
+//! last. It is either shard, and the second transaction is such a script or a plain one. In a fourth the keys also have lifetimes, so
+//! the other shard makes an offer.
 //!
 //! In a fourth, a client also reads at the doomed leader, and asks a follower as its witness, each at any point. That leader may be cut off
 //! from everybody, and there is one stall less.
@@ -63,6 +64,7 @@ enum Kind {
     Scripts {
         count: Ticket,
         decider: usize,
+        has_lifetimes: bool,
     },
 }
 
@@ -190,7 +192,7 @@ impl Case {
             let steps = ops.into_iter().flatten().flat_map(|ops| KEYS.map(Key::data).into_iter().zip(ops));
             let mut steps =
                 Vec::from_iter(steps.zip(0..).map(|((key, op), position)| Step { position, key, op }));
-            if let Kind::Scripts { count, decider } = kind
+            if let Kind::Scripts { count, decider, .. } = kind
                 && ticket < count
             {
                 let (source, key) = ("return redis.call('APPEND', KEYS[1], 'x')", Key::data(KEYS[decider]));
@@ -240,7 +242,9 @@ impl Case {
             version: Version::default(),
             deadline_ms: Some(60_000),
         };
-        let keys = KEYS.into_iter().filter(|_| self.kind == Kind::Dated);
+        let keys = KEYS
+            .into_iter()
+            .filter(|_| matches!(self.kind, Kind::Dated | Kind::Scripts { has_lifetimes: true, .. }));
         let store = BTreeMap::from_iter(keys.map(|name| (Key::data(name), held.clone())));
         let mut state = State {
             nodes: std::array::from_fn(|n| {
@@ -423,6 +427,13 @@ fn no_dated_course_breaks_an_invariant() {
 #[test]
 fn no_course_of_scripts_breaks_an_invariant() {
     for (count, decider) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
-        search(Case::new(Kind::Scripts { count, decider }));
+        search(Case::new(Kind::Scripts { count, decider, has_lifetimes: false }));
+    }
+}
+
+#[test]
+fn no_course_with_offers_breaks_an_invariant() {
+    for (count, decider) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        search(Case::new(Kind::Scripts { count, decider, has_lifetimes: true }));
     }
 }

@@ -103,6 +103,17 @@ fn a_hot_shard_serves_any_number_of_buyers_in_a_few_delays() -> TestResult {
 }
 
 #[test]
+fn wallets_with_lifetimes_need_no_turns() -> TestResult {
+    let renewing = "redis.call('ADD', KEYS[2], -3) redis.call('PEXPIRE', KEYS[2], 60000)
+                    return redis.call('INCRBY', KEYS[1], 1)";
+    for source in [TICKET, renewing] {
+        let crowd = Crowd::new(source, 27, "set wallet 900 for 60000")?.sell(600, 100)?;
+        ensure(crowd.times(Mark::AwaitedTurn) == 0 && crowd.answers.len() > 1_000, crowd.answers.len())?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_script_that_also_reads_its_wallet_needs_no_turns() -> TestResult {
     let source = "local left = redis.call('GET', KEYS[2]) redis.call('SET', KEYS[2], left - 3)
                   return redis.call('INCRBY', KEYS[1], 1)";
@@ -128,7 +139,6 @@ fn scripts_that_no_decider_can_help_take_turns() -> TestResult {
     for (source, preparation, delays_each) in [
         (TWO_COUNTERS, "set wallet 900", 9),
         (TWO_COUNTERS, "set n0 0 for 60000, set n1 0 for 60000", 24),
-        (TICKET, "set wallet 900 for 60000", 24),
         (priced, "set wallet 900", 10),
         (jobs, "set wallet 900", 18),
         (both, "set wallet 900", 18),

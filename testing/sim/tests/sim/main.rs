@@ -38,6 +38,7 @@ mod late_writes;
 mod load;
 mod moves;
 mod mutants;
+mod offers;
 mod outdated_disks;
 mod packets;
 mod preferred_leader;
