@@ -81,7 +81,7 @@ So both mechanisms stay. The price is that one script which serves three or more
 
 - **A collection's leader runs each draw twice,** once for the script and once to certify it, and each run copies a node at every level of the tree. Taking the writes from the script's own run would save one, but would be a second way to certify.
 - **A wallet with a lifetime.** Its shard needs word of the decider's lock before it can vote. That word cannot be given behind an uncommitted delivery: a successor might date that one later, and the two moments would be out of order.
-  Waiting for the commit would take six delays for each script, which is hardly better than a turn.
+  Waiting for the commit would take six delays for each script, which is hardly better than a turn. [Offers](needless-refusals.md#wallets-with-lifetimes) have since cured this.
 - **A turn holds back no plain write of several shards,** since that could block it on the other shard. A script can still lose to a steady stream of those, and is then refused.
 
 ## Wrong guesses

@@ -82,7 +82,7 @@ progress and has caught up: after 1 s if it cannot save or cannot serve, and oth
 **Where no majority can save within a second,** an election would not help. So a leader whose majority is in touch and waits for its disks stays for up to 10 s, and the shard serves slowly with saves of up to about 5 s.
 A slow disk may turn out to hang, so from a second into each wait until its end the shard refuses new requests, reads too, as if it had no leader.
 Meanwhile its nodes do not count as [cut off](../docs/deploying.md#load-balancers). A leader that cannot save transfers to a follower whose own saves take over half a second only after twice their time.
-With saves of over half a second, transactions that span shards and write one key can all be refused, which is an [open bug](bugs/cross-shard-writers-starve-on-slow-disks.md).
+With saves of over half a second, transactions that span shards and write one key [commit once in two saves](bugs/cross-shard-writers-starve-on-slow-disks.md).
 Five replicas can be without a leader if two or more are down or that slow and a link is broken too, or if two are down and saves take over 3 s, which is an [open bug](bugs/five-replicas-with-a-broken-link-can-have-no-leader.md).
 
 So with a sound majority, a shard waits only:

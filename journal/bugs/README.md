@@ -248,6 +248,10 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [`KEYS` and `DBSIZE` are refused while many keys expire](keys-is-refused-while-many-keys-expire.md)
 - [Writers of one key refuse each other while most disks take seconds to save](writers-of-one-key-starve-on-slow-disks.md)
 - [Cross-shard writers of one key refuse each other on slow disks](cross-shard-writers-starve-on-slow-disks.md)
+- [A read of keys with lifetimes on two distant shards was refused](distant-read-is-refused.md)
+- [A block was refused once if a move separated the keys of its `PTTL`s](move-separates-two-pttls.md)
+- [A `WATCH` of a missing key failed as too old after a move](move-ages-a-watch.md)
+- [A long line of contended scripts is refused](long-line-of-scripts-is-refused.md)
 - [A full shard refuses some scripts that only read it](full-shard-refuses-a-reading-script.md)
 - [A script that gave a short lifetime and read it back was always refused](script-with-a-short-lifetime-never-finds-its-time.md)
 - [Some scripts that read a lifetime could never commit](script-never-finds-its-time.md)

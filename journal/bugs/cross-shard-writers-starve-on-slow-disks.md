@@ -1,6 +1,6 @@
 # Cross-shard writers of one key refuse each other on slow disks
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -15,11 +15,14 @@ A transaction whose timestamp is not final in time counts as stalled, and is aba
 
 ## Fix
 
-None yet.
+Abandoning a transaction helps only a waiter that does not need the slow shard. So one is spared if all its shards have proposed and answer, and all others at its keys need those shards too.
+At most 16 are looked at, so the long queue of a hot key is treated as before. Like [a write of one shard](writers-of-one-key-starve-on-slow-disks.md), it also keeps its place past its deadline while its proposal is not saved.
+
+With saves of 0.3, 0.6 and 0.9 s, the three writers now commit 67, 34 and 22 times in 40 s, with or without a reader.
 
 ## Test
 
-`cross_shard_writers_of_one_key_are_served_on_slow_disks`, in `testing/sim/tests/sim/slow_disks.rs`, is expected to fail.
+`cross_shard_writers_of_one_key_are_served_on_slow_disks`, in `testing/sim/tests/sim/slow_disks.rs`. The mutant is `SlowWriterYieldsToItsLike`.
 
 ## Cost
 
@@ -31,3 +34,5 @@ Extending the fix for one shard to these transactions changed nothing, since the
 
 Sparing them from that too, while the other shards answer and the proposal or the end of the one ahead is not saved, served 9 to 50 a minute. That was not kept. The limit for a stall is some milliseconds,
 so the rule would also act on sound disks under load, and let transactions vote that are refused now. Those stay in doubt if a shard then fails. Its effect on healthy shards was not measured.
+
+Refusing newcomers behind an abandoned transaction, as behind one in doubt, still served nobody at 0.6 to 0.9 s.

@@ -1,6 +1,6 @@
 # A full shard refuses some scripts that only read it
 
-Status: open.
+Status: fixed in part. The rest is a limit, which [the manual](../../docs/commands.md#full-disks) states. See [why](../needless-refusals.md#what-is-a-limit).
 
 ## How it showed
 
@@ -34,7 +34,7 @@ A node cannot check a `WATCH` from records, and it cannot fetch more than one an
 `a_full_shard_answers_a_block_of_reads_with_a_script`, in `testing/sim/tests/sim/full_disks.rs`, and `nothing_that_a_full_shard_accepts_uses_up_its_reserve` on real disks.
 `a_full_shard_gives_a_block_of_reads_the_same_replies_as_any_other`, in `crates/commands/tests/session/guesses.rs`, compares 112 blocks, some of which fail.
 
-`a_full_shard_answers_a_block_with_a_condition_and_a_script_that_reads_a_lifetime`, in the first file, is expected to fail.
+`a_full_shard_refuses_a_script_that_must_wait_in_the_log_for_its_time`, in the first file, shows the limit.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # `KEYS` and `DBSIZE` are refused while many keys expire
 
-Status: open.
+Status: a limit, which [the manual](../../docs/promises.md#why-these-limits-cannot-be-lifted) states. See [why](../needless-refusals.md#what-is-a-limit).
 
 ## How it showed
 
@@ -33,7 +33,7 @@ Only in part. A wrong answer is worse than this refusal.
 
 ## Test
 
-`a_snapshot_of_two_shards_is_not_refused_for_deadlines` in `testing/sim/tests/sim/walks.rs` is expected to fail.
+`a_snapshot_of_two_shards_is_refused_while_keys_keep_ending` in `testing/sim/tests/sim/walks.rs` shows the limit.
 `a_snapshot_is_refused_only_for_keys_that_match_its_pattern` tests the part that is fixed, with two mutants.
 
 ## Cost

@@ -1,6 +1,6 @@
 # A script that reads a lifetime can miss its time until it is refused
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,16 +13,20 @@ Such a script commits only at [the time that its node has guessed](script-sees-t
 
 ## Fix
 
-None. It now gets [at least nine guesses instead of three](script-never-finds-its-time.md). A script can avoid the guess with `PEXPIRETIME`, or if it is quick and of one shard.
+The node guessed from its last attempt alone, so it was too early after a slow one, and too late after a quick one. It now guesses from the slowest that has missed, by up to 200 ms more than the last.
+The leader waits up to 250 ms, or 50 ms if another request is already behind the script. So a guess fails only if its attempt is the slowest so far, and nine such in a row are very unlikely.
+
+A script with lifetimes of several shards still goes by its last attempt, since the others' `TTL`s would change during a longer wait. That is [the limit on two clocks](ttls-of-several-shards-can-be-refused.md).
+Delays that keep varying by over 200 ms can still get a script refused, as any overload can.
 
 ## Test
 
-`testing/sim/tests/sim/forecasts.rs`: `a_script_commits_however_its_delay_varies`, which is expected to fail.
+`a_script_commits_however_its_delay_varies` in `testing/sim/tests/sim/forecasts.rs`, with 103 sequences of delays. The mutant is `ForecastFollowsLastAttempt`.
 
 ## Cost
 
-None.
+After a slow attempt, a script can hold its keys for 250 ms in place of 50.
 
 ## Attempts that failed
 
-A longer wait was not built. It would only move the limit, and others would wait as long for the script's keys.
+The longer wait at first applied to all scripts. One with `TTL`s of two shards, 60 ms apart, was then refused.

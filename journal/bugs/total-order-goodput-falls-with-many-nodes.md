@@ -1,6 +1,6 @@
 # With total order, goodput still falls when many nodes overload a shard over slow links
 
-Status: open.
+Status: fixed in part. The rest is a limit of a mode for experiments. See [why](../needless-refusals.md#what-is-a-limit).
 
 ## How it showed
 
@@ -28,7 +28,7 @@ The pause is a moving average of the time that attempts queue, and at most half 
 | 60 | 40 | 75 | 21 | 23 |
 | 180 | 10 | 300 | 5 | 120 |
 
-These are the commits of 400 clients from the 12th to the 15th second, in the simulator. It was not run on real processes. **The last three rows are what is still open**: nodes times delay is well over the deadline there.
+These are the commits of 400 clients from the 12th to the 15th second, in the simulator. It was not run on real processes. **The last three rows are what remains**: nodes times delay is well over the deadline there.
 
 ## Test
 

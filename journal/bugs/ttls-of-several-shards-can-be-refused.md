@@ -1,6 +1,6 @@
 # A block or script with `TTL`s of several shards can be refused on a healthy cluster
 
-Status: open.
+Status: fixed beside a distant shard. The rest is a limit, which [the manual](../../docs/promises.md#why-these-limits-cannot-be-lifted) states. See [why](../needless-refusals.md#what-is-a-limit).
 
 ## How it showed
 
@@ -15,14 +15,13 @@ A lifetime that the transaction gives begins anew in each attempt. The `TTL` of 
 
 ## Fix
 
-None. `PEXPIRETIME` does not change with time, and a pipeline lets only a few `TTL`s of several shards share a transaction, so neither is affected. The refusal names both.
+A request's deadline now [follows its farthest shard](distant-read-is-refused.md), so none of those blocks of three is refused. `PEXPIRETIME` does not change with time, and a pipeline lets only a few `TTL`s of several shards share a transaction, so neither is affected. The refusal names both.
 With many keys the refusal cannot be avoided: the block would tell both clocks to the millisecond, which [no protocol can](one-answer-shows-two-times.md).
 Nor can it for `PX 1500` on two shards: both `TTL`s are 2 only if both lifetimes begin in the same millisecond. To answer 1, a part would need two logged times.
-Beside a distant shard, a deadline that followed that shard's distance would leave room for more attempts.
 
 ## Test
 
-`ttls_are_not_refused_beside_a_distant_shard` and `a_block_may_give_two_shards_a_second_and_a_half_and_read_both_ttls` in `testing/sim/tests/sim/dating_costs.rs` are expected to fail.
+`ttls_are_not_refused_beside_a_distant_shard` and the two tests after it, in `testing/sim/tests/sim/dating_costs.rs`.
 
 ## Cost
 

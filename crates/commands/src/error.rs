@@ -116,10 +116,7 @@ pub(crate) enum Error {
         "ERR the command would read or copy too much: the limit is {MAX_OUTPUT_BYTES} bytes; nothing was applied"
     )]
     ProcedureTooLarge,
-    #[error(
-        "ERR PTTL can read only one shard in a block or script; use TTL or PEXPIRETIME, or put the keys on one \
-         shard with hash tags"
-    )]
+    #[error("{}", skein_data::PTTL_OF_TWO_SHARDS)]
     PttlOfTwoShards,
 
     #[error("NOSCRIPT No matching script. Please use EVAL.")]

@@ -4,9 +4,8 @@
 //! prove that their answers have not changed meanwhile. A `PTTL` changes too often for that. A `TTL` mostly passes, but each
 //! one makes another attempt more likely.
 
-use skein_data::{Key, Op, Precision, ShardId, SlotMap, Step, Transaction};
+use skein_data::{Precision, ShardId, SlotMap, Step};
 
-use crate::error::Error;
 use crate::node::ScriptHost;
 
 /// The `TTL`s of a pipeline's transaction may have to stay the same for this long in all. So about one in five needs another attempt.
@@ -73,16 +72,5 @@ impl<'a> FewClocks<'a> {
     fn is_likely_to_last(&self, span_us: u64) -> bool {
         let long_span_us = (LONG_SPAN_FACTOR * span_us).min(2 * TTL_BUDGET_US);
         self.ttls * span_us <= TTL_BUDGET_US && long_span_us / 1_000 < self.steady_ms
-    }
-}
-
-/// Turns a block without scripts that has `PTTL`s of two shards into one that only fails. It is still sent, because its token
-/// may have saved another answer.
-pub(crate) fn fail_if_two_clocks(block: &mut Transaction, slots: &SlotMap) {
-    let mut clock = OneClock::for_unit(slots);
-    if let Some(step) = block.steps.iter().find(|&step| !clock.admits(std::slice::from_ref(step))) {
-        let key = Key::data(block.token.as_ref().map_or(&step.key, |token| &token.key).name.clone());
-        let op = Op::Fail(Error::PttlOfTwoShards.to_string().into());
-        block.steps = vec![Step { position: step.position, key, op }];
     }
 }

@@ -81,6 +81,8 @@ struct Evidence<V, N, O> {
     /// The largest proposal. It is `None` until every destination has made one.
     largest: Option<Timestamp>,
     acks: Acks,
+    /// Another shard may be waiting for the vote of the learner's own.
+    is_awaited: bool,
     heard_us: u64,
 }
 
@@ -245,6 +247,18 @@ impl<V, N: Copy + Ord, O> Learner<V, N, O> {
         txn.others_have_granted(self.own, timestamp).then_some(votes)
     }
 
+    /// Takes word that the leader of `from` may wait for the other destinations' votes. That must come with its proposal.
+    pub fn hear_of_waiting(&mut self, id: TxnId, from: ShardId, now_us: u64) {
+        self.evidence(id, now_us).is_awaited |= from != self.own;
+    }
+
+    /// Whether some other destination has yet to grant its lock for `timestamp`, and none waits for this one to go first.
+    pub fn expects_grants(&self, id: TxnId, timestamp: Timestamp) -> bool {
+        self.transactions
+            .get(&id)
+            .is_some_and(|txn| !txn.is_awaited && !txn.others_have_granted(self.own, timestamp))
+    }
+
     /// The latest proposal of `shard` that it has heard.
     pub fn proposal(&self, id: TxnId, shard: ShardId) -> Option<Proposal> {
         self.transactions.get(&id)?.sides.iter().find(|side| side.shard == shard)?.proposal
@@ -256,6 +270,7 @@ impl<V, N: Copy + Ord, O> Learner<V, N, O> {
             destinations: 0,
             largest: None,
             acks: Acks::Unchecked,
+            is_awaited: false,
             heard_us: 0,
         };
         let txn = self.transactions.entry(id).or_insert_with(nothing);

@@ -58,7 +58,7 @@
 //! # use skein_multicast::*;
 //! # let delegate = NodeId { shard: 0, replica: 0 };
 //! # let (id, ballot) = (TxnId { delegate, origin: 0.into(), incarnation: 0, sequence: 0 }, Ballot::default());
-//! let mut learner = Learner::new(0, 3);
+//! let mut learner: Learner<_, _> = Learner::new(0, 3);
 //! let (mut leader, mut other) = (Leader::new(0, ballot, 10, 100), Leader::new(1, ballot, 20, 100));
 //!
 //! // They propose 11 and 21, each in block 1 of its log.

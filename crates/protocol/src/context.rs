@@ -9,7 +9,8 @@ use crate::effect_queue::EffectQueue;
 use crate::outbox::Outbox;
 use crate::time::ProcessStalls;
 use crate::time::clock_skew::PeerClocks;
-use crate::time::measurements::Measurements;
+use crate::time::distances::Distances;
+use crate::time::measurements::{Measurements, ROUND_TRIPS_IN_DEADLINE};
 use crate::time::pacing::Pacing;
 use crate::time::shard_clock::ShardClock;
 use crate::time::traces::Tracer;
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     /// The timers in force, which follow the measurements. Every rule reads them here, and not from the settings.
     pub timing: Timing,
     pub measurements: Measurements,
+    distances: Distances,
     pub pacing: Pacing,
     pub tracer: Tracer,
     /// The time for timers, which leaves out pauses of the process; see [`Stopwatch`](crate::time::Stopwatch).
@@ -72,6 +74,7 @@ impl Context {
             me,
             timing: measurements.timing(&settings.timing),
             measurements,
+            distances: Distances::default(),
             pacing: Pacing::new(settings.timing.starved_us.is_some(), settings.shares_hosts),
             tracer: Tracer::new(me),
             is_learner: settings.starts_as_learner,
@@ -169,12 +172,29 @@ impl Context {
         self.measurements.round_trip_us(&self.settings.timing)
     }
 
+    /// Finds out whether a shard that has not answered in time is only far away.
+    pub fn measure_distance(&mut self, shard: ShardId) {
+        if shard != self.me.shard && self.distances.take_ping(shard, self.now_us, self.timing.quorum_us) {
+            self.replicas_of(shard).for_each(|node| self.send(node, Message::Ping(self.now_us)));
+        }
+    }
+
+    /// Whether the deadline of a request has passed, and the time that the farthest of its shards adds.
+    pub fn is_past(&self, deadline_us: u64, mut shards: impl Iterator<Item = ShardId>) -> bool {
+        let extra_us = |shard| {
+            let round_trip_us = self.distances.round_trip_us(shard).min(self.settings.timing.refuse_us / 4);
+            ROUND_TRIPS_IN_DEADLINE * round_trip_us.saturating_sub(self.round_trip_us())
+        };
+        self.now_us > deadline_us && shards.all(|shard| self.now_us - deadline_us > extra_us(shard))
+    }
+
     pub fn on_ping(&mut self, from: NodeId, sent_us: u64) {
         self.send(from, Message::Pong { sent_us, wall_us: self.wall_us });
     }
 
     /// Records the answer to the ping that was sent at `sent_us`.
     pub fn on_pong(&mut self, from: NodeId, sent_us: u64, wall_us: u64) {
+        self.distances.on_pong(from.shard, sent_us, self.now_us);
         let is_awaited = self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);
         self.timing = self.measurements.timing(&self.settings.timing);
         if is_awaited && from.shard == self.me.shard {

@@ -88,6 +88,11 @@ impl Learner {
         Some(verdicts.map_or(Others::NeedVote, Others::Voted))
     }
 
+    /// See [`multicast::Learner::expects_grants`].
+    pub fn expects_grants(&self, id: TxnId, timestamp: Timestamp) -> bool {
+        self.multicast.expects_grants(id, timestamp)
+    }
+
     /// The ballot of the latest proposal of `shard` that it has heard.
     pub fn proposer(&self, id: TxnId, shard: ShardId) -> Option<Ballot> {
         Some(self.multicast.proposal(id, shard)?.ballot)
@@ -96,7 +101,12 @@ impl Learner {
     pub fn hear(&mut self, from: ShardId, evidence: Evidence, cx: &mut Context) {
         cx.tracer.on_evidence(from, &evidence, cx.monotonic_us);
         match evidence {
-            Evidence::Proposal(Proposal { id, destinations, ballot, index, timestamp, .. }) => {
+            Evidence::Proposal(Proposal {
+                id, destinations, ballot, index, timestamp, votes_last, ..
+            }) => {
+                if votes_last {
+                    self.multicast.hear_of_waiting(id, from, cx.now_us);
+                }
                 let proposal = multicast::Proposal { ballot, index, timestamp };
                 self.multicast.hear_proposal(id, destinations.len(), proposal, cx.now_us);
             }

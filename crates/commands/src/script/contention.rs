@@ -4,6 +4,7 @@
 //! the other shards' steps change too, or if the script is too slow for a leader. The request then waits for a [`Turn`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use skein_data::script::{Expected, Turn, put_endings_at, seen_keys};
@@ -41,6 +42,8 @@ pub(super) struct Contention {
     /// Such an attempt has been stale.
     has_failed_in_turn: bool,
     has_had_turn: bool,
+    /// The number and a hash of the writes that its last run made to unread keys, outside the shard of its turn.
+    writes_elsewhere: Option<(usize, u64)>,
 }
 
 /// The keys whose changes make `run` stale. Those of writes whose replies it has dropped do not.
@@ -124,6 +127,7 @@ impl Contention {
             let (key, request) = (key.clone(), hot.next_turn());
             self.turn = Some(Turn { key, request, began_us, running_us, is_held: false, is_ending: false });
         }
+        self.keep_line_if_needed(run, program, host);
         let turn = self.turn.as_mut()?;
         // A fetch does not bring the keys that have changed meanwhile, so it would waste the turn. Only a second one waits.
         self.is_out_of_turn = !is_whole && !turn.is_held && !self.is_out_of_turn;
@@ -133,6 +137,25 @@ impl Contention {
         self.should_commit = turn.is_held && is_whole;
         (turn.running_us, turn.is_ending) = (running_us, self.should_commit && !self.has_failed_in_turn);
         Some(turn.clone())
+    }
+
+    /// A node soon lets a script try a decider again, unless its runs keep writing other things on other shards.
+    fn keep_line_if_needed(&mut self, run: &Run, program: &Transaction, host: &dyn ScriptHost) -> Option<()> {
+        let (key, slots, read) =
+            (&self.turn.as_ref()?.key, host.slot_map(), BTreeSet::from_iter(decisive_keys(run)));
+        let is_elsewhere = |step: &&Step| {
+            step.op.writes()
+                && !read.contains(&step.key)
+                && slots.shard_of(&step.key.name) != slots.shard_of(&key.name)
+        };
+        let mut hasher = DefaultHasher::new();
+        let count = run.steps.iter().filter(is_elsewhere).inspect(|step| step.hash(&mut hasher)).count();
+        let (last_count, last_hash) = self.writes_elsewhere.replace((count, hasher.finish()))?;
+        // A run with fewer writes may only have ended early on a guess.
+        if count == last_count && hasher.finish() != last_hash {
+            host.hot_keys()?.note_turn(key, program.scripts().next()?.sha1, host.monotonic_us());
+        }
+        Some(())
     }
 
     /// Takes a stale answer, in which these keys have changed. Returns whether the request has now had its first turn.
@@ -180,13 +203,19 @@ impl Execution {
         if self.is_slow || !run.writes() || (self.program.token.is_none() && run.has_one_shard(slots)) {
             return None;
         }
+        // A decider has not helped, and would keep the other shards' keys locked for longer.
+        if self.contention.turn.is_some() && !self.contention.has_failed_in_turn {
+            return None;
+        }
         let Some(key) = self.contention.decider(run, slots).cloned() else {
             let is_worthwhile = self.conflicts > 0 || self.program.size_bytes() <= MAX_DECIDED_BYTES as usize;
             return (!has_guessed && is_worthwhile && run.reads_one_shard(slots)).then(Box::default);
         };
         let shard = slots.shard_of(&key.name);
-        let elsewhere: BTreeSet<_> =
-            seen_keys(&run.steps).filter(|key| slots.shard_of(&key.name) != shard).collect();
+        let elsewhere: BTreeSet<_> = decisive_keys(run)
+            .chain(seen_keys(&run.steps).filter(|key| self.read_cache.has(key)))
+            .filter(|key| slots.shard_of(&key.name) != shard)
+            .collect();
         let may_guess = !self.was_refused
             && self.conflicts == 0
             && self.stuck_at.is_none()

@@ -33,7 +33,6 @@ use crate::limits::{
     MAX_UNREAD_OUTPUT_BYTES, PAUSE_OUTPUT_BYTES,
 };
 use crate::login::Login;
-use crate::one_clock::fail_if_two_clocks;
 use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 use crate::script::Attempt;
@@ -297,7 +296,7 @@ impl Session {
                         self.scripts.start(id, transaction, node);
                     }
                     (id, Request::Run(mut attempt)) => {
-                        fail_if_two_clocks(&mut attempt.transaction, node.slot_map());
+                        attempt.transaction.fail_if_two_clocks(node.slot_map());
                         return Some((id, Request::Run(attempt)));
                     }
                     other => return Some(other),

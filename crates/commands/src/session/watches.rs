@@ -16,8 +16,7 @@ use crate::reply::Outputs;
 
 const WATCH_REFUSED: &str = "a WATCH was refused; start again from WATCH";
 
-/// The longest watch on a missing key. A shard remembers deletions for a little longer, and notices a watch that is older than that,
-/// but not if an unsafe recovery has taken it back to an earlier period.
+/// The longest watch on a missing key. A shard remembers deletions for a little longer.
 const MAX_MISSING_US: u64 = 305_000_000;
 
 /// A block that such a watch guards has this much longer to reach its shards. They remember a deletion for at least 310 s.
@@ -116,9 +115,17 @@ impl Watches {
         let mut versions = self.versions.iter();
         versions
             .try_for_each(|(key, &version)| {
-                plan.push_key(key.clone(), Op::Guard(Condition::Unchanged(version)))
+                plan.push_key(key.clone(), Op::Guard(Condition::Unchanged(without_age(version))))
             })
             .map_err(Error::aborts)
+    }
+}
+
+/// Each shard numbers its own periods, so they do not tell a watch's age once its key has moved. The block's [lapse](Watches::lapse_us) bounds that.
+fn without_age(watched: Watched) -> Watched {
+    match watched {
+        Watched::Missing { deleted, .. } => Watched::Missing { deleted, period: u64::MAX },
+        Watched::Present(_) => watched,
     }
 }
 

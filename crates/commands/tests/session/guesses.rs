@@ -118,9 +118,23 @@ fn a_fetch_of_the_pages_for_a_write_is_no_write_without_a_token() {
 
 #[test]
 fn guesses_on_all_shards_are_checked_in_one_round() {
-    let script = "for i = 1, 100 do redis.call('INCR', i) end";
+    let script = "for i = 1, 100 do local _ = redis.call('INCR', i) end";
     let (reply, attempts) = attempts(&mut Memory::default(), &["EVAL", script, "0"], |_| {});
     assert_eq!((&reply[..], attempts.len()), ("$-1", 2));
+}
+
+#[test]
+fn a_write_whose_reply_is_dropped_is_fetched_only_if_it_fails() {
+    let mut memory = Memory::default();
+    let mut run = |script| {
+        let (reply, attempts) = attempts(&mut memory, &["EVAL", script, "0"], |_| {});
+        (reply, attempts.len())
+    };
+    assert_eq!(run("for i = 1, 100 do redis.call('INCR', i) end"), ("$-1".into(), 1));
+    assert!(run("redis.call('INCR', 1) redis.call('RPUSH', 2, 'a')").0.starts_with("-WRONGTYPE"));
+    assert_eq!(run("redis.pcall('RPUSH', 2, 'a') redis.call('INCR', 3) return 7").0, ":7");
+    assert_eq!(run("return pcall(function() redis.call('RPUSH', 2, 'a') end) and 1 or 0").0, ":0");
+    assert_eq!(run("redis.call('INCR', 3) return redis.call('GET', 1) * 10 + redis.call('GET', 3)").0, ":13");
 }
 
 #[test]

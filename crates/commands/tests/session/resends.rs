@@ -56,6 +56,18 @@ fn a_long_watch_on_a_missing_key_does_not_pass_after_a_restore() {
     assert!(reply.starts_with("-EXECABORT") && reply.contains("too long"), "{reply}");
 }
 
+/// The key moves to a shard that has run for hours longer.
+#[test]
+fn a_young_watch_on_a_missing_key_does_not_depend_on_its_shards_period() {
+    for (meanwhile, reply) in [("GET a\r\n", "+OK"), ("SET a 1\r\nDEL a\r\n", "*-1")] {
+        let (mut memory, mut session, mut other) = (Memory::default(), Session::new(1), Session::new(2));
+        ask(&mut memory, &mut session, b"WATCH a\r\n");
+        memory.window.period = 1_000;
+        ask(&mut memory, &mut other, meanwhile.as_bytes());
+        assert_eq!(ask(&mut memory, &mut session, b"MULTI\r\nSET a 1\r\nEXEC\r\n"), reply);
+    }
+}
+
 #[test]
 fn a_missing_key_can_be_watched_for_five_minutes_and_one_that_exists_for_longer() {
     let (mut memory, mut session) = (Memory::default(), Session::new(1));

@@ -82,6 +82,8 @@ pub struct Proposal {
     pub timestamp: Timestamp,
     /// The shard has a small disk, so the other destinations must not cast large votes unannounced.
     pub has_small_disk: bool,
+    /// Its leader may wait for the other destinations' votes, so none of them may wait for this one's.
+    pub votes_last: bool,
 }
 
 /// One shard's verdict on a transaction, supposing that `timestamp` turns out final.

@@ -201,10 +201,6 @@ impl Job {
         !self.writes && self.parts.len() == 1 && !self.parts[0].1.is_cross_shard_read
     }
 
-    fn is_overdue(&self, cx: &Context) -> bool {
-        cx.now_us > self.deadline_us
-    }
-
     /// How much of its [`TimeLimit`] is left, if it has one. Pauses of the process count against it.
     fn left_us(&self, cx: &Context) -> Option<u64> {
         let allowed_us = cx.settings.timing.refuse_us * 3 / 2 + 4 * cx.round_trip_us();
@@ -512,7 +508,7 @@ impl Delegate {
             }
             let leaders = || attempt.job.shards().map(|shard| directory.leader(shard));
             let has_failed = |shard| directory.has_failed(shard, cx);
-            let is_hopeless = cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us
+            let is_hopeless = cx.is_past(attempt.job.arrived_us + cx.timing.refuse_us, attempt.job.shards())
                 || attempt.stranded && attempt.job.shards().any(has_failed);
             if !attempt.job.writes && leaders().any(|leader| cx.is_reply_arriving(leader, id)) {
                 // However long that takes, another attempt would take as long.

@@ -72,8 +72,9 @@ impl Delegate {
         if job.run_kind.is_some() || job.parts.iter().any(|(_, part)| is_script(part)) {
             return self.reply(job, Ok(Answer::Stale(Box::default())), cx);
         }
-        let parts =
-            Transaction::join(job.parts.iter().map(|(_, part)| Part::clone(part))).split(&cx.settings.slots);
+        let mut transaction = Transaction::join(job.parts.iter().map(|(_, part)| Part::clone(part)));
+        transaction.fail_if_two_clocks(&cx.settings.slots);
+        let parts = transaction.split(&cx.settings.slots);
         let (is_sparse, is_urgent) = (job.footprint.is_sparse, job.is_urgent());
         let prepare = |part| {
             let mut part = PreparedPart::from(part);

@@ -77,7 +77,6 @@ impl Waiter {
         let turn = self.job.turn.as_ref().expect("only a job with a turn waits for it");
         cx.now_us - self.joined_us > allowed_us
             || cx.monotonic_us.saturating_sub(turn.began_us) > 2 * PATIENCE_FACTOR * cx.timing.refuse_us
-            || self.job.left_us(cx) == Some(0)
     }
 }
 
@@ -166,11 +165,15 @@ impl Delegate {
         cx.count_steps(self.lines.len());
         let leaves = |_: &u64, waiter: &mut Waiter| {
             waiter.is_overdue(cx)
+                || waiter.job.left_us(cx) == Some(0)
                 || waiter.job.shards().any(|shard| directory.suspected_us(shard, cx).is_some())
         };
         for (_, waiter) in self.lines.waiting.extract_if(.., leaves).collect::<Vec<_>>() {
             if waiter.is_overdue(cx) {
                 self.reply(waiter.job, Err(Refusal::Blocked), cx);
+            } else if waiter.job.left_us(cx) == Some(0) {
+                // Its connection knows whether another attempt may start. That has the same place, by its age.
+                self.send_back(waiter.job, cx);
             } else {
                 let mut job = waiter.leave(cx);
                 self.lines.interrupt(&mut job);

@@ -74,6 +74,12 @@ impl Wait {
     }
 }
 
+impl Job {
+    fn is_overdue(&self, cx: &Context) -> bool {
+        cx.is_past(self.deadline_us, self.shards())
+    }
+}
+
 impl Delegate {
     /// Sends, keeps or refuses a request of which no attempt is in flight.
     pub(super) fn dispatch(&mut self, mut job: Job, directory: &mut Directory, cx: &mut Context) {

@@ -25,6 +25,8 @@ pub(super) struct Open {
     pub program: Option<Arc<Transaction>>,
     /// That script was stale in its turn, so this shard [decides](super::deciding) it last.
     pub awaits_others: bool,
+    /// Its proposal has said that this leader may wait for the other shards' votes.
+    pub votes_last: bool,
     /// It applies again if the proposal is lost before it is logged.
     pub limit: Option<TimeLimit>,
     /// The summary of acks is not sent to the other leaders until their proposals have arrived.
@@ -165,6 +167,7 @@ impl Open {
             kept_run: None,
             dating,
             offer: None,
+            votes_last: false,
         })
     }
 

@@ -26,7 +26,15 @@ impl Env<'_> {
         let skein_multicast::Proposal { ballot, index, timestamp } = open.progress.proposal();
         let destinations = open.proposed.destinations.clone();
         let has_small_disk = self.group.full_disks.small_margin_bytes(self.cx).is_some();
-        Evidence::Proposal(Proposal { id, destinations, ballot, index, timestamp, has_small_disk })
+        Evidence::Proposal(Proposal {
+            id,
+            destinations,
+            ballot,
+            index,
+            timestamp,
+            has_small_disk,
+            votes_last: open.votes_last,
+        })
     }
 
     /// Gives evidence to the audience, and to this node's own learner.

@@ -396,13 +396,16 @@ impl Directory {
             let LeaderEntry { ballot, state, .. } = &mut self.shards[usize::from(shard)];
             match state {
                 State::Trusted => continue,
-                State::Suspected { since_us, probe_us, .. } if cx.now_us >= *probe_us => {
+                State::Suspected { since_us, probe_us, lost } if cx.now_us >= *probe_us => {
                     // Probe often while a failover is likely to be in progress, and then back off.
                     let interval_us =
                         ((cx.now_us - *since_us) / 16).min(cx.timing.election_us).max(least_interval_us);
                     *probe_us = cx.now_us + interval_us;
                     for node in cx.replicas_of(shard) {
                         cx.send(node, self.missing.probe(node, *ballot, *since_us, cx));
+                    }
+                    if !*lost {
+                        cx.measure_distance(shard);
                     }
                 }
                 State::Awaited { .. } | State::Suspected { .. } => {}

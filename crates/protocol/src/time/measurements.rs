@@ -18,6 +18,8 @@ use crate::{GroupMessage, MAX_REPLICAS, Message, NodeId, Request, Timing};
 
 const HEARTBEATS_PER_PING: u64 = 4;
 
+pub(crate) const ROUND_TRIPS_IN_DEADLINE: u64 = 12;
+
 /// A leader needs every follower's [wall time](crate::time::clock_skew), but under periodic load the same few nodes can get all its
 /// pings. So a follower that has had none for this many `quorum_us` gets one out of turn.
 const QUORUMS_WITHOUT_PING: u64 = 2;
@@ -166,7 +168,7 @@ impl Measurements {
             probe_us: base.probe_us + round_trip_us,
             retry_us: lateness_us.clamp(base.retry_us, 2 * base.retry_us) + 4 * round_trip_us,
             patience_us: base.patience_us + 5 * round_trip_us / 2 + sync_us,
-            refuse_us: base.refuse_us + 12 * round_trip_us,
+            refuse_us: base.refuse_us + ROUND_TRIPS_IN_DEADLINE * round_trip_us,
             ..*base
         }
     }

@@ -1,12 +1,14 @@
 //! Time as the host reports it, and as the timers see it.
 //!
 //! - [`measurements`] derives the timers from round trips and sync times.
+//! - [`distances`] finds the shards that are too far away for those.
 //! - [`pacing`] decides how long work waits for a batch.
 //! - [`shard_clock`] keeps the time by which keys expire, through failovers and restarts.
 //! - [`clock_skew`] notices a wall clock that disagrees with its peers'.
 //! - [`traces`] records where requests wait.
 
 pub(crate) mod clock_skew;
+pub(crate) mod distances;
 pub(crate) mod measurements;
 pub(crate) mod pacing;
 pub(crate) mod shard_clock;

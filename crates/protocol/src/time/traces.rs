@@ -207,6 +207,7 @@ mod tests {
             index: 7,
             timestamp,
             has_small_disk: false,
+            votes_last: false,
         });
         tracer.on_evidence(0, &proposal, 1_000);
         tracer.on_round(true, 1_100);

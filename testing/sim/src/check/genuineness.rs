@@ -177,6 +177,9 @@ impl Genuineness {
             {
                 true
             }
+            // A search also measures the distance.
+            [] if matches!(message, Message::Ping(_)) && self.searches.contains(&[from, to]) => true,
+            [] if matches!(message, Message::Pong { .. }) && self.searches.contains(&[to, from]) => true,
             [] if is_search(message) => {
                 all.chain(self.listeners()).any(|participants| participants.widened().holds([from, to]))
             }

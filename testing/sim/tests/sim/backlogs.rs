@@ -90,7 +90,7 @@ fn and_so_does_one_from_ninety_nodes() -> TestResult {
     keeps_goodput_under_total_order(30, 5 * DELAY_US)
 }
 
-/// An open bug: `journal/bugs/total-order-goodput-falls-with-many-nodes.md`.
+/// A limit of that mode: `journal/bugs/total-order-goodput-falls-with-many-nodes.md`.
 #[test]
 #[should_panic(expected = "less goodput")]
 fn and_so_does_one_from_180_nodes_over_slow_links() {

@@ -106,8 +106,9 @@ fn a_hot_shard_serves_any_number_of_buyers_in_a_few_delays() -> TestResult {
 fn wallets_with_lifetimes_need_no_turns() -> TestResult {
     let renewing = "redis.call('ADD', KEYS[2], -3) redis.call('PEXPIRE', KEYS[2], 60000)
                     return redis.call('INCRBY', KEYS[1], 1)";
-    for source in [TICKET, renewing] {
-        let crowd = Crowd::new(source, 27, "set wallet 900 for 60000")?.sell(600, 100)?;
+    // The second reads both shards. Until the nodes know which key is hot, each of those takes a date there.
+    for (source, longest) in [(TICKET, 20), (renewing, 27 * 8)] {
+        let crowd = Crowd::new(source, 27, "set wallet 900 for 60000")?.sell(600, longest)?;
         ensure(crowd.times(Mark::AwaitedTurn) == 0 && crowd.answers.len() > 1_000, crowd.answers.len())?;
     }
     Ok(())

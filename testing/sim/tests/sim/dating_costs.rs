@@ -171,6 +171,18 @@ fn a_pttl_of_a_distant_shard_is_answered_at_the_first_attempt() -> TestResult {
     Ok(())
 }
 
+/// One attempt takes longer than the deadline for the delegate's own shard.
+#[test]
+fn keys_with_lifetimes_are_read_from_the_other_side_of_the_world() -> TestResult {
+    for far_us in [120, 150, 180].map(|delays| delays * DELAY_US) {
+        for steps in ["get seat0, pttl seat1", "pttl seat0, get seat1", "get seat0, get seat1"] {
+            let read = time_read(steps, 90_000, |from, to| if from.shard == to.shard { 0 } else { far_us });
+            read.map_err(|error| format!("`{steps}` over {far_us} us: {error}"))?;
+        }
+    }
+    Ok(())
+}
+
 /// The delegate's timer for a resend runs out between the decision and the leaders' replies.
 #[test]
 fn a_read_is_not_given_up_just_after_its_decision() -> TestResult {
@@ -248,9 +260,7 @@ fn reads_of_lifetimes_do_not_get_each_other_refused_beside_a_distant_shard() -> 
     ensure(refused == (0, 0), refused)
 }
 
-/// An open bug: `journal/bugs/ttls-of-several-shards-can-be-refused.md`.
 #[test]
-#[should_panic(expected = "reads of lifetimes are refused")]
 fn ttls_are_not_refused_beside_a_distant_shard() {
     let refused = refusals_beside_a_distant_shard(100, LIFETIMES[2]).unwrap();
     assert!(refused == 0, "{refused} reads of lifetimes are refused");
@@ -279,14 +289,13 @@ fn a_block_whose_ttls_change_is_tried_again_at_once_and_told_why_it_is_refused()
     ensure(of_some.is_empty() && of_many == [Refusal::Outdated; 20], (of_some, of_many))
 }
 
-/// The same open bug.
+/// Both `TTL`s are 2 only if both lifetimes begin in the same millisecond.
 #[test]
-#[should_panic(expected = "Outdated")]
-fn a_block_may_give_two_shards_a_second_and_a_half_and_read_both_ttls() {
-    let mut cluster = TestCluster::new(settings(2)).unwrap();
-    let block = cluster.ask("s0b", "set new0 a for 1500, set new1 a for 1500, ttl new0, ttl new1").unwrap();
-    cluster.run(2 * SECOND_US).unwrap();
-    assert!(cluster.outputs(block).is_some(), "{:?}", cluster.world.reply(block));
+fn so_is_one_that_gives_two_shards_a_second_and_a_half_and_reads_both_ttls() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    let block = cluster.ask("s0b", "set new0 a for 1500, set new1 a for 1500, ttl new0, ttl new1")?;
+    cluster.run(2 * SECOND_US)?;
+    ensure(cluster.world.reply(block) == Some(&Err(Refusal::Outdated)), cluster.world.reply(block))
 }
 
 /// The first request finds its node without any reading of the shards' times.

@@ -1,7 +1,7 @@
 //! A script that is shown a lifetime, and that no leader can run, finds the time at which it can commit.
 
 use skein_data::Answer;
-use skein_protocol::{Refusal, Ticket};
+use skein_protocol::Ticket;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -77,17 +77,18 @@ fn a_script_that_reads_more_than_an_answer_holds_can_read_a_lifetime() -> TestRe
     Ok(())
 }
 
-/// An open bug: `journal/bugs/script-misses-its-time.md`. Nobody else uses its keys, but every other attempt is late.
+/// Nobody else uses its keys, but its attempts are late by different times.
 #[test]
-#[should_panic(expected = "refused without a conflict")]
-fn a_script_commits_however_its_delay_varies() {
-    let race = || -> TestResult<_> {
+fn a_script_commits_however_its_delay_varies() -> TestResult {
+    let mut rng = fastrand::Rng::with_seed(0);
+    let random = (0..100).map(|_| Vec::from_iter((0..20).map(|_| rng.u64(..150))));
+    for late_ms in [vec![0, 60], vec![60, 0], vec![0, 200]].into_iter().chain(random) {
         let mut cluster = with_seat(1)?;
         let script = cluster.eval("s0b", SCRIPT, &["seat0".into(), "log1".into()])?;
-        run_late(&mut cluster, script, |attempt| attempt as u64 % 2 * 60)?;
-        Ok(cluster.world.reply(script).cloned())
-    };
-    assert!(race().unwrap() != Some(Err(Refusal::Blocked)), "it is refused without a conflict");
+        run_late(&mut cluster, script, |attempt| late_ms[attempt % late_ms.len()])?;
+        ensure(cluster.outputs(script).is_some(), (cluster.world.reply(script), late_ms))?;
+    }
+    Ok(())
 }
 
 /// The deadline that it was shown has passed when it holds its locks, which must not be taken for a conflict.

@@ -140,12 +140,10 @@ fn a_full_shard_answers_a_block_of_reads_with_a_script() -> TestResult {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/full-shard-refuses-a-reading-script.md`.
 #[test]
-#[should_panic(expected = "a block of reads is refused")]
-fn a_full_shard_answers_a_block_with_a_condition_and_a_script_that_reads_a_lifetime() {
-    let reply = block_with_script("s0b", "require y0 = b, get x0", PTTL).unwrap();
-    assert!(reply != Err(Refusal::DiskFull(0)), "a block of reads is refused");
+fn a_full_shard_refuses_a_script_that_must_wait_in_the_log_for_its_time() -> TestResult {
+    let reply = block_with_script("s0b", "require y0 = b, get x0", PTTL)?;
+    ensure(reply == Err(Refusal::DiskFull(0)), reply)
 }
 
 #[test]

@@ -408,3 +408,25 @@ fn no_seed_with_moves_fails() {
         summary.coverage
     );
 }
+
+/// Its node has not heard of the move, and takes both keys to be on one shard.
+#[test]
+fn a_block_whose_pttls_a_move_separates_gets_its_error_at_once() -> TestResult {
+    for steps in ["pttl x0, pttl y0", "pttl x0, pttl y0, set z0 a"] {
+        let mut cluster = TestCluster::new(settings(3))?;
+        let mut block = cluster.transaction(None, steps)?;
+        let slots = cluster.world.slot_map(node("s2b")?).clone();
+        let mut names = (0..).map(|number| Key::data(format!("k{number}")));
+        block.steps[1].key = names.find(|key| slots.shard_of(&key.name) == 0).ok_or("no key")?;
+        ensure(
+            move_slot(&mut cluster, "s0a", "x0", 1)?.is_ok() && owner(&cluster, "s2b", "x0")? == 0,
+            "no surprise",
+        )?;
+        let ticket = cluster.world.submit(node("s2b")?, block).ok_or("it is down")?;
+        cluster.run(20 * DELAY_US)?;
+        let reply = cluster.world.reply(ticket);
+        ensure(matches!(reply, Some(Ok(Answer::ScriptFailed(_)))), reply)?;
+        ensure(cluster.call("s2b", "get z0")? == [Output::Nil], "a write")?;
+    }
+    Ok(())
+}

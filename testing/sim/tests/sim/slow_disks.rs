@@ -484,10 +484,11 @@ fn no_read_passes_a_write_that_votes_late_past_its_deadline() -> TestResult {
     )
 }
 
-/// An open bug: `journal/bugs/cross-shard-writers-starve-on-slow-disks.md`.
 #[test]
-#[should_panic(expected = "all writes are refused")]
-fn cross_shard_writers_of_one_key_are_served_on_slow_disks() {
-    let commits = commits_of_three_writers(600, "set x0 a, set x1 a", false).unwrap();
-    assert!(commits > 0, "all writes are refused");
+fn cross_shard_writers_of_one_key_are_served_on_slow_disks() -> TestResult {
+    for (save_ms, has_reader) in [300, 600, 900].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+        let commits = commits_of_three_writers(save_ms, "set x0 a, set x1 a", has_reader)?;
+        ensure(commits >= 40_000 / (4 * save_ms), (save_ms, has_reader, commits))?;
+    }
+    Ok(())
 }

@@ -408,12 +408,11 @@ fn a_snapshot_of_one_shard_is_not_refused_for_deadlines() -> TestResult {
     ensure(found > Some(950), found)
 }
 
-/// An open bug: see journal/bugs/keys-is-refused-while-many-keys-expire.md.
+/// No answer could be proven: see journal/bugs/keys-is-refused-while-many-keys-expire.md.
 #[test]
-#[should_panic(expected = "a healthy cluster refuses to count its keys")]
-fn a_snapshot_of_two_shards_is_not_refused_for_deadlines() {
-    let found = found_beside_many_deadlines(Walk::all(None).at_one_instant()).unwrap();
-    assert!(found.is_some(), "a healthy cluster refuses to count its keys");
+fn a_snapshot_of_two_shards_is_refused_while_keys_keep_ending() -> TestResult {
+    let found = found_beside_many_deadlines(Walk::all(None).at_one_instant())?;
+    ensure(found.is_none(), found)
 }
 
 /// A key ends in every millisecond on each shard. Only those of the second pattern make the answer uncertain.

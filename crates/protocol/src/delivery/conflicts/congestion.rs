@@ -73,6 +73,15 @@ impl Conflicts {
         locks.filter_map(|(id, lock)| lock.blocker?.row.map(|_| id)).collect()
     }
 
+    /// The locks that wait for this one, and all at its keys. Some may come twice.
+    pub fn neighbours(&self, id: LockId) -> impl Iterator<Item = LockId> {
+        let queues = self.claims(id).iter().map(|(row, _)| &self.queues[*row]);
+        let lists = queues.flat_map(|queue| [&queue.readers, &queue.counters, &queue.writers]);
+        lists
+            .flat_map(|list| list.locks())
+            .chain(self.locks[id].waiters.iter().copied().filter(|&it| self.locks.contains(it)))
+    }
+
     /// The key at which a lock waits for a transaction. Waiting for reads does not count, as all resume together.
     pub fn queued_at(&self, id: LockId) -> Option<RowId> {
         self.locks[id].blocker.filter(|blocker| self.owner(blocker.lock) != Owner::Reads)?.row

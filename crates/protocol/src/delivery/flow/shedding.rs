@@ -4,7 +4,8 @@
 //! at their delegates instead, where they hold nothing. Each sweep applies three rules:
 //!
 //! 1. A transaction is **stalled** if another of its shards has stopped answering. If it blocks others it is
-//!    [abandoned](crate::delivery::abandoning). If it cannot be abandoned, it is **in doubt**.
+//!    [abandoned](crate::delivery::abandoning). If it cannot be abandoned, it is **in doubt**. One whose shards are only slow
+//!    is not abandoned for others that need the same shards. Each would be abandoned for the next, and none would commit.
 //! 2. A request that would wait for a transaction in doubt is refused, on arrival or while it waits.
 //! 3. A key is **congested** while some transaction has waited there too long. New ones are then admitted with a
 //!    warning, like TCP's explicit congestion notification, and refused only if the queue is far too old or too long.
@@ -14,6 +15,7 @@
 //! Each warning or refusal names the key, and the [delegate](crate::delegate) then limits what it sends for that key.
 
 use skein_data::{Claim, Part, View};
+use skein_multicast::Phase;
 
 use crate::context::Context;
 use crate::delivery::overlay::RowId;
@@ -28,6 +30,9 @@ const CLOSING_WAIT: u64 = 9;
 
 /// An urgent request is refused only at this many times a key's usual limits.
 const URGENT_FACTOR: u32 = 3;
+
+/// A longer queue is not searched for a request that a stalled transaction delays needlessly.
+const MAX_ALIKE: usize = 16;
 
 /// How long another shard may take before it counts as stalled. Like TCP's retransmission timeout it adapts, here to
 /// the time that timestamps take to become final, so that a uniformly slow cluster abandons nothing.
@@ -153,7 +158,10 @@ impl Scheduler {
                 (open.is_stalled(patience_us, env), env.cx.now_us - open.timers.opened_us);
             if is_stalled && !open.may_be_abandoned() {
                 self.conflicts.doubt(open.lock, open.timers.progress_us);
-            } else if is_stalled && self.conflicts.is_in_the_way(open.lock) {
+            } else if is_stalled
+                && self.conflicts.is_in_the_way(open.lock)
+                && !self.is_only_slow(open, patience_us, env)
+            {
                 in_the_way.push(id);
                 // If the other shards answer, it is only slow. Omitting its sample would bias the timeout downwards.
                 if !open.misses_a_shard(patience_us, env) {
@@ -167,6 +175,24 @@ impl Scheduler {
         }
         self.conflicts.set_slow(slow);
         in_the_way
+    }
+
+    /// Whether its shards answer, though they have yet to save it, and the few others at its keys would be no quicker without it.
+    fn is_only_slow(&self, open: &Open, patience_us: u64, env: &Env) -> bool {
+        let is_alike = |lock| match self.conflicts.owner(lock) {
+            Owner::Transaction(id) => {
+                open.others().all(|shard| self.open[&id].proposed.destinations.contains(&shard))
+            }
+            // They would wait for its abandoning to be saved instead.
+            Owner::Reads => open.index() > env.group.commit(),
+        };
+        matches!(open.progress.phase(), Phase::Tentative(_))
+            && !open.misses_a_shard(patience_us, env)
+            && self
+                .conflicts
+                .neighbours(open.lock)
+                .enumerate()
+                .all(|(count, lock)| count < MAX_ALIKE && is_alike(lock))
     }
 
     /// The transaction in doubt for which a waiting lock should wait no longer, if any.

@@ -1,0 +1,19 @@
+//! No protocol can read two clocks at one instant, so a transaction with `PTTL`s of two shards fails.
+
+use crate::{Key, Op, Precision, SlotMap, Step, Transaction};
+
+/// What its client is told.
+pub const PTTL_OF_TWO_SHARDS: &str = "ERR PTTL can read only one shard in a block or script; use TTL or PEXPIRETIME, \
+    or put the keys on one shard with hash tags";
+
+impl Transaction {
+    /// Turns such a block without scripts into one that only fails. It is still sent, because its token may have saved another answer.
+    pub fn fail_if_two_clocks(&mut self, slots: &SlotMap) {
+        let mut pttls = self.steps.iter().filter(|step| step.shows_time() == Some(Precision::Millis));
+        let Some(shard) = pttls.next().map(|first| slots.shard_of(&first.key.name)) else { return };
+        if let Some(step) = pttls.find(|step| slots.shard_of(&step.key.name) != shard) {
+            let key = Key::data(self.token.as_ref().map_or(&step.key, |token| &token.key).name.clone());
+            self.steps = vec![Step { position: step.position, key, op: Op::Fail(PTTL_OF_TWO_SHARDS.into()) }];
+        }
+    }
+}

@@ -1,0 +1,28 @@
+# A long line of contended scripts is refused
+
+Status: open.
+
+## How it showed
+
+Scripts that no one shard can decide commit about 100 times a second at a key on 1 ms links, and fewer on slower links or a busy machine. With 32 workers of a job queue on 10 ms links, each waits over 3 s.
+A write without a token is refused after 2 s. Nothing is lost or wrong.
+
+## Cause
+
+They [take turns](../contended-scripts.md), and a turn takes 5 to 15 message delays.
+
+## Fix
+
+None. [Fewer scripts need turns now, and turns no longer hold each other up](../needless-refusals.md). Keys with one `{tag}` need none.
+
+## Test
+
+`nor_is_it_on_slow_links` in `testing/sim/tests/sim/job_queues.rs` is expected to fail.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+[Loans](../contended-scripts.md#the-options) reached 4,280 a second in a prototype that was never run under faults.
