@@ -59,6 +59,9 @@ The library itself, with the same clients and 640 jobs on 3 × 3 processes, is s
 | On one shard | 9, 10 | over 130, 133 | 20, 26 | 82, 64 |
 | On two | 12, 22 | over 130, 92 | 43, 36 | 51, 16 |
 
+Most are fetches that have waited for 2 s while the producers filled the queue: each attempt in a turn then waits behind 16 writes. Two more runs of the first row had 21 and 31 refusals.
+Beside those, holding back no script had 79 and 74, remembering a line for 4 s had 91 and 83, and both together 78 and 32. None was kept.
+
 ## Bystanders of a hot account
 
 `hot_accounts.rs` has three accounts that run low and are also read, beside cold ones. Another shard's leader is paused or killed at six instants.
