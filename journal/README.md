@@ -40,6 +40,7 @@ A few words come up everywhere:
 - [A token's lifetime counts from its outcome](token-lifetimes.md)
 - [Verifying a leader before a write](verifying-leaders.md)
 - [Replacing a server](replacing-a-server.md)
+- [Healing without an operator](healing.md)
 - [Moving slots](moving-slots.md)
 - [The change feed](change-feed.md)
 - [Adding and removing shards](roster.md)

@@ -66,7 +66,7 @@ For P33 and P35, a suspended machine must measure its sleep truly. For P78, a cl
 | P40 | However late, a resend with `SENT` gets the saved answer or `EXPIRED`. Tokens are not forgotten early. | |
 | P41 | Each `ASYNC` unit gets one reply, with its id. | |
 | P42 | A client that has closed its sending side gets its replies. | A node that is half a second behind with accepting. |
-| P43 | SIGTERM makes a node hand over, answer what it has read, and exit. It ignores SIGHUP, SIGUSR1 and SIGUSR2. | |
+| P43 | SIGTERM makes a node hand over, answer what it has read, and exit. It ignores SIGUSR1 and SIGUSR2, and SIGHUP only reloads users and keys. | |
 
 ## Availability
 

@@ -172,6 +172,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 ## A shard stopped, or a replica never healed
 
 - [A successor took the ports of a shard that was being added](successor-takes-an-added-shards-ports.md)
+- [An idle client lost a shard whose servers had all been replaced](idle-client-loses-a-replaced-shard.md)
 - [Promotions from different folders could retire a whole shard](successors-retire-whole-shard.md)
 - [A fill that was cut short outdates a disk that has served since](unfinished-fill-outdates-a-sound-disk.md)
 - [A folder from before a restore shuts out the servers that its history had replaced](abandoned-folder-spreads-its-replacements.md)

@@ -34,6 +34,14 @@ impl TargetArgs {
         self.find_unless(|_| false)
     }
 
+    /// The credentials as they are now, for a command that outlives a password.
+    pub fn read_credentials(&self) -> anyhow::Result<Option<Credentials>> {
+        match &self.dir {
+            Some(dir) => Ok(RemoteCluster::load(dir)?.credentials),
+            None => Ok(self.credentials.as_ref().map(Credentials::load).transpose()?),
+        }
+    }
+
     /// The same, but it gives up within a second if the node that `--connect` names has hung.
     pub fn find_promptly(&self) -> anyhow::Result<Target> {
         self.find_unless(http_port_is_silent)

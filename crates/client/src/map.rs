@@ -151,7 +151,8 @@ impl ClusterMap {
         asked.ok()?.ok().inspect(|listing| self.take_in(listing))
     }
 
-    /// Asks other shards' nodes, ever less often, until one says that `shard` has left. Returns the nodes to use instead.
+    /// Asks other shards' nodes, ever less often, until one says that `shard` has left, or has servers that this map lacks.
+    /// Returns the nodes to use instead.
     pub(crate) async fn await_removal(&self, shard: ShardId) -> Arc<[String]> {
         let mut pause = REMOVAL_SUSPECTED_AFTER;
         loop {
@@ -168,6 +169,12 @@ impl ClusterMap {
                         if listing.replicas.get(usize::from(shard)).is_some_and(|it| it.is_empty()) =>
                     {
                         return listing.stand_ins().clone();
+                    }
+                    Some(ref listing)
+                        if let Some(now) = listing.replicas.get(usize::from(shard))
+                            && now.iter().any(|node| !self.replicas(shard).contains(node)) =>
+                    {
+                        return now.clone();
                     }
                     Some(_) => break,
                     None => {}

@@ -23,13 +23,16 @@ mod restart;
 mod target;
 
 pub use confirmation::Confirmation;
-pub use deploy::{Deployment, Host, format_folder};
+pub use deploy::{Deployment, Host, Spare, format_folder};
 pub use error::Error;
 pub use folder::{CONFIG_FILE, issue_certificate};
 pub use growth::{Growth, update_folder};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Shards, Stuck, Turn, resp};
-pub use replacement::{Start, add_successor, cancel_learner, promote_learner, successors_of};
+pub use replacement::{
+    Start, add_successor, add_successor_if, cancel_learner, keys_of_successor, made_at, promote_learner,
+    record_successors, successors_of,
+};
 pub use restart::{Restarted, RollingRestart};
 pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone};
 pub use skein_monitoring::{NodeStatus, Release};

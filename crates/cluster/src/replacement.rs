@@ -9,14 +9,17 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use hyper::Method;
-use skein_config::{Config, LearnerConfig, MAX_ID_BYTES, NodeConfig};
+use skein_config::{Config, LearnerConfig, MAX_ID_BYTES, NodeConfig, Zone};
 use skein_protocol::{Generation, NodeId};
+use skein_trust::KeyFiles;
 
 use crate::folder::edit;
-use crate::{Authority, ClusterStatus, Error, Host, RemoteCluster, addresses, folder, issue_certificate};
+use crate::{
+    Authority, ClusterStatus, Error, Host, RemoteCluster, Spare, addresses, folder, issue_certificate,
+};
 
 /// Two rivals that are added in the same second get the same generation once in 268 million times.
 const RANDOM_BITS: u32 = 28;
@@ -36,9 +39,20 @@ pub enum Start {
 pub fn add_successor(
     dir: &Path,
     id: &str,
-    Host { name: host, zone }: &Host,
+    host: &Host,
     port: Option<u16>,
     start: Start,
+) -> Result<NodeConfig, Error> {
+    add_successor_if(dir, id, (host, port), start, |_| Ok(()))
+}
+
+/// The same, unless `approve` fails. That is the last step before the folder changes.
+pub fn add_successor_if(
+    dir: &Path,
+    id: &str,
+    (Host { name: host, zone }, port): (&Host, Option<u16>),
+    start: Start,
+    approve: impl FnOnce(&NodeConfig) -> Result<(), Error>,
 ) -> Result<NodeConfig, Error> {
     edit(dir, |config| {
         let (place, old) = config.find(id)?;
@@ -53,12 +67,7 @@ pub fn add_successor(
         let unreserved = crate::growth::next_unreserved_port(dir, host);
         let servers = || config.servers().map(|(_, node)| node);
         let first = port.or(addresses::next_port(servers(), host).max(unreserved)).unwrap_or(old.client.port);
-        let generation = next_generation(old.generation);
-        let mut node = NodeConfig {
-            generation,
-            zone: zone.clone(),
-            ..addresses::node(next_id(old, generation), host, first, 0)?
-        };
+        let mut node = successor(old, host, first, zone.clone())?;
         node.cluster_port =
             old.cluster_port.and(addresses::next_port(servers().chain([&node]), host).max(unreserved));
         match start {
@@ -73,8 +82,52 @@ pub fn add_successor(
         if folder::is_locked(dir, config) {
             issue_certificate(&Authority::at(dir), config, &node.id)?;
         }
+        approve(&node).inspect_err(|_| _ = std::fs::remove_file(Authority::at(dir).node_path(&node.id)))?;
         Ok(node)
     })
+}
+
+/// A server that can follow `old`, with three ports from `first` up.
+pub(crate) fn successor(
+    old: &NodeConfig,
+    host: &str,
+    first: u16,
+    zone: Option<Zone>,
+) -> Result<NodeConfig, Error> {
+    let generation = next_generation(old.generation);
+    Ok(NodeConfig { generation, zone, ..addresses::node(next_id(old, generation), host, first, 0)? })
+}
+
+impl Spare {
+    /// The server that it would be in the place of `old`.
+    pub fn successor_of(&self, old: &NodeConfig) -> Result<NodeConfig, Error> {
+        let node = successor(old, &self.host.name, self.address().port, self.host.zone.clone())?;
+        Ok(NodeConfig { cluster_port: old.cluster_port.and(node.http.port.checked_add(1)), ..node })
+    }
+}
+
+/// When a successor was made, by the clock of the command that made it.
+pub fn made_at(server: &NodeConfig) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(server.generation >> RANDOM_BITS)
+}
+
+/// Gives the cluster.toml in `dir` the shards and successors that `live` has.
+pub fn record_successors(dir: &Path, live: &Config) -> Result<(), Error> {
+    edit(dir, |config| {
+        config.learn_from(live);
+        Ok(config.validate()?)
+    })
+}
+
+/// The keys for a successor at `place`, if the cluster in `dir` is locked. A repeated call gives the same.
+pub fn keys_of_successor(dir: &Path, place: NodeId, server: &NodeConfig) -> Result<Option<KeyFiles>, Error> {
+    let (_lock, authority) = (skein_trust::lock_folder(dir)?, Authority::at(dir));
+    if !folder::is_locked(dir, &Config::load(dir.join(folder::CONFIG_FILE))?) {
+        return Ok(None);
+    } else if !authority.node_path(&server.id).exists() {
+        authority.issue_certificate(&server.id, server.identity(place), &server.hosts())?;
+    }
+    Ok(Some(KeyFiles::read(&authority.keys_dir(), &server.id)?))
 }
 
 /// Gives learner `id` its place in the cluster.toml in `dir`. The learner itself has yet to be told.

@@ -22,6 +22,7 @@ mod cluster_id;
 mod founders;
 mod generation;
 mod origin;
+mod replacement;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ use skein_trust::PeerIdentity;
 pub use address::Address;
 pub use cluster_id::ClusterId;
 pub use origin::Origin;
+pub use replacement::{Assignment, ClaimRequest};
 pub use skein_format::FolderId;
 pub use zone::Zone;
 

@@ -107,6 +107,8 @@ pub struct NodeStatus {
     pub moving: Option<Move>,
     /// How far its shard is in being filled from a backup.
     pub restore: skein_data::RestoreStage,
+    /// Which server of its shard is being replaced.
+    pub succession: skein_data::Succession,
     /// The slots whose rows its shard has yet to delete.
     pub leftovers: Vec<Leftovers>,
     /// Its work in the last half second.
@@ -123,6 +125,11 @@ impl NodeStatus {
     /// Whether its disk is known to be an old copy, and it has not caught up yet.
     pub fn is_on_old_disk(&self) -> bool {
         self.role == Role::Recovering && self.disk_loss.is_some_and(|loss| !loss.was_empty)
+    }
+
+    /// Whether a successor of one of its peers could copy everything from it.
+    pub fn is_sound(&self) -> bool {
+        self.role != Role::Recovering && self.complete && self.stall.is_none() && self.damaged_tables == 0
     }
 
     /// Whether it has read its disk. Until then the fields that describe its log say nothing.

@@ -34,6 +34,25 @@ pub enum Error {
     /// Its cluster is locked, and it was given no keys.
     #[error("the config says that this cluster is locked; give --keys with the folder of its keys")]
     KeysMissing,
+    /// No peer gave it a config that has this node.
+    #[error(
+        "cannot fetch the config: {0}. It takes the `peer` address of a node that runs, for a successor one of its own shard"
+    )]
+    NotFetched(String),
+    /// The file that is to take a fetched config has another cluster's.
+    #[error("{} is of another cluster; move it away", .0.display())]
+    OtherConfig(PathBuf),
+    /// A fetched config could not be kept.
+    #[error("cannot write {}: {cause}", path.display())]
+    Unwritable {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// A spare's data folder is in use.
+    #[error("{} is not empty, and a spare erases nothing; give it an empty folder", .0.display())]
+    SpareHasData(PathBuf),
     /// Its keys are unusable.
     #[error(transparent)]
     Keys(#[from] skein_trust::Error),

@@ -293,7 +293,7 @@ impl EventLoop {
             Mail::Tick(tick) => self.replica.tick(tick),
             Mail::Mark(shards, reply) => self.marking.extend(self.replica.make_mark(shards).zip(Some(reply))),
             Mail::Resize(change, reply) => _ = reply.send(self.replica.change_roster(&change)),
-            Mail::Restore(step, reply) => {
+            Mail::ForTool(step, reply) => {
                 self.marking.extend(self.replica.run_for_tool(*step).zip(Some(reply)))
             }
             Mail::Leave => self.replica.leave(),

@@ -52,6 +52,6 @@ mod worker;
 
 pub use error::Error;
 pub use release::release;
-pub use run::run;
+pub use run::{Spare, join, run};
 pub use seals::Seals;
 pub use security::Security;

@@ -77,8 +77,8 @@ pub(crate) enum Mail {
     Mark(Vec<ShardId>, oneshot::Sender<u64>),
     /// An operator has this leader propose a change of the list of shards.
     Resize(RosterChange, oneshot::Sender<Result<(), MoveError>>),
-    /// A step of a restore. The reply is as for a mark.
-    Restore(Box<skein_data::Control>, oneshot::Sender<u64>),
+    /// A step of a restore, or a claim. The reply is as for a mark.
+    ForTool(Box<skein_data::Control>, oneshot::Sender<u64>),
     /// The node is about to stop.
     Leave,
     /// This client subscribes to channels of these slots.

@@ -121,6 +121,11 @@ impl Authority {
         Expiry::of(&files::read(&self.ca_path()).ok()?, "the authority's certificate in keys/ca.pem")
     }
 
+    /// Fails unless it can sign.
+    pub fn check_key(&self) -> Result<(), Error> {
+        self.key().map(drop)
+    }
+
     fn key(&self) -> Result<KeyPair, Error> {
         read_key(&self.dir.join(KEY))
     }
@@ -154,6 +159,18 @@ impl Authority {
         let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity.name()]).collect();
         names.dedup();
         self.issue(self.node_path(id), params(&format!("Skein node {id}"), names)?)
+    }
+
+    /// Issues the key by which a spare on `host` proves itself to `skein heal`. Returns its file.
+    pub fn issue_to_spare(&self, host: &str) -> Result<PathBuf, Error> {
+        self.issue(self.keys_dir().join(files::of_spare(host)), params("Skein spare", vec![host.to_owned()])?)
+    }
+
+    /// The hosts that have been issued one.
+    pub fn spares(&self) -> Vec<String> {
+        let files = std::fs::read_dir(self.keys_dir()).into_iter().flatten().flatten();
+        let host = |name: &str| Some(name.strip_prefix("spare-")?.strip_suffix(".pem")?.to_owned());
+        files.filter_map(|file| host(file.file_name().to_str()?)).collect()
     }
 
     fn issue(&self, path: PathBuf, mut params: CertificateParams) -> Result<PathBuf, Error> {

@@ -16,6 +16,11 @@ pub(crate) fn of_node(id: &str) -> String {
     format!("node-{id}.pem")
 }
 
+/// The file with the key of the spares on `host`.
+pub(crate) fn of_spare(host: &str) -> String {
+    format!("spare-{}.pem", host.to_ascii_lowercase())
+}
+
 pub(crate) fn read(path: &Path) -> Result<String, Error> {
     fs::read_to_string(path).map_err(|cause| Error::File { action: "read", path: path.to_owned(), cause })
 }
@@ -29,13 +34,13 @@ pub(crate) fn read_secret(path: &Path) -> Result<String, Error> {
 }
 
 /// Waits for other commands that change a folder, and keeps them waiting until the result is dropped.
-pub(crate) fn lock(dir: &Path) -> Result<File, Error> {
+pub fn lock(dir: &Path) -> Result<File, Error> {
     let locked = File::open(dir).and_then(|file| file.lock().map(|()| file));
     locked.map_err(|cause| Error::File { action: "lock", path: dir.to_owned(), cause })
 }
 
 /// Writes the file atomically and durably, readable only by its owner. Its writers must take turns.
-pub(crate) fn write(path: &Path, text: &str) -> Result<(), Error> {
+pub fn write(path: &Path, text: &str) -> Result<(), Error> {
     let draft = path.with_extension("draft");
     let write = || {
         let dir = std::path::absolute(path)?.with_file_name("");

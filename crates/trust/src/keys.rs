@@ -73,6 +73,16 @@ impl Keys {
         Self::open(dirs, files::of_node(id), names)
     }
 
+    /// The same for a node that has yet to fetch its config, and so knows nothing of itself but its id.
+    pub fn load_unplaced(dirs: &[PathBuf], id: &str) -> Result<Self, Error> {
+        Self::open(dirs, files::of_node(id), Vec::new())
+    }
+
+    /// Reads the keys of a spare on `host`. They give it no identity among the nodes.
+    pub fn load_spare(dirs: &[PathBuf], host: &str) -> Result<Self, Error> {
+        Self::open(dirs, files::of_spare(host), vec![host.to_owned()])
+    }
+
     fn open(dirs: &[PathBuf], file: String, names: Vec<String>) -> Result<Self, Error> {
         // A node changes its working directory.
         let dirs = dirs.iter().map(|dir| std::path::absolute(dir).unwrap_or_else(|_| dir.clone())).collect();
@@ -137,6 +147,11 @@ impl Keys {
     pub async fn dial(&self, identity: PeerIdentity, tcp: TcpStream) -> io::Result<Stream> {
         let stream = tls::connect(&self.current().to_peers, &identity.name(), tcp).await?;
         self.admit((identity.shard, identity.replica), &stream).map(|_| stream)
+    }
+
+    /// The same for whichever node runs on `host`.
+    pub async fn dial_host(&self, host: &str, tcp: TcpStream) -> io::Result<Stream> {
+        tls::connect(&self.current().to_peers, host, tcp).await
     }
 
     /// Fails unless the certificate that `peer` has shown on `stream` is trusted at this moment.

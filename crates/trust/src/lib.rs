@@ -9,6 +9,7 @@
 //! keys/users.toml          each user's role, and the hash of their password      ├ a node's keys
 //! keys/revoked.txt         the certificates that have been replaced              │
 //! keys/node-ID.pem         one node's private key and certificate                ┘
+//! keys/spare-HOST.pem      the key with which a spare waits to become a node
 //! credentials/USER.toml    one user's name and password, and the authority's certificate
 //! ```
 //!
@@ -24,6 +25,7 @@ mod error;
 mod expiry;
 mod files;
 mod identity;
+mod key_files;
 mod key_set;
 mod keys;
 mod revoked;
@@ -37,7 +39,9 @@ pub use channel::{Channel, TlsSession};
 pub use credentials::Credentials;
 pub use error::Error;
 pub use expiry::Expiry;
+pub use files::{lock as lock_folder, write as write_secret};
 pub use identity::PeerIdentity;
+pub use key_files::KeyFiles;
 pub use keys::{Keys, Pass, Port};
 pub use tls::{Stream, provider};
 pub use users::PasswordChange;

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use skein_cluster::{Authority, CONFIG_FILE, Config, issue_certificate};
+use anyhow::Context;
+use skein_cluster::{Authority, CONFIG_FILE, Config, Spare, issue_certificate};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("what").required(true)))]
@@ -23,9 +24,12 @@ pub struct Args {
     /// Once every node has its latest key: revoke the earlier keys, and end the trust in the earlier authority
     #[arg(long, group = "what")]
     retire_old: bool,
+    /// Issue the key with which `skein spare` waits on this host
+    #[arg(long, group = "what", value_name = "HOST")]
+    spare: Option<String>,
 }
 
-pub fn run(Args { dir, node, new_authority, retire_old, .. }: Args) -> anyhow::Result<()> {
+pub fn run(Args { dir, node, new_authority, retire_old, spare, .. }: Args) -> anyhow::Result<()> {
     let (config, authority) = (Config::load(dir.join(CONFIG_FILE))?, Authority::at(&dir));
     let mut nodes = Vec::from_iter(config.servers().map(|(place, node)| (&*node.id, node.identity(place))));
     let dir = dir.display();
@@ -37,6 +41,10 @@ pub fn run(Args { dir, node, new_authority, retire_old, .. }: Args) -> anyhow::R
         say!(
             "Then, to shut out its old key, copy {dir}/keys/revoked.txt to every host, and send each node SIGHUP."
         );
+    } else if let Some(spare) = spare {
+        let spare = Spare::parse(spare.trim()).context("give the spare's name or IP address as --spare")?;
+        let path = authority.issue_to_spare(&spare.host.name)?;
+        say!("Wrote {}. Copy it to that host's folder of keys, with ca.pem and users.toml.", path.display());
     } else if retire_old {
         authority.retire_old(&nodes)?;
         say!(
@@ -52,8 +60,9 @@ pub fn run(Args { dir, node, new_authority, retire_old, .. }: Args) -> anyhow::R
     } else {
         authority.renew()?;
         nodes.iter().try_for_each(|(id, _)| issue_certificate(&authority, &config, id).map(drop))?;
+        authority.spares().iter().try_for_each(|host| authority.issue_to_spare(host).map(drop))?;
         say!(
-            "Renewed all certificates. Copy {dir}/keys/{{ca.pem,node-NODE.pem}} to each node, and send it SIGHUP."
+            "Renewed all certificates. Copy {dir}/keys/{{ca.pem,node-NODE.pem}} to each node, and send it SIGHUP. Do likewise for any spares."
         );
         say!("Give each client the new ca.pem, or its new file from {dir}/credentials.");
         say!("The old keys work until you run the command with --retire-old.");

@@ -11,6 +11,7 @@ mod down;
 mod fault;
 mod feed;
 mod format;
+mod heal;
 mod import;
 mod init;
 mod issue_cert;
@@ -21,6 +22,7 @@ mod remove_shard;
 mod replace;
 mod restart;
 mod restore;
+mod spare;
 mod status;
 mod unsafe_recover;
 mod up;
@@ -96,6 +98,10 @@ pub enum Command {
     Release,
     /// Replace a node by a new server, while the cluster keeps serving
     Replace(replace::Args),
+    /// Keep running, and replace servers that stay dead, from a list of spares
+    Heal(heal::Args),
+    /// Wait on an empty server until `skein heal` makes it a node
+    Spare(spare::Args),
     /// State that no disk of a waiting shard was restored from a copy, so that it serves without its absent nodes
     ConfirmNotRestored(confirm_not_restored::Args),
     /// Force a shard to serve without replicas or disks that are permanently lost (can lose data)
@@ -135,6 +141,8 @@ impl Command {
             Self::Upgrade(args) => upgrade::run(args),
             Self::Release => restart::print_release(),
             Self::Replace(args) => replace::run(args),
+            Self::Heal(args) => heal::run(args),
+            Self::Spare(args) => spare::run(args),
             Self::ConfirmNotRestored(args) => confirm_not_restored::run(args),
             Self::UnsafeRecover(args) => unsafe_recover::run(args),
             Self::Bench(args) => bench::run(*args),

@@ -27,6 +27,10 @@ pub struct Args {
     /// The cluster's config, the same on every node
     #[arg(long, value_name = "cluster.toml")]
     config: PathBuf,
+    /// If that file is missing or lacks this node, fetch it from a node with one of these `peer` addresses, and keep it.
+    /// A successor must ask a node of its own shard, and a learner needs the file
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    join: Vec<skein_cluster::Address>,
     /// Which of its nodes this is
     #[arg(long, value_name = "NODE")]
     id: String,
@@ -81,8 +85,6 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
         std::env::set_current_dir(folder)
             .context("cannot return to the folder that the node was started in")?;
     }
-    let config = Config::load(&args.config)?;
-    crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
     let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
     // The server changes directory, and the arguments may be relative to this one.
     let first_folder = std::env::current_dir().unwrap_or_else(|_| "/".into());
@@ -92,6 +94,11 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
     let program =
         std::env::args_os().next().map(PathBuf::from).filter(|path| path.is_absolute()).map_or(program, Ok);
     let security = if args.keys.is_empty() { unlocked } else { Security::Locked(args.keys) };
+    if !args.join.is_empty() {
+        skein_server::join(&args.config, &args.id, &args.join, &security)?;
+    }
+    let config = Config::load(&args.config)?;
+    crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
     match skein_server::run(config, &args.id, &args.data, security, args.seals.unwrap_or_default()) {
         Err(Error::RestartAsked) if args.supervised => Ok(()),
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.

@@ -75,6 +75,10 @@ impl Deployment {
         );
     }
 
+    pub fn first_port(&self) -> u16 {
+        self.ports.first()
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.scratch.path().join(name)
     }

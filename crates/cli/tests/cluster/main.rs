@@ -22,6 +22,7 @@ mod full_disks;
 mod genuine;
 mod growing;
 mod harness;
+mod healing;
 mod health;
 mod histories;
 mod import;

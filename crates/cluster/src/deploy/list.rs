@@ -1,10 +1,9 @@
-//! Reads the lists that `skein init` takes, as shells, editors and spreadsheets save them.
+//! Reads the lists that `skein init` and `skein heal` take, as shells, editors and spreadsheets save them.
 
 use crate::Error;
 
 /// A row with only these words names the columns. Excel's line `sep=;` counts as one.
-const HEADINGS: &str =
-    "host hosts hostname server servers machine address ip name node nodes folder founder id sep=";
+const HEADINGS: &str = "host hosts hostname server servers machine address ip name node nodes folder founder id spare spares port sep=";
 const ZONE_HEADINGS: &str = "zone zones availability az rack";
 
 fn is_among(word: &str, headings: &str) -> bool {
@@ -18,6 +17,13 @@ pub(super) struct Row {
 }
 
 impl Row {
+    fn new(line: usize, text: &str) -> Self {
+        // Files that were joined have a byte order mark in the middle.
+        let is_gap = |c: char| c.is_whitespace() || ",;|\"'\u{feff}\u{200b}".contains(c);
+        let text = text.split_once('#').map_or(text, |(text, _comment)| text);
+        Self { line, words: text.split(is_gap).filter(|word| !word.is_empty()).map(str::to_owned).collect() }
+    }
+
     /// The error for a mistake in this row.
     pub fn mistake(&self, advice: impl Into<String>) -> Error {
         let text = self.words.join(" ").chars().take(120).flat_map(char::escape_debug).collect();
@@ -37,12 +43,7 @@ impl Row {
 /// lists can hold a space, a comma, a semicolon or a quote, so each of those ends one.
 pub(super) fn rows(file: &[u8]) -> Result<Vec<Row>, Error> {
     let text = encoding_rs::UTF_8.decode(file).0.replace("\r\n", "\n");
-    // Files that were joined have a byte order mark in the middle.
-    let is_gap = |c: char| c.is_whitespace() || ",;|\"'\u{feff}\u{200b}".contains(c);
-    let rows = (1..).zip(text.split(['\n', '\r'])).map(|(line, text)| {
-        let text = text.split_once('#').map_or(text, |(text, _comment)| text);
-        Row { line, words: text.split(is_gap).filter(|word| !word.is_empty()).map(str::to_owned).collect() }
-    });
+    let rows = (1..).zip(text.split(['\n', '\r'])).map(|(line, text)| Row::new(line, text));
     let (headings, mut rows): (Vec<_>, Vec<_>) =
         rows.filter(|row| !row.words.is_empty()).partition(Row::is_heading);
     // What is above a heading may be a title, or a list that this one was appended to.
@@ -58,6 +59,30 @@ pub(super) fn rows(file: &[u8]) -> Result<Vec<Row>, Error> {
         rows.iter_mut().for_each(|row| row.words.rotate_left(1));
     }
     Ok(rows)
+}
+
+/// The cells under the headings for the host, the port and the zone, in that order, if the file is a table that has the first and another.
+/// Other columns are left out, and so is a title.
+pub(super) fn table(file: &[u8]) -> Option<Vec<Row>> {
+    let text = encoding_rs::UTF_8.decode(file).0.replace("\r\n", "\n").replace('\r', "\n");
+    b",;\t".iter().find_map(|&delimiter| {
+        let mut reader = csv::ReaderBuilder::new();
+        reader.delimiter(delimiter).has_headers(false).flexible(true).comment(Some(b'#'));
+        let mut records = reader.from_reader(text.as_bytes()).into_records().flatten();
+        let heading =
+            records.find(|record| record.iter().filter(|cell| !cell.trim().is_empty()).count() > 1)?;
+        let column =
+            |names| heading.iter().position(|cell| cell.split([' ', '_']).any(|word| is_among(word, names)));
+        let host =
+            column("host hosts hostname address ip").or(column("spare spares server servers machine"))?;
+        let columns =
+            Vec::from_iter([Some(host), column("port"), column(ZONE_HEADINGS)].into_iter().flatten());
+        let rows = records.filter(|record| *record != heading).map(|record| {
+            let cells = Vec::from_iter(columns.iter().filter_map(|&at| record.get(at)));
+            Row::new(record.position().map_or(0, |at| at.line() as usize), &cells.join(" "))
+        });
+        (columns.len() > 1).then(|| rows.filter(|row| !row.words.is_empty()).collect())
+    })
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ mod founders;
 mod hosts;
 mod list;
 mod placement;
+mod spares;
 
 use std::collections::HashMap;
 use std::fs;
@@ -13,10 +14,12 @@ use skein_config::{ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
 
 pub use self::founders::format_folder;
 pub use self::hosts::Host;
+pub use self::spares::Spare;
 use crate::error::Context;
 use crate::{CONFIG_FILE, Error, addresses, folder};
 
 const UNIT: &str = include_str!("skein@.service");
+const SPARE_UNIT: &str = include_str!("skein-spare@.service");
 
 /// A cluster laid out over machines.
 #[derive(Clone, Debug)]
@@ -99,8 +102,8 @@ impl Deployment {
         Ok(())
     }
 
-    /// Fills a new or empty folder: `cluster.toml`, [`nodes.txt`](Self::node_list), a systemd
-    /// unit, and if the cluster is locked, all that an [`Authority`](crate::Authority) keeps.
+    /// Fills a new or empty folder: `cluster.toml`, [`nodes.txt`](Self::node_list), the systemd
+    /// units, and if the cluster is locked, all that an [`Authority`](crate::Authority) keeps.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         let locked = self.config.locked;
         self.config.validate()?;
@@ -110,8 +113,14 @@ impl Deployment {
         }
         let config = toml::to_string(&self.config).expect("a config can be written as TOML");
         let unit = if locked { UNIT.to_owned() } else { unlocked(UNIT) };
-        for (name, text) in [(CONFIG_FILE, config), ("nodes.txt", self.node_list()), ("skein@.service", unit)]
-        {
+        let spare_unit =
+            SPARE_UNIT.replace("--listen", if locked { "--listen" } else { "--insecure --listen" });
+        for (name, text) in [
+            ("skein-spare@.service", spare_unit),
+            (CONFIG_FILE, config),
+            ("nodes.txt", self.node_list()),
+            ("skein@.service", unit),
+        ] {
             let path = dir.join(name);
             fs::write(&path, text).while_trying_to("write", &path)?;
         }

@@ -25,7 +25,8 @@ mod spec;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use skein_config::{Config, Zone};
+use skein_config::{Config, NodeConfig, Zone};
+use skein_protocol::NodeId;
 
 use crate::error::Context;
 use crate::{
@@ -112,26 +113,45 @@ impl LocalCluster {
     /// Starts a successor in the place of node `id`, on new ports, and returns a handle that knows it. This handle goes on
     /// knowing the old node, which is left as it is.
     pub fn replace(&self, id: &str, port: Option<u16>) -> Result<Self, Error> {
-        self.start_successor(id, port, None, Start::InPlace)
+        self.start_successor(id, port, None, Start::InPlace, |_| Ok(()))
     }
 
-    /// As [`replace`](Self::replace), but the successor may also start as a learner, or count as in another zone.
+    /// As [`replace`](Self::replace), but the successor may also start as a learner, or count as in another zone. Nothing changes if
+    /// `approve` fails.
     pub fn start_successor(
         &self,
         id: &str,
         port: Option<u16>,
         zone: Option<Zone>,
         start: Start,
+        approve: impl FnOnce(&NodeConfig) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
         let before = Config::load(self.config_path())?;
         let (_, old) = before.find(id)?;
         let host = Host { name: old.client.host.clone(), zone: zone.or(old.zone.clone()) };
-        let successor = replacement::add_successor(&self.dir, id, &host, port, start)?;
+        let successor = replacement::add_successor_if(&self.dir, id, (&host, port), start, approve)?;
         folder::save(&before, &self.run_file(id, "toml"), &self.dir.join(RUN))?;
         let cluster = Self { remote: RemoteCluster::load(&self.dir)?, ..self.clone() };
         cluster.fault(Fault::Restart, &successor.id)?;
         Ok(cluster)
+    }
+
+    /// Starts a successor whose shard has agreed to it, unless it runs or the folder has a later one.
+    pub fn start_claimed(&self, place: NodeId, server: &NodeConfig) -> Result<(), Error> {
+        let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
+        let mut config = Config::load(self.config_path())?;
+        if config.node(place).generation < server.generation {
+            folder::save(&config, &self.run_file(&config.node(place).id, "toml"), &self.dir.join(RUN))?;
+            config.learn_successor(place, server);
+            replacement::keys_of_successor(&self.dir, place, server)?;
+            replacement::record_successors(&self.dir, &config)?;
+        }
+        if self.pid(&server.id).is_some() {
+            Ok(())
+        } else {
+            self.clone().with_config(config).fault(Fault::Restart, &server.id)
+        }
     }
 
     /// Names the `skein` binary that runs the nodes, where that is not the running program.

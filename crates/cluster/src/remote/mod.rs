@@ -3,6 +3,7 @@
 //! Requests go to the nodes' HTTP ports ([`http`]). Only the very first goes to a client port ([`resp`]), because that is
 //! the address that people know.
 
+mod claims;
 mod diagnostics;
 mod differences;
 mod http;

@@ -2,6 +2,7 @@
 
 mod restore;
 mod rows;
+mod succession;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::restore::{Moment, RestoreStage};
 pub use self::rows::{Export, Exported, Rows, RowsBuilder};
+pub use self::succession::{Replacement, Succession};
 use crate::{MapChanges, ShardId, Timestamp};
 
 /// The counter of the final timestamp of a move's [`ControlOp::Begin`]. A repeated request therefore begins another move.
@@ -109,6 +111,8 @@ pub enum ControlOp {
     Fill(Moment, Rows),
     /// At the target, unless it has slots: records the last flush, which watches need. A shard that has been added since has not had it.
     LastFlush(MoveId, Timestamp),
+    /// At `handover.from`: opens, changes or closes its claim to replace a server, and outputs its counter.
+    Succession(Succession),
 }
 
 impl Control {
@@ -136,9 +140,20 @@ impl Control {
         Self { handover, action: ControlOp::Fill(moment, rows) }
     }
 
+    /// A change of a shard's [claim](ControlOp::Succession).
+    pub fn succession(shard: ShardId, next: Succession) -> Self {
+        Self {
+            handover: Handover { first: 0, last: 0, from: shard, to: shard },
+            action: ControlOp::Succession(next),
+        }
+    }
+
     /// Whether a tool has asked for it, and waits for its counter.
     pub fn is_for_a_tool(&self) -> bool {
-        matches!(self.action, ControlOp::Mark(_) | ControlOp::Restore { .. } | ControlOp::Fill(..))
+        matches!(
+            self.action,
+            ControlOp::Mark(_) | ControlOp::Restore { .. } | ControlOp::Fill(..) | ControlOp::Succession(_)
+        )
     }
 
     /// Whether it is a step of a restore that every replica can run. Those come from outside.
@@ -158,7 +173,7 @@ impl Control {
         let Handover { from, to, .. } = self.handover;
         match self.action {
             ControlOp::Begin | ControlOp::Flip { .. } => vec![from, to],
-            ControlOp::AdoptRoster(_) => vec![from],
+            ControlOp::AdoptRoster(_) | ControlOp::Succession(_) => vec![from],
             ControlOp::Load { .. } | ControlOp::LastFlush(..) => vec![to],
             ControlOp::Mark(ref shards) | ControlOp::Resize(_, ref shards) => shards.clone(),
             ControlOp::Restore { ref shards, .. } => shards.clone(),

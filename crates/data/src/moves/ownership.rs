@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Control, ControlOp, Handover, Key, MoveId, Part, Rejection, RestoreStage, Roster, ShardId, SlotMap,
-    SlotRange, Timestamp, TokenWindow, Verdict, slot_of,
+    SlotRange, Succession, Timestamp, TokenWindow, Verdict, slot_of,
 };
 
 /// What a shard's log says about slots. The default is that of a cluster in which none has ever moved. This is a stored format.
@@ -25,6 +25,8 @@ pub struct ShardState {
     pub roster: Arc<Roster>,
     /// How far it is in being filled from a backup.
     pub restore: RestoreStage,
+    /// Which of its servers is being replaced.
+    pub succession: Succession,
 }
 
 /// A move, as one of its two shards knows it.
@@ -164,6 +166,7 @@ impl Ownership {
         let named = |id: &MoveId| self.state.moving.filter(|moving| moving.id == *id);
         let fits = match action {
             ControlOp::Mark(_) => true,
+            ControlOp::Succession(next) => self.state.succession.leads_to(next),
             ControlOp::Restore { shards, next, .. } => {
                 self.state.restore.leads_to(*next)
                     && self.state.moving.is_none()
@@ -231,6 +234,7 @@ impl Ownership {
             ControlOp::LastFlush(..) => {}
             ControlOp::Cancel(..) => self.end_move(),
             ControlOp::Mark(_) => {}
+            ControlOp::Succession(ref next) => state.succession = next.clone(),
             ControlOp::Resize(ref next, _) | ControlOp::AdoptRoster(ref next) => {
                 state.roster = next.roster.clone();
                 self.map = self.map.with_roster(&next.roster);

@@ -17,7 +17,7 @@ impl Control {
     pub fn outputs(&self, window: TokenWindow, timestamp: Timestamp) -> Vec<(u32, Output)> {
         match self.action {
             ControlOp::Begin | ControlOp::Mark(_) => vec![(0, Output::Integer(timestamp.counter as i64))],
-            ControlOp::Restore { .. } | ControlOp::Fill(..) => {
+            ControlOp::Restore { .. } | ControlOp::Fill(..) | ControlOp::Succession(_) => {
                 vec![(0, Output::Integer(timestamp.counter as i64))]
             }
             ControlOp::Load { .. } => vec![(0, Output::Integer(window.now_ms as i64))],

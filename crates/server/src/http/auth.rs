@@ -34,7 +34,7 @@ const NOT_TLS: &[u8] =
     b"HTTP/1.0 400 Bad Request\r\n\r\nthis node is locked; use https and a user's credentials\n";
 
 /// Serves `router`. Every request has to show its password anew, so a connection never leaves the pre-auth queue.
-pub(super) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router: Router) {
+pub(crate) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router: Router) {
     let service = TowerToHyperService::new(router.layer(from_fn_with_state(keys.clone(), admit)));
     let attend = move |tcp, _| {
         let (keys, service) = (keys.clone(), service.clone());
@@ -91,7 +91,7 @@ async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Ne
 
 /// For a node that trusts everybody on its machine. A browser there also runs the pages of other sites, and such a site
 /// can have its name resolved to loopback (DNS rebinding). The browser then names that site in `Host`, which it never omits.
-pub(super) async fn refuse_other_names(request: Request, next: Next) -> Response {
+pub(crate) async fn refuse_other_names(request: Request, next: Next) -> Response {
     if request.headers().get_all(header::HOST).iter().all(is_localhost_or_ip) {
         return next.run(request).await;
     }

@@ -191,7 +191,7 @@ async fn restore(
     let control = control
         .ok_or((StatusCode::BAD_REQUEST, "that is no step of a restore; use the nodes' version of skein"))?;
     let (reply, replied) = oneshot::channel();
-    node.event_loop.post(Mail::Restore(Box::new(control), reply));
+    node.event_loop.post(Mail::ForTool(Box::new(control), reply));
     replied.await.map(|counter| counter.to_string()).or(Err(unavailable("the step has not committed")))
 }
 

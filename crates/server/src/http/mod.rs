@@ -1,8 +1,9 @@
 //! The HTTP port, for operators and their tools.
 
-mod auth;
+pub(crate) mod auth;
 mod backup;
 mod changes;
+mod claims;
 mod dashboard;
 mod metrics;
 mod moves;
@@ -47,6 +48,7 @@ pub(crate) async fn serve(
         .route(probes::LIVENESS, get(async || "ok\n"))
         .route(probes::SAFE_TO_STOP, get(safe_to_stop::serve))
         .route("/metrics", get(metrics::serve))
+        .route("/targets", get(targets))
         .route("/stuck", get(async |State(node): State<Arc<Observer>>| Json(stuck::list(&node).await)))
         .route("/traces", get(traces::serve))
         .route("/hot", get(hot_keys))
@@ -58,6 +60,8 @@ pub(crate) async fn serve(
         .route("/slots/load", get(moves::loads))
         .route("/slots/bytes", post(moves::sizes))
         .route("/resize", post(moves::resize))
+        .route("/claim", post(claims::open))
+        .route("/claim/withdraw/{generation}", post(claims::withdraw))
         .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<turn::Turn>::default()))
@@ -70,6 +74,12 @@ pub(crate) async fn serve(
         Security::Locked(_) | Security::Insecure => router,
     };
     auth::serve(keys, listener, router).await;
+}
+
+/// Every node's HTTP address, for Prometheus's `http_sd_configs`.
+async fn targets(State(node): State<Arc<Observer>>) -> impl IntoResponse {
+    let targets = Vec::from_iter(node.membership.current().nodes().map(|(_, node)| node.http.clone()));
+    Json(serde_json::json!([{ "targets": targets }]))
 }
 
 async fn hot_keys(State(node): State<Arc<Observer>>) -> impl IntoResponse {

@@ -10,5 +10,6 @@ mod observer;
 pub(crate) mod overview;
 pub(crate) mod readers;
 pub(crate) mod stuck;
+pub(crate) mod succession;
 
 pub(crate) use self::observer::{MonitorReport, Observer};

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::files::FileWatch;
 use super::observer::{MonitorReport, Observer};
 use super::stuck;
+use super::succession;
 use crate::clock;
 use crate::stats::ClientTraffic;
 use skein_monitoring::traces::Trace;
@@ -47,7 +48,7 @@ struct Monitor {
 pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
     let last = (ClientTraffic::default(), 0, clock::monotonic_us());
     let mut monitor = Monitor { node: node.clone(), files, warnings: WarningTracker::default(), last };
-    let mut inspection = Inspection::default();
+    let (mut inspection, mut closing) = (Inspection::default(), None::<tokio::task::JoinHandle<()>>);
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.stats.round_trip_us());
         inspection = loop {
@@ -58,6 +59,10 @@ pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
             }
         };
         monitor.round(&inspection, false).await;
+        let has_claim = node.stats.leads.load(Relaxed) && succession::current(&node).claim.is_some();
+        if has_claim && closing.as_ref().is_none_or(|task| task.is_finished()) {
+            closing = Some(tokio::spawn(succession::close_if_done(node.clone())));
+        }
         sleep(ROUND).await;
     }
 }
@@ -182,6 +187,9 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     }
     if let Some(who) = names(|it| it.is_acking() && it.lag_blocks > Some(LAGGING_BLOCKS)) {
         note("follower_lags", format!("is far ahead of {who}; check the disk and the network there"));
+    }
+    if let Some(warning) = succession::warning(node).filter(|_| node.stats.leads.load(Relaxed)) {
+        note("successor_awaited", warning);
     }
     if report.stuck_count > 0 {
         let (count, oldest_s) = (report.stuck_count, report.oldest_stuck_us / 1_000_000);

@@ -92,6 +92,7 @@ impl Observer {
             remembered_transactions: replica.remembered_transactions as u64,
             moving: loop_stats.shard_state.moving,
             restore: loop_stats.shard_state.restore,
+            succession: loop_stats.shard_state.succession.clone(),
             leftovers: loop_stats.shard_state.leftovers.clone(),
             waiting: replica.waiting.as_ref().map(|waiting| self.membership.explain(waiting)),
             learner: if let Some(Waiting::Learner(state)) = replica.waiting { Some(state) } else { None },

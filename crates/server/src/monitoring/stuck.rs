@@ -12,7 +12,7 @@ use crate::stats::hot_keys;
 const LISTED_US: u64 = 100_000;
 
 /// Asks the event loop for the transactions that have waited for over `patience_us`.
-pub(super) fn inspect(node: &Observer, patience_us: u64) -> oneshot::Receiver<Inspection> {
+pub(crate) fn inspect(node: &Observer, patience_us: u64) -> oneshot::Receiver<Inspection> {
     let (reply, inspection) = oneshot::channel();
     node.event_loop.post(Mail::Inspect { patience_us, reply });
     inspection

@@ -25,7 +25,7 @@ use super::learners::CurrentLearner;
 use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
 use super::names::Names;
-use super::preauth;
+use super::{config_fetch, preauth};
 use crate::clock;
 use crate::error::Error;
 use crate::levels::mismatch;
@@ -341,6 +341,10 @@ impl Connector {
         let mut stream = preauth::secure(self.keys.as_deref(), Port::Peers, tcp, &not_tls).await?;
         let mut magic = [0; MAGIC.len()];
         stream.read_exact(&mut magic).await?;
+        if magic == config_fetch::MAGIC {
+            config_fetch::answer(&mut stream, &self.membership, &self.stats).await?;
+            return Err(io::Error::other("the caller wanted only the config"));
+        }
         let hello =
             postcard::from_bytes::<Hello>(&read_line(&mut stream).await?).ok().filter(|_| magic == MAGIC);
         let successors = if hello.is_some() { read_frame(&mut stream).await? } else { Vec::new() };

@@ -1,6 +1,7 @@
 //! Sockets, and the links to other nodes.
 
 mod bulk;
+pub(crate) mod config_fetch;
 pub(crate) mod connector;
 mod frame;
 mod learners;

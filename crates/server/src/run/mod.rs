@@ -1,7 +1,9 @@
 //! Starting and stopping a node.
 
+mod joining;
 mod ports;
 mod reload;
+mod spare;
 mod stopping;
 
 use std::path::Path;
@@ -14,7 +16,9 @@ use skein_protocol::{Replica, Settings};
 use skein_storage::{DataDir, Loaded, Reader};
 use skein_trust::Keys;
 
+pub use self::joining::join;
 use self::ports::Listeners;
+pub use self::spare::Spare;
 use crate::disk_host::DiskHost;
 use crate::error::Error;
 use crate::event_loop::{self, EventLoop, Inboxes};

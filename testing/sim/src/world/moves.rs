@@ -13,9 +13,14 @@ impl World {
         self.input(0, node, Input::Move(order));
     }
 
-    /// Has the node run a step of a restore.
+    /// Has the node run a step of a restore, or a claim.
     pub fn restore(&mut self, node: NodeId, step: skein_data::Control) {
         self.input(0, node, Input::Restore(Box::new(step)));
+    }
+
+    /// The claim to replace a server, as far as the node has applied it.
+    pub fn succession(&self, node: NodeId) -> Option<skein_data::Succession> {
+        Some(self.machine(node).process.as_ref()?.replica.borrow().shard_state().succession.clone())
     }
 
     /// Has an operator ask the node to change the list of shards.

@@ -8,6 +8,7 @@ mod blocking;
 mod cached_rows;
 mod changes;
 mod channels;
+mod claims;
 mod clock_skew;
 mod cluster;
 mod complaints;

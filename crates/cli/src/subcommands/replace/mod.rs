@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use skein_cluster::{ClusterStatus, add_successor_if, cancel_learner, promote_learner, successors_of};
 use skein_cluster::{
     Config, Fault, Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, Start, Turn, Zone,
 };
-use skein_cluster::{add_successor, cancel_learner, promote_learner, successors_of};
 
 use self::checks::{
     check_before_resuming, check_folder, check_not_promoted, check_other_successors, check_peers, check_zone,
@@ -51,7 +51,7 @@ pub struct Args {
     /// Do not wait for a copy from the old server. The shard has one replica fewer until the successor has caught up
     #[arg(long)]
     now: bool,
-    /// Go ahead although too few of the node's peers answer from here or have their data, one is on that host, a majority would be in that zone, or they know newer servers
+    /// Go ahead although too few of the node's peers answer from here or have their data, one is on that host, a majority would be in that zone, they know newer servers, or another replacement is under way
     #[arg(long)]
     force: bool,
 }
@@ -85,7 +85,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match config.learner(place) {
         Some(learner) if args.cancel => {
             check_not_promoted(&cluster, &status, place, &learner.id)?;
-            cancel(&args, learner)
+            cancel(&args, learner)?;
+            Ok(cluster.withdraw_claim(&status, place, learner)?)
         }
         None if args.cancel => bail!("{} has no learner, so there is nothing to cancel", args.node),
         Some(_) if !names_server => finish(&args, place),
@@ -131,7 +132,7 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
     let _lock = lock_folder(&args.dir, place)?;
     let cluster = RemoteCluster::load(&args.dir)?;
     check_not_replaced(&cluster.config, &args.node)?;
-    let status = cluster.status(TIMEOUT)?;
+    let status = progress::settled_status(&cluster, place)?;
     if !args.force && cluster.config.replicas() > 1 {
         check_folder(&cluster, &status, place)?;
         check_peers(&status, place)?;
@@ -142,22 +143,44 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
         "{} is down or recovering, so no learner could copy from it; leave out --no-promote",
         args.node
     );
+    let approve = |server: &NodeConfig| match start {
+        Start::InPlace => claim(args, &cluster, &status, place, server),
+        Start::AsLearner => Ok(()),
+    };
     if LocalCluster::is_in(&args.dir) {
-        begin_here(args, place, start)?;
+        begin_here(args, place, start, &approve)?;
     } else {
-        begin(args, &cluster, place, start)?;
+        begin(args, &cluster, place, start, &approve)?;
     }
     Ok(start)
 }
 
+/// The last check before the folder gets a successor.
+type Approve<'a> = &'a dyn Fn(&NodeConfig) -> Result<(), skein_cluster::Error>;
+
+/// Has the shard agree to the successor, which keeps healers and other operators from replacing a second server meanwhile.
+/// A shard that is leaving takes no claims, and has no data to strand.
+fn claim(
+    args: &Args,
+    cluster: &RemoteCluster,
+    checked: &ClusterStatus,
+    place: NodeId,
+    server: &NodeConfig,
+) -> Result<(), skein_cluster::Error> {
+    if args.force || checked.shards[usize::from(place.shard)].is_leaving {
+        return Ok(());
+    }
+    cluster.claim(checked, place, server, None)
+}
+
 /// Starts the successor in a cluster on this machine.
-fn begin_here(args: &Args, place: NodeId, start: Start) -> anyhow::Result<()> {
+fn begin_here(args: &Args, place: NodeId, start: Start, approve: Approve) -> anyhow::Result<()> {
     ensure!(args.host.is_none(), "this cluster runs on this machine alone; leave out --host");
     let cluster = LocalCluster::open(&args.dir)?;
     if !args.force {
         check_zone(cluster.config(), place, args.zone.as_ref())?;
     }
-    let cluster = cluster.start_successor(&args.node, args.port, args.zone.clone(), start)?;
+    let cluster = cluster.start_successor(&args.node, args.port, args.zone.clone(), start, approve)?;
     if start == Start::InPlace {
         let NodeConfig { id, client, .. } = cluster.config().node(place);
         say!(
@@ -169,7 +192,13 @@ fn begin_here(args: &Args, place: NodeId, start: Start) -> anyhow::Result<()> {
 }
 
 /// Adds the successor to the files of a real deployment, and says how to go on.
-fn begin(args: &Args, cluster: &RemoteCluster, place: NodeId, start: Start) -> anyhow::Result<()> {
+fn begin(
+    args: &Args,
+    cluster: &RemoteCluster,
+    place: NodeId,
+    start: Start,
+    approve: Approve,
+) -> anyhow::Result<()> {
     let host = args.host.as_deref().and_then(|host| Host::parse_name(host.trim()));
     let host = &host.context("give the new server's name or IP address as --host, without a port")?;
     let mut peers = cluster.config.servers().filter(|(at, _)| at.shard == place.shard && *at != place);
@@ -182,7 +211,8 @@ fn begin(args: &Args, cluster: &RemoteCluster, place: NodeId, start: Start) -> a
     if !args.force {
         check_zone(&cluster.config, place, server.zone.as_ref())?;
     }
-    let NodeConfig { id, .. } = add_successor(&args.dir, &args.node, &server, args.port, start)?;
+    let NodeConfig { id, .. } =
+        add_successor_if(&args.dir, &args.node, (&server, args.port), start, approve)?;
     let (dir, old) = (args.dir.display(), &args.node);
     let how = if start == Start::AsLearner {
         format!("as a learner for {old}")
@@ -249,7 +279,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
     let turn = Turn::new(&cluster, place);
     progress::wait_for_turn(&turn, place);
     if !args.force && cluster.config.learner(place).is_some() {
-        let status = cluster.status(TIMEOUT)?;
+        let status = progress::settled_status(&cluster, place)?;
         check_folder(&cluster, &status, place)?;
         check_other_successors(&status, &cluster.config, place)?;
         if args.now || !status.node(place).is_active() {
@@ -261,6 +291,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
              `skein status`, and run the command again. If they are only out of reach from here, add --force",
             place.shard
         );
+        claim(args, &cluster, &status, place, learner)?;
     }
     promote_learner(&args.dir, &learner.id)?;
     take_over(args, place, &turn)

@@ -21,6 +21,8 @@ const OLD_SERVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The command fails if the learner has been unreachable, or could neither copy nor be promoted, for this long.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(60);
 
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Prints the successor's state, and measures for how long it has made no progress.
 struct Progress {
     state: String,
@@ -82,6 +84,22 @@ pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
             learner,
             &format!("{cause}see `skein status`, and then run the command again, or add --cancel"),
         )?;
+    }
+}
+
+/// The status, once the leader has had a moment to close the claim of a successor that has just caught up.
+pub fn settled_status(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<ClusterStatus> {
+    let began = Instant::now();
+    loop {
+        let status = cluster.status(super::TIMEOUT)?;
+        let claimed = status.shards[usize::from(place.shard)].claimed();
+        let is_closing = claimed.is_some_and(|(at, new)| {
+            status.node(at).is_active() && cluster.config.node(at).generation >= new.generation
+        });
+        if !is_closing || began.elapsed() > CLOSING_TIMEOUT {
+            return Ok(status);
+        }
+        sleep(POLL);
     }
 }
 
