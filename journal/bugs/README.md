@@ -233,6 +233,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A pipelined write to a failed shard locks its neighbour's key on a healthy one](pipelined-neighbour-locks-a-healthy-key.md)
 - [A restarted node's large messages kept its former transaction's keys locked](large-messages-keep-an-orphan-in-doubt.md)
 - [A leaving shard that is down can block the removal of another](leaving-shard-that-is-down-blocks-another-removal.md)
+- [A rebalance of 110 shards drowned in its own polls](rebalance-floods-a-large-cluster-with-polls.md)
 
 ## Requests never ended, or took too long
 

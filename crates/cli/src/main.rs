@@ -9,6 +9,7 @@ mod allocator;
 mod log;
 mod magazines;
 mod options;
+mod shared_poll;
 mod subcommands;
 mod table;
 

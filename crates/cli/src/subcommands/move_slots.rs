@@ -11,6 +11,7 @@ use skein_cluster::{ClusterStatus, Error, MoveOrder, MoveReport, RemoteCluster, 
 use skein_data::{MoveId, SLOTS, ShardId};
 
 use crate::options::TargetArgs;
+use crate::shared_poll::SharedPoll;
 
 /// It gives up once it has got nowhere for this long.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -57,7 +58,7 @@ pub fn run(Args { target, slots, to, pace }: Args) -> anyhow::Result<()> {
     let cluster = target.find()?.remote().refreshed()?;
     let (shards, began) = (cluster.config.shards.len(), Instant::now());
     ensure!(usize::from(to) < shards, "there is no shard {to}; the last is {}", shards - 1);
-    let (bytes, took) = (transfer(&cluster, &slots, to, pace)?, began.elapsed());
+    let (bytes, took) = (transfer(&cluster, &SharedPoll::new(), &slots, to, pace)?, began.elapsed());
     wait_for_leftovers(&cluster, &slots).context("the slots have moved")?;
     let (first, last) = slots.into_inner();
     say!("Shard {to} has slots {first}-{last}. Copied {} in {:.1} s.", ByteSize(bytes), took.as_secs_f64());
@@ -67,13 +68,16 @@ pub fn run(Args { target, slots, to, pace }: Args) -> anyhow::Result<()> {
 /// Makes these moves, at once where they have no shard in common. Returns the bytes that were copied.
 pub fn carry_out(cluster: &RemoteCluster, mut plan: Vec<Transfer>, pace: Pace) -> anyhow::Result<u64> {
     let ((done, ends), mut busy, mut result) = (mpsc::channel(), Vec::new(), Ok(0));
+    // Fifty polls of 330 nodes at once would all time out.
+    let polls = &SharedPoll::new();
     std::thread::scope(|scope| {
         loop {
             let is_free = |it: &Transfer| !busy.contains(&it.from) && !busy.contains(&it.to);
             if let Some(at) = plan.iter().position(is_free).filter(|_| result.is_ok()) {
                 let (Transfer { slots, from, to, .. }, done) = (plan.remove(at), done.clone());
                 busy.extend([from, to]);
-                scope.spawn(move || drop(done.send(([from, to], transfer(cluster, &slots, to, pace)))));
+                scope
+                    .spawn(move || drop(done.send(([from, to], transfer(cluster, polls, &slots, to, pace)))));
             } else if busy.is_empty() {
                 return result;
             } else {
@@ -88,6 +92,7 @@ pub fn carry_out(cluster: &RemoteCluster, mut plan: Vec<Transfer>, pace: Pace) -
 /// Gives the slots to the shard `to`, from wherever they are. Returns the bytes that were copied.
 fn transfer(
     cluster: &RemoteCluster,
+    polls: &SharedPoll<ClusterStatus>,
     slots: &RangeInclusive<u16>,
     to: ShardId,
     pace: Pace,
@@ -95,7 +100,7 @@ fn transfer(
     let whole = MoveOrder { first: *slots.start(), last: *slots.end(), to, bytes_per_s: pace.rate };
     let (mut advanced_at, mut last_seen, mut bytes) = (Instant::now(), None, 0);
     loop {
-        let status = cluster.status(ClusterStatus::TIMEOUT)?;
+        let status = polls.fresh(|| cluster.status(ClusterStatus::TIMEOUT))?;
         let target = status.shards.get(to.into()).filter(|shard| !shard.is_leaving);
         let target = target
             .with_context(|| format!("shard {to} is leaving or has been removed, and takes no slots"))?;
