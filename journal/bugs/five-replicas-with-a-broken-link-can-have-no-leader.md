@@ -1,6 +1,6 @@
 # Five replicas can have no leader if a link is broken, and two are down or slow
 
-Status: fixed, but for [a replica that lags](five-replicas-cannot-elect-the-one-that-lags.md).
+Status: fixed. [A replica that lags](five-replicas-cannot-elect-the-one-that-lags.md) needed another fix.
 
 ## How it showed
 

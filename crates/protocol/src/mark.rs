@@ -77,6 +77,8 @@ marks! {
     DiskWasRolledBack,
     /// A replica started with a disk that it had left, and a peer showed that it had since filled another.
     OtherDiskFilled,
+    /// A follower without a leader asked a peer for its more recent log.
+    LogBorrowed,
     /// A replica dropped blocks that a deposed leader had sent.
     LogTruncated,
     /// A leader ran a stale script again.

@@ -65,6 +65,10 @@ enum_with_all! {
         OneWayCut,
         /// The leader does not get through to one follower.
         CutFollower,
+        /// The node loses its link with the leader, and a little later gets a `Hub`.
+        LaggingHub,
+        /// For long, only those links in its shard work that end at the node.
+        Hub,
         /// The nodes are split in two at random.
         Partition,
         /// Most nodes outside the shard stop hearing it.

@@ -16,7 +16,7 @@ pub enum GroupMessage {
         after: [Position; 2],
         /// The sender takes no log that lacks one of these, for they are committed.
         required: Vec<Position>,
-        /// Set by a recovering replica, which may ask any peer and is answered with `Blocks`.
+        /// Set by a replica that recovers or has no leader, which may ask any peer and is answered with `Blocks`.
         nonce: Option<u64>,
     },
     /// From a learner to its predecessor, which answers as it would a recovering replica's `Fetch`.
@@ -26,7 +26,7 @@ pub enum GroupMessage {
         /// The learner has been promoted, so the predecessor should transfer leadership and drain its clients.
         drain: bool,
     },
-    /// The answer to a recovering replica's `Fetch`.
+    /// The answer to a `Fetch` with a nonce.
     Blocks {
         /// The nonce of the `Fetch`.
         nonce: u64,

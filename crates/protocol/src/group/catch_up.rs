@@ -11,7 +11,11 @@ use crate::{Block, Effect, GroupMessage, History, Index, Mark, NodeId, Position}
 impl Group {
     /// Asks for the blocks after this log's end, or else after `shared`.
     pub(super) fn fetch(&self, from: NodeId, shared: Position, cx: &mut Context) {
-        let nonce = if let Phase::Recovering(recovery) = &self.phase { Some(recovery.nonce) } else { None };
+        let nonce = match &self.phase {
+            Phase::Recovering(recovery) => Some(recovery.nonce),
+            Phase::Follower(follower) => follower.borrowing.map(|borrowing| borrowing.nonce),
+            Phase::Candidate(_) | Phase::Leader(_) => None,
+        };
         cx.send(
             from,
             GroupMessage::Fetch { after: [self.log.tail(), shared], required: self.required(), nonce },

@@ -80,6 +80,7 @@ impl Group {
     }
 
     pub(super) fn on_pre_vote(&mut self, from: NodeId, tail: Position, cx: &mut Context) {
+        self.borrow_if_stuck(from, tail, cx);
         let supports = match &mut self.phase {
             Phase::Follower(follower) => {
                 let has_stepped_down = self.hard.promised.owner == Some(from.replica);
@@ -185,7 +186,7 @@ impl Group {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(ballot, cx);
-        self.promise(from, call);
+        self.promise(from, call, cx);
         self.report_slow_save(from, cx);
         let Phase::Follower(follower) = &mut self.phase else {
             unreachable!("two candidates share a ballot")
@@ -199,10 +200,15 @@ impl Group {
     }
 
     /// Tells `to` of the promised ballot, once that is saved.
-    pub(super) fn promise(&mut self, to: NodeId, call: u64) {
+    pub(super) fn promise(&mut self, to: NodeId, call: u64, cx: &mut Context) {
         let (ballot, clock) = (self.hard.promised, self.hard.clock);
         let promise = Promise { ballot, clock, tail: self.log.tail(), call, boot_id: self.boot_id };
-        self.saving.send_after(to, GroupMessage::Promise(promise));
+        // Among five, each is asked twice. On slow disks a probe would hold up the second answer until the candidate has given up.
+        if self.saving.is_only_probing(self.hard, &self.log) {
+            cx.send(to, GroupMessage::Promise(promise));
+        } else {
+            self.saving.send_after(to, GroupMessage::Promise(promise));
+        }
     }
 
     pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {

@@ -1,5 +1,6 @@
 //! The follower's side of replication: take the leader's blocks and clock, save them, and ack.
 
+use super::borrowing::Borrowing;
 use super::detector::LeaderWatch;
 use super::lead::add_listeners;
 use super::leadership::Speed;
@@ -37,6 +38,8 @@ pub(super) struct Follower {
     pub pre_votes: Option<u8>,
     /// When its first unsuccessful pre-vote began.
     pub leaderless_since_us: Option<u64>,
+    /// Its fetch from a peer since then.
+    pub borrowing: Option<Borrowing>,
     /// The failure detector's state, since the leader's last message.
     pub watch: Option<LeaderWatch>,
 }
@@ -58,6 +61,7 @@ impl Follower {
             sticky_until_us: 0,
             pre_votes: None,
             leaderless_since_us: None,
+            borrowing: None,
             watch: None,
         }
     }
@@ -98,7 +102,12 @@ impl Follower {
         // Stickiness ends a little earlier, so that the first follower to hold a pre-vote is not turned down by the
         // others.
         self.sticky_until_us = self.pre_vote_us - wait_us / 8;
-        (self.pre_votes, self.leaderless_since_us) = (None, None);
+        (self.pre_votes, self.leaderless_since_us, self.borrowing) = (None, None, None);
+    }
+
+    /// The blocks after `index` may no longer be its leader's.
+    pub fn forget_match_after(&mut self, index: Index) {
+        self.matched = self.matched.min(index);
     }
 
     fn is_fetch_due(&mut self, cx: &Context) -> bool {

@@ -10,7 +10,7 @@
 //!   safe as early as the leader does.
 //! - A replica does not trust its disk after a start. It **recovers** from its peers first.
 //!
-//! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
+//! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`]. Without a leader, [`borrowing`] lets a replica catch up.
 //! An [`idle`] shard sends fewer heartbeats.
 //! The [`detector`] says when a leader has failed, and its [`condition`] when a replica's own disk has. [`slow_disks`] cost no leader.
 //! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
@@ -18,6 +18,7 @@
 //! and [`sealing`] spares most restarts that.
 //! [`leadership`] is the policy by which a leader gives way, [`succession`] makes that quick, and [`retention`] says how much log is kept.
 
+mod borrowing;
 mod catch_up;
 mod condition;
 mod confirmation;
@@ -209,6 +210,9 @@ impl Group {
             }
             GroupMessage::Lacks { nonce, lacked, committed } => {
                 self.on_lacks((from, nonce), lacked, committed, cx)
+            }
+            GroupMessage::Blocks { nonce, after, blocks, tail, .. } if self.incarnation.is_some() => {
+                self.on_borrowed((from, nonce), after, blocks, tail, cx)
             }
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);

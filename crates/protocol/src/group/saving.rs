@@ -22,6 +22,8 @@ pub(super) struct Saving {
     /// The next save must replace the whole log on the disk.
     reset: bool,
     busy_since_us: Option<u64>,
+    /// The last save that has begun changes nothing.
+    is_probe: bool,
     /// When the last save ended.
     idle_since_us: u64,
     /// How long that save took, if it was longer than [`UNFIT`].
@@ -39,6 +41,7 @@ impl Saving {
             handed,
             reset: false,
             busy_since_us: None,
+            is_probe: false,
             idle_since_us: 0,
             slow_save_us: None,
             deferred: Vec::new(),
@@ -84,6 +87,11 @@ impl Saving {
     /// Whether a crash would now take nothing of this state.
     pub fn has_saved(&self, hard: HardState, log: &Log) -> bool {
         self.busy_since_us.is_none() && !self.is_behind(hard, log)
+    }
+
+    /// Whether that is so, although the disk is busy.
+    pub fn is_only_probing(&self, hard: HardState, log: &Log) -> bool {
+        self.busy_since_us.is_some() && self.is_probe && !self.is_behind(hard, log)
     }
 
     /// How long a save takes, if the disk is slow. It counts as slow until a save shows otherwise, for between two probes its
@@ -141,7 +149,7 @@ impl Group {
             let save = Save::new(hard, self.log.base(), after, blocks, saving.reset);
             cx.emit(Effect::Save(save.holding_back(messages)));
             (saving.hard, saving.handed, saving.reset) = (hard, self.log.tail().index, false);
-            saving.busy_since_us = Some(cx.now_us);
+            (saving.busy_since_us, saving.is_probe) = (Some(cx.now_us), !changed);
         }
     }
 

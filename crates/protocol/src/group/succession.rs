@@ -63,7 +63,7 @@ impl Group {
         // On a slow disk, the promise would come too late, and keep this replica from campaigning meanwhile.
         if cx.settings.majority() == 2 && self.saving.slow_wait_us(cx).is_none() {
             self.hard.promised = heirs;
-            self.promise(heir, 0);
+            self.promise(heir, 0, cx);
         }
     }
 

@@ -5,6 +5,7 @@ mod absences;
 mod backlogs;
 mod batches;
 mod blocking;
+mod borrowing;
 mod cached_rows;
 mod changes;
 mod channels;

@@ -365,20 +365,30 @@ fn five_replicas_find_the_leader_that_needs_no_slow_disk() -> TestResult {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/five-replicas-cannot-elect-the-one-that-lags.md`.
 #[test]
-#[should_panic(expected = "too few commits")]
-fn five_replicas_serve_although_the_only_one_that_reaches_a_majority_lags() {
-    let commits = || {
-        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
-        cluster.world.cut(node("s0a")?, node("s0b")?, FOR_EVER_US);
-        cluster.world.cut(node("s0c")?, node("s0d")?, FOR_EVER_US);
-        cluster.ask("s0a", "set x0 a")?;
-        cluster.run(20 * DELAY_US)?;
-        ["s0a", "s0e"].iter().try_for_each(|name| node(name).map(|node| cluster.world.crash(node, 0)))?;
-        commits_in_a_minute(&mut cluster, "s0b", "set x0 a")
-    };
-    assert!(commits().unwrap() >= 7, "too few commits");
+fn five_replicas_serve_although_the_only_one_that_reaches_a_majority_lags() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+    cluster.world.cut(node("s0a")?, node("s0b")?, FOR_EVER_US);
+    cluster.world.cut(node("s0c")?, node("s0d")?, FOR_EVER_US);
+    cluster.ask("s0a", "set x0 a")?;
+    cluster.run(20 * DELAY_US)?;
+    ["s0a", "s0e"].iter().try_for_each(|name| node(name).map(|node| cluster.world.crash(node, 0)))?;
+    let commits = commits_in_a_minute(&mut cluster, "s0b", "set x0 a")?;
+    ensure(commits >= 7, commits)
+}
+
+#[test]
+fn five_replicas_elect_with_two_dead_and_very_slow_disks() -> TestResult {
+    for (slow, save_ms) in [(&["s0c", "s0d"][..], 4_500), (&["s0b", "s0c", "s0d"], 4_900)] {
+        for apart_ms in [0, 370, 1_450] {
+            let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+            slow_down(&mut cluster, slow, save_ms, apart_ms)?;
+            ["s0a", "s0e"].iter().try_for_each(|name| node(name).map(|node| cluster.world.crash(node, 0)))?;
+            let commits = commits_in_a_minute(&mut cluster, "s0b", "set x0 a")?;
+            ensure(commits > 0, (slow, apart_ms))?;
+        }
+    }
+    Ok(())
 }
 
 /// Three clients each send `steps` when they have their last answer. Returns how often they committed between 20 s and 60 s.
