@@ -143,7 +143,7 @@ A model review found it as strict as before: the mount point goes only after the
 
 ## A storage seed that meets an open bug
 
-Changes to the protocol reshuffled the storage seeds, and seed 1441 ended in [a known wait](bugs/unfinished-fill-outdates-a-sound-disk.md), whose fix lost writes twice. For a few commits CI expected that seed to fail. An unrelated change then reshuffled the seeds again, so that it passes, and the exception was removed. The bug is not fixed.
+Changes to the protocol reshuffled the storage seeds, and seed 1441 ended in [a known wait](bugs/unfinished-fill-outdates-a-sound-disk.md), whose fix lost writes twice. For a few commits CI expected that seed to fail. An unrelated change then reshuffled the seeds again, so that it passes, and the exception was removed. The bug was fixed later.
 
 A model review traced the seed at 32ac09ae. `s1c` starts without its volume, and only `s1b` saves the fence of a fill that never ends. `s1c` gets its volume back, recovers while `s1b` is down, and later leads. `s1a` copies the record from `s1b`.
 With `s1b` dead, `s1c` restarts and gives up a disk that has every commit. That is the known bug. The wait ended that run before its last requests were checked for strict serializability. They now are, and those of that run pass.

@@ -32,5 +32,5 @@ None was built. Remembering every fence would not do: the next fence erases the 
 ## Review
 
 Two cases were staged, and neither loses a write: a fill whose fence only one peer has saved, and `unsafe-recover` from a volume that was given up. Both are now tests in `outdated_disks.rs`.
-In the first, a volume that has gone on without that peer is given up at its next start, though it lacks nothing. That is [an open bug](unfinished-fill-outdates-a-sound-disk.md). A given-up volume discards its store
+In the first, a volume that has gone on without that peer was given up at its next start, though it lacked nothing. That was [another bug](unfinished-fill-outdates-a-sound-disk.md). A given-up volume discards its store
 only for a checkpoint that a majority has committed without it, so one peer is enough for that. The sequence that showed the bug held again.

@@ -1,10 +1,10 @@
 //! What a replica asks its disk to keep.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use skein_data::Space;
 
-use crate::{Ballot, Epochs, History, Index, MAX_REPLICAS, Origin, Position};
+use crate::{Ballot, Epoch, Epochs, History, Index, MAX_REPLICAS, Origin, Position};
 
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,13 +23,54 @@ pub struct HardState {
     /// The origin before an unsafe recovery. It is cleared when the log next changes.
     pub former_origin: Option<Origin>,
     /// For each replica, the round of the last fence with which it is known to have begun to fill a disk. The replica's own
-    /// entry is the one with which it filled this disk, or began to, so a higher one at a peer shows that it has since run on another.
+    /// entry is the one with which it filled this disk, or began to, so a higher one at a peer [can show](Self::outdates) that it has since run on another.
     pub filled: [u32; MAX_REPLICAS],
     /// How far each peer is known to have saved the committed log. The replica's own entry is the furthest that its log
     /// has ever reached. This only serves to notice a rollback, and is written whenever something else is.
     pub acked: [Index; MAX_REPLICAS],
     /// How much of this log is known to be committed. It too is written whenever something else is.
     pub commit: Index,
+    /// The first release did not have this, so it is encoded apart from the rest.
+    #[serde(skip)]
+    pub lineage: Lineage,
+}
+
+/// Which processes have run on which disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    /// No fill in [`HardState::filled`] was begun by a later process of its replica than this.
+    pub fillers: [Epoch; MAX_REPLICAS],
+    /// The last process that has recovered on this disk. It is written whenever something else is.
+    pub recovered: Epoch,
+}
+
+impl HardState {
+    /// Records that the process `filler` of `replica` has begun to fill a disk, under a fence of this round.
+    pub fn note_fill(&mut self, replica: u8, round: u32, filler: Epoch) {
+        let at = usize::from(replica);
+        self.filled[at] = self.filled[at].max(round);
+        self.lineage.fillers[at] = self.lineage.fillers[at].max(filler);
+    }
+
+    /// Whether this knows of a fill that may have given `replica` commits which its `disk` lacks. A process that has recovered on
+    /// that disk has shut out all earlier ones, so their fills were cut short.
+    pub fn outdates(&self, replica: u8, disk: &Self) -> bool {
+        let at = usize::from(replica);
+        self.filled[at] > disk.filled[at] && self.lineage.fillers[at] >= disk.lineage.recovered
+    }
+
+    /// What may be assumed if none was saved. It excuses a disk from no fill.
+    pub fn assumed_lineage(&self) -> Lineage {
+        Lineage { fillers: self.epochs.0, ..Lineage::default() }
+    }
+
+    pub(crate) fn serialize_whole<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self, self.lineage).serialize(serializer)
+    }
+
+    pub(crate) fn deserialize_whole<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <(Self, Lineage)>::deserialize(deserializer).map(|(hard, lineage)| Self { lineage, ..hard })
+    }
 }
 
 /// The unit of replication: the entries that a leader appended between two messages to its followers.

@@ -48,7 +48,7 @@ pub struct Epoch {
 
 /// The highest known epoch of each replica of a shard. An epoch orders the processes that have been that replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Epochs([Epoch; MAX_REPLICAS]);
+pub struct Epochs(pub(crate) [Epoch; MAX_REPLICAS]);
 
 impl Epochs {
     /// The epoch of `node`.

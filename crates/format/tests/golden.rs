@@ -10,6 +10,7 @@ fn every_type_is_encoded_as_its_golden_file_says() {
         .with_synonyms_in("StepKey")
         .with_bytes_in("Packed", postcard::to_stdvec(&Part::default()).unwrap())
         .stored::<HardState>()
+        .stored::<skein_format::Lineage>()
         .stored::<Block>()
         .stored::<Checkpoint>()
         .stored::<Record>()
@@ -44,4 +45,20 @@ fn a_steps_key_is_written_as_a_name_or_in_full_or_not_at_all() {
     ];
     assert_eq!(postcard::to_stdvec(&*part).unwrap(), golden.concat());
     assert_eq!(part.packed().unpack(), *part);
+}
+
+#[test]
+fn an_answer_in_a_recovery_carries_the_lineage() {
+    let mut hard = HardState::default();
+    hard.note_fill(1, 7, skein_format::Epoch { generation: 1, number: 2, tiebreak: 3 });
+    let state = skein_format::PeerState {
+        hard,
+        tail: Default::default(),
+        committed: Default::default(),
+        is_contradicted: false,
+        boot_id: 1,
+        trust: skein_format::Trust::Recovered,
+        displaced_epoch: None,
+    };
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()), Ok(state));
 }

@@ -171,8 +171,8 @@ pub struct Recover {
     pub nonce: u64,
     /// `None` in the first round, which asks for no promise.
     pub fence: Option<Ballot>,
-    /// The sender's disk is not complete, so it is about to [fill](HardState::filled) it.
-    pub fills: bool,
+    /// The sender's disk is not complete, so it is about to [fill](HardState::filled) it. This is its epoch.
+    pub filler: Option<Epoch>,
     /// The sender's log as far as it knows it to be committed.
     pub committed: History,
 }
@@ -181,6 +181,10 @@ pub struct Recover {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PeerState {
     /// Its hard state. The epochs are those that it had saved when it was asked, or none if its disk could pass for another.
+    #[serde(
+        serialize_with = "HardState::serialize_whole",
+        deserialize_with = "HardState::deserialize_whole"
+    )]
     pub hard: HardState,
     /// The end of its log.
     pub tail: Position,

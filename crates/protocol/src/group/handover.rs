@@ -228,7 +228,7 @@ impl Group {
                 self.on_fetch(cx.me, after, &required, nonce, cx)
             }
             GroupMessage::Recover(question) if is_retired => {
-                self.on_recover(cx.me, Recover { fills: false, ..question }, cx)
+                self.on_recover(cx.me, Recover { filler: None, ..question }, cx)
             }
             _ => return,
         }

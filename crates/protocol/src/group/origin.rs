@@ -55,7 +55,7 @@ impl Group {
 
     fn join(&mut self, origin: Origin, cx: &mut Context) {
         self.set_origin(origin, cx);
-        (self.hard.acked, self.hard.filled) = Default::default();
+        (self.hard.acked, self.hard.filled, self.hard.lineage) = Default::default();
         self.make_loss_final();
         self.give_up_seal(cx);
         if let Phase::Recovering(recovery) = &mut self.phase {

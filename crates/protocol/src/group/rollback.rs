@@ -6,7 +6,8 @@
 //!
 //! A disk also lacks commits if its replica has run on another meanwhile, as when a volume was mounted late. Nobody has restored
 //! anything then, so no operator could know. Peers therefore save in [`HardState::filled`] the fence with which a replica fills an
-//! empty disk, and every earlier disk of that replica counts as lost. Safety does rest on this.
+//! empty disk, and every earlier disk of that replica counts as lost. Safety does rest on this. A fill that was cut short may be on record at a few
+//! peers only. It [outdates](HardState::outdates) no disk on which a process with a higher [epoch](super::epochs) has recovered.
 //!
 //! A peer that has not recovered may be on a folder from [another history](super::divergence), and a replica that lags behind the
 //! fork cannot tell. So it believes such a **witness** at once. But if another answer contradicts the witness's committed log, the
@@ -72,7 +73,7 @@ impl Group {
         let me = usize::from(cx.me.replica);
         // A promoted learner's log is always a little behind what its replica has acked.
         let is_behind = self.handover.predecessor(cx).is_none() && self.check_own_disk(&peer.hard, cx);
-        let is_earlier = self.hard.filled[me] < peer.hard.filled[me];
+        let is_earlier = peer.hard.outdates(cx.me.replica, &self.hard);
         // Another process has filled a disk since the unsafe recovery began. Its epoch may have been lower than this one's.
         let may_be_a_twins = is_earlier || !self.hard.complete;
         self.unsafe_recovery.take_if(|it| may_be_a_twins && it.fence_round < peer.hard.filled[me]);

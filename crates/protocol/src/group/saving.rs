@@ -6,6 +6,8 @@
 //! A replica with nothing to save **probes** its disk now and then, by saving the same state again. If the disk hangs, its
 //! acks then stop as they would under writes, and it reports the stall.
 
+use skein_format::Lineage;
+
 use super::timers::{DISK_PROBE, SLOW_SAVE, UNFIT};
 use super::{Group, Log, Phase};
 use crate::context::Context;
@@ -79,8 +81,9 @@ impl Saving {
     fn is_behind(&self, hard: HardState, log: &Log) -> bool {
         // An epoch needs no save of its own. It has to be durable only once the fence that follows it is.
         let HardState { epochs, acked, commit, .. } = self.hard;
+        let lineage = Lineage { recovered: self.hard.lineage.recovered, ..hard.lineage };
         self.reset
-            || self.hard != HardState { epochs, acked, commit, ..hard }
+            || self.hard != HardState { epochs, acked, commit, lineage, ..hard }
             || self.handed < log.tail().index
     }
 

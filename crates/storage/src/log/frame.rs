@@ -4,7 +4,7 @@
 //! magic | six header fields | body length | body checksum | header checksum | body | zeros to a whole page
 //! ```
 //!
-//! The body ends in the frame's [`Stamp`], unless an earlier release wrote it, and is [compressed](crate::compression).
+//! The body ends in the frame's [`Stamp`] and the hard state's lineage, unless an earlier release wrote it, and is [compressed](crate::compression).
 //! All before it are little-endian `u64`s. The checksums are seeded with a random salt of the log's
 //! own, so that no client can store a value that recovery would take for a frame. On disk it is cut into [`sector`]s.
 
@@ -49,8 +49,14 @@ impl Body {
     /// Reads the body of an intact [`Frame`].
     pub fn decode(packed: &[u8]) -> Option<(Self, Stamp)> {
         let mut buffer = Buffer::new();
-        let (body, rest) = postcard::take_from_bytes(compression::unpack(packed, &mut buffer)?).ok()?;
-        Some((body, rest.try_into().map_or(NO_STAMP, Stamp::from_le_bytes)))
+        let (mut body, rest): (Self, _) =
+            postcard::take_from_bytes(compression::unpack(packed, &mut buffer)?).ok()?;
+        let (stamp, rest) = rest
+            .split_first_chunk()
+            .map_or((NO_STAMP, rest), |(stamp, rest)| (Stamp::from_le_bytes(*stamp), rest));
+        body.hard.lineage =
+            if rest.is_empty() { body.hard.assumed_lineage() } else { postcard::from_bytes(rest).ok()? };
+        Some((body, stamp))
     }
 }
 
@@ -85,8 +91,9 @@ pub(super) fn encode<'a>(
     body: &Body<impl Serialize>,
     stamp: Stamp,
 ) -> &'a [u8] {
-    let packed =
-        room.packer.pack(&postcard::to_stdvec(&(body, stamp.to_le_bytes())).expect("a body can be encoded"));
+    let packed = room.packer.pack(
+        &postcard::to_stdvec(&(body, stamp.to_le_bytes(), body.hard.lineage)).expect("a body can be encoded"),
+    );
     let (body_bytes, body_checksum) = (packed.len(), xxh3_64_with_seed(&packed, salt));
     let pages = room.pages.get(sector::room_for(HEADER_BYTES + body_bytes));
     pages[HEADER_BYTES..][..body_bytes].copy_from_slice(&packed);

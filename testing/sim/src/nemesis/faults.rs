@@ -65,19 +65,7 @@ impl Nemesis {
                 world.pause(leader, for_us);
                 self.disconnect_followers(leader, 70, world);
             }
-            Fault::LaggingHub | Fault::Hub => {
-                let long_us = 3 * world.settings.timing.quorum_us + 2 * for_us;
-                self.over_us = self.over_us.max(world.now_us() + long_us);
-                let is_cut =
-                    |&it: &NodeId| if fault == Fault::Hub { it != node } else { it == node || it == leader };
-                let ends = Vec::from_iter(world.replicas_of(node.shard).filter(is_cut));
-                for &from in &ends {
-                    ends.iter().filter(|&&to| to != from).for_each(|&to| world.cut(from, to, long_us));
-                }
-                if fault == Fault::LaggingHub {
-                    self.plan(world, for_us, Action::Inject(Fault::Hub, node));
-                }
-            }
+            Fault::LaggingHub | Fault::Hub => self.make_hub(fault, node, leader, for_us, world),
             Fault::IsolateLeader => self.isolate_leader(leader, for_us, world),
             Fault::CutFromShards => {
                 self.cut_from_shards(leader, for_us + 4 * world.settings.timing.election_us, world)
@@ -91,6 +79,19 @@ impl Nemesis {
             }
             Fault::ShiftSlowLinks => world.conditions.slow_links_seed = self.rng.any(),
             _ => self.inject_device_fault(fault, node, leader, for_us, world),
+        }
+    }
+
+    fn make_hub(&mut self, fault: Fault, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+        let long_us = 3 * world.settings.timing.quorum_us + 2 * for_us;
+        self.over_us = self.over_us.max(world.now_us() + long_us);
+        let is_cut = |&it: &NodeId| if fault == Fault::Hub { it != node } else { it == node || it == leader };
+        let ends = Vec::from_iter(world.replicas_of(node.shard).filter(is_cut));
+        for &from in &ends {
+            ends.iter().filter(|&&to| to != from).for_each(|&to| world.cut(from, to, long_us));
+        }
+        if fault == Fault::LaggingHub {
+            self.plan(world, for_us, Action::Inject(Fault::Hub, node));
         }
     }
 

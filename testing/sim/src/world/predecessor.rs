@@ -100,7 +100,7 @@ impl World {
 
     /// Notes whether a twin on the spare machine is about to outdate its replica's other disk.
     pub(super) fn watch_twin(&mut self, sender: NodeId, message: &Message) {
-        if let Message::Group(_, GroupMessage::Recover(Recover { fills: true, .. })) = message {
+        if let Message::Group(_, GroupMessage::Recover(Recover { filler: Some(_), .. })) = message {
             let replica = self.replica_on(sender);
             if replica != sender && self.machine(replica).generation == self.machine(sender).generation {
                 self.machine_mut(replica).has_filling_duplicate = true;

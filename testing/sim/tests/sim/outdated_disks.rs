@@ -4,6 +4,7 @@ use skein_protocol::Waiting;
 use skein_sim::Disk;
 
 use crate::cluster::{DELAY_US, TestResult, ensure, node};
+use crate::seals::on_both_disks;
 use crate::shard::Shard;
 
 impl Shard {
@@ -67,7 +68,7 @@ fn a_rebuilt_replica_inherits_what_its_peers_know_of_that() -> TestResult {
     mount_late(0, true)
 }
 
-/// Only `a` has saved the fence, so the volume may go on with `c`. At its next start `a` has it given up, and it keeps its log.
+/// Only `a` has saved the fence, so the volume may go on with `c`. It still counts when it next starts beside `a`.
 #[test]
 fn a_fill_that_only_one_peer_has_heard_of_loses_nothing() -> TestResult {
     let mut shard = Shard::tolerating(3, 0)?;
@@ -83,14 +84,15 @@ fn a_fill_that_only_one_peer_has_heard_of_loses_nothing() -> TestResult {
     shard.connect(&["ab"])?;
     shard.restart("s0b", false)?;
     shard.run(2_000)?;
-    ensure(!shard.status("s0b")?.complete, "a volume that still counts")?;
-    shard.read_nothing_stale("s0a")?;
+    ensure(shard.status("s0b")?.complete, "a volume that is given up")?;
+    shard.read_the_write("s0a")?;
     shard.find_the_write()?;
     shard.read_the_write("s0b")
 }
 
 /// `b` starts empty, and only `a` saves that. Then the volume goes on with `c`.
-fn go_on_after_a_fill() -> TestResult {
+#[test]
+fn a_disk_that_has_recovered_since_a_fill_was_cut_short_still_counts() -> TestResult {
     let mut shard = Shard::tolerating(3, 0)?;
     let volume = shard.back_up("s0b")?;
     shard.connect(&["ab", "bc"])?;
@@ -112,11 +114,56 @@ fn go_on_after_a_fill() -> TestResult {
     shard.read_the_write("s0c")
 }
 
-/// An open bug: `journal/bugs/unfinished-fill-outdates-a-sound-disk.md`.
+/// `a` is away from the fill until the volume's process has long ended, so the two never meet.
 #[test]
-#[should_panic(expected = "found Some(Operator(")]
-fn a_disk_that_has_recovered_since_a_fill_was_cut_short_still_counts() {
-    go_on_after_a_fill().unwrap()
+fn so_it_does_if_the_only_witness_of_the_fill_returns_later() -> TestResult {
+    on_both_disks(|mut shard| {
+        let volume = shard.back_up("s0b")?;
+        shard.connect(&["ab", "bc"])?;
+        shard.restart_from("s0b", Disk::default())?;
+        shard.0.run_until("s0b", "from s0c: promised")?;
+        shard.connect(&["ab"])?;
+        shard.run(100)?;
+        shard.kill("s0a")?;
+        shard.connect(&["abc"])?;
+        shard.mount("s0b", volume)?;
+        shard.confirm_without(&["s0a"], "s0b")?;
+        shard.write("s0b")?;
+
+        shard.restart("s0b", false)?;
+        shard.restart_from("s0c", Disk::default())?;
+        shard.restart("s0a", false)?;
+        shard.confirm_without(&["s0c"], "s0b")?;
+        shard.read_the_write("s0c")
+    })
+}
+
+/// `a` keeps the record of a fill that was cut short, whose fence is far ahead. The next fill begins with a clock that is far behind.
+#[test]
+fn a_disk_that_was_excused_from_one_fill_is_outdated_by_the_next() -> TestResult {
+    let (mut shard, b) = (Shard::tolerating(3, 0)?, node("s0b")?);
+    let volume = shard.back_up("s0b")?;
+    shard.0.world.set_clock(b, 3_600_000_000);
+    shard.connect(&["ab", "bc"])?;
+    shard.begin_to_fill_b()?;
+    shard.connect(&["ab"])?;
+    shard.run(100)?;
+    shard.connect(&["bc"])?;
+    shard.mount("s0b", volume)?;
+    shard.run(4_000)?;
+    shard.connect(&["abc"])?;
+    shard.restart("s0b", false)?;
+    shard.run(2_000)?;
+
+    shard.0.world.set_clock(b, 0);
+    let volume = shard.unmount("s0b")?;
+    shard.write_among("ab")?;
+    shard.connect(&["bc"])?;
+    shard.mount("s0b", volume)?;
+    shard.confirm()?;
+    ensure(!shard.status("s0b")?.complete, "a volume that still counts")?;
+    shard.read_nothing_stale("s0c")?;
+    shard.find_the_write()
 }
 
 #[test]

@@ -11,7 +11,7 @@ const B: NodeId = NodeId { shard: 0, replica: 1 };
 const C: NodeId = NodeId { shard: 0, replica: 2 };
 
 /// Plays on the model of a disk, and on the real log and store.
-fn on_both_disks(play: impl Fn(Shard) -> TestResult) -> TestResult {
+pub fn on_both_disks(play: impl Fn(Shard) -> TestResult) -> TestResult {
     play(Shard::new(3)?)?;
     let mut shard = Shard::new(3)?;
     shard.0 = TestCluster::with_storage(Settings { replicas: 3, ..settings(1) }, 0)?;

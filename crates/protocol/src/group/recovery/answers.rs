@@ -82,15 +82,20 @@ impl Answers {
             .collect()
     }
 
-    /// For each replica, the last fill that this disk or any answer knows of.
-    pub fn filled(&self, own: &HardState) -> [u32; MAX_REPLICAS] {
-        let known = |at: usize| self.same_origin(own).map(move |(_, peer)| peer.hard.filled[at]);
-        std::array::from_fn(|at| known(at).fold(own.filled[at], u32::max))
+    /// `own`, with every fill of another replica's that an answer knows of.
+    pub fn with_peers_fills(&self, mut own: HardState, cx: &Context) -> HardState {
+        for (_, PeerState { hard, .. }) in self.same_origin(&{ own }) {
+            for peer in cx.peers() {
+                let at = usize::from(peer.replica);
+                own.note_fill(peer.replica, hard.filled[at], hard.lineage.fillers[at]);
+            }
+        }
+        own
     }
 
     /// Whether some peer has begun to fill a disk, and has not answered from that with this process's epoch saved.
     pub fn miss_a_filled_disk(&self, own: &HardState, cx: &Context) -> bool {
-        let filled = self.filled(own);
+        let filled = self.with_peers_fills(*own, cx).filled;
         cx.peers().map(|peer| usize::from(peer.replica)).any(|at| {
             let answer = self.latest[at].filter(|peer| peer.hard.origin == own.origin);
             let answer = answer.filter(|peer| peer.hard.epochs.of(cx.me) == own.epochs.of(cx.me));
@@ -113,7 +118,7 @@ impl Answers {
         let reached = peer.hard.acked[replica].max(peer.tail.index);
         if peer.trust == Trust::Recovered {
             disk(&peer.hard, peer.trust)
-        } else if witnesses().any(|witness| witness.filled[replica] > peer.hard.filled[replica]) {
+        } else if witnesses().any(|witness| witness.outdates(replica as u8, &peer.hard)) {
             Disk::Lost
         } else if witnesses().any(|witness| witness.acked[replica] > reached) {
             disk(&peer.hard, Trust::RolledBack)

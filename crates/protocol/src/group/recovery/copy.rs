@@ -104,9 +104,9 @@ impl Group {
             self.hard.promised = self.hard.promised.max(hard.promised);
             self.hard.clock = self.hard.clock.max(hard.clock);
         }
-        self.hard.filled = recovery.answers.filled(&own);
+        self.hard = recovery.answers.with_peers_fills(self.hard, cx);
         if !own.complete {
-            self.hard.filled[usize::from(cx.me.replica)] = fence.round;
+            self.hard.note_fill(cx.me.replica, fence.round, own.epochs.of(cx.me));
         }
         self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
         self.hard.complete = true;
@@ -124,6 +124,10 @@ impl Group {
         if self.unsafe_recovery.is_none() && !census.is_sufficient_unconfirmed(cx.settings.rollback_tolerance)
         {
             cx.mark(Mark::RecoveredOnConfirmation);
+        }
+        // An unsafe recovery may not have shut out earlier processes.
+        if self.unsafe_recovery.is_none() && census.is_sufficient(cx.settings.rollback_tolerance) {
+            self.hard.lineage.recovered = self.hard.epochs.of(cx.me);
         }
         self.incarnation = Some(incarnation);
         let mut follower = Follower::new(cx);

@@ -268,7 +268,8 @@ impl Group {
 
     /// Asks all peers again and again, because one that has answered may since have recovered or been confirmed.
     fn ask_peers(&mut self, cx: &mut Context) {
-        let (predecessor, fills) = (self.handover.predecessor(cx), !self.hard.complete);
+        let predecessor = self.handover.predecessor(cx);
+        let filler = (!self.hard.complete).then(|| self.hard.epochs.of(cx.me));
         let committed = self.committed_history();
         let recovery = self.recovery();
         recovery.check_timeout(cx);
@@ -276,7 +277,7 @@ impl Group {
             let question = GroupMessage::Recover(Recover {
                 nonce: recovery.nonce,
                 fence: recovery.fence(),
-                fills,
+                filler,
                 committed,
             });
             cx.peers().chain(predecessor).for_each(|peer| cx.send(peer, question.clone()));
@@ -295,14 +296,14 @@ impl Group {
         let floor = (cx.wall_us / 1_000_000).min(HIGHEST_FLOOR.into()) as u32;
         let fence = Ballot { round: floor.max(highest.round + 1), ..Ballot::default() };
         let origin = recovery.answers.origin(&own);
-        let filled = recovery.answers.filled(&own);
+        let informed = recovery.answers.with_peers_fills(own, cx);
         recovery.begin_round(Stage::Fence(fence), cx);
-        self.hard.promised = fence;
         // From now on it counts in a peer's unsafe recovery, so it must know the fills that its former disk did, and its own.
         if !own.complete {
-            self.hard.filled = filled;
-            self.hard.filled[usize::from(cx.me.replica)] = fence.round;
+            self.hard = informed;
+            self.hard.note_fill(cx.me.replica, fence.round, own.epochs.of(cx.me));
         }
+        self.hard.promised = fence;
         self.make_loss_final();
         // Until then a twin could still fill a disk unnoticed, under a lower fence than this.
         if have_all_joined {
@@ -322,11 +323,10 @@ impl Group {
     }
 
     pub(super) fn on_recover(&mut self, from: NodeId, question: Recover, cx: &mut Context) {
-        let Recover { nonce, fence, fills, .. } = question;
+        let Recover { nonce, fence, filler, .. } = question;
         self.observe(fence.unwrap_or_default(), cx);
-        if let Some(fence) = fence.filter(|_| fills) {
-            let filled = &mut self.hard.filled[usize::from(from.replica)];
-            *filled = fence.round.max(*filled);
+        if let Some((fence, filler)) = fence.zip(filler) {
+            self.hard.note_fill(from.replica, fence.round, filler);
         }
         // An epoch gets no save of its own, so the answer does not wait for that.
         let epochs = if self.may_share_its_fence(cx) { Epochs::default() } else { self.saved().epochs };
