@@ -52,6 +52,7 @@ A few words come up everywhere:
 - [Serving with a majority](rollback-tolerance.md)
 - [Counting every replica](counting-every-replica.md)
 - [Restarting on a seal in the machine's memory](seals.md)
+- [Planned reboots: a peer keeps the seal](planned-reboots.md)
 - [A machine that is reverted with its memory](reverted-machines.md)
 - [Starting a shard once](origins.md), whose first bootstrap was removed
 - [The config names each shard's founders](founders.md)

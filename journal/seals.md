@@ -14,7 +14,7 @@ All were tried in a small exhaustive model, in which a recovery is one step. Onl
 | **A seal in the machine's memory** | Chosen. No loss in 8,947,542 states, with wipes, clones, moved volumes, restores in place and crashes during a save. |
 | The same without rule 8 below | Loses a commit. A's volume moves, and recovers with C after a true confirmation. An exact copy then resumes on the first machine, with B. |
 | A mark of a clean shutdown, which peers save | Loses commits. Two peers can each redeem it, and a restored peer revives it. |
-| The same, kept unsaved by exactly one peer, which returns it once | No loss in 1,317,018 states. It would cover planned reboots, and is not built yet. |
+| The same, kept unsaved by exactly one peer, which returns it once | No loss in 1,317,018 states. It was built later, for [planned reboots](planned-reboots.md). |
 | A register of epochs in another shard | Loses a commit in four steps, unless it also records every election. Then every failover needs it. |
 | `rollback_tolerance = 0` by default | One restored disk can lose a commit. |
 
@@ -77,7 +77,7 @@ I also ran 37 tests of histories, quarantine and old disks with the seals left i
 
 ## What it does not cover
 
-- A reboot or a power cut beside a dead or empty peer still needs a confirmation. So does a restart after a store was [discarded](discarding.md).
+- A power cut, or a reboot that is not [planned](planned-reboots.md), beside a dead or empty peer still needs a confirmation. So does a restart after a store was [discarded](discarding.md).
 - `diskseq` is missing on file systems without a block device of their own, and a start may not see the folder of seals. So the promises count a disk that starts while its seal survives elsewhere as a copy. No test detaches a real volume.
 - The unit's `RuntimeDirectory` was not run under systemd.
 

@@ -145,7 +145,10 @@ impl Disk {
     /// Starts the work that `effect` asks of the disk, or gives it back if it asks for none.
     pub fn carry_out(&mut self, effect: Effect) -> Option<Effect> {
         match effect {
-            Effect::Save(save) => self.saves.send(save).expect("the log writer outlives the event loop"),
+            Effect::Save(save) => self.saves.send(*save).expect("the log writer outlives the event loop"),
+            Effect::KeepSeal(replica, ticket) => {
+                self.store.node.state().seal.get().expect("the disk has started").keep(replica, ticket)
+            }
             Effect::Seal(epoch) => {
                 self.store.node.state().seal.get().expect("the disk has started").set(epoch)
             }

@@ -42,6 +42,19 @@ pub struct Lineage {
     pub fillers: [Epoch; MAX_REPLICAS],
     /// The last process that has recovered on this disk. It is written whenever something else is.
     pub recovered: Epoch,
+    /// Only in the last save of a process that leaves its seal with a peer.
+    pub deposit: Option<Deposit>,
+}
+
+/// Where a process has left its seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Deposit {
+    /// The peer.
+    pub keeper: u8,
+    /// The number under which that keeps it.
+    pub ticket: u64,
+    /// The end of the log at the time.
+    pub tail: Position,
 }
 
 impl HardState {

@@ -32,10 +32,13 @@ pub enum Effect {
     /// Answer a [witnessed](crate::Prepared::mark_witnessed) read, in place of a [`Effect::Reply`]. Its client must have witnesses of this term.
     ReplyUnconfirmed(Ticket, Answer, crate::Term),
     /// Make this durable, then call [`handle_saved`](crate::Replica::handle_saved).
-    Save(Save),
+    Save(Box<Save>),
     /// Set the seal with which the next process may [keep this epoch](crate::Settings::sealed_epoch), or erase it. That must be
     /// done before any later effect.
     Seal(Option<crate::Epoch>),
+    /// Keep the seal of this peer in the machine's memory, for [the next process](crate::Settings::kept_seals), or forget it. That too must
+    /// be done before any later effect.
+    KeepSeal(u8, Option<u64>),
     /// Apply these to the store in order, then call [`handle_applied`](crate::Replica::handle_applied).
     Apply {
         /// The log up to here is then applied.

@@ -71,6 +71,10 @@ marks! {
     RecoveredOnConfirmation,
     /// A process started on the seal of the one before, which shows that its disk is current.
     Resumed,
+    /// A process that was about to stop left its seal with a peer.
+    SealDeposited,
+    /// A later process got it back.
+    SealReclaimed,
     /// A replica started with an empty disk, and a peer showed that it had acked blocks before.
     DiskWasEmpty,
     /// A replica started with an old copy of its disk, and a peer showed it.

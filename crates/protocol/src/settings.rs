@@ -42,6 +42,8 @@ pub struct Settings {
     pub starts_as_learner: bool,
     /// The epoch in the former process's seal, if that fits the disk that this one starts on.
     pub sealed_epoch: Option<crate::Epoch>,
+    /// The tickets of the seals that peers have left in this machine's memory.
+    pub kept_seals: [Option<u64>; crate::MAX_REPLICAS],
     /// Whether any two nodes of the cluster have the same host.
     pub shares_hosts: bool,
     /// Which transactions wait for one another.
@@ -73,6 +75,7 @@ impl Settings {
             generation: 0,
             starts_as_learner: false,
             sealed_epoch: None,
+            kept_seals: Default::default(),
             shares_hosts: true,
             order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,

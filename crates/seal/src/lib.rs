@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use skein_format::Epoch;
+use skein_format::{Epoch, MAX_REPLICAS};
 
 use self::file::Mapping;
 pub use self::file::{default_folder, path_in, prepare_folder};
@@ -28,7 +28,7 @@ pub type Stamp = u64;
 pub const NO_STAMP: Stamp = 0;
 
 /// The first word of a seal that is set. Another layout needs another value.
-const SET: u64 = u64::from_le_bytes(*b"skeinse1");
+const SET: u64 = u64::from_le_bytes(*b"skeinse2");
 
 /// What a seal is good for, as hashes. A start that differs in any of them erases it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +51,8 @@ struct Words {
     pending: AtomicU64,
     epoch: [AtomicU64; 3],
     binding: [AtomicU64; 3],
+    /// The ticket of the seal that each peer has left here, or 0.
+    kept: [AtomicU64; MAX_REPLICAS],
 }
 
 #[derive(Clone, Debug)]
@@ -89,6 +91,10 @@ impl Seal {
         if !(is_bound && is_complete && found != NO_STAMP && is_current) {
             self.set(None);
         }
+        // The seals of peers do not depend on this node's disk. But a copy of this memory may have one that has since been returned.
+        if [owner, memory] != [its_owner, its_memory] {
+            store(words.kept.each_ref(), [0; MAX_REPLICAS]);
+        }
         // A copy of the disk may have the other stamp, and must not resume once this one has answered anybody.
         store([&words.done, &words.pending], [found; 2]);
         store(words.binding.each_ref(), [owner, memory, volume]);
@@ -113,6 +119,16 @@ impl Seal {
             store(words.epoch.each_ref(), [generation, number, tiebreak.into()]);
             words.state.store(SET, SeqCst);
         }
+    }
+
+    /// Keeps the seal of a peer whose machine may reboot, or forgets it.
+    pub fn keep(&self, replica: u8, ticket: Option<u64>) {
+        self.words().kept[usize::from(replica)].store(ticket.unwrap_or(0), SeqCst);
+    }
+
+    /// What it keeps for each peer. That counts only after [`Self::check`].
+    pub fn kept(&self) -> [Option<u64>; MAX_REPLICAS] {
+        load(&self.words().kept).map(|ticket| (ticket != 0).then_some(ticket))
     }
 
     /// A frame is about to be written.

@@ -296,6 +296,7 @@ impl EventLoop {
             Mail::ForTool(step, reply) => {
                 self.marking.extend(self.replica.run_for_tool(*step).zip(Some(reply)))
             }
+            Mail::DepositSeal(reply) => _ = reply.send(self.replica.deposit_seal()),
             Mail::Leave => self.replica.leave(),
         }
     }

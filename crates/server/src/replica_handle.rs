@@ -81,6 +81,8 @@ pub(crate) enum Mail {
     ForTool(Box<skein_data::Control>, oneshot::Sender<u64>),
     /// The node is about to stop.
     Leave,
+    /// Its machine may then reboot. The reply names the peer that has its seal, if any.
+    DepositSeal(oneshot::Sender<std::task::Poll<Option<skein_protocol::NodeId>>>),
     /// This client subscribes to channels of these slots.
     Listen(u64, Vec<std::ops::RangeInclusive<u16>>),
 }

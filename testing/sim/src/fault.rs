@@ -13,6 +13,12 @@ enum_with_all! {
         OldDiskInPlace,
         /// A `Duplicate`, after which the first process is killed and started again on its seal.
         DuplicateAndResume,
+        /// The node stays down for long, and its peers have a `PlannedReboot` again and again.
+        RebootBesideOutage,
+        /// The node may leave its seal with a peer, and then has a `StopForReboot`, finished or not.
+        PlannedReboot,
+        /// The node is killed or loses power, and its disk is copied. The copy may be started beside it.
+        StopForReboot,
         ShardPowerCut,
         ClusterPowerCut,
         /// The node crashes, and comes back with an empty disk.
@@ -96,6 +102,15 @@ enum_with_all! {
         ClockJump,
         /// Other links become the slow ones.
         ShiftSlowLinks,
+    }
+}
+
+impl Fault {
+    /// Those for runs that aim at transactions. The rest keep a shard without a majority for so long that few would be left.
+    pub fn around_transactions() -> Vec<Self> {
+        let rest =
+            [Self::LaggingHub, Self::Hub, Self::RebootBesideOutage, Self::PlannedReboot, Self::StopForReboot];
+        Self::ALL.iter().copied().filter(|fault| !rest.contains(fault)).collect()
     }
 }
 

@@ -108,9 +108,16 @@ impl Volume {
 /// A copy on a healthy device, as a power cut would leave it.
 impl Clone for Volume {
     fn clone(&self) -> Self {
-        let Self { is_damaged, checkpointed, was_filled_in_save, .. } = *self;
+        let Self { is_damaged, checkpointed, was_filled_in_save, awaits_snapshot, .. } = *self;
         let unfinished_save = self.unfinished_save.clone();
-        Self { is_damaged, unfinished_save, checkpointed, was_filled_in_save, ..Self::on(self.files.copy()) }
+        Self {
+            is_damaged,
+            unfinished_save,
+            checkpointed,
+            was_filled_in_save,
+            awaits_snapshot,
+            ..Self::on(self.files.copy())
+        }
     }
 }
 

@@ -327,3 +327,50 @@ fn a_node_that_is_started_by_hand_has_a_seal_unasked() {
         assert!(unit.contains(words), "{words}");
     }
 }
+
+#[test]
+fn with_a_zone_down_each_other_machine_is_stopped_and_rebooted_in_turn_under_load() {
+    let cluster = Cluster::start(2);
+    let load = cluster.load();
+    let (down, up): (Vec<_>, Vec<_>) = cluster.ids().into_iter().partition(|id| id.ends_with('c'));
+    cluster.wait_until_sealed(&up);
+    down.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    for (id, turn) in up.iter().chain(&up).zip(0..) {
+        commit_on(&load);
+        let key = cluster.key(cluster.local.config().find(id).unwrap().0.shard, "turn");
+        assert_eq!(cluster.ask(id, &[format!("SET {key} {turn}")]), ok());
+        cluster.fault(Fault::Stop, id);
+        let booted = Instant::now();
+        cluster.fault(Fault::Reboot, id);
+        assert_eq!(cluster.ask(id, &[format!("GETSET {key} served")]), text(turn));
+        eprintln!("{id} commits again {:?} after its start", booted.elapsed());
+        assert!(cluster.has_resumed(id));
+    }
+    down.iter().for_each(|id| cluster.fault(Fault::Reboot, id));
+    cluster.audit(load);
+}
+
+#[test]
+fn a_copy_from_a_planned_reboot_does_not_get_the_seal_again() {
+    let cluster = Cluster::start(1);
+    cluster.wait_until_sealed(&["s0a"]);
+    cluster.fault(Fault::Cut, "s0c");
+    cluster.fault(Fault::Stop, "s0a");
+    cluster.wait_until_logged("s0a", &["left its seal with a peer"]);
+    let (copy, data) = (tempfile::tempdir().unwrap(), cluster.local.data_dir("s0a"));
+    write_over(&data, copy.path());
+    cluster.fault(Fault::Restart, "s0b");
+    cluster.fault(Fault::Reboot, "s0a");
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    cluster.fault(Fault::Heal, "s0c");
+    write_without_s0b(&cluster);
+    cluster.fault(Fault::Kill, "s0a");
+    cluster.fault(Fault::Wipe, "s0a");
+    write_over(copy.path(), &data);
+    cluster.fault(Fault::Heal, "s0b");
+    cluster.fault(Fault::Reboot, "s0a");
+    cluster.assert_s0a_waits();
+    assert!(!cluster.has_resumed("s0a"));
+    cluster.fault(Fault::Restart, "s0c");
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("bob"));
+}

@@ -281,6 +281,27 @@ pub enum Health {
     SmallMargin(u64),
     /// From a leader to the follower that may soon succeed it: the ballots of the other shards' leaders that it works with.
     StandBy(Vec<(skein_data::ShardId, Ballot)>),
+    /// About a seal that outlasts a reboot.
+    Custody(Custody),
+}
+
+/// How a replica leaves its seal with a peer and gets it back, in the order of the steps. See `group/deposits.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Custody {
+    /// The sender is about to stop.
+    Ask,
+    /// The sender would keep the seal, under this ticket.
+    Offer(u64),
+    /// The sender has made its last save, and has erased its own seal.
+    Hand(u64),
+    /// The sender keeps it.
+    Taken(u64),
+    /// This process has started on a disk that names this ticket.
+    Claim(u64, BootId),
+    /// The seal is now this process's.
+    Returned(BootId),
+    /// The sender has none for this process.
+    Denied(BootId),
 }
 
 /// How good a leader a follower would make. See `group/condition.rs`.

@@ -17,7 +17,7 @@ pub use self::evidence::{
     Dating, Decision, Destinations, Evidence, Offer, Outcome, Proposal, QuorumAck, Validity, Vote,
 };
 pub use self::group::{
-    Ack, Append, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
+    Ack, Append, Custody, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
 };
 pub use self::notice::{Contention, Notice};
 pub use self::request::{Horizon, Request, TurnStep, Wait};
@@ -107,7 +107,7 @@ impl Message {
             Self::Group(_, GroupMessage::ReadIndex { .. } | GroupMessage::ReadIndexAck { .. }) => {
                 "read_index"
             }
-            Self::Group(..) => "group",
+            Self::Group(..) | Self::Health(Health::Custody(_)) => "group",
             Self::Ack(_) => "ack",
             Self::Evidence(Evidence::Proposal(_)) => "proposal",
             Self::Evidence(Evidence::Vote(_) | Evidence::Locked(..)) => "vote",

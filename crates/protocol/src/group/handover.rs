@@ -122,7 +122,7 @@ impl Group {
 
     /// Whether it neither votes nor hears its peers.
     pub(super) fn is_outside_group(&self, cx: &Context) -> bool {
-        cx.is_learner || self.is_retired(cx)
+        cx.is_learner || self.is_retired(cx) || self.deposits.is_frozen()
     }
 
     /// `None` unless it is a learner.
@@ -191,6 +191,9 @@ impl Group {
         message: GroupMessage,
         cx: &mut Context,
     ) {
+        if self.deposits.is_frozen() {
+            return;
+        }
         let sender = header.epochs.of(cx.me);
         if sender.generation > cx.settings.generation {
             // An unsafe recovery may still need this disk's log. An empty learner with the new origin would count in its place.

@@ -15,13 +15,14 @@
 //! The [`detector`] says when a leader has failed, and its [`condition`] when a replica's own disk has. [`slow_disks`] cost no leader.
 //! [`rollback`] notices an old disk, [`divergence`] one from another history, and [`full_disks`] stops a shard from growing.
 //! [`origin`] starts a shard, and [`epochs`] shuts out its former processes. An operator's [`confirmation`] ends a recovery's wait,
-//! and [`sealing`] spares most restarts that.
+//! and [`sealing`] spares most restarts that, with [`deposits`] also planned reboots.
 //! [`leadership`] is the policy by which a leader gives way, [`succession`] makes that quick, and [`retention`] says how much log is kept.
 
 mod borrowing;
 mod catch_up;
 mod condition;
 mod confirmation;
+mod deposits;
 mod detector;
 mod divergence;
 mod election;
@@ -47,6 +48,7 @@ mod timers;
 
 use self::condition::StoreProgress;
 use self::confirmation::Confirmation;
+use self::deposits::Deposits;
 use self::detector::Detector;
 use self::election::Candidate;
 use self::follow::Follower;
@@ -89,6 +91,7 @@ pub(crate) struct Group {
     unsafe_recovery: Option<UnsafeRecovery>,
     confirmation: Confirmation,
     sealing: Sealing,
+    deposits: Deposits,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,
     known_term: KnownTerm,
@@ -138,6 +141,7 @@ impl Group {
             unsafe_recovery: None,
             confirmation: Confirmation::default(),
             sealing: Sealing::Unsealed,
+            deposits: Deposits::new(cx),
             disk_loss: None,
             witnesses: Witnesses::default(),
             known_term: KnownTerm::default(),
@@ -246,6 +250,7 @@ impl Group {
     /// Acts on the timers.
     pub fn tick(&mut self, cx: &mut Context) {
         self.tick_handover(cx);
+        self.tick_deposit(cx);
         match self.phase {
             _ if self.is_outside_group(cx) => {}
             Phase::Recovering(_) => self.tick_recovery(cx),
@@ -305,8 +310,12 @@ impl Group {
             Phase::Follower(follower) => follower.wake_us(cx),
             Phase::Leader(leader) => leader.wake_us(cx),
         };
-        let probe_us = if self.full_disks.own { u64::MAX } else { self.saving.probe_due_us(cx) };
-        phase_us.min(self.full_disks.wake_us()).min(probe_us)
+        let probe_us = if self.full_disks.own || self.deposits.is_frozen() {
+            u64::MAX
+        } else {
+            self.saving.probe_due_us(cx)
+        };
+        phase_us.min(self.full_disks.wake_us()).min(probe_us).min(self.deposits.wake_us())
     }
 
     /// Records a ballot of this shard. If it is higher than the promised one, all work under the promised one ends.

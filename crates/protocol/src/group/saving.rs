@@ -118,7 +118,8 @@ impl Saving {
 impl Group {
     /// Starts the next save, unless one is under way.
     pub(super) fn save(&mut self, cx: &mut Context) {
-        if self.saving.busy_since_us.is_some() {
+        let has_made_last = self.saving.hard.lineage.deposit.is_some() && self.deposits.is_frozen();
+        if self.saving.busy_since_us.is_some() || has_made_last {
             return;
         }
         let mut messages = std::mem::take(&mut self.saving.deferred);
@@ -150,7 +151,7 @@ impl Group {
             let (after, blocks) =
                 (self.log.position(saving.handed), self.log.blocks_after(saving.handed, u64::MAX));
             let save = Save::new(hard, self.log.base(), after, blocks, saving.reset);
-            cx.emit(Effect::Save(save.holding_back(messages)));
+            cx.emit(Effect::Save(Box::new(save.holding_back(messages))));
             (saving.hard, saving.handed, saving.reset) = (hard, self.log.tail().index, false);
             (saving.busy_since_us, saving.is_probe) = (Some(cx.now_us), !changed);
         }

@@ -7,7 +7,7 @@
 //!
 //! Whatever casts doubt on the disk or the epoch erases the seal. A resumed process is then as if it had started without one.
 
-use skein_format::Epoch;
+use skein_format::Deposit;
 
 use super::{Group, Phase};
 use crate::context::Context;
@@ -24,22 +24,30 @@ pub(super) enum Sealing {
 }
 
 impl Group {
-    /// Keeps the former process's epoch if the host has found its seal, and otherwise takes a new one.
+    /// Keeps the former process's epoch if the host has found its seal. Otherwise it claims that from a peer, or takes a new epoch.
     pub(super) fn resume_or_begin(&mut self, cx: &mut Context) {
         let saved = self.hard.epochs.of(cx.me);
-        let is_own = |epoch: Epoch| epoch == saved && epoch.generation == cx.settings.generation;
-        if cx.settings.sealed_epoch.is_some_and(is_own) && !cx.is_learner {
-            self.sealing = Sealing::Sealed;
-            cx.mark(Mark::Resumed);
-            self.set_epochs(self.hard.epochs, cx);
-            return;
+        let may_resume = saved.generation == cx.settings.generation && !cx.is_learner;
+        // No later save names it, so a disk that does is as the process that made the deposit left it.
+        let deposit = self.hard.lineage.deposit.take();
+        if cx.settings.sealed_epoch == Some(saved) && may_resume {
+            return self.resume(cx);
         }
         if cx.settings.sealed_epoch.is_some() {
             cx.emit(Effect::Seal(None));
         }
-        if !self.is_retired(cx) {
+        let is_intact = |deposit: &Deposit| self.hard.complete && deposit.tail == self.log.tail();
+        if let Some(deposit) = deposit.filter(|it| is_intact(it) && may_resume) {
+            self.deposits.claim(deposit);
+        } else if !self.is_retired(cx) {
             self.take_epoch_above(saved, cx);
         }
+    }
+
+    pub(super) fn resume(&mut self, cx: &mut Context) {
+        self.sealing = Sealing::Sealed;
+        cx.mark(Mark::Resumed);
+        self.set_epochs(self.hard.epochs, cx);
     }
 
     /// Whether it has started on a seal that still stands, and has not recovered yet.
@@ -62,6 +70,7 @@ impl Group {
 
     /// Erases the seal. A process that was resuming starts over with an epoch of its own.
     pub(super) fn give_up_seal(&mut self, cx: &mut Context) {
+        self.give_up_claim(cx);
         if self.sealing != Sealing::Sealed {
             return;
         }

@@ -298,6 +298,13 @@ impl Replica {
         self.group.handover.is_stopping = true;
     }
 
+    /// The process is about to end, and its machine may reboot. If the next one would then need an operator, the replica leaves its seal
+    /// with a peer, and takes no further part. The caller repeats this until it is ready, with that peer if there is one.
+    pub fn deposit_seal(&mut self) -> std::task::Poll<Option<NodeId>> {
+        self.leave();
+        self.group.deposit_seal(&self.cx)
+    }
+
     /// Has a learner take its predecessor's place. This cannot be undone, and does nothing to any other replica.
     pub fn promote(&mut self) {
         self.group.handover.promote(&self.cx);

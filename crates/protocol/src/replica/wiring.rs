@@ -127,6 +127,7 @@ impl Replica {
                 self.group.on_complaint(from, complaint, tail, complainant, cx)
             }
             Health::PassedOn(..) => {}
+            Health::Custody(step) => self.group.on_custody(from, step, cx),
             Health::StandBy(partners) => self.on_stand_by(partners),
         }
     }

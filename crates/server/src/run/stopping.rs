@@ -6,12 +6,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Error;
 use crate::frontend::Closing;
@@ -25,6 +27,7 @@ const HANDOVER: Duration = Duration::from_millis(100);
 /// For how long a node of a leaving shard still takes clients, so that load balancers and clients can turn to others first.
 const NOTICE: Duration = Duration::from_secs(2);
 
+const DEPOSIT: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
@@ -46,7 +49,26 @@ pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], acc
     };
     wind_down(&node, accepting).await;
     // A signal that has come meanwhile wins over a restart.
-    node.shutdown.end(if signalled(&mut signals).now_or_never().is_some() { Ok(()) } else { result });
+    let result = if signalled(&mut signals).now_or_never().is_some() { Ok(()) } else { result };
+    if result.is_ok() && timeout(DEPOSIT, deposit_seal(&node)).await.is_err() {
+        tracing::warn!("no peer has said that it keeps the seal, so the next start may need an operator");
+    }
+    node.shutdown.end(result);
+}
+
+/// The machine may be about to reboot, which would erase the seal.
+async fn deposit_seal(node: &Observer) {
+    loop {
+        let (reply, progress) = oneshot::channel();
+        node.event_loop.post(Mail::DepositSeal(reply));
+        match progress.await {
+            Ok(Poll::Pending) => sleep(Duration::from_millis(2)).await,
+            Ok(Poll::Ready(Some(keeper))) => {
+                return tracing::info!(keeper = %node.membership.config_of(keeper).id, "left its seal with a peer");
+            }
+            Ok(Poll::Ready(None)) | Err(_) => return,
+        }
+    }
 }
 
 pub(super) async fn signalled([terminate, interrupt]: &mut [Signal; 2]) {

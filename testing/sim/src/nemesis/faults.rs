@@ -21,12 +21,10 @@ impl Nemesis {
             Fault::Crash => self.kill_or_crash(node, world),
             Fault::CrashLeader => self.kill_or_crash(leader, world),
             Fault::KillBesideOutage => self.kill_beside_outage(node, for_us, world),
+            Fault::RebootBesideOutage | Fault::PlannedReboot => self.plan_reboots(fault, node, for_us, world),
+            Fault::StopForReboot => self.stop_for_reboot(node, for_us, world),
             Fault::OldDiskInPlace => self.restore_in_place(node, world),
-            Fault::DuplicateAndResume => {
-                self.start_duplicate(node, leader, for_us, world);
-                let after_us = self.rng.up_to(2 * for_us);
-                self.plan(world, after_us, Action::ResumeSpare(node.shard));
-            }
+            Fault::DuplicateAndResume => self.duplicate_and_resume(node, leader, for_us, world),
             Fault::ShardPowerCut => world.replicas_of(node.shard).for_each(|node| self.crash(node, world)),
             Fault::ClusterPowerCut => world.nodes().for_each(|node| self.crash(node, world)),
             Fault::Wipe => self.swap_disk(node, Disk::default(), world),
@@ -297,7 +295,7 @@ impl Nemesis {
     }
 
     /// The first process must have recovered. Otherwise it could prevail, and the checkers would watch the wrong disk.
-    fn start_duplicate(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+    pub(super) fn start_duplicate(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
         let node = self.rng.pick(&[node, leader]);
         let has_recovered = world.machine(node).process.as_ref().is_some_and(|process| process.recovered);
         if has_recovered && self.can_spare_disk(node, world) {
@@ -312,7 +310,7 @@ impl Nemesis {
     }
 
     /// Plans the start of the node's new machine and the end of its old one, and returns that one's shares of the traffic.
-    fn plan_overlap(&mut self, node: NodeId, for_us: u64, world: &World) -> [u64; 2] {
+    pub(super) fn plan_overlap(&mut self, node: NodeId, for_us: u64, world: &World) -> [u64; 2] {
         let percents = [self.rng.pick(&[0, 20, 50]), self.rng.pick(&[0, 50, 100])];
         self.plan(world, 3 * for_us, Action::StopPredecessor(node.shard));
         let starts_us = self.ticks(&[0, 0, 3]);

@@ -73,6 +73,12 @@ pub(crate) enum Theme {
     Contention,
 }
 
+impl Theme {
+    fn faults(self) -> Vec<Fault> {
+        if self == Self::Drawn { Fault::ALL.into() } else { Fault::around_transactions() }
+    }
+}
+
 pub(crate) struct Nemesis {
     pub tick_us: u64,
     /// The shard that is to be removed.
@@ -224,7 +230,7 @@ impl Nemesis {
             begins_us,
             ends_us,
             over_us: ends_us,
-            fault_mix: rng.mix(Fault::ALL),
+            fault_mix: rng.mix(&theme.faults()),
             disk_fault_mix: if disks == Disks::Real { rng.mix(DiskFault::ALL) } else { Vec::new() },
             triggered_faults: TriggerRate::draw(&[0, 0, 0, 10, 50], &[0, 1, 2, 4, 8], &mut rng),
             triggered_requests: TriggerRate::draw(&[0, 0, 20, 80], &[0, 4, 8, 14], &mut rng),

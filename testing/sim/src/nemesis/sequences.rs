@@ -104,8 +104,9 @@ impl FaultSequence {
             rng.pick(&[|_: &mut _, _: &mut _, _| {}, generous_limits, generous_limits, slow_votes, five]);
         let clocks = rng.pick(&[Clocks::AsDrawn, Clocks::AsDrawn, Clocks::Behind, Clocks::FirstLeaderAhead]);
         let mut sequence = Self::new(&[]).configured(configure).clocks(clocks);
+        let others = Fault::around_transactions();
         for _ in 0..rng.pick(&[0, 1, 1, 2, 3]) {
-            let (step, faults) = (rng.pick(steps), if rng.percent(70) { &faults[..] } else { Fault::ALL });
+            let (step, faults) = (rng.pick(steps), if rng.percent(70) { &faults[..] } else { &others });
             let kind = rng.pick(kinds);
             sequence = sequence.ask(Milestone::Proposed, kind).inject(step, rng.pick(faults));
             if rng.percent(50) {

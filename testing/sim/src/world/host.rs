@@ -50,10 +50,11 @@ impl World {
             }
             Effect::CheckAlive { peer, asked_us } => self.check_alive(node, peer, asked_us),
             Effect::Save(save) => {
-                self.begin_save(node, save)?;
+                self.begin_save(node, *save)?;
                 self.stamp_save(node);
                 self.start_device(node, Device::Log);
             }
+            Effect::KeepSeal(replica, ticket) => self.machine(node).memory.seal().keep(replica, ticket),
             Effect::Seal(epoch) => self.machine(node).memory.seal().set(epoch),
             Effect::Apply { index, deliveries, .. } => {
                 self.give_store(node, StoreJob::Apply(index, deliveries))

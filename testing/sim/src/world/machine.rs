@@ -210,6 +210,7 @@ impl World {
             // Only the new servers have a config that lists them.
             listed_shards: Vec::from_iter((0..=me.shard).filter(|_| me.shard >= self.founding.shards())),
             sealed_epoch: self.check_seal(node),
+            kept_seals: self.machine(node).memory.seal().kept(),
             ..self.settings.clone()
         };
         if self.has_real_storage() {

@@ -169,6 +169,7 @@ enum Input {
     Snapshot(Option<skein_protocol::Checkpoint>),
     HandOver,
     Leave,
+    DepositSeal,
     Promote,
     OperatorCommand,
     /// It only wakes the process, which is told at each input until it has taken the statement.

@@ -5,7 +5,7 @@ use skein_protocol::{Effect, Epoch, NodeId};
 use skein_seal::Stamp;
 
 use super::predecessor::spare;
-use super::{Machine, Topic, World};
+use super::{Input, Machine, Topic, World};
 use crate::check::{CheckResult, Invariant, ensure};
 use crate::disk::Disk;
 
@@ -36,16 +36,22 @@ impl World {
         memory.seal.begin_save(memory.last_stamp);
     }
 
-    /// A process may set its seal only once it has recovered, and has saved its epoch.
+    /// A process may set its seal only for a saved epoch, and only once it has recovered or on a disk that names a deposit.
     pub(super) fn check_sealing(&mut self, node: NodeId, effect: &Effect) -> CheckResult {
         let &Effect::Seal(Some(epoch)) = effect else { return Ok(()) };
         let saved = self.machine(node).disk.log.hard.epochs.of(self.replica_on(node));
+        let is_deposited = self.machine(node).disk.log.hard.lineage.deposit.is_some();
         ensure!(
-            self.process(node).recovered && epoch == saved,
+            (self.process(node).recovered || is_deposited) && epoch == saved,
             Invariant::Durability,
             "{node:?} sets a seal that it has not earned"
         );
         Ok(())
+    }
+
+    /// Tells the node that its process is about to end, and that its machine may reboot.
+    pub fn deposit_seal(&mut self, node: NodeId) {
+        self.input(0, node, Input::DepositSeal);
     }
 
     /// Kills the node's process, and writes `disk` over its data. The machine and its volume stay as they are.

@@ -330,6 +330,7 @@ impl World {
             }
             Input::HandOver => _ = replica.transfer_leadership(),
             Input::ConfirmNotRestored => {}
+            Input::DepositSeal => _ = replica.deposit_seal(),
             Input::Leave => replica.leave(),
             Input::Promote => replica.promote(),
             Input::OperatorCommand => {

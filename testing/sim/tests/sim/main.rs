@@ -47,6 +47,7 @@ mod outdated_disks;
 mod packets;
 mod preferred_leader;
 mod readiness;
+mod reboots;
 mod refusing;
 mod resizing;
 mod restores;

@@ -6,9 +6,9 @@ use skein_sim::world::{Conditions, Device, World};
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::shard::{Shard, TEN_SECONDS};
 
-const A: NodeId = NodeId { shard: 0, replica: 0 };
-const B: NodeId = NodeId { shard: 0, replica: 1 };
-const C: NodeId = NodeId { shard: 0, replica: 2 };
+pub const A: NodeId = NodeId { shard: 0, replica: 0 };
+pub const B: NodeId = NodeId { shard: 0, replica: 1 };
+pub const C: NodeId = NodeId { shard: 0, replica: 2 };
 
 /// Plays on the model of a disk, and on the real log and store.
 pub fn on_both_disks(play: impl Fn(Shard) -> TestResult) -> TestResult {
@@ -19,13 +19,13 @@ pub fn on_both_disks(play: impl Fn(Shard) -> TestResult) -> TestResult {
     play(shard)
 }
 
-fn restart_process(world: &mut World, node: NodeId) {
+pub fn restart_process(world: &mut World, node: NodeId) {
     world.kill(node, 0);
     world.start(node);
 }
 
 /// The read must be refused, and every one of `names` that runs must still be recovering.
-fn ensure_waits(shard: &mut Shard, names: &[&str], delegate: &str) -> TestResult {
+pub fn ensure_waits(shard: &mut Shard, names: &[&str], delegate: &str) -> TestResult {
     shard.run(TEN_SECONDS)?;
     shard.read_nothing_stale(delegate)?;
     names.iter().try_for_each(|name| ensure(shard.is_recovering(name)?, format!("{name} has gone on")))

@@ -230,7 +230,7 @@ impl World {
             Effect::Save(save) => {
                 let volume = self.volume(node);
                 volume.was_filled_in_save = volume.is_filled();
-                self.begin_save(node, save.clone())?
+                self.begin_save(node, (**save).clone())?
             }
             Effect::Apply { index, deliveries, .. } => self.apply_to_model(node, *index, deliveries)?,
             Effect::Checkpoint(checkpoint) => {

@@ -1,0 +1,221 @@
+//! Leaving the [seal](super::sealing) with a peer, so that it outlasts a planned reboot.
+//!
+//! A process that is about to stop asks its peers for **tickets**. If so few answer that its next start would need an operator, it picks
+//! one as its **keeper**. It leaves the group, names the ticket in its last save, erases its own seal, and hands the ticket over. A process
+//! that starts on such a disk says nothing to the group until it has **claimed** the seal. If it gets that, it resumes.
+//!
+//! Two processes must never share an epoch, so there is at most one seal at any time:
+//!
+//! - It goes to one peer, and only once the machine's own is erased.
+//! - A ticket is good for one deposit with one process, so no repeated message makes another.
+//! - The keeper has it in its machine's memory, never on a disk, and forgets it before giving it to one process.
+
+use std::task::Poll;
+
+use skein_format::{Custody, Deposit};
+
+use super::Group;
+use super::sealing::Sealing;
+use super::timers::ANSWER;
+use crate::context::Context;
+use crate::{BootId, Effect, Health, MAX_REPLICAS, Mark, NodeId, Replicas};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Deposits {
+    own: Own,
+    /// When its question is next repeated.
+    ask_us: u64,
+    kept: [Kept; MAX_REPLICAS],
+}
+
+/// What this process is doing about its own seal.
+#[derive(Clone, Copy, Debug, Default)]
+enum Own {
+    #[default]
+    Nothing,
+    Asking {
+        since_us: Option<u64>,
+        offers: [Option<u64>; MAX_REPLICAS],
+    },
+    /// It is about to stop, and no peer is to have the seal.
+    Unneeded,
+    Saving(Deposit),
+    Handing(Deposit),
+    Handed(Deposit),
+    /// `others` have answered, and since `enough_us` they would be a majority with this replica.
+    Claiming {
+        deposit: Deposit,
+        others: Replicas,
+        enough_us: Option<u64>,
+    },
+}
+
+/// What it keeps for one peer.
+#[derive(Clone, Copy, Debug, Default)]
+struct Kept {
+    seal: Option<u64>,
+    /// How many of that peer's tickets are used up.
+    spent: u64,
+    /// The process that got the last seal, and may ask again.
+    returned_to: Option<BootId>,
+}
+
+impl Deposits {
+    pub fn new(cx: &Context) -> Self {
+        Self { kept: cx.settings.kept_seals.map(|seal| Kept { seal, ..Kept::default() }), ..Self::default() }
+    }
+
+    /// Whether the process must neither take part, nor save anything after its deposit.
+    pub fn is_frozen(&self) -> bool {
+        !matches!(self.own, Own::Nothing | Own::Asking { .. } | Own::Unneeded)
+    }
+
+    pub fn claim(&mut self, deposit: Deposit) {
+        self.own = Own::Claiming { deposit, others: Replicas::default(), enough_us: None };
+    }
+
+    fn ask(&mut self, peers: impl IntoIterator<Item = NodeId>, question: Custody, cx: &mut Context) {
+        if cx.now_us >= self.ask_us {
+            self.ask_us = cx.now_us + cx.timing.heartbeat_us;
+            peers.into_iter().for_each(|peer| cx.send(peer, Health::Custody(question)));
+        }
+    }
+
+    pub fn wake_us(&self) -> u64 {
+        if matches!(self.own, Own::Asking { .. }) { self.ask_us } else { u64::MAX }
+    }
+}
+
+impl Group {
+    /// See [`Replica::deposit_seal`](crate::Replica::deposit_seal).
+    pub fn deposit_seal(&mut self, cx: &Context) -> Poll<Option<NodeId>> {
+        match self.deposits.own {
+            Own::Nothing if cx.settings.rollback_tolerance > 0 => {
+                self.deposits.own = Own::Asking { since_us: None, offers: Default::default() };
+                Poll::Pending
+            }
+            Own::Asking { .. } | Own::Saving(_) | Own::Handing(_) => Poll::Pending,
+            Own::Handed(deposit) => Poll::Ready(Some(NodeId { replica: deposit.keeper, ..cx.me })),
+            Own::Nothing | Own::Unneeded | Own::Claiming { .. } => Poll::Ready(None),
+        }
+    }
+
+    pub(super) fn tick_deposit(&mut self, cx: &mut Context) {
+        match &mut self.deposits.own {
+            Own::Nothing | Own::Unneeded | Own::Handed(_) => {}
+            Own::Asking { since_us, offers } => {
+                let has_waited = cx.now_us - *since_us.get_or_insert(cx.now_us) >= cx.timing.election_us;
+                let offers =
+                    Vec::from_iter((0..).zip(*offers).filter_map(|(keeper, it)| Some((keeper, it?))));
+                if has_waited || offers.len() >= cx.settings.majority() {
+                    self.choose_keeper(&offers, cx);
+                } else {
+                    self.deposits.ask(cx.peers(), Custody::Ask, cx);
+                }
+            }
+            &mut Own::Saving(deposit) => {
+                if self.saved().lineage.deposit == Some(deposit) && self.sealing == Sealing::Sealed {
+                    self.forfeit_seal(cx);
+                    cx.mark(Mark::SealDeposited);
+                    (self.deposits.own, self.deposits.ask_us) = (Own::Handing(deposit), 0);
+                    self.tick_deposit(cx);
+                }
+            }
+            &mut Own::Handing(Deposit { keeper, ticket, .. }) => {
+                self.deposits.ask([NodeId { replica: keeper, ..cx.me }], Custody::Hand(ticket), cx)
+            }
+            &mut Own::Claiming { enough_us: Some(enough_us), .. }
+                if cx.now_us - enough_us > ANSWER.us(cx) =>
+            {
+                self.give_up_claim(cx)
+            }
+            &mut Own::Claiming { deposit, .. } => {
+                self.deposits.ask(cx.peers(), Custody::Claim(deposit.ticket, self.boot_id), cx)
+            }
+        }
+    }
+
+    /// With more peers a start needs no seal, and with fewer a seal is of no use. The machine's own then depends on no keeper.
+    fn choose_keeper(&mut self, offers: &[(u8, u64)], cx: &mut Context) {
+        let is_useful = offers.len() + 1 == cx.settings.majority() && self.sealing == Sealing::Sealed;
+        // A snapshot would need another save after the last.
+        let can_finish = !self.awaiting_snapshot && !self.condition(cx).log_hangs(cx);
+        self.deposits.own = match offers.first().filter(|_| is_useful && can_finish) {
+            None => Own::Unneeded,
+            Some(&(keeper, ticket)) => {
+                self.step_down(cx);
+                Own::Saving(*self.hard.lineage.deposit.insert(Deposit {
+                    keeper,
+                    ticket,
+                    tail: self.log.tail(),
+                }))
+            }
+        };
+    }
+
+    /// If it is claiming a seal, it goes on like any process that has none.
+    pub(super) fn give_up_claim(&mut self, cx: &mut Context) {
+        if matches!(self.deposits.own, Own::Claiming { .. }) {
+            self.deposits.own = Own::Nothing;
+            self.take_epoch_above(self.hard.epochs.of(cx.me), cx);
+        }
+    }
+
+    pub fn on_custody(&mut self, from: NodeId, step: Custody, cx: &mut Context) {
+        match (step, &mut self.deposits.own) {
+            (Custody::Offer(ticket), Own::Asking { offers, .. }) => {
+                offers[usize::from(from.replica)] = Some(ticket)
+            }
+            (Custody::Taken(ticket), &mut Own::Handing(deposit)) if ticket == deposit.ticket => {
+                self.deposits.own = Own::Handed(deposit)
+            }
+            (Custody::Returned(to), Own::Claiming { .. }) if to == self.boot_id => {
+                self.deposits.own = Own::Nothing;
+                cx.mark(Mark::SealReclaimed);
+                cx.emit(Effect::Seal(Some(self.hard.epochs.of(cx.me))));
+                self.resume(cx);
+            }
+            (Custody::Denied(to), Own::Claiming { deposit, others, enough_us }) if to == self.boot_id => {
+                *others = others.with(from.replica);
+                if from.replica == deposit.keeper {
+                    self.give_up_claim(cx);
+                } else if others.len() + 1 >= cx.settings.majority() {
+                    enough_us.get_or_insert(cx.now_us);
+                }
+            }
+            _ => {
+                if let Some(answer) = self.act_as_keeper(from, step, cx) {
+                    cx.send(from, Health::Custody(answer));
+                }
+            }
+        }
+    }
+
+    fn act_as_keeper(&mut self, from: NodeId, step: Custody, cx: &mut Context) -> Option<Custody> {
+        let stays = self.incarnation.is_some() && !self.is_outside_group(cx) && !self.handover.is_stopping;
+        let is_willing = stays && !self.condition(cx).log_hangs(cx);
+        let kept = &mut self.deposits.kept[usize::from(from.replica)];
+        // Never 0, which stands for no seal in the machine's memory.
+        let valid = self.boot_id.wrapping_add(2 * kept.spent) | 1;
+        match step {
+            Custody::Ask => is_willing.then_some(Custody::Offer(valid)),
+            Custody::Hand(ticket) => {
+                if ticket == valid {
+                    (kept.seal, kept.spent) = (Some(ticket), kept.spent + 1);
+                    cx.emit(Effect::KeepSeal(from.replica, kept.seal));
+                }
+                (kept.seal == Some(ticket)).then_some(Custody::Taken(ticket))
+            }
+            Custody::Claim(ticket, by) => {
+                // A deposit that is still on its way must not outlive this answer.
+                kept.spent += u64::from(ticket == valid);
+                if kept.seal == Some(ticket) {
+                    (kept.seal, kept.returned_to) = (None, Some(by));
+                    cx.emit(Effect::KeepSeal(from.replica, None));
+                }
+                Some(if kept.returned_to == Some(by) { Custody::Returned(by) } else { Custody::Denied(by) })
+            }
+            Custody::Offer(_) | Custody::Taken(_) | Custody::Returned(_) | Custody::Denied(_) => None,
+        }
+    }
+}
