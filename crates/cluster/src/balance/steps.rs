@@ -112,6 +112,8 @@ impl Planner {
         let wanted = (source[kind] - 1.0).min(1.0 - target[kind]);
         // A few slots may have much of the load, and little data.
         let amounts = if kind == LOAD { &[wanted, wanted / 4.0, 0.0][..] } else { &[wanted] };
+        // Hundreds of crumbs would each gain a little. But one new shard needs only a small part of each of many others.
+        let least = LEAST_GAP.min(1.0 / self.totals.len() as f64) / 4.0;
         let mut best = (0.0, None);
         for run in self.runs(from) {
             for (start, amount) in run.clone().flat_map(|start| amounts.iter().map(move |it| (start, it))) {
@@ -124,7 +126,7 @@ impl Planner {
                     let bonus =
                         if slots.start == run.start || slots.end == run.end { EDGE_BONUS } else { 1.0 };
                     let worth = bonus * gain / if kind == LOAD { moved[DATA] + self.move_cost } else { 1.0 };
-                    if moved[kind] > 0.0
+                    if moved[kind] >= least
                         && gain > (moved[DATA] + moved[LOAD]) * LEAST_GAP / 4.0
                         && worth > best.0
                     {

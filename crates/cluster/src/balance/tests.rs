@@ -106,3 +106,22 @@ fn a_drained_shard_fills_the_lightest_others_and_nothing_else_moves() {
         assert!(after.of(2).0 == 0 && extremes(&after)[0] < 1.01);
     }
 }
+
+#[test]
+fn a_slot_with_a_shards_worth_of_load_makes_no_crumbs_of_the_others() {
+    let mut usage = measured(8, 12, 50_000, |rng| match rng.u8(..12) {
+        0 => 1_584,
+        1..4 => 127 * rng.u16(..16),
+        4..9 => 127 * rng.u16(..128),
+        _ => anywhere(rng),
+    });
+    let mut rng = fastrand::Rng::with_seed(1);
+    usage.slots.iter_mut().for_each(|slot| slot.bytes *= rng.u64(..3));
+    let plan = usage.rebalance();
+    let [most, least, load] = extremes(&usage.after(&plan));
+    assert!(
+        plan.len() < 80 && most < 1.1 && least > 0.8 && load < 1.3,
+        "{} moves: {most} {least} {load}",
+        plan.len()
+    );
+}
