@@ -97,7 +97,7 @@ class Watch:
         for at, what, wait_us in self.waits:
             if start <= at <= end + 0.7:
                 waits[what] += wait_us
-        return ", ".join(words + [f"{what} {wait_us / waits.total():.0%}" for what, wait_us in waits.most_common(2)])
+        return ", ".join(words + [f"{what} {wait_us / waits.total():.0%}" for what, wait_us in waits.most_common(2)] + [f"{waits.total() / 1e6:.1f} s traced"])
 
     def describe(self, series: list[dict[str, Any]], began: float, most: int) -> None:
         """A stall is a run of tenths of a second whose p99 is over the bound. A pause is given as its longest in ms, times its nodes."""
