@@ -24,6 +24,10 @@ const READINGS: u32 = 3;
 const COPY_DEADLINES: u64 = 4;
 const COPY_CHECKPOINTS: u64 = 8;
 
+/// Loads conflict, so the target commits one in each round trip. A rate that needs more a second than this puts several chunks into each.
+const LOADS_PER_S: u64 = 128;
+const MAX_CHUNKS: u64 = 3;
+
 /// The margin allows for the drift during this many.
 const MARGIN_DEADLINES: u64 = 6;
 
@@ -236,7 +240,9 @@ impl Attempt {
     /// Loads the next rows of the store.
     fn copy(&mut self, tools: &mut Tools) -> bool {
         let Phase::Copying { after, reading, began_us, next_us } = &mut self.phase else { return false };
-        let (cx, enough_bytes) = (&tools.env.cx, tools.chunk_bytes());
+        let (cx, chunk_bytes) = (&tools.env.cx, tools.chunk_bytes() as u64);
+        let enough_bytes =
+            (self.order.bytes_per_s / LOADS_PER_S).clamp(chunk_bytes, MAX_CHUNKS * chunk_bytes) as usize;
         let (took_us, refuse_us) = (cx.now_us - *began_us, cx.timing.refuse_us);
         let is_long = took_us > COPY_DEADLINES * refuse_us
             || self.report.bytes > COPY_CHECKPOINTS * cx.settings.limits.checkpoint_bytes;
