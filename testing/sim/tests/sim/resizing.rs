@@ -111,3 +111,33 @@ fn no_seed_with_resizing_fails() {
     let run = |number| skein_sim::run(skein_sim::seed_with_resizing(number));
     assert_eq!(skein_sim::sweep(0..2_000, jobs.try_into().unwrap(), run, |_| {}).failures, []);
 }
+
+#[test]
+fn a_move_waits_for_a_slow_follower_of_its_target_and_not_for_a_dead_one() -> TestResult {
+    let mut settings = settings(2);
+    let limits = &mut settings.limits;
+    (limits.block_bytes, limits.checkpoint_bytes, limits.backlog_bytes) = (16 << 10, 1 << 20, 1 << 20);
+    for is_dead in [false, true] {
+        let mut cluster = TestCluster::new(settings.clone())?;
+        for number in 0..500 {
+            cluster.call("s0a", &format!("set k{number}x0 {}", "v".repeat(10_000)))?;
+        }
+        let (leader, follower) = (node("s1a")?, node("s1c")?);
+        cluster.world.limit_speed(leader, follower, 2);
+        if is_dead {
+            cluster.world.crash(follower, 100);
+        }
+        let order = MoveOrder { first: 0, last: SLOTS / 2 - 1, to: 1, bytes_per_s: u64::MAX };
+        cluster.world.move_slots(node("s0a")?, order);
+        while cluster.world.move_results().is_empty() {
+            cluster.run(DELAY_US)?;
+        }
+        ensure(cluster.world.move_results()[0].is_ok_and(|it| it.rows >= 500), cluster.world.move_results())?;
+        let index = |cluster: &TestCluster, node| cluster.world.status(node).map(|status| status.log_index);
+        let moved_at = index(&cluster, leader);
+        // Its link carries a fifth of the rows in this time.
+        cluster.run(500_000)?;
+        ensure(is_dead || index(&cluster, follower) >= moved_at, (index(&cluster, follower), moved_at))?;
+    }
+    Ok(())
+}

@@ -11,7 +11,7 @@ mod shedding;
 mod small_disks;
 mod throttle;
 
-use skein_data::View;
+use skein_data::{Control, View};
 
 pub(super) use self::costs::{LOGGING_FACTOR, PartCosts};
 use self::lifetimes::ExpiryDebt;
@@ -65,6 +65,10 @@ impl Scheduler {
             return Err(Objection::no_room(notice));
         }
         if self.is_overloaded(env) || self.throttle.expiry_debt.objects_to(part, &env.cx.settings.limits) {
+            return Err(Mark::AbandonedOverloaded.into());
+        }
+        let rows = part.control().and_then(Control::rows);
+        if rows.is_some_and(|rows| !rows.is_empty()) && env.group.has_straggler(env.cx) {
             return Err(Mark::AbandonedOverloaded.into());
         }
         if part.takes_snapshot().is_some() && self.key_snapshots.is_full() {

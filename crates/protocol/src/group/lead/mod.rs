@@ -63,9 +63,14 @@ pub(crate) struct Leader {
     pub read_index: ReadIndex,
 }
 
+/// A follower that lags, and acks nothing new for this many `quorum_us`, is not catching up.
+const STUCK_AFTER_QUORUMS: u64 = 3;
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Progress {
     matched: Index,
+    /// When that last grew.
+    advanced_us: u64,
     round: u64,
     /// When it was sent the first round since it was last heard.
     unanswered_since_us: Option<u64>,
@@ -236,6 +241,9 @@ impl Group {
         }
         leader.hear(from);
         let progress = &mut leader.replicas[usize::from(from.replica)];
+        if ack.index > progress.matched {
+            progress.advanced_us = cx.now_us;
+        }
         progress.matched = progress.matched.max(ack.index);
         progress.round = progress.round.max(ack.round);
         // Only the leader can tell that a follower's clock is wrong.
@@ -247,6 +255,18 @@ impl Group {
         self.retention.everyone_holds =
             matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
         self.note_acked(from.replica, ack.index.min(self.commit));
+    }
+
+    /// Whether a follower is far behind and catching up. A majority does not wait for it, so bulk work could cost it the log that it needs.
+    pub fn has_straggler(&self, cx: &Context) -> bool {
+        let Phase::Leader(leader) = &self.phase else { return false };
+        cx.peers().any(|peer| {
+            let Progress { matched, advanced_us, .. } = leader.progress(peer);
+            (self.log.base().index.max(1)..self.commit).contains(&matched)
+                && self.log.bytes_between(matched, self.commit) > cx.settings.limits.backlog_bytes / 2
+                && leader.silent_us(peer, cx) < cx.timing.quorum_us
+                && cx.now_us - advanced_us < STUCK_AFTER_QUORUMS * cx.timing.quorum_us
+        })
     }
 
     /// How the followers keep up, if it leads.
