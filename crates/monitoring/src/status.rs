@@ -122,6 +122,16 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Leaves out the moved slots that its shard neither owns nor has just given away.
+    #[must_use]
+    pub fn brief(mut self) -> Self {
+        let has_left = |range: &SlotRange| {
+            self.leftovers.iter().any(|left| left.first <= range.last && range.first <= left.last)
+        };
+        self.moved_slots.retain(|range| range.owner == self.shard || has_left(range));
+        self
+    }
+
     /// Whether its disk is known to be an old copy, and it has not caught up yet.
     pub fn is_on_old_disk(&self) -> bool {
         self.role == Role::Recovering && self.disk_loss.is_some_and(|loss| !loss.was_empty)

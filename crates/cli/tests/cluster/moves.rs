@@ -242,3 +242,15 @@ fn a_shard_that_starts_again_empty_takes_the_slots_that_it_had_last() {
     cluster.move_slots("0-16383", 0);
     assert_eq!(cluster.ask("s0b", &["MGET a b"]), Reply::Array(vec![text("new"), text("kept")]));
 }
+
+#[test]
+fn the_status_of_many_shards_has_every_move_although_few_nodes_tell_of_each() {
+    let cluster = Cluster::start_like(skein_cluster::Spec { replicas: Some(1), ..Default::default() }, 16);
+    cluster.move_slots("1024-1030", 3);
+    let status = cluster.wait_until(|status| {
+        status.leader(0).and_then(|it| it.status.as_ref()).is_some_and(|it| it.moved_slots.len() == 1)
+    });
+    assert_eq!(status.shards[3].slots, [[1024, 1030], [3072, 4095]]);
+    let told = |shard| status.leader(shard).unwrap().status.as_ref().unwrap().moved_slots.len();
+    assert_eq!([3, 5].map(told), [1, 0]);
+}

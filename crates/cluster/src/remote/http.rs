@@ -44,12 +44,23 @@ pub(super) fn send_all(
     path: &str,
     timeout: Duration,
 ) -> Result<Vec<Result<Bytes, Error>>, Error> {
+    send_each(addresses.into_iter().map(|address| (address, path)).collect(), credentials, content, timeout)
+}
+
+/// As [`send_all`], with a path for each address.
+pub(super) fn send_each(
+    requests: Vec<(Address, &str)>,
+    credentials: Option<&Credentials>,
+    content: (Method, Bytes),
+    timeout: Duration,
+) -> Result<Vec<Result<Bytes, Error>>, Error> {
     let deadline = Instant::now() + timeout;
     let run = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let call =
-            |address| call_until(deadline, address, credentials.cloned(), content.clone(), path.to_owned());
-        let calls: Vec<_> = addresses.into_iter().map(|address| runtime.spawn(call(address))).collect();
+        let call = |(address, path): (_, &str)| {
+            call_until(deadline, address, credentials.cloned(), content.clone(), path.to_owned())
+        };
+        let calls: Vec<_> = requests.into_iter().map(|request| runtime.spawn(call(request))).collect();
         let responses: std::io::Result<Vec<_>> =
             calls.into_iter().map(|call| runtime.block_on(call).map_err(Into::into)).collect();
         // Dropping the runtime would wait for name lookups, which have no timeout.

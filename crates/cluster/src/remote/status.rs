@@ -93,6 +93,9 @@ fn role_or_down<S: Serializer>(role: &Option<Role>, serializer: S) -> Result<S::
     }
 }
 
+/// At least so many shards are asked for the owners of all slots. The others only name their own.
+const WHOLE_MAPS: usize = 8;
+
 impl RemoteCluster {
     /// Asks all nodes at once. Those that have not answered within `timeout` count as down.
     ///
@@ -146,8 +149,18 @@ impl RemoteCluster {
         Ok(replicas.collect())
     }
 
+    /// Every server's answer, in order. Only a few shards are asked for the whole map, which grows with each move.
+    fn ask_for_statuses(&self, timeout: Duration) -> Result<Vec<Result<bytes::Bytes, Error>>, Error> {
+        let step = (self.config.shard_ids().count() / WHOLE_MAPS).max(1);
+        let whole = Vec::from_iter(self.config.shard_ids().step_by(step));
+        let requests = self.config.servers().map(|(place, node)| {
+            (node.http.clone(), if whole.contains(&place.shard) { "/status" } else { "/status?brief" })
+        });
+        super::http::send_each(requests.collect(), self.credentials.as_ref(), Default::default(), timeout)
+    }
+
     fn status_of_listed(&self, timeout: Duration) -> Result<ClusterStatus, Error> {
-        let answers = self.ask_all("/status", timeout)?.into_iter().map(|body| match body {
+        let answers = self.ask_for_statuses(timeout)?.into_iter().map(|body| match body {
             Ok(body) => serde_json::from_slice(&body).map_err(|_| NoStatus::Malformed),
             Err(Error::Unreachable { cause, .. }) => Err(NoStatus::Silent(cause)),
             Err(refusal) => Err(NoStatus::Refused(refusal)),

@@ -16,12 +16,13 @@ mod upgrade;
 
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json};
+use skein_monitoring::NodeStatus;
 use skein_trust::Keys;
 use tokio::net::TcpListener;
 
@@ -42,7 +43,7 @@ pub(crate) async fn serve(
         .merge(changes::routes())
         .merge(backup::routes())
         .merge(upgrade::routes())
-        .route("/status", get(async |State(node): State<Arc<Observer>>| Json(node.status())))
+        .route("/status", get(status))
         .route("/config", get(async |State(node): State<Arc<Observer>>| Json(node.membership.current())))
         .route(probes::READINESS, get(probes::readiness))
         .route(probes::LIVENESS, get(async || "ok\n"))
@@ -107,4 +108,8 @@ async fn fault(State(node): State<Arc<Observer>>, Path(fault): Path<String>) -> 
         _ => return (StatusCode::NOT_FOUND, "the faults are `cut`, `cut-cross-shard` and `heal`\n"),
     });
     (StatusCode::OK, "ok\n")
+}
+
+async fn status(State(node): State<Arc<Observer>>, RawQuery(query): RawQuery) -> Json<NodeStatus> {
+    Json(if query.is_some_and(|query| query == "brief") { node.status().brief() } else { node.status() })
 }
