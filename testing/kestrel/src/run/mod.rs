@@ -27,7 +27,7 @@ use crate::drive::drive;
 use crate::format::count;
 use crate::progress::{Progress, ProgressSink};
 use crate::threads::{block_on, join};
-use crate::workload::Railway;
+use crate::workload::{Layout, Railway};
 use crate::{Error, Fault, Plan, Report};
 
 /// Loads fresh data, offers the traffic, and audits. In a `team`, only worker 0 gets a report.
@@ -41,12 +41,12 @@ pub fn bench(
     let (cluster, injector) = (target.remote(), injector(target, plan.fault)?);
     let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
     let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
-    let workers = Workers::meet(team, plan)?;
+    let workers = Workers::meet(team, plan, Layout::of(&map))?;
     let (worker, leads) = (workers.worker, workers.leads());
-    let railway = Arc::new(Railway::on(plan.clone(), &map, workers.run)?);
+    let railway = Arc::new(Railway::lay_out(plan.clone(), workers.layout.clone(), workers.run)?);
 
     let began = Instant::now();
-    let shards: Vec<_> = (0..map.shards()).skip(worker.index).step_by(worker.count).collect();
+    let shards: Vec<_> = (0..railway.shards()).skip(worker.index).step_by(worker.count).collect();
     load(&railway, &map, &shards, tell)?;
     workers.finish_loading()?;
     let archive_bytes = if leads { mark_archive(&railway, &map)? } else { 0 };

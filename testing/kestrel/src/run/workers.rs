@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! worker i   its number and plan ─▶            loaded ─▶              its record ─▶
-//! worker 0                 ◀─ the run's name             ◀─ all loaded              audits and reports
+//! worker 0                 ◀─ the run's name and layout  ◀─ all loaded              audits and reports
 //! ```
 //!
 //! The run starts a fixed time after "all loaded", so the machines' clocks need not agree.
@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::record::Record;
+use crate::workload::Layout;
 use crate::{Error, Plan, Worker};
 
 /// How long the workers of a run may take to find each other.
@@ -39,16 +40,20 @@ pub(crate) struct Workers {
     pub worker: Worker,
     /// The random name that makes the run's keys fresh.
     pub run: u32,
+    /// Worker 0's. While slots move, each sees another, and some riders would be nobody's to load.
+    pub layout: Layout,
     /// To everybody else for worker 0; to worker 0 for the rest.
     streams: Vec<TcpStream>,
 }
 
 impl Workers {
-    pub fn meet(team: Option<&Team>, plan: &Plan) -> Result<Self, Error> {
+    pub fn meet(team: Option<&Team>, plan: &Plan, layout: Layout) -> Result<Self, Error> {
         let run = fastrand::u32(..);
         match team {
-            None => Ok(Self { worker: Worker::ALONE, run, streams: Vec::new() }),
-            Some(team) if team.worker.index == 0 => Self::gather(team, plan, run).map_err(Error::Workers),
+            None => Ok(Self { worker: Worker::ALONE, run, layout, streams: Vec::new() }),
+            Some(team) if team.worker.index == 0 => {
+                Self::gather(team, plan, run, layout).map_err(Error::Workers)
+            }
             Some(team) => Self::join(team, plan).map_err(Error::Workers),
         }
     }
@@ -57,7 +62,7 @@ impl Workers {
         self.worker.index == 0
     }
 
-    fn gather(team: &Team, plan: &Plan, run: u32) -> io::Result<Self> {
+    fn gather(team: &Team, plan: &Plan, run: u32, layout: Layout) -> io::Result<Self> {
         let listener = TcpListener::bind(&team.gather)?;
         listener.set_nonblocking(true)?;
         let mut missing: Vec<_> =
@@ -73,14 +78,15 @@ impl Workers {
             missing.remove(place.ok_or_else(stranger)?);
             streams.push(stream);
         }
-        streams.iter().try_for_each(|stream| send(stream, &run))?;
-        Ok(Self { worker: team.worker, run, streams })
+        streams.iter().try_for_each(|stream| send(stream, &(run, &layout)))?;
+        Ok(Self { worker: team.worker, run, layout, streams })
     }
 
     fn join(team: &Team, plan: &Plan) -> io::Result<Self> {
         let stream = keep_trying(|| TcpStream::connect(&team.gather))?;
         send(&stream, &(team.worker, plan))?;
-        Ok(Self { worker: team.worker, run: receive(&stream)?, streams: vec![stream] })
+        let (run, layout) = receive(&stream)?;
+        Ok(Self { worker: team.worker, run, layout, streams: vec![stream] })
     }
 
     /// The first half of the barrier before the run: returns, at worker 0, once all have loaded.
@@ -131,4 +137,22 @@ fn receive<T: DeserializeOwned>(mut stream: &TcpStream) -> io::Result<T> {
     stream.read_exact(&mut length)?;
     stream.take(u64::from_le_bytes(length)).read_to_end(&mut body)?;
     postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_that_saw_different_slots_take_the_layout_of_the_first() {
+        let gather = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let meet = |index: usize, shards| {
+            let team = Team { worker: Worker { index, count: 2 }, gather: gather.clone() };
+            Workers::meet(Some(&team), &Plan::new(1, POLL), Layout::even(shards)).unwrap().layout
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert!(meet(1, 5) == Layout::even(4)));
+            assert!(meet(0, 4) == Layout::even(4));
+        });
+    }
 }

@@ -11,5 +11,5 @@ mod traffic;
 pub(crate) use keys::{ARCHIVE_MARK, Keys, Name, PAGE_BYTES, PAGES_PER_RIDER, SEATS_PER_DEPARTURE, parse};
 pub(crate) use plan::{AFTERMATH, BOUND};
 pub use plan::{Fault, Plan, Style, Traffic};
-pub(crate) use railway::{Booking, Purpose, Railway, STOCK, TRAINS_PER_SHARD};
+pub(crate) use railway::{Booking, Layout, Purpose, Railway, STOCK, TRAINS_PER_SHARD};
 pub(crate) use traffic::{Arrivals, poisson_gap_us};

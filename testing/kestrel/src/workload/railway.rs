@@ -64,6 +64,31 @@ pub(crate) struct Booking {
     pub due_us: Micros,
 }
 
+/// Which shard has each slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub shards: u16,
+    pub owners: Vec<ShardId>,
+}
+
+impl Layout {
+    pub fn even(shards: u16) -> Self {
+        let slots = SlotMap::even(shards);
+        Self { shards, owners: (0..SLOTS).map(|slot| slots.owner(slot)).collect() }
+    }
+
+    /// Follows the slots that have moved. The traffic needs trains on every shard, so if one has no slots, it is laid
+    /// out as for a new cluster, and more of it crosses shards.
+    pub fn of(map: &ClusterMap) -> Self {
+        let (shards, owners) = (map.shards(), Vec::from_iter((0..SLOTS).map(|slot| map.owner(slot))));
+        if (0..shards).all(|shard| owners.contains(&shard)) {
+            Self { shards, owners }
+        } else {
+            Self::even(shards)
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Railway {
     pub plan: Plan,
@@ -79,27 +104,10 @@ pub(crate) struct Railway {
 
 impl Railway {
     pub fn new(plan: Plan, shards: u16, run: u32) -> Result<Self, Error> {
-        let slots = SlotMap::even(shards);
-        Self::lay_out(plan, shards, |slot| slots.owner(slot), run)
+        Self::lay_out(plan, Layout::even(shards), run)
     }
 
-    /// Follows the slots that have moved. The traffic needs trains on every shard, so if one has no slots, it is laid
-    /// out as for a new cluster, and more of it crosses shards.
-    pub fn on(plan: Plan, map: &ClusterMap, run: u32) -> Result<Self, Error> {
-        if (0..map.shards()).all(|shard| map.has_slots(shard)) {
-            Self::lay_out(plan, map.shards(), |slot| map.owner(slot), run)
-        } else {
-            Self::new(plan, map.shards(), run)
-        }
-    }
-
-    pub(super) fn lay_out(
-        plan: Plan,
-        shards: u16,
-        owner: impl Fn(u16) -> ShardId,
-        run: u32,
-    ) -> Result<Self, Error> {
-        let owners: Vec<_> = (0..SLOTS).map(owner).collect();
+    pub fn lay_out(plan: Plan, Layout { shards, owners }: Layout, run: u32) -> Result<Self, Error> {
         let shard_of = |tag: u32| owners[usize::from(slot_of(itoa::Buffer::new().format(tag).as_bytes()))];
         let rider_shards: Vec<_> = (0..plan.rider_count(shards)).map(shard_of).collect();
         let mut riders = vec![Vec::new(); shards.into()];

@@ -186,7 +186,9 @@ mod tests {
     #[test]
     fn the_traffic_follows_slots_that_have_moved() {
         let owner = |slot: u16| slot % 8;
-        let railway = Railway::lay_out(Plan::new(10_000, Duration::from_secs(10)), 8, owner, 0).unwrap();
+        let layout =
+            crate::workload::Layout { shards: 8, owners: (0..skein_data::SLOTS).map(owner).collect() };
+        let railway = Railway::lay_out(Plan::new(10_000, Duration::from_secs(10)), layout, 0).unwrap();
         let shard = |tag: u32| owner(skein_data::slot_of(tag.to_string().as_bytes()));
         let all = bookings(&railway, 1);
         let is_local = |(train, booking): &&(usize, Booking)| {
