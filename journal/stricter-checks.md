@@ -149,6 +149,11 @@ A model review traced the seed at 32ac09ae. `s1c` starts without its volume, and
 With `s1b` dead, `s1c` restarts and gives up a disk that has every commit. That is the known bug. The wait ended that run before its last requests were checked for strict serializability. They now are, and those of that run pass.
 At 4f25de92 the seed met the same bug earlier, beside an empty `s1a`. It then broke Liveness.
 
+## A count of rare branches on too few seeds
+
+`no_seed_with_many_lifetimes_fails_and_spans_are_often_checked` wants a span to be checked more than once in two seeds. After a change of the protocol, its 1,000 seeds had 482 such checks, and the next two thousands had 642 and 517.
+In 6,000 seeds the count had risen, from 3,244 to 3,500. So the sample was too small for its limit. The test now asks for the same rate in 4,000 seeds, the former among them, and none may fail.
+
 ## A stall of the machine's disk
 
 At c30df36 one run of CI failed 11 cluster tests. They took 170 s in place of 61, and the kernel reported all tasks waiting for I/O for a fifth of the last minute. In ten of them a node closed a client's connection, and in one it did not answer.

@@ -35,7 +35,7 @@ fn no_seed_with_real_storage_fails() {
 fn no_seed_with_many_lifetimes_fails_and_spans_are_often_checked() {
     let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let run = |seed| skein_sim::run_lifetimes(seed, false);
-    let summary = skein_sim::sweep(0..1_000, NonZeroUsize::new(jobs).unwrap(), run, |_| {});
+    let summary = skein_sim::sweep(0..4_000, NonZeroUsize::new(jobs).unwrap(), run, |_| {});
     assert_eq!(summary.failures, []);
     assert!(summary.coverage.times(Mark::SpanChecked) > summary.seeds / 2, "{}", summary.coverage);
 }
