@@ -28,6 +28,8 @@ pub struct ClientContext {
     pub workload: Workload,
     pub clock: Arc<Clock>,
     pub commits: AtomicU64,
+    /// No client gives up before [`LONG_TIMEOUT`].
+    pub is_patient: bool,
     /// Begin nothing new.
     pub winding_down: AtomicBool,
     /// Stop, even with an outcome unknown.
@@ -184,6 +186,7 @@ impl<'a> Client<'a> {
         let Some((node, mut connection)) = self.connection.take().or_else(|| self.connect()) else {
             return sleep(RETRY_PAUSE);
         };
+        let timeout = if self.context.is_patient { LONG_TIMEOUT } else { timeout };
         let began_us = self.context.clock.now_us();
         let got = match connection.set_timeout(timeout).and_then(|()| connection.send(commands)) {
             Ok(()) => commands.iter().map_while(|_| connection.receive().ok()).collect(),

@@ -27,11 +27,17 @@ pub struct Load {
 impl Load {
     /// Starts the clients, on a cluster that has not had such a load before.
     pub fn start(config: &Config, seed: u64) -> Self {
+        Self::start_with(config, seed, false)
+    }
+
+    /// The same. Clients that are not patient give up after 200 ms or less, which has nodes refuse what waits for over 150 ms.
+    pub fn start_with(config: &Config, seed: u64, is_patient: bool) -> Self {
         let context = ClientContext {
             config: RwLock::new(config.clone()),
             workload: Workload::new(config.slot_map()),
             clock: Arc::new(Clock::start()),
             commits: 0.into(),
+            is_patient,
             winding_down: false.into(),
             over: false.into(),
         };
@@ -61,8 +67,8 @@ impl Load {
         self.audit_with_refusals(timeout).0
     }
 
-    /// The same, with a description of each refusal.
-    pub fn audit_with_refusals(mut self, timeout: Duration) -> (Vec<Violation>, Vec<String>) {
+    /// The same, with each refusal's wait and description.
+    pub fn audit_with_refusals(mut self, timeout: Duration) -> (Vec<Violation>, Vec<(Duration, String)>) {
         let deadline = Instant::now() + timeout;
         let finishes = |load: &Self| {
             while !load.is_idle() && Instant::now() < deadline {
@@ -83,7 +89,10 @@ impl Load {
         let exchanges = operations.iter().flat_map(|operation| &operation.exchanges);
         (
             violations,
-            exchanges.filter(|it| it.answer() == Answer::Refused).map(|it| format!("{it:?}")).collect(),
+            exchanges
+                .filter(|it| it.answer() == Answer::Refused)
+                .map(|it| (Duration::from_micros(it.ended_us - it.began_us), format!("{it:?}")))
+                .collect(),
         )
     }
 

@@ -18,8 +18,17 @@ fn post(cluster: &Cluster, id: &str, path: &str) -> String {
 
 #[test]
 fn an_upgrade_rolls_forward_back_and_forward_under_load_and_nobody_is_refused() {
+    roll_back_and_forth(true);
+}
+
+#[test]
+fn an_upgrade_rolls_forward_back_and_forward_under_clients_that_time_out() {
+    roll_back_and_forth(false);
+}
+
+fn roll_back_and_forth(is_patient: bool) {
     let (cluster, old) = of_previous_release(Spec::default(), 3);
-    let (load, identity) = (cluster.load(), cluster.identity("s0a"));
+    let (load, identity) = (cluster.load_of(is_patient), cluster.identity("s0a"));
     for (program, newest) in
         [(Path::new(SKEIN), Level::NEWEST), (&old, PREVIOUS), (Path::new(SKEIN), Level::NEWEST)]
     {
@@ -35,8 +44,7 @@ fn an_upgrade_rolls_forward_back_and_forward_under_load_and_nobody_is_refused() 
     }
     fails_saying(cluster.tool("restart").arg("--binary").arg(&old), "is too old");
     commit_on(&load);
-    let (violations, refusals) = load.audit_with_refusals(TIMEOUT);
-    assert!(violations.is_empty() && refusals.is_empty(), "{refusals:#?}\n{violations:#?}");
+    audit_strictly(load, is_patient);
     let active = cluster.metric("s2c", "skein_level", |labels| labels.contains("\"active\""));
     assert_eq!(active, u64::from(Level::NEWEST.0));
 }

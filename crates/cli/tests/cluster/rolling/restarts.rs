@@ -64,8 +64,13 @@ fn a_program_that_cannot_start_costs_one_replica_and_the_next_restart_brings_tha
 
 #[test]
 fn nodes_without_a_supervisor_restart_themselves_for_two_commands_at_once() {
+    [true, false].into_iter().for_each(restart_twice_at_once);
+}
+
+fn restart_twice_at_once(is_patient: bool) {
     let cluster = Cluster::start(2);
-    let (before, pid, load) = (cluster.of_each(|it| it.started_ms), cluster.local.pid("s0a"), cluster.load());
+    let (before, pid, load) =
+        (cluster.of_each(|it| it.started_ms), cluster.local.pid("s0a"), cluster.load_of(is_patient));
     let commands = ["s1a", "s1b"].map(|id| {
         let address = cluster.node(id).client.to_string();
         let mut command = Command::new(SKEIN);
@@ -80,8 +85,7 @@ fn nodes_without_a_supervisor_restart_themselves_for_two_commands_at_once() {
         assert!(output.status.success(), "{}", crate::harness::printed(&output));
     }
     assert!(all_differ(&before, &cluster.of_each(|it| it.started_ms)) && cluster.local.pid("s0a") == pid);
-    let (violations, refusals) = load.audit_with_refusals(TIMEOUT);
-    assert!(violations.is_empty() && refusals.is_empty(), "{refusals:#?}\n{violations:#?}");
+    audit_strictly(load, is_patient);
 }
 
 #[test]
