@@ -137,6 +137,7 @@ A few words come up everywhere:
 - [Streams](streams.md)
 - [Consumer groups](consumer-groups.md)
 - [Packaging](packaging.md)
+- [Levels and rolling restarts](levels.md)
 - [Blocking commands](blocking.md)
 - [Figures for Redis's tools](redis-tools.md)
 - [Pub/sub](channels.md)

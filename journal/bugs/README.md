@@ -307,6 +307,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A repeated `skein replace` said that there is no such node](repeated-replace-finds-no-such-node.md)
 - [A shard remembered a transaction of a delegate's former origin for good](former-origins-transaction-is-remembered-for-good.md)
 - [The manual promised cluster-mode clients more than their libraries do](manual-misleads-cluster-mode-clients.md)
+- [A command that was killed as it started a local node left that node untracked](killed-command-loses-a-node.md)
 - [The README's first command did not run](first-command-finds-no-binary.md)
 - [The simulator's bound on a log counted a retried batch once](log-bound-counts-a-retried-batch-once.md)
 - [A storage seed did not replay](storage-seed-does-not-replay.md)

@@ -79,6 +79,10 @@ impl RollingRestart<'_> {
         let run = Run { plan: self, cluster, began: Instant::now(), has_failed, result };
         let mut shards = Vec::from_iter(run.cluster.config.shard_ids());
         let status = run.cluster.status(STATUS_TIMEOUT)?;
+        if status.nodes().all(|node| node.status.is_none() && !run.was_left_down(&node.id)) {
+            let (node, problem) = ("some node".to_owned(), status.first_problem().unwrap_or_default());
+            return Err(Error::MustAnswer { node, problem });
+        }
         // The first to go is one that an earlier command has left unfinished, or else one of a shard that can spare it.
         shards.sort_by_key(|&shard| {
             let nodes = || status.shards[usize::from(shard)].nodes.iter();

@@ -144,7 +144,12 @@ impl LocalCluster {
         // The config that this handle has read need not name them all, if any has been replaced.
         let files = fs::read_dir(self.dir.join(RUN)).into_iter().flatten().flatten();
         let names: Vec<_> = files.filter_map(|file| file.file_name().into_string().ok()).collect();
-        self.stop_nodes(&names.iter().filter_map(|name| name.strip_suffix(".pid")).collect::<Vec<_>>())?;
+        self.stop_nodes(
+            &names
+                .iter()
+                .filter_map(|name| name.strip_suffix(".pid").or(name.strip_suffix(".draft")))
+                .collect::<Vec<_>>(),
+        )?;
         self.erase_seals()
     }
 

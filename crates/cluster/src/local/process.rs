@@ -32,17 +32,29 @@ impl<'a> Process<'a> {
     }
 
     pub fn pid(&self) -> Option<u32> {
-        let file = File::open(&self.pid_file).ok()?;
-        match file.try_lock_shared() {
-            Err(TryLockError::WouldBlock) => io::read_to_string(file).ok()?.trim().parse().ok(),
-            _ => None,
+        match open_if_locked(&self.pid_file) {
+            Some(file) => io::read_to_string(file).ok()?.trim().parse().ok(),
+            None => self.unlisted_pid(),
         }
+    }
+
+    fn draft(&self) -> PathBuf {
+        self.pid_file.with_extension("draft")
+    }
+
+    /// Finds a node by its standard input, if whoever started it was killed before the pid file was in place.
+    fn unlisted_pid(&self) -> Option<u32> {
+        open_if_locked(&self.draft())?;
+        let draft = fs::canonicalize(self.draft()).ok()?;
+        let mut pids =
+            fs::read_dir("/proc").ok()?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+        pids.find(|pid| fs::read_link(format!("/proc/{pid}/fd/0")).is_ok_and(|input| input == draft))
     }
 
     /// Runs `command` in a process group of its own, out of reach of the terminal's signals.
     pub fn spawn(&self, mut command: Command) -> Result<(), Error> {
         // A new file each time, so that nobody sees the new lock beside the old pid.
-        let draft = self.pid_file.with_extension("draft");
+        let draft = self.draft();
         let locked = File::create(&draft).and_then(|file| file.lock().map(|()| (file.try_clone(), file)));
         let (for_child, mut file) = locked.while_trying_to("lock", &draft)?;
         let mut child = for_child
@@ -103,6 +115,10 @@ impl<'a> Process<'a> {
     }
 }
 
+fn open_if_locked(path: &Path) -> Option<File> {
+    File::open(path).ok().filter(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
 /// An exclusive file lock, held until it is dropped.
 pub(super) struct Lock {
     _file: File,
@@ -127,6 +143,21 @@ pub(super) fn create_with_folder(path: &Path) -> Result<File, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_node_is_found_although_its_starter_was_killed_before_it_wrote_the_pid() {
+        let dir = tempfile::tempdir().unwrap();
+        let (process, mut sleep) = (Process::new("s0a", dir.path().join("s0a.pid")), Command::new("sleep"));
+        sleep.arg("60");
+        process.spawn(sleep).unwrap();
+        let pid = process.pid().unwrap();
+        fs::write(&process.pid_file, "")
+            .and_then(|()| fs::rename(&process.pid_file, process.draft()))
+            .unwrap();
+        assert_eq!(process.pid(), Some(pid));
+        process.kill().unwrap();
+    }
 
     #[test]
     fn a_pid_is_believed_only_while_its_own_process_lives() {

@@ -7,6 +7,7 @@ mod restarts;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use skein_check::Load;
 use skein_cluster::{ClusterStatus, Fault, NodeStatus, Spec};

@@ -114,7 +114,7 @@ fn a_locked_cluster_under_a_supervisor_is_upgraded_by_its_admin_from_afar() {
             while !is_over.load(Relaxed) {
                 let down = cluster.ids().into_iter().filter(|id| cluster.local.pid(id).is_none());
                 down.for_each(|id| cluster.fault(Fault::Restart, id));
-                std::thread::sleep(std::time::Duration::from_millis(100));
+                std::thread::sleep(Duration::from_millis(100));
             }
         });
         let output = run_as("admin", "restart").output();
