@@ -9,7 +9,7 @@ Nine known issues were refusals by a cluster that could have answered, and seven
 | A part with a lifetime cannot vote before the decider | [Offers](#wallets-with-lifetimes) |
 | Scripts fetched keys that they only wrote, and held each other up beside a line | [Four changes](#a-job-queue-without-a-tag) |
 | Deadlines followed the nearest node | [They follow the farthest shard](bugs/distant-read-is-refused.md), which also cures a few `TTL`s beside a distant shard |
-| A script guessed its time from one attempt | [It goes by the slowest](bugs/script-misses-its-time.md) |
+| A leader waited only briefly for the time that a script had guessed | [It waits longer if nobody is behind](bugs/script-misses-its-time.md) |
 | A move changed what a session had checked | [`PTTL`s](bugs/move-separates-two-pttls.md) and [watches](bugs/move-ages-a-watch.md) |
 | A slow writer was abandoned for one as slow | [It is spared](bugs/cross-shard-writers-starve-on-slow-disks.md) |
 
@@ -50,7 +50,7 @@ A node forgot its line after a second, and tried a decider again. The queue's le
 Never holding back a script of several shards gave 2,113 delays in place of the second row's, but 4 refusals, and 129 on 3 ms links: the leader's own clients won every race.
 Keeping every line for as long as it is used would trap a crowd that a decider could serve a hundred times faster.
 
-With all of this, and voting last, it takes 3,367 delays, and the slowest request 878. So nothing is refused on links of 1 or 2 ms, and the slowest are on 3 ms.
+The slowest request now takes 540 to 630 delays, and nothing is refused on links of 1 or 2 ms. On 3 ms links two requests were.
 
 The library itself, with the same clients and 640 jobs on 3 × 3 processes, is still refused on a machine with twice as much work as cores. Each run was cut off after 20 s.
 
@@ -68,7 +68,9 @@ Beside those, holding back no script had 79 and 74, remembering a line for 4 s h
 A kill delayed almost nobody. After a pause, up to 1.4% of the bystanders of 5 s missed 50 ms, and up to 2.5% with one hot account. All came in the first 200 ms. So my guess was wrong that the windows recover slowly.
 
 The paused leader had proposed, and not yet voted. Its followers' acks made the timestamp final, the hot shard voted, and the account was in doubt until the election.
-Now a leader whose key is being read **votes last**, and can abandon the transfer until then. The other vote usually comes with those acks, so this costs no delay. No bystander was late in any of those pauses.
+Now a leader whose counter is being read **votes last**, and can abandon the transfer until then. The other vote usually comes with those acks, so this costs no delay. No bystander was late in any of those pauses.
+
+At first that held for any key that was being read. But it adds a delay to each link of a chain of exclusive writes: three of twelve load seeds of scripts missed their bound on recovery, and the slowest job waited 878 delays.
 
 Its proposal says that it may wait, and if two say so, neither does. So a transfer between two hot accounts can still be in doubt, and so can one whose account nobody reads.
 

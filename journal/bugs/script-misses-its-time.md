@@ -13,15 +13,12 @@ Such a script commits only at [the time that its node has guessed](script-sees-t
 
 ## Fix
 
-The node guessed from its last attempt alone, so it was too early after a slow one, and too late after a quick one. It now guesses from the slowest that has missed, by up to 200 ms more than the last.
-The leader waits up to 250 ms, or 50 ms if another request is already behind the script. So a guess fails only if its attempt is the slowest so far, and nine such in a row are very unlikely.
-
-A script with lifetimes of several shards still goes by its last attempt, since the others' `TTL`s would change during a longer wait. That is [the limit on two clocks](ttls-of-several-shards-can-be-refused.md).
-Delays that keep varying by over 200 ms can still get a script refused, as any overload can.
+The node guesses from its last attempt, so it was too late after a quick one, and too early for its leader after a slow one. The leader now waits up to 250 ms, or 50 ms if another request is already behind the script.
+So a guess fails only if its attempt is slower than the last, and nine such in a row are very unlikely. Delays that keep varying by over 200 ms can still get a script refused, as any overload can.
 
 ## Test
 
-`a_script_commits_however_its_delay_varies` in `testing/sim/tests/sim/forecasts.rs`, with 103 sequences of delays. The mutant is `ForecastFollowsLastAttempt`.
+`a_script_commits_however_its_delay_varies` in `testing/sim/tests/sim/forecasts.rs`, with 103 sequences of delays. The mutant is `ScriptWaitsOnlyBriefly`.
 
 ## Cost
 
@@ -29,4 +26,4 @@ After a slow attempt, a script can hold its keys for 250 ms in place of 50.
 
 ## Attempts that failed
 
-The longer wait at first applied to all scripts. One with `TTL`s of two shards, 60 ms apart, was then refused.
+The node also guessed from its slowest attempt. A script with `TTL`s of two distant shards was then refused, and that rule's mutant showed that it was not needed.

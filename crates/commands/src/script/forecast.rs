@@ -8,11 +8,8 @@ use std::collections::BTreeMap;
 use skein_data::script::Snapshot;
 use skein_data::{Blob, ShardId, SlotMap};
 
-/// The most that is added to a measured delay, and the most that a fetch counts for.
+/// The most that is added to a measured delay, and the most that a fetch counts for. A leader waits longer than both together.
 const MAX_MARGIN_MS: u64 = 20;
-
-/// The most that is added because an earlier attempt was slower than the last. A leader waits longer than this and the margin.
-const MAX_SPREAD_MS: u64 = 200;
 
 /// This many runs that are wrong only about the time count as no conflict.
 const FREE_MISSES: u32 = 6;
@@ -29,11 +26,6 @@ pub(super) struct Forecast {
     was_mistimed: bool,
     /// How many runs were.
     misses: u32,
-    /// The longest that one of those took with its attempt, and how much quicker the last was.
-    slowest_ms: u64,
-    spread_ms: u64,
-    /// The last run saw the lifetimes of one shard. Otherwise a long wait would only let the others' `TTL`s change.
-    has_one_clock: bool,
     shards: BTreeMap<ShardId, Reading>,
 }
 
@@ -55,8 +47,7 @@ impl Reading {
 }
 
 impl Forecast {
-    pub fn on_run(&mut self, began_us: u64, ended_us: u64, has_one_clock: bool) {
-        self.has_one_clock = has_one_clock;
+    pub fn on_run(&mut self, began_us: u64, ended_us: u64) {
         (self.sent_us, self.run_us) = (ended_us, ended_us.saturating_sub(began_us));
     }
 
@@ -87,18 +78,14 @@ impl Forecast {
         // A shard that was not stale may have been guessed as badly, since a `TTL` is right for a second.
         if self.was_mistimed {
             self.shards.values_mut().for_each(|reading| reading.delay_ms = reading.took_ms);
-            let whole_ms = took_ms + self.run_us / 1_000;
-            self.slowest_ms = self.slowest_ms.max(whole_ms);
-            self.spread_ms =
-                if self.has_one_clock { (self.slowest_ms - whole_ms).min(MAX_SPREAD_MS) } else { 0 };
         }
     }
 
-    /// The time that each known shard will give a run which begins now, and takes as long as the slowest that has missed its time.
+    /// The time that each known shard will give a run which begins now, and takes as long as the last.
     pub fn times_ms(&self, now_us: u64) -> BTreeMap<ShardId, u64> {
         let time_ms = |it: &Reading| {
             let margin_ms = (it.delay_ms + self.run_us / 1_000).div_ceil(2).min(MAX_MARGIN_MS);
-            it.at(now_us + self.run_us) + it.delay_ms + self.spread_ms + margin_ms
+            it.at(now_us + self.run_us) + it.delay_ms + margin_ms
         };
         self.shards.iter().map(|(&shard, reading)| (shard, time_ms(reading))).collect()
     }

@@ -50,6 +50,8 @@ fn nor_one_that_is_older_than_its_own_proposal() -> TestResult {
     let mut cluster = with_wallet(150)?;
     let booking = book(&mut cluster, "s2a", "w1")?;
     cluster.run_until("s2a", "answers #")?;
+    // Beyond the clock that shard 0 has saved, so that the timestamp stays the same.
+    cluster.world.set_clock(node("s1a")?, 20_000_000);
     for follower in [node("s0b")?, node("s0c")?] {
         cluster.world.cut(node("s0a")?, follower, 100 * DELAY_US);
         cluster.world.hold(node("s2a")?, follower, 200 * DELAY_US);
@@ -59,6 +61,17 @@ fn nor_one_that_is_older_than_its_own_proposal() -> TestResult {
     cluster.world.crash(node("s0a")?, 0);
     cluster.call("s0b", "add n0 1")?;
     expect_declined(cluster, booking)
+}
+
+/// The decider allows for a clock that is twice as fast.
+#[test]
+fn a_wallet_that_outlives_its_offer_is_dated() -> TestResult {
+    let mut cluster = with_wallet(65)?;
+    let booking = book(&mut cluster, "s0b", "w1")?;
+    cluster.run_until("s1a", "(Offered)")?;
+    cluster.world.hold(node("s1a")?, node("s0a")?, 30 * DELAY_US);
+    cluster.run_until("s1a", "(Dated)")?;
+    cluster.wait_for(booking).map(drop)
 }
 
 /// It hears nothing of the decision, while a write waits behind the booking.

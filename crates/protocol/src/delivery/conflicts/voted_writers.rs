@@ -92,6 +92,13 @@ impl Conflicts {
         }
     }
 
+    /// Whether it votes late for a counter. Adds mostly pass each other, so a later vote does not lengthen a queue there.
+    pub fn adds_to_read_counter(&self, id: LockId, now_us: u64) -> bool {
+        self.claims(id).iter().any(|(row, claim)| {
+            matches!(claim, Claim::Count(_)) && now_us < self.queues[*row].late_votes_until_us
+        })
+    }
+
     pub fn votes_late(&self, id: LockId, now_us: u64) -> bool {
         self.locks[id].written_rows().any(|row| now_us < self.queues[row].late_votes_until_us)
     }
