@@ -34,6 +34,7 @@ The spare fetches the config from the shard's peers, which include the claimed s
 
 - The leader answered a claim before its own status showed it, so a quick spare found no such node, and the healer lost a round. It now waits for that.
 - [Skein's client lost a shard](bugs/idle-client-loses-a-replaced-shard.md) whose servers had all been replaced. That failed the audit of every run before the one below.
+- A healer took the claim of an interrupted `skein replace` for its own, and replaced a live server. A claim now says whether a healer made it.
 - A list of spares from a spreadsheet was refused if the port came first, or there was a column of remarks. Headings now choose the columns.
 
 ## Measured
@@ -47,6 +48,8 @@ about when it would act. One or two servers at a time were killed or paused, and
 | From a kill until the successor had caught up | 4.1 to 5.1 s, with stores of at most 24 MiB, so this says nothing about long copies |
 | From a pause | 8.7 to 11.6 s, since each round then waits 2 s for an answer. Before the first fix above, up to 17.8 s. |
 | Bookings | None of 149,177 unanswered, p99 28.6 ms, the longest 121 ms, and a clean audit |
+
+On a local 1 × 3 with 582 MiB and the same load, the successor of a destroyed leader had caught up 5 s after the kill, with `--after 1s`. The p99 was 43.7 ms, and the audit was clean.
 
 ## What is left
 

@@ -45,9 +45,9 @@ impl Address {
 
 impl NodeConfig {
     /// The claim by which it is to become this replica.
-    pub fn claim(&self, replica: u8) -> Replacement {
+    pub fn claim(&self, replica: u8, is_of_healer: bool) -> Replacement {
         let server = toml::to_string(self).expect("a config can be written as TOML").into();
-        Replacement { replica, generation: self.generation, server }
+        Replacement { replica, generation: self.generation, server, is_of_healer }
     }
 
     /// The place and the server of a claim of `shard`.

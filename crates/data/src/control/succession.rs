@@ -25,6 +25,8 @@ pub struct Replacement {
     pub generation: u64,
     /// Its entry in the config.
     pub server: Arc<str>,
+    /// A healer starts no operator's successor, which may be a learner that is being cancelled.
+    pub is_of_healer: bool,
 }
 
 impl Succession {

@@ -30,7 +30,7 @@ pub(super) async fn open(
     Json(request): Json<ClaimRequest>,
 ) -> Result<(), Failure> {
     let current = succession::current(&node);
-    let next = current.next(Some(request.server.claim(request.replica)));
+    let next = current.next(Some(request.server.claim(request.replica, request.silent_for.is_some())));
     let refused = |why| (StatusCode::CONFLICT, why);
     if current.claim == next.claim {
         return Ok(());

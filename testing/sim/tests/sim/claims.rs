@@ -7,7 +7,10 @@ use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 const NODES: [&str; 3] = ["s0a", "s0b", "s0c"];
 
 fn claim(version: u32, replica: u8, generation: u64) -> Succession {
-    Succession { version, claim: Some(Replacement { replica, generation, server: "new".into() }) }
+    Succession {
+        version,
+        claim: Some(Replacement { replica, generation, server: "new".into(), is_of_healer: true }),
+    }
 }
 
 fn send(cluster: &mut TestCluster, from: &str, next: &Succession, delays: u64) -> TestResult {

@@ -73,8 +73,9 @@ impl Round<'_> {
         }
         // The claim may be old. Until its successor starts, the old server can still come back with what the shard needs.
         self.check_others(shard, place)?;
-        let is_ours =
+        let is_listed =
             self.local.is_some() || self.listed.iter().any(|spare| spare.address() == server.client);
+        let is_ours = is_listed && shard.succession().claim.is_some_and(|claim| claim.is_of_healer);
         let has_lost_spare = live.nodes().any(|(at, node)| at != place && node.client == server.client);
         if has_lost_spare || self.view.missed_for(&server.id) >= self.after.max(TIME_TO_START) {
             // A claim never expires, so it must be seen through even if the old server is back.

@@ -87,11 +87,12 @@ impl View {
                 record_successors(dir, &self.cluster.config)?;
             }
         }
-        status
-            .shards
-            .iter()
-            .filter_map(|shard| shard.claimed())
-            .for_each(|(place, server)| planned.learn_successor(place, &server));
+        for (place, server) in status.shards.iter().filter_map(|shard| shard.claimed()) {
+            // A learner stays one until its operator promotes it.
+            if planned.learner(place) != Some(&server) {
+                planned.learn_successor(place, &server);
+            }
+        }
         Ok(planned)
     }
 }

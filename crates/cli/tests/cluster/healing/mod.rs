@@ -159,6 +159,33 @@ fn a_healer_waits_out_an_outage_and_keeps_to_its_rate() {
 }
 
 #[test]
+fn a_leader_refuses_a_healer_until_all_its_other_replicas_are_sound() {
+    let mut cluster = Cluster::start_like(Spec { replicas: Some(5), ..Spec::default() }, 1);
+    // The healer still reaches a node that is cut off, and finds nothing wrong with it.
+    cluster.fault(Fault::Cut, "s0d");
+    cluster.fault(Fault::Kill, "s0e");
+    let healer = Healer::of(&cluster, "heal");
+    healer.wait_for("s0d is not sound, so the shard may need the disk of s0e");
+    assert!(cluster.successors().is_empty());
+    cluster.fault(Fault::Heal, "s0d");
+    cluster.wait_until_replaced("s0e");
+    assert_eq!(cluster.successors().len(), 1);
+}
+
+#[test]
+fn cancelling_a_learner_closes_the_claim_of_an_interrupted_promotion() {
+    let mut cluster = Cluster::start(1);
+    succeeds(&mut skein(cluster.local.dir(), "replace s0c --no-promote"));
+    assert!(cluster.successors().is_empty());
+    let (config, status) = (cluster.local.config(), cluster.wait_until(is_healed));
+    let place = config.find("s0c").unwrap().0;
+    cluster.local.remote().claim(&status, place, config.learner(place).unwrap(), None).unwrap();
+    Healer::of(&cluster, "heal").wait_for("finish or cancel that");
+    succeeds(&mut skein(cluster.local.dir(), "replace s0c --cancel"));
+    assert_eq!(cluster.wait_until(is_healed).shards[0].succession().version, 2);
+}
+
+#[test]
 fn wrong_arguments_are_refused_at_once() {
     let cluster = Cluster::start(1);
     let list = cluster.scratch.path().join("spares");

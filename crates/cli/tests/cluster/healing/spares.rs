@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use skein_check::Load;
 use skein_cluster::{Error, NodeConfig, NodeId, Spare, keys_of_successor};
@@ -83,7 +84,12 @@ impl Deployment {
     /// Leaves what a healer does that is killed just after its first step.
     fn claim(&self, host: u8, place: NodeId) -> Result<NodeConfig, Error> {
         let server = self.candidate(host, place);
-        self.remote().claim(&self.status(), place, &server, None).map(|()| server)
+        let mut result = Ok(());
+        eventually("the leader to have its followers' acks", || {
+            result = self.remote().claim(&self.status(), place, &server, Some(Duration::ZERO));
+            !result.as_ref().is_err_and(|error| error.to_string().contains("is not sound"))
+        });
+        result.map(|()| server)
     }
 }
 
