@@ -40,7 +40,7 @@ The spare fetches the config from the shard's peers, which include the claimed s
 ## Measured
 
 A debug build, a locked 4 × 3 on twelve loopback addresses in three zones, 60 spares, and 1,000 bookings a second for 150 s, on a busy machine. Two healers ran from separate copies of the folder with `--after 3s`, and in most rounds one was killed
-about when it would act. One or two servers at a time were killed or paused, and brought back after their replacement. One run.
+about when it would act. One or two servers at a time were killed or paused, and brought back after their replacement.
 
 | | |
 | --- | --- |
@@ -48,6 +48,8 @@ about when it would act. One or two servers at a time were killed or paused, and
 | From a kill until the successor had caught up | 4.1 to 5.1 s, with stores of at most 24 MiB, so this says nothing about long copies |
 | From a pause | 8.7 to 11.6 s, since each round then waits 2 s for an answer. Before the first fix above, up to 17.8 s. |
 | Bookings | None of 149,177 unanswered, p99 28.6 ms, the longest 121 ms, and a clean audit |
+
+A second run, with other faults and a load average near 100, had 23 replacements for 23 faults, none unanswered and a clean audit. Its p99 of 59.1 ms missed the bound of 50 ms, and it had no control.
 
 On a local 1 × 3 with 582 MiB and the same load, the successor of a destroyed leader had caught up 5 s after the kill, with `--after 1s`. The p99 was 43.7 ms, and the audit was clean.
 
