@@ -30,7 +30,7 @@ Limits:
 
 CI uses this program with `SKEIN_NEWEST_LEVEL=1`, which keeps no dead code. That tests handshakes, folders and tools. It cannot show a missing gate, since it decodes everything.
 
-So there was also one real run: commit 1ce9f650, which has levels and no groups, built with `NEWEST = FIRST`, beside 97110b1e, which adds groups.
+So there was also a real run: commit 1ce9f650, which has levels and no groups, built with `NEWEST = FIRST`, beside 97110b1e, which adds groups.
 
 | Run | Result |
 | --- | --- |
@@ -38,6 +38,8 @@ So there was also one real run: commit 1ce9f650, which has levels and no groups,
 | The same with `--resize`, 40 s | Clean: 73 faults, 11 commands, 16,612 commits |
 | The fuzzer's races on mixed nodes, 15 s | Clean |
 | The tests in `rolling` | 13 of 14 passed. One had a single refusal; see below. |
+
+It was repeated at 0a82ef84, beside the same commit with 97110b1e reverted. All 15 tests passed, and the fault check was clean, with 130 faults and 26,840 commits.
 
 ## Restarts
 
