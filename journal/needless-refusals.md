@@ -27,7 +27,7 @@ Such a booking took a turn, and one event sold 43 a second.
 
 The first design measured from the decider's proposal alone. But an offer can follow a proposal that is lost with its leader, and still be for the timestamp that the next leader ends up with. So it names the ballot.
 
-On 3 × 3 processes with 1 ms links, on a busy machine, 64 buyers got 2,130 tickets a second, against 41 with 34 refusals. 600 got 8,194, and none was refused. These are single runs of 3 s.
+On 3 × 3 processes with 1 ms links, on a busy machine, 64 buyers got 2,130 tickets a second, against 41 with 34 refusals. 600 got 8,194, and none was refused. These are single runs of 3 s. In 30 s with leaders paused and killed in turn, 52,029 sales passed the audit.
 
 The simulator used to demand a date of every part of several shards that depends on the time. It now accepts an offer in its place, if the decider ran before the key's end by the true time.
 
@@ -61,6 +61,7 @@ The library itself, with the same clients and 640 jobs on 3 × 3 processes, is s
 
 Most are fetches that have waited for 2 s while the producers filled the queue: each attempt in a turn then waits behind 16 writes. Two more runs of the first row had 21 and 31 refusals.
 Beside those, holding back no script had 79 and 74, remembering a line for 4 s had 91 and 83, and both together 78 and 32. None was kept.
+The final code, in which those writes no longer vote last, did 36 and 39 jobs a second, with 16 and 18 refusals. All were fetches, which a worker repeats.
 
 ## Bystanders of a hot account
 
@@ -72,7 +73,8 @@ Now a leader whose counter is being read **votes last**, and can abandon the tra
 
 At first that held for any key that was being read. But it adds a delay to each link of a chain of exclusive writes: three of twelve load seeds of scripts missed their bound on recovery, and the slowest job waited 878 delays.
 
-Its proposal says that it may wait, and if two say so, neither does. So a transfer between two hot accounts can still be in doubt, and so can one whose account nobody reads.
+Its proposal says that it may wait, and if two say so, neither does. So a transfer between two hot accounts can still be in doubt, and so can one whose account is read only together with other shards.
+The benchmark's transfers have only such reads. On 4 × 3 processes with 300 skewed accounts and a leader cut off, 99.8 to 100% of their bystanders were prompt in four runs, both before and after. So the gain is shown only in the simulator.
 
 ## What is a limit
 

@@ -85,3 +85,7 @@ A listed seed is excused whatever the size of its miss, up to 10 s for a recover
 ## After the work on speed and on contended scripts
 
 Of seeds 0 to 199, 14 now miss a bound, against 11. Eight are the same, three pass and six are new. I did not find out whether that is more than the reshuffle.
+
+## After voting last
+
+[That change](../needless-refusals.md#bystanders-of-a-hot-account) and its neighbours left 7 misses, against 10 just before. That too may be only the reshuffle. Seed 130 fell from 98% of its bystanders to 84%, which was not traced.
