@@ -81,7 +81,9 @@ impl Loads {
                         self.least_lead_ms =
                             Some(self.least_lead_ms.map_or(lead_ms, |least| least.min(lead_ms)));
                     }
-                    self.took_us = (3 * self.took_us + tools.env.cx.now_us - sent_us) / 4;
+                    // An overloaded source needs the move to end soon.
+                    let took_us = if tools.is_overloaded { 0 } else { tools.env.cx.now_us - sent_us };
+                    self.took_us = (3 * self.took_us + took_us) / 4;
                     number + 1
                 }
                 Some(Answer::Rejected(Rejection::Declined { position })) => position,

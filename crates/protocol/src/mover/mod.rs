@@ -45,6 +45,8 @@ struct Tools<'a, 'e> {
     env: &'a mut Env<'e>,
     last_errand: &'a mut Errand,
     wanted_checkpoint: &'a mut Index,
+    /// Clients queue up for this shard, so controls are late whatever the target does.
+    is_overloaded: bool,
     /// What has come since the last turn. What nobody takes is dropped.
     answers: Vec<(Errand, Result<Answer, Refusal>)>,
     exported: Vec<(Errand, Exported)>,
@@ -199,7 +201,17 @@ impl Mover {
         if attempt.is_none() && unsent.is_empty() && !janitor.has_work(&scheduler.slots.ownership, env.cx) {
             return;
         }
-        let tools = &mut Tools { scheduler, unsent, env, last_errand, wanted_checkpoint, answers, exported };
+        let is_overloaded = delegate.is_saturated(env.cx.me.shard);
+        let tools = &mut Tools {
+            scheduler,
+            unsent,
+            env,
+            last_errand,
+            wanted_checkpoint,
+            is_overloaded,
+            answers,
+            exported,
+        };
         if let Some(result) = attempt.as_mut().and_then(|attempt| attempt.advance(tools).transpose()) {
             tools.env.cx.report(Event::Moved(result));
             *margin = attempt.take().filter(|_| result.is_err()).map(|failed| failed.margin());

@@ -141,3 +141,27 @@ fn a_move_waits_for_a_slow_follower_of_its_target_and_not_for_a_dead_one() -> Te
     }
     Ok(())
 }
+
+#[test]
+fn a_move_slows_down_while_its_loads_are_late() -> TestResult {
+    let mut settings = settings(2);
+    settings.limits.block_bytes = 100_000;
+    for (lateness_us, expected_ms) in [(0, 400..700), (25_000, 1_200..2_800)] {
+        let mut cluster = TestCluster::new(settings.clone())?;
+        for number in 0..50 {
+            cluster.call("s0a", &format!("set k{number}x0 {}", "v".repeat(10_000)))?;
+        }
+        for follower in ["s1b", "s1c"] {
+            cluster.world.lengthen(node("s1a")?, node(follower)?, lateness_us);
+        }
+        let began_us = cluster.world.now_us();
+        cluster.world.move_slots(
+            node("s0a")?,
+            MoveOrder { first: 0, last: SLOTS / 2 - 1, to: 1, bytes_per_s: 1_000_000 },
+        );
+        cluster.run_until("s0a", "ends its order: Ok")?;
+        let took_ms = (cluster.world.now_us() - began_us) / 1_000;
+        ensure(expected_ms.contains(&took_ms), (lateness_us, took_ms))?;
+    }
+    Ok(())
+}
