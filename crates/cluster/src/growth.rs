@@ -55,6 +55,16 @@ impl Growth {
         Ok(Self { dir: dir.to_owned(), note, begun: noted.filter(is_left).unwrap_or(next..next), cluster })
     }
 
+    /// The same for an unlocked cluster whose folder is elsewhere. An empty `scratch` folder stands in for that.
+    pub fn begin_without_folder(cluster: &RemoteCluster, scratch: &Path) -> Result<Self, Error> {
+        if cluster.config.locked || cluster.credentials.is_some() {
+            let why = "only the cluster's folder can issue the new nodes' certificates; give --dir";
+            return Err(Error::NotResized(why.to_owned()));
+        }
+        folder::save(&cluster.config, &scratch.join(crate::CONFIG_FILE), scratch)?;
+        Self::begin(scratch)
+    }
+
     /// Goes back to the number that a list of founders was made for, if that has been taken since. The command then finds out by whom.
     pub fn resume_for(&mut self, founders: &[u8]) {
         let (list, config) = (String::from_utf8_lossy(founders), &self.cluster.config);

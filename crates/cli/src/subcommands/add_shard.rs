@@ -4,15 +4,15 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use skein_cluster::{Deployment, Growth, Host, LocalCluster};
+use skein_cluster::{Config, Deployment, Growth, Host, LocalCluster};
 use skein_data::ShardId;
 
 use super::init::{read_list, say_how_to_install};
 use crate::options::TargetArgs;
 
 const STEPS: &str = "\
-A cluster on this machine needs only --dir. For a deployment, list the new machines, and give the same --hosts and
---count each time:
+A cluster on this machine needs only --dir or --connect. A locked deployment needs --dir, which has its authority.
+For a deployment, list the new machines, and give the same --hosts and --count each time:
 
   1. See which node each host gets, and mount its volume at /var/lib/private/skein/NODE:
        skein add-shard --dir prod --hosts new-hosts --plan > nodes
@@ -48,11 +48,20 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let dir = args.target.dir.as_deref().context(
-        "new nodes get their config and their certificates from the cluster's folder; give --dir instead of --connect",
-    )?;
+    if let Some(dir) = &args.target.dir {
+        return add_from(dir, &args);
+    }
+    let target = args.target.find()?;
+    if let Some(dir) = LocalCluster::folder_of(target.remote()) {
+        return add_from(&dir, &args);
+    }
+    let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;
+    extend_deployment(Growth::begin_without_folder(target.remote(), scratch.path())?, &args, say_how_to_join)
+}
+
+fn add_from(dir: &Path, args: &Args) -> anyhow::Result<()> {
     if !LocalCluster::is_in(dir) {
-        return extend_deployment(dir, &args);
+        return extend_deployment(Growth::begin(dir)?, args, |config| say_how_to_install(config, dir));
     }
     ensure!(
         args.hosts.is_none(),
@@ -64,8 +73,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn extend_deployment(dir: &Path, args: &Args) -> anyhow::Result<()> {
-    let mut growth = Growth::begin(dir)?;
+fn say_how_to_join(config: &Config) -> anyhow::Result<()> {
+    let peers = Vec::from_iter(config.nodes().take(config.replicas()).map(|(_, node)| node.peer.to_string()));
+    say!("  in /usr/local/bin       skein\nand there run, on the folder that you formatted:");
+    say!("  skein node --join {} --config cluster.toml --id NODE --data DIR --insecure", peers.join(","));
+    Ok(())
+}
+
+fn extend_deployment(
+    mut growth: Growth,
+    args: &Args,
+    say_how_to_start: impl FnOnce(&Config) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     if let Some(founders) = args.founders.as_ref().and_then(|path| std::fs::read(path).ok()) {
         growth.resume_for(&founders);
     }
@@ -88,7 +107,7 @@ fn extend_deployment(dir: &Path, args: &Args) -> anyhow::Result<()> {
         name(added)
     );
     say!("{}For each of those lines `HOST NODE`, put on HOST:", deployment.node_list());
-    say_how_to_install(&deployment.config, dir)?;
+    say_how_to_start(&deployment.config)?;
     Ok(growth.finish()?)
 }
 

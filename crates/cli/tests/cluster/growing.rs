@@ -153,6 +153,51 @@ fn of_two_operators_of_a_locked_deployment_one_adds_the_shard_and_old_servers_ne
 }
 
 #[test]
+fn shards_are_added_by_address_unless_their_nodes_need_certificates() {
+    let cluster = Cluster::start(1);
+    succeeds(std::process::Command::new(SKEIN).args([
+        "add-shard",
+        "--connect",
+        &cluster.node("s0b").client.to_string(),
+    ]));
+    assert_eq!(cluster.wait_until(ClusterStatus::is_healthy).shards.len(), 2);
+
+    for is_locked in [true, false] {
+        let mut deployment = Deployment::new(if is_locked { "--shards 1" } else { "--shards 1 --insecure" });
+        let lock = if is_locked { "--keys prod/keys" } else { "--insecure" };
+        for id in ["s0a", "s0b", "s0c"] {
+            deployment.spawn(
+                id,
+                deployment.skein(&format!("node --config prod/cluster.toml --id {id} --data {id} {lock}")),
+            );
+        }
+        deployment.wait_until_healthy();
+        let target = format!("--connect {}", deployment.remote().config.first_node().client);
+        let add = deployment
+            .prepare_shard("prod", "127.0.0.5\n127.0.0.6\n127.0.0.7\n")
+            .replace("--dir prod", &target);
+        if is_locked {
+            fails_saying(
+                &mut deployment.skein(&format!("{add} --credentials prod/credentials/admin.toml")),
+                "give --dir",
+            );
+            assert_eq!(deployment.status().shards.len(), 1);
+            continue;
+        }
+        let [said, again] = [(); 2].map(|()| succeeds(&mut deployment.skein(&add)));
+        assert_eq!(said, again);
+        let start = said.lines().find_map(|line| line.strip_prefix("  skein ")).unwrap();
+        for id in ["s1a", "s1b", "s1c"] {
+            let words =
+                start.replace("NODE", id).replace("DIR", &format!("{id}-prod")).replace("cluster", id);
+            deployment.spawn(id, deployment.skein(&words));
+        }
+        deployment.wait_until_healthy();
+        succeeds(&mut deployment.skein(&format!("move {target} --slots 0-9999 --to 1")));
+    }
+}
+
+#[test]
 fn a_client_and_a_node_that_was_down_outlast_every_shard_that_they_knew() {
     let mut cluster = Cluster::start(2);
     cluster.write_keys(1_000);

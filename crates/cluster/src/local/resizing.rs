@@ -1,7 +1,10 @@
 //! Adding shards to a local cluster, and clearing up after one has been removed.
 
 use std::collections::HashSet;
+use std::fs::{self, DirEntry};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use skein_config::{Config, NodeConfig, ShardConfig};
 use skein_data::ShardId;
@@ -10,9 +13,23 @@ use super::LocalCluster;
 use super::lifecycle::check_ports;
 use super::spec::{MAX_NODES, MAX_PORTS};
 use crate::addresses::{self, PORTS_PER_NODE};
-use crate::{Error, Growth, RemoteCluster, format_folder};
+use crate::{CONFIG_FILE, Error, Growth, RemoteCluster, format_folder};
 
 impl LocalCluster {
+    /// The folder of this cluster, if it is a local one and the system shows whose pid file a node has for its input.
+    pub fn folder_of(cluster: &RemoteCluster) -> Option<PathBuf> {
+        let folder = |process: DirEntry| {
+            let input = fs::read_link(process.path().join("fd/0")).ok()?;
+            let dir = input.ancestors().nth(2).filter(|_| input.extension().is_some_and(|it| it == "pid"))?;
+            let config = Config::load(dir.join(CONFIG_FILE)).ok()?;
+            (Self::is_in(dir) && config.cluster == cluster.config.cluster).then(|| dir.to_owned())
+        };
+        let is_own = |process: &DirEntry| {
+            process.metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw())
+        };
+        fs::read_dir("/proc").ok()?.flatten().filter(is_own).find_map(folder)
+    }
+
     /// Adds shards without slots, or finishes an interrupted addition. Returns their numbers once they serve.
     pub fn add_shards(&mut self, count: usize) -> Result<Range<ShardId>, Error> {
         let mut growth = Growth::begin(&self.dir)?;
