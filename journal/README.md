@@ -45,6 +45,7 @@ A few words come up everywhere:
 - [The change feed](change-feed.md)
 - [Adding and removing shards](roster.md)
 - [Rebalancing](rebalancing.md)
+- [Stalls while a cluster is resized or backed up](resizing-stalls.md)
 - [Replacing a server that is alive](learners.md)
 - [A node that runs twice](epochs.md)
 - [Restarting one of five while another is down](five-replicas.md)

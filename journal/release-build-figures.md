@@ -63,7 +63,7 @@ G hot  0.00 0.24 0.00 0.00 0.00 0.00 0.00 0.00 0.00 0.00 0.00 0.02 0.00 0.00
 
 **The 22% that [went unanswered on a crowded machine](rebalancing.md#on-real-processes) did not recur, but stalls of up to 990 ms did, and they are probably Skein's own.**
 On G they fell between 30 and 110 s, from the end of the rebalance into the third removal. In every 5 s of that time at least 39% of the processors were idle and at most about 1% was stolen, and the probe's syncs had a p99 of at most 6 ms.
-That percentile would hide a single long stall of the disk. The cause was not found.
+That percentile would hide a single long stall of the disk. The causes were [found later](resizing-stalls.md).
 
 ## Backups and the feed
 
