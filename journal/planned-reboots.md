@@ -20,7 +20,8 @@ These were searched in the model of [the seals](seals.md#options), without inter
 `group/deposits.rs` has the steps. The model treats a deposit as one step, so real messages needed more rules.
 
 - **Tickets.** A repeated message could deposit a seal again after its return. So the keeper first issues a ticket, which is good once, and only with its present process.
-- **The ticket is the stamp.** The process leaves the group, and names the ticket and its log's end in its last save. Every later process drops that before it saves. So a disk that names a ticket lacks nothing.
+- **The process's boot id is the stamp.** It leaves the group, and names that, the ticket and its log's end in its last save. Every later process drops these before it saves. So a disk that names the keeper's deposit lacks nothing.
+  At first the ticket was the stamp, which [lost a write](bugs/unused-ticket-lets-an-old-copy-resume.md).
 - **A start is silent until it has claimed the seal,** because its first question would announce a new epoch. Only a disk that names a ticket waits so, and for as long as the network is down. It gives up if the keeper denies it,
   or 2 s after enough other peers have answered for a confirmation to help.
 - **A node deposits only if its shard has no replica to spare.** It cannot know whether a reboot follows a SIGTERM. If it always deposited, every rolling restart would depend on one peer's staying up. `skein restart` never deposits.
@@ -34,7 +35,7 @@ These were searched in the model of [the seals](seals.md#options), without inter
 
 ## Evidence
 
-`testing/sim/tests/sim/reboots.rs` plays the losses above, late messages, and a kill at each of 60 instants of a stop. It catches eight mutants. The seeds have planned reboots beside outages, with clones and with copies from the stop.
+`testing/sim/tests/sim/reboots.rs` plays the losses above, late messages, and a kill at each of 60 instants of a stop. It catches nine mutants. The seeds have planned reboots beside outages, with clones and with copies from the stop.
 
 Two seeds in 60,000 tripped a checker: a process that had made its last save went on to install a snapshot. A replica that waits for one now keeps its seal.
 

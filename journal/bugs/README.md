@@ -5,6 +5,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Acknowledged writes were lost or undone
 
+- [A copy from a stop that was cut short got the seal of the next stop](unused-ticket-lets-an-old-copy-resume.md)
 - [A seal that was restored in place with its disk lost a write](seal-written-back-with-its-disk.md)
 - [A script whose first call is too expensive is acknowledged, and writes nothing](costly-first-call-is-acknowledged-unapplied.md)
 - [A chosen value collides in the hash that certifies a script's read, and an acknowledged write is lost](script-digest-collision-loses-write.md)

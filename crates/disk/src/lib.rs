@@ -146,8 +146,8 @@ impl Disk {
     pub fn carry_out(&mut self, effect: Effect) -> Option<Effect> {
         match effect {
             Effect::Save(save) => self.saves.send(*save).expect("the log writer outlives the event loop"),
-            Effect::KeepSeal(replica, ticket) => {
-                self.store.node.state().seal.get().expect("the disk has started").keep(replica, ticket)
+            Effect::KeepSeal(replica, name) => {
+                self.store.node.state().seal.get().expect("the disk has started").keep(replica, name)
             }
             Effect::Seal(epoch) => {
                 self.store.node.state().seal.get().expect("the disk has started").set(epoch)

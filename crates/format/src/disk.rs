@@ -51,8 +51,10 @@ pub struct Lineage {
 pub struct Deposit {
     /// The peer.
     pub keeper: u8,
-    /// The number under which that keeps it.
+    /// That peer's offer. Until it is used, it is the same for every process that asks.
     pub ticket: u64,
+    /// The number under which the peer keeps it. No other deposit has this.
+    pub name: u64,
     /// The end of the log at the time.
     pub tail: Position,
 }

@@ -42,7 +42,7 @@ pub struct Settings {
     pub starts_as_learner: bool,
     /// The epoch in the former process's seal, if that fits the disk that this one starts on.
     pub sealed_epoch: Option<crate::Epoch>,
-    /// The tickets of the seals that peers have left in this machine's memory.
+    /// The names of the seals that peers have left in this machine's memory.
     pub kept_seals: [Option<u64>; crate::MAX_REPLICAS],
     /// Whether any two nodes of the cluster have the same host.
     pub shares_hosts: bool,

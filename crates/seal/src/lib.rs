@@ -51,7 +51,7 @@ struct Words {
     pending: AtomicU64,
     epoch: [AtomicU64; 3],
     binding: [AtomicU64; 3],
-    /// The ticket of the seal that each peer has left here, or 0.
+    /// The name of the seal that each peer has left here, or 0.
     kept: [AtomicU64; MAX_REPLICAS],
 }
 
@@ -122,13 +122,13 @@ impl Seal {
     }
 
     /// Keeps the seal of a peer whose machine may reboot, or forgets it.
-    pub fn keep(&self, replica: u8, ticket: Option<u64>) {
-        self.words().kept[usize::from(replica)].store(ticket.unwrap_or(0), SeqCst);
+    pub fn keep(&self, replica: u8, name: Option<u64>) {
+        self.words().kept[usize::from(replica)].store(name.unwrap_or(0), SeqCst);
     }
 
     /// What it keeps for each peer. That counts only after [`Self::check`].
     pub fn kept(&self) -> [Option<u64>; MAX_REPLICAS] {
-        load(&self.words().kept).map(|ticket| (ticket != 0).then_some(ticket))
+        load(&self.words().kept).map(|name| (name != 0).then_some(name))
     }
 
     /// A frame is about to be written.

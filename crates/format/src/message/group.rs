@@ -293,11 +293,11 @@ pub enum Custody {
     /// The sender would keep the seal, under this ticket.
     Offer(u64),
     /// The sender has made its last save, and has erased its own seal.
-    Hand(u64),
-    /// The sender keeps it.
+    Hand(crate::Deposit),
+    /// The sender keeps the deposit of this name.
     Taken(u64),
-    /// This process has started on a disk that names this ticket.
-    Claim(u64, BootId),
+    /// This process has started on a disk that names this deposit.
+    Claim(crate::Deposit, BootId),
     /// The seal is now this process's.
     Returned(BootId),
     /// The sender has none for this process.

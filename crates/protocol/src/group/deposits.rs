@@ -1,13 +1,14 @@
 //! Leaving the [seal](super::sealing) with a peer, so that it outlasts a planned reboot.
 //!
 //! A process that is about to stop asks its peers for **tickets**. If so few answer that its next start would need an operator, it picks
-//! one as its **keeper**. It leaves the group, names the ticket in its last save, erases its own seal, and hands the ticket over. A process
+//! one as its **keeper**. It leaves the group, names the deposit in its last save, erases its own seal, and hands it over. A process
 //! that starts on such a disk says nothing to the group until it has **claimed** the seal. If it gets that, it resumes.
 //!
 //! Two processes must never share an epoch, so there is at most one seal at any time:
 //!
 //! - It goes to one peer, and only once the machine's own is erased.
 //! - A ticket is good for one deposit with one process, so no repeated message makes another.
+//! - It goes back only to a disk from the stop that handed it over. One from a stop that was cut short can have the same ticket.
 //! - The keeper has it in its machine's memory, never on a disk, and forgets it before giving it to one process.
 
 use std::task::Poll;
@@ -121,8 +122,8 @@ impl Group {
                     self.tick_deposit(cx);
                 }
             }
-            &mut Own::Handing(Deposit { keeper, ticket, .. }) => {
-                self.deposits.ask([NodeId { replica: keeper, ..cx.me }], Custody::Hand(ticket), cx)
+            &mut Own::Handing(deposit) => {
+                self.deposits.ask([NodeId { replica: deposit.keeper, ..cx.me }], Custody::Hand(deposit), cx)
             }
             &mut Own::Claiming { enough_us: Some(enough_us), .. }
                 if cx.now_us - enough_us > ANSWER.us(cx) =>
@@ -130,7 +131,7 @@ impl Group {
                 self.give_up_claim(cx)
             }
             &mut Own::Claiming { deposit, .. } => {
-                self.deposits.ask(cx.peers(), Custody::Claim(deposit.ticket, self.boot_id), cx)
+                self.deposits.ask(cx.peers(), Custody::Claim(deposit, self.boot_id), cx)
             }
         }
     }
@@ -147,6 +148,8 @@ impl Group {
                 Own::Saving(*self.hard.lineage.deposit.insert(Deposit {
                     keeper,
                     ticket,
+                    // Never 0, which stands for no seal in the machine's memory.
+                    name: self.boot_id.max(1),
                     tail: self.log.tail(),
                 }))
             }
@@ -166,7 +169,7 @@ impl Group {
             (Custody::Offer(ticket), Own::Asking { offers, .. }) => {
                 offers[usize::from(from.replica)] = Some(ticket)
             }
-            (Custody::Taken(ticket), &mut Own::Handing(deposit)) if ticket == deposit.ticket => {
+            (Custody::Taken(name), &mut Own::Handing(deposit)) if name == deposit.name => {
                 self.deposits.own = Own::Handed(deposit)
             }
             (Custody::Returned(to), Own::Claiming { .. }) if to == self.boot_id => {
@@ -195,21 +198,20 @@ impl Group {
         let stays = self.incarnation.is_some() && !self.is_outside_group(cx) && !self.handover.is_stopping;
         let is_willing = stays && !self.condition(cx).log_hangs(cx);
         let kept = &mut self.deposits.kept[usize::from(from.replica)];
-        // Never 0, which stands for no seal in the machine's memory.
-        let valid = self.boot_id.wrapping_add(2 * kept.spent) | 1;
+        let valid = self.boot_id.wrapping_add(kept.spent);
         match step {
             Custody::Ask => is_willing.then_some(Custody::Offer(valid)),
-            Custody::Hand(ticket) => {
+            Custody::Hand(Deposit { ticket, name, .. }) => {
                 if ticket == valid {
-                    (kept.seal, kept.spent) = (Some(ticket), kept.spent + 1);
+                    (kept.seal, kept.spent) = (Some(name), kept.spent + 1);
                     cx.emit(Effect::KeepSeal(from.replica, kept.seal));
                 }
-                (kept.seal == Some(ticket)).then_some(Custody::Taken(ticket))
+                (kept.seal == Some(name)).then_some(Custody::Taken(name))
             }
-            Custody::Claim(ticket, by) => {
+            Custody::Claim(Deposit { ticket, name, .. }, by) => {
                 // A deposit that is still on its way must not outlive this answer.
                 kept.spent += u64::from(ticket == valid);
-                if kept.seal == Some(ticket) {
+                if kept.seal == Some(name) {
                     (kept.seal, kept.returned_to) = (None, Some(by));
                     cx.emit(Effect::KeepSeal(from.replica, None));
                 }

@@ -40,13 +40,17 @@ impl World {
     pub(super) fn check_sealing(&mut self, node: NodeId, effect: &Effect) -> CheckResult {
         let &Effect::Seal(Some(epoch)) = effect else { return Ok(()) };
         let saved = self.machine(node).disk.log.hard.epochs.of(self.replica_on(node));
-        let is_deposited = self.machine(node).disk.log.hard.lineage.deposit.is_some();
         ensure!(
-            (self.process(node).recovered || is_deposited) && epoch == saved,
+            (self.process(node).recovered || self.names_a_deposit(node)) && epoch == saved,
             Invariant::Durability,
             "{node:?} sets a seal that it has not earned"
         );
         Ok(())
+    }
+
+    /// Whether the last save on the node's disk was that of a process which meant to leave its seal with a peer.
+    pub fn names_a_deposit(&self, node: NodeId) -> bool {
+        self.machine(node).disk.log.hard.lineage.deposit.is_some()
     }
 
     /// Tells the node that its process is about to end, and that its machine may reboot.

@@ -161,6 +161,49 @@ fn a_copy_from_an_earlier_stop_does_not_get_a_later_seal() -> TestResult {
     shard.find_the_write()
 }
 
+/// `a` has been killed after the last save of a stop, but before it could hand its seal to `b`.
+fn cut_a_stop_short() -> TestResult<Shard> {
+    for after in 140..200 {
+        let mut shard = Shard::new(3)?;
+        shard.0.world.set_conditions(Conditions::exact(DELAY_US).with_disk_latency(3 * DELAY_US));
+        shard.connect(&["ab"])?;
+        shard.0.world.deposit_seal(A);
+        shard.run(after)?;
+        shard.0.world.pause(A, 100 * DELAY_US);
+        shard.run(50)?;
+        shard.0.world.kill(A, 0);
+        if shard.0.world.names_a_deposit(A) && shard.0.world.has_seal(A) {
+            return Ok(shard);
+        }
+    }
+    Err("no kill came at that instant".into())
+}
+
+/// The keeper offers the same ticket for the next stop.
+#[test]
+fn a_copy_from_a_stop_that_was_cut_short_does_not_get_a_later_seal() -> TestResult {
+    let mut shard = cut_a_stop_short()?;
+    let copy = shard.back_up("s0a")?;
+    shard.0.world.start(A);
+    shard.connect(&["ac"])?;
+    shard.run(2_000)?;
+    shard.write("s0c")?;
+    shard.kill("s0c")?;
+
+    // `b` hears the question, but nothing of the write.
+    shard.connect(&["ab"])?;
+    shard.0.world.deposit_seal(A);
+    shard.0.run(3 * DELAY_US / 2)?;
+    shard.0.world.cut(A, B, 200 * DELAY_US);
+    shard.stop(A)?;
+    ensure(shard.0.lines.iter().any(|line| line.text.contains("Custody(Taken")), "no deposit")?;
+
+    shard.restart_from("s0a", copy)?;
+    ensure_waits(&mut shard, &["s0a"], "s0b")?;
+    shard.0.world.start(C);
+    shard.find_the_write()
+}
+
 #[test]
 fn a_process_that_has_given_its_seal_away_acks_nothing() -> TestResult {
     let mut shard = Shard::new(3)?;
