@@ -31,4 +31,4 @@ None.
 ## Review
 
 Reads of one and of two shards were timed at three kinds of node, from 0 to 20 s after two replicas had died or been paused. None kept a key of the healthy shard locked. All were refused within 0.43 s,
-except [in the first second of a leader that has lost its followers](read-is-refused-late-by-a-leader-without-followers.md), which is open. The test fails without the fix.
+except [in the first second of a leader that has lost its followers](read-is-refused-late-by-a-leader-without-followers.md), which was fixed later. The test fails without the fix.

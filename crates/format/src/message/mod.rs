@@ -129,7 +129,9 @@ impl Message {
             | Self::Health(Health::PassedOn(..)) => "complaint",
             Self::Request(Request::Await(_)) | Self::Notice(Notice::Ready(_)) => "wait",
             Self::Routing(Routing::Gossip(_)) => "gossip",
-            Self::Routing(_) | Self::Health(Health::StandBy(_)) => "directory",
+            Self::Routing(_) | Self::Health(Health::StandBy(_)) | Self::Notice(Notice::NoMajority) => {
+                "directory"
+            }
             Self::Health(Health::DiskFull | Health::SmallMargin(_))
             | Self::Notice(Notice::ShardFull | Notice::ExceedsMargin(_) | Notice::LargeReply(..)) => "full",
             Self::Ping(_) | Self::Pong { .. } => "ping",

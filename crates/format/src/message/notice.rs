@@ -28,6 +28,8 @@ pub enum Notice {
     Ready(Vec<WaiterId>),
     /// For a node with subscribers.
     Polled(Box<crate::Polled>),
+    /// No majority has answered the leader for longer than a failover takes, so it cannot confirm reads.
+    NoMajority,
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

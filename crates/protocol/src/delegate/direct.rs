@@ -186,10 +186,15 @@ impl Delegate {
 
     /// Leaves the reads that are too old to the sweep of attempts, which gives them up.
     pub(super) fn sweep_direct(&mut self, directory: &Directory, cx: &mut Context) {
+        self.release_direct_reads(cx.timing.refuse_us, directory, cx);
+    }
+
+    /// Makes ordinary attempts of the reads that are older than this.
+    pub(super) fn release_direct_reads(&mut self, age_us: u64, directory: &Directory, cx: &mut Context) {
         if self.direct.reads.front().is_some_and(|first| cx.now_us - first.sent.at_us > cx.timing.retry_us) {
             cx.count_steps(self.direct.reads.len());
             for served in std::mem::take(&mut self.direct.reads) {
-                if cx.now_us - served.job.arrived_us > cx.timing.refuse_us {
+                if cx.now_us - served.job.arrived_us > age_us {
                     self.await_as_attempt(served.sent, served.job, directory, cx);
                 } else {
                     self.direct.reads.push_back(served);

@@ -135,6 +135,10 @@ impl Replica {
     fn on_notice(&mut self, from: NodeId, notice: Notice) {
         let cx = &mut self.cx;
         match notice {
+            Notice::NoMajority if from == self.directory.leader(from.shard) => {
+                self.delegate.on_no_majority(from.shard, &self.directory, cx)
+            }
+            Notice::NoMajority => {}
             Notice::ShardFull => self.directory.hear_full(from.shard, cx),
             Notice::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
             Notice::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
@@ -409,6 +413,13 @@ impl Replica {
         }
         if directory.is_waiting_for(cx.me.shard) && group.follows() {
             group.on_leader_needed(cx);
+        }
+        if let Some(scheduler) = &self.scheduler
+            && group.leader().must_report_no_majority(cx)
+        {
+            for delegate in scheduler.readers(cx) {
+                cx.send(delegate, Notice::NoMajority);
+            }
         }
         directory.set_own_leader(group.known_leader(), group.awaits_slow_disks(), cx);
         self.delegate.set_direct(self.scheduler.is_some() && !group.awaits_slow_disks(), directory, cx);

@@ -44,20 +44,49 @@ fn the_first_read_of_a_shard_without_a_majority_is_refused_within_half_a_second(
     Ok(())
 }
 
-/// An open bug: `journal/bugs/read-is-refused-late-by-a-leader-without-followers.md`.
 #[test]
-#[should_panic(expected = "not refused within half a second")]
-fn a_read_is_refused_within_half_a_second_of_the_death_of_both_followers() {
-    let reply = || -> TestResult<_> {
-        let mut cluster = TestCluster::new(settings(2))?;
-        for name in ["s0b", "s0c"] {
-            cluster.world.crash(node(name)?, 0);
+fn a_read_is_refused_within_half_a_second_of_the_death_of_both_followers() -> TestResult {
+    for (delegate, steps) in [("s1a", "get x0"), ("s0a", "get x0"), ("s1b", "get x0, get x1")] {
+        for (is_paused, has_writer, after) in [
+            (false, false, 0),
+            (true, false, 0),
+            (false, true, 0),
+            (true, true, 300),
+            (false, false, 550),
+            (false, false, 800),
+        ] {
+            let mut cluster = TestCluster::new(settings(2))?;
+            for name in ["s0b", "s0c"] {
+                match is_paused {
+                    true => cluster.world.pause(node(name)?, 10_000 * DELAY_US),
+                    false => cluster.world.crash(node(name)?, 0),
+                }
+            }
+            cluster.run(after * DELAY_US)?;
+            let ticket = cluster.ask(delegate, steps)?;
+            for n in 0..100 {
+                if has_writer {
+                    cluster.ask(delegate, &format!("set k{n}n0 a"))?;
+                }
+                cluster.run(5 * DELAY_US)?;
+            }
+            let reply = cluster.world.reply(ticket);
+            ensure(
+                reply == Some(&Err(Refusal::Unreachable(0))),
+                (delegate, is_paused, has_writer, after, reply),
+            )?;
         }
-        let ticket = cluster.ask("s1a", "get x0")?;
-        cluster.run(500 * DELAY_US)?;
-        Ok(cluster.world.reply(ticket).cloned())
-    };
-    assert!(matches!(reply().unwrap(), Some(Err(_))), "the read is not refused within half a second");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_read_outwaits_followers_that_stall_for_less_than_a_failover() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    for name in ["s0b", "s0c"] {
+        cluster.world.pause(node(name)?, 380 * DELAY_US);
+    }
+    cluster.call("s1a", "get x0").map(drop)
 }
 
 #[test]

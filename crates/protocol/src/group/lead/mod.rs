@@ -57,6 +57,8 @@ pub(crate) struct Leader {
     /// The time up to which a majority has answered, and when that last moved.
     answered_us: u64,
     progressed_us: u64,
+    /// When delegates may next be told that it has no majority.
+    report_us: u64,
     /// See [`slow_disks`](super::slow_disks).
     pub(super) is_muted: bool,
     pub(super) heartbeats: Heartbeats,
@@ -159,6 +161,7 @@ impl Group {
             slow_peers: SlowPeers::default(),
             answered_us: cx.now_us,
             progressed_us: cx.now_us,
+            report_us: 0,
             is_muted: false,
             read_index: ReadIndex::default(),
             heartbeats: Heartbeats::default(),

@@ -19,6 +19,19 @@ impl Leader {
         self.is_muted = self.is_majority_late(cx) && cx.now_us - self.progressed_us > cx.timing.quorum_us;
     }
 
+    /// Whether it is time to tell delegates that their reads wait in vain. Silent followers get as long as a silent leader would.
+    pub fn must_report_no_majority(&mut self, cx: &Context) -> bool {
+        let patience_us = cx.timing.retry_us + cx.timing.failover_us();
+        let is_in_touch =
+            |&peer: &NodeId| self.silent_us(peer, cx) <= patience_us || self.slow_peers.is_saving(peer, cx);
+        let is_due = cx.now_us > self.report_us.max(self.answered_us + patience_us)
+            && 1 + cx.peers().filter(is_in_touch).count() < cx.settings.majority();
+        if is_due {
+            self.report_us = cx.now_us + cx.timing.probe_us;
+        }
+        is_due
+    }
+
     /// Whether it is a majority together with the followers that are late only because of their disks, and, if
     /// `counts_timely`, with those that are not late.
     pub(super) fn is_in_touch(&self, counts_timely: bool, cx: &Context) -> bool {
