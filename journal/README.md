@@ -78,6 +78,7 @@ A few words come up everywhere:
 - [Packets, wake-ups and syncs](packets.md)
 - [Pacing](pacing.md)
 - [Reads in two delays, again](two-delay-reads.md)
+- [Hops, batches and leaders on 180 servers](hops-on-180-servers.md)
 - [The fixed cost of a shard](cheap-rounds.md)
 - [Where a slow request waited](traces.md)
 - [The frozen job on 180 machines: passive leaders, and fewer restarts](passive-leaders.md)
