@@ -55,3 +55,22 @@ the links. Clients that ask together share a survey, and a survey now takes half
 a node send at most 6,000 such messages a second in a cluster of any size. A client that asks *every* node for the map
 will still link them all. Asking only the supposed leaders would take a third of the links, but would name a paused leader
 for as long as it takes to doubt it. I did not build that. The survey has since been [replaced by gossip](slot-map-gossip.md).
+
+## At the edge of the machine
+
+`scripts/measure --shards 333 --rate 2000 --duration 20s --fault kill` on 32 quiet cores, the builds in turn. Every audit was clean, and **no run held.** Waits are in ms.
+
+| | Median | Cross-shard p99 | Bystanders' p99 | CPU for a booking, ms |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 23, 17, 17 | 251, 66, 73 | 167, 41, 37 | 12.0, 11.7, 11.8 |
+| f1ff4be3 | 2,504, 52, 322 | 15,705, 256, 903 | 16,196, 222, 1,188 | 18.6, 12.4, 12.4 |
+| Every round is summed up by its leader | 21 | 135 | 148 | 11.9 |
+| And only the supposed leader is asked whether it leads | 19 | 96 | 43 | 11.8 |
+| And timers are swept every 10 ms, not 3 | 15 | 50.5 | 50.8 | 11.5 |
+
+The last row is now what more than 100 shards on one machine do. It was measured once, with [switches](patches/hop-knobs.patch), and not again as built. Two shards then need one link, where they needed five.
+
+A shard's threads wake about 900 times a second at this load, which takes 24 cores in all. So a few percent of CPU decide between a p99 of 50 and a collapse. Heartbeats and the injected delay are the next things to cut.
+
+**A wrong guess.** Each doubling of a process's table of descriptors stalled it for 18 to 32 ms, so that is now grown at the start. But f1ff4be3 has that, and three runs without it on another machine were no worse:
+unanswered, 677 and 278.

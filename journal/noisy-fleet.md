@@ -97,3 +97,14 @@ Simulated at 60 × 3 and 20,000 a second, with connections that stay open, every
 But **the bound is not kept afterwards.** The typical p99 rose from 32 to about 58 (from 28 to 48 before), presumably because each shard then needs both of its machines.
 
 Six seconds after that loss, some bookings waited 0.5 s, and four leaders gave way to complaints. The logs do not name the complainant. It was seen once, and is not explained.
+
+## A slow leader, on real processes
+
+`scripts/measure --rate 30000 --duration 20s` at about f1ff4be3, on 32 cores, with `--steal 0` and `--slow-at 8` in turn. Each slowed leader gave way, once.
+
+| Pair | p99: control; slowed | Cross-shard p99 |
+| --- | --- | --- |
+| Three on quiet hosts | 16.4; 18.8, and 16.6; 18.2, and 16.4; 19.3 | 17.4; 21.6, and 17.5; 20.5, and 17.4; 22.3 |
+| Two while the host withheld time | 32.3; 78.9, and 48.2; 30.4 | 35.6; 89.8, and 54.7; 33.8 |
+
+So on a quiet host the p99 of all bookings moves by 10 to 18%, and that of the cross-shard ones by 17 to 28%.

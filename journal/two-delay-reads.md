@@ -48,3 +48,5 @@ One binary with a switch, on 32 cores with 1 ms links, in runs of 6 s. The host 
 share a packet, witnesses cost a client half as much again (36 µs against 23, at 16 shards).
 
 So a leader asks for witnesses only if its host has a core for each node, or holds just one shard. A client that is short of CPU can decline with `without_witnesses`.
+
+On a later build and another such machine, three runs each had medians of 15.8, 15.4 and 14.7 at 100,000 a second, and 13.4, 13.1 and 12.9 at 60,000. They had no control.

@@ -46,6 +46,9 @@ pub struct Settings {
     pub kept_seals: [Option<u64>; crate::MAX_REPLICAS],
     /// Whether any two nodes of the cluster have the same host.
     pub shares_hosts: bool,
+    /// Only leaders talk to other shards, unless one fails. That takes a fifth of the links, and pays where hundreds of nodes share a machine. Elsewhere it
+    /// is off, for it adds a message delay to a quiet commit, and `retry_us` to an idle shard's failover. See `journal/a-thousand-nodes.md`.
+    pub spares_links: bool,
     /// Which transactions wait for one another.
     pub order: Order,
     /// How long tokens are kept.
@@ -77,6 +80,7 @@ impl Settings {
             sealed_epoch: None,
             kept_seals: Default::default(),
             shares_hosts: true,
+            spares_links: false,
             order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
             reservation_us: 100 * MS,

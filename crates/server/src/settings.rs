@@ -4,10 +4,14 @@ use skein_commands::script::{rerun_by, times_needed};
 use skein_config::Config;
 use skein_data::Transaction;
 use skein_data::script::{Rerun, Source};
-use skein_protocol::{Limits, NodeId, Settings};
+use skein_protocol::{Limits, NodeId, Settings, Timing};
 
 use crate::clock::{reserve_unix_us, rough_thread_cpu_us};
 use crate::membership::Membership;
+
+/// With more shards on one machine, it is mostly busy with waking their threads. They then spare links, and sweep their timers this seldom.
+const PACKED_SHARDS: usize = 100;
+const PACKED_SWEEP_US: u64 = 10_000;
 
 pub(crate) fn settings(membership: &Membership) -> Settings {
     let Membership { me, ref config, .. } = *membership;
@@ -19,10 +23,13 @@ pub(crate) fn settings(membership: &Membership) -> Settings {
         ..usual
     };
     let usual = Settings::new(config.slot_map(), config.replicas() as u8);
+    let is_packed = config.one_machine && config.shards.len() > PACKED_SHARDS;
+    let timing = if is_packed { Timing { sweep_us: PACKED_SWEEP_US, ..usual.timing } } else { usual.timing };
     let mut hosts = std::collections::BTreeSet::new();
     Settings {
         shares_hosts: !config.nodes().all(|(_, node)| hosts.insert(&node.peer.host)),
-        timing: if config.one_machine { usual.timing } else { usual.timing.avoiding_slow_leaders() },
+        spares_links: is_packed,
+        timing: if config.one_machine { timing } else { timing.avoiding_slow_leaders() },
         listed_shards: config.shard_ids().collect(),
         generation: membership.own().generation,
         starts_as_learner: membership.is_learner(),

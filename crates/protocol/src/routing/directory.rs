@@ -161,7 +161,9 @@ impl Directory {
         let valid_us = quorums * cx.timing.quorum_us;
         let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us);
         if !is_verified && matches!(state, State::Trusted) {
-            cx.replicas_of(shard).for_each(|node| cx.send(node, Routing::WhoLeads));
+            let only = cx.settings.spares_links.then(|| self.leader(shard));
+            let asked = cx.replicas_of(shard).filter(|&node| only.is_none_or(|leader| node == leader));
+            asked.for_each(|node| cx.send(node, Routing::WhoLeads));
             self.expect(shard, cx);
         }
         is_verified

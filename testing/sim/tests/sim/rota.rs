@@ -78,3 +78,23 @@ fn an_idle_machine_of_its_own_does_not_wait_for_batches_because_its_host_is_late
     let waits_us = [longest_us(0)?, longest_us(10 * CROWDED_US)?];
     ensure(waits_us[0] == waits_us[1], waits_us)
 }
+
+#[test]
+fn where_links_are_spared_no_follower_hears_or_tells_another_shard_until_its_leader_fails() -> TestResult {
+    for spares_links in [false, true] {
+        let mut cluster = TestCluster::new(Settings { spares_links, ..settings(3) })?;
+        cluster.run(3_000 * DELAY_US)?;
+        cluster.lines.clear();
+        cluster.call("s0a", "set x0 a, set x1 a, set x2 a")?;
+        let has_heard = |name, text: &str| {
+            node(name).map(|node| cluster.lines.iter().any(|it| it.node == node && it.text.starts_with(text)))
+        };
+        let heard = [has_heard("s1b", "from s0a")?, has_heard("s0a", "from s1b")?];
+        ensure(heard == [!spares_links; 2], (spares_links, heard))?;
+
+        cluster.run(3_000 * DELAY_US)?;
+        cluster.world.crash(node("s1a")?, 0);
+        cluster.call("s0a", "set x0 b, set x1 b")?;
+    }
+    Ok(())
+}

@@ -103,9 +103,10 @@ impl Group {
         leader.sent_us = cx.now_us;
         let waiting = std::mem::take(&mut leader.waiting);
         leader.heartbeats.on_round(waiting > 0, is_committed, cx);
+        let crowd = if cx.settings.spares_links { 1 } else { BUSY_ROUND };
         // One small round does not end a busy period, as long as rounds overlap.
         let is_crowded =
-            waiting >= BUSY_ROUND || (leader.busy && leader.confirmed_round(cx) < leader.urgent_round);
+            waiting >= crowd || (leader.busy && leader.confirmed_round(cx) < leader.urgent_round);
         leader.busy = is_crowded && cx.round_trip_us() < SLOW_ROUND_TRIP_US;
         if waiting > 0 {
             leader.urgent_round = leader.round;
