@@ -54,6 +54,22 @@ The first form let the lead go round: a leader that had been quick for its first
 
 Skein's client used to notice a transfer only at its next check, up to 50 ms later. It now checks as soon as a witness gives up its term. Neither change has been measured by itself.
 
+## On a second cluster
+
+It had 24 generators and quieter hosts. These runs are of f1ff4be3, which has all of the above.
+
+| | Median | Cross-shard p99 | CPU |
+| --- | --- | --- | --- |
+| As built | 11.8, 11.2 | 69, 68 | 378, 357 |
+| With the old pacing | 12.0 | 57 | 338 |
+| With that, and no witnesses | 16.3 | 70 | 313 |
+| As built, with summaries for every round | 11.5 | 62 | 360 |
+| As built, with TCP's CUBIC in place of BBR | 12.3, 11.0 | 59, 49.5 | 354, 355 |
+| Leaders that give way at 1.5 times a follower's save time, and four times as soon | 12.8, 10.9 | 76, 72 | 363, 359 |
+
+So the gain is the witnesses'. **The new pacing gains about 0.5 ms for 8% of CPU, and no better p99.** It stays because those machines are idle, and a stock client waits for two batches. One run cannot show that it harms the tail.
+The eager leaders had taken a quarter off the model's p99. Here they made ten times as many transfers, and were dropped.
+
 ## Not built
 
 | Design | Why |
