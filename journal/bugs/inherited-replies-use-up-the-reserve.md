@@ -22,6 +22,8 @@ on real processes, with the case above, it then had room left and went on deleti
 **What is left.** If the delegate or another shard is down, nothing is forgotten. The shard delivers one large reply a second, until its checkpoint no longer fits. With the delegate paused from the moment of the kill,
 it refused `DEL` in four runs of four, also once the delegate was back. It healed when space was added. Inherited large writes are not held back either. Disks of at least 1 GiB have a margin of 64 MiB, and nothing is paced there.
 
+That was left. The transactions have committed, so the shard can only store them or put them off, and the latter [stalled other shards](#review). Storing less changes two stored formats, and does not help with writes.
+
 ## Test
 
 `the_replies_of_inherited_transactions_count_against_a_small_margin` and `what_a_full_shard_has_inherited_keeps_no_key_locked` in `testing/sim/tests/sim/full_disks.rs`.

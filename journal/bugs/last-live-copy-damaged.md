@@ -12,7 +12,7 @@ A damaged table cannot be sent in a snapshot. So the replica that lags gets none
 
 ## Fix
 
-None yet. A wrong one would turn this wait into a loss.
+None yet. A wrong one would turn this wait into a loss. The damaged value is on no running disk, so any fix lets the shard move on without it. Nobody has yet shown how the dead replica's copy then stays usable.
 
 ## Test
 

@@ -36,6 +36,8 @@ The shard still waits in these cases:
 - The hole had the last write of a record, and every peer's replay needs a damaged record to work that out. After an `APPEND` the value is on no disk. After a `DEL`, or for one page of a collection whose other page the peers lack, it could be worked out, but is not.
 - Some range lies in a hole on every replica, in runs whose times overlap. Nobody can then list the keys that it had, even if each has a sound version somewhere.
 
+Neither was fixed. To serve in the second case is to guess that no key is missing, which could answer wrongly. Replaying a `DEL` without its record would end only a part of the first.
+
 ## Test
 
 - `testing/sim/tests/sim/damage.rs`: `replicas_repair_each_other_although_their_holes_overlap`, `replicas_repair_each_other_although_a_hole_had_a_key_that_no_peer_can_read`,

@@ -154,6 +154,9 @@ fn a_disk_that_was_excused_from_one_fill_is_outdated_by_the_next() -> TestResult
     shard.connect(&["abc"])?;
     shard.restart("s0b", false)?;
     shard.run(2_000)?;
+    // So `c` has the record too.
+    shard.restart("s0c", false)?;
+    shard.run(2_000)?;
 
     shard.0.world.set_clock(b, 0);
     let volume = shard.unmount("s0b")?;
