@@ -43,3 +43,15 @@ replies into each wakeup.
 It saves at most a fifth, adds to every wait, and two of its runs had by far the worst lateness (203 ms on real nodes, 50 ms on
 the stand-in). That may have been the neighbours, or the runtime napping between batches of a backlog. An instrument should
 not leave that in doubt for 4 µs.
+
+## Drivers for many shards
+
+The number of drivers followed the rate alone. At 60 shards few requests share a packet, so a booking costs the generator 30 µs and not 20. Packets now count too. This is no gain of the database.
+
+| In turn on one machine, 6 or 8 s each | Drivers | The busiest one's CPU | p99 of lateness, ms | p99 of bookings |
+| --- | --- | --- | --- | --- |
+| 60 × 3 at 80,000, a disturbed host | 4; 10 | 61%; 25% | 340; 110 | 941; 361 |
+| The same, another host | 4; 10, 10 | 54%; 25% | 89; 13, 41 | 211; 127, 200 |
+| 8 × 3 at 150,000 | 8; 9 | 42%; 37% | 2; 2 | No answer, in both |
+
+So it never limited 8 × 3. At 60 × 3 the drivers still [wait for cores](pinned-shards.md) as the nodes do.

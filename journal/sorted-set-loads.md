@@ -74,3 +74,30 @@ pairs loaded 72,800 and 79,500 a second against 25,800 and 29,000. That is only 
 - Pause only while cheap requests have come recently. The first one after a lull would wait for several long turns.
 
 `GET` with 200 clients was profiled too, and left alone. The kernel had over 25 times the samples of any one function, in the event loops and in the frontends.
+
+## Pauses only when they protect somebody
+
+Both rules are now built, as one: a pause of up to 6 ms is skipped unless a cheap or a bulky request has run in the last 50 ms. The first cheap request after a lull thus meets one short turn, and brings the pauses back.
+
+**My first version asked only about cheap requests,** and `floods::nor_does_one_of_large_reads_across_shards` failed with a wait of 995 ms. A read of 3 MB earns just under 6 ms, but most of its cost comes when it is answered, in a
+later turn. So a request also keeps the pauses if over a quarter of its cost is input and output.
+
+`redis-benchmark` with 50 connections on 3 × 3, with no added delay, on a quiet machine. One binary ran twice in turn without and with the rule.
+
+| A second | Without | With |
+| --- | --- | --- |
+| `ZADD` on one set, pipelines of 64 | 26,200; 25,500 | 90,200; 88,700 |
+| `HSET` on one hash, likewise | 66,000; 65,400 | 259,700; 195,100 |
+| `RPUSH` on one list, likewise | 110,400; 110,700 | 231,900; 268,100 |
+| 400,000 `XADD` on one stream, 16 pipelines of 100, at its leader | 321,800; 331,100 | 394,500; 370,700 |
+| The same through another shard's node | 186,900; 198,700 | 208,800; 225,900 |
+
+It has a price. These are the waits of a `SET` on the same shard during the `ZADD`s, in ms:
+
+| | Median, without | With | Longest, without | With |
+| --- | --- | --- | --- | --- |
+| One every 150 ms | 2.9; 3.0 | 4.7; 5.5 | 10; 7 | 11; 8 |
+| With gaps of 2 ms | 2.6; 2.2 | 3.2; 3.3 | 9; 10 | 13; 13 |
+
+I did not find why the second row rose, since the pauses then apply. On a machine with a load of 60, one pair gave 3.9 against 11.9 for it.
+A load beside steady cheap traffic gains nothing. Redis took [267,000 `ZADD`s a second](one-machine-figures.md#plain-commands) on another machine.
