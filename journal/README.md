@@ -69,6 +69,7 @@ A few words come up everywhere:
 - [The busiest leader's one thread](hot-leader.md)
 - [The leaders' loops: fewer moves, one run, and warm caches](leaders-loops.md)
 - [A link thread for the busiest leader](link-thread.md)
+- [Pinning each shard to a core](pinned-shards.md)
 - [Bookkeeping by the batch](batched-bookkeeping.md)
 - [From the parser to the log](flat-path.md)
 - [A part as one flat buffer](flat-parts.md)
