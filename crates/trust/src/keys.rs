@@ -151,7 +151,16 @@ impl Keys {
 
     /// The same for whichever node runs on `host`.
     pub async fn dial_host(&self, host: &str, tcp: TcpStream) -> io::Result<Stream> {
-        tls::connect(&self.current().to_peers, host, tcp).await
+        let stream = tls::connect(&self.current().to_peers, host, tcp).await?;
+        self.check(&stream).map(|()| stream)
+    }
+
+    /// As [`admit`](Self::admit), for one short exchange with a server whose place is not known.
+    pub fn check(&self, stream: &Stream) -> io::Result<()> {
+        identity::certificate(stream)
+            .filter(|shown| self.current().trusts(shown))
+            .map(drop)
+            .ok_or_else(distrusted)
     }
 
     /// Fails unless the certificate that `peer` has shown on `stream` is trusted at this moment.

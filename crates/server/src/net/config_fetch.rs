@@ -42,7 +42,7 @@ pub(crate) async fn ask(peer: &Address, host: &str, keys: Option<&Keys>) -> io::
         send(&mut stream, &MAGIC).await?;
         let why = read_line(&mut stream).await?;
         if !why.is_empty() {
-            return Err(io::Error::other(why.escape_ascii().to_string()));
+            return Err(io::Error::other(String::from_utf8_lossy(&why).replace(char::is_control, "?")));
         }
         let config: Config = serde_json::from_slice(&read_frame(&mut stream).await?)?;
         config.validate().map(|()| config).map_err(io::Error::other)

@@ -52,6 +52,8 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 /// A server that is turned away with these words ends.
 const REMOVED: &str = "this server's shard has been removed";
 
+const REVOKED: &str = "this node's certificate has been revoked; give it its latest key, and send it SIGHUP";
+
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -342,7 +344,10 @@ impl Connector {
         let mut magic = [0; MAGIC.len()];
         stream.read_exact(&mut magic).await?;
         if magic == config_fetch::MAGIC {
-            config_fetch::answer(&mut stream, &self.membership, &self.stats).await?;
+            match self.keys.as_ref().is_none_or(|keys| keys.check(&stream).is_ok()) {
+                true => config_fetch::answer(&mut stream, &self.membership, &self.stats).await?,
+                false => send(&mut stream, &line(REVOKED.as_bytes())).await?,
+            }
             return Err(io::Error::other("the caller wanted only the config"));
         }
         let hello =
@@ -361,9 +366,7 @@ impl Connector {
             {
                 "the certificate shown to it is another node's; make this node its own with `skein issue-cert`"
             }
-            Some(hello) if self.pass(hello.from, &stream).is_err() => {
-                "this node's certificate has been revoked; give it its latest key, and send it SIGHUP"
-            }
+            Some(hello) if self.pass(hello.from, &stream).is_err() => REVOKED,
             Some(hello) if self.membership.is_removed(hello.from.shard) => REMOVED,
             Some(hello) if !self.membership.contains(hello.from) => {
                 "it has not heard of this node's shard; it will once it has caught up, if `skein add-shard` has added that"

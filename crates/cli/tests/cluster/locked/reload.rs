@@ -142,6 +142,23 @@ fn the_open_links_of_a_revoked_key_are_closed() {
 }
 
 #[test]
+fn a_revoked_key_neither_gets_the_config_nor_gives_it() {
+    let cluster = locked(1);
+    let (keys, old_keys) = (cluster.local.dir().join("keys"), cluster.scratch.path().join("old"));
+    succeeds(Command::new("cp").arg("-r").arg(&keys).arg(&old_keys));
+    succeeds(&mut skein(cluster.local.dir(), "issue-cert s0c"));
+    reload(&cluster, &["s0a"]);
+    let fetched = cluster.scratch.path().join("fetched.toml");
+    for (keys, peer) in [(old_keys, "s0a"), (keys, "s0c")] {
+        let mut join = Command::new(SKEIN);
+        join.args(["node", "--id", "s0c", "--join", &cluster.node(peer).peer.to_string()]);
+        join.arg("--keys").arg(keys).arg("--config").arg(&fetched);
+        fails_saying(join.arg("--data").arg(cluster.local.data_dir("s0c")), "has been revoked");
+        assert!(!fetched.exists());
+    }
+}
+
+#[test]
 fn the_authority_changes_under_load() {
     let cluster = locked(2);
     let (dir, early) = (cluster.local.dir(), user(&cluster, "app"));
