@@ -34,6 +34,19 @@ fn address(text: &str) -> Result<Address, &'static str> {
         .ok_or("write the name or IP address by which others reach this host, and perhaps a port")
 }
 
+/// They are first used when a server has died, which may be months from now.
+fn check_node_options<'a>(options: impl Iterator<Item = &'a OsString>) -> anyhow::Result<()> {
+    let own = ["node", "--id=-", "--config=-", "--data=-"].map(OsString::from);
+    let node =
+        <super::node::Args as clap::Args>::augment_args(clap::Command::new("node").disable_help_flag(true));
+    let Err(error) = node.try_get_matches_from(own.into_iter().chain(options.cloned())) else {
+        return Ok(());
+    };
+    let error = error.to_string();
+    let why = error.lines().next().unwrap_or_default().trim_start_matches("error: ");
+    bail!("the options after `--` are wrong: {why}; see `skein node --help`")
+}
+
 pub fn run(Args { listen: address, dir, data, insecure, node_options }: Args) -> anyhow::Result<()> {
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
     let keys = dir.join("keys");
@@ -49,6 +62,7 @@ pub fn run(Args { listen: address, dir, data, insecure, node_options }: Args) ->
             keys.display()
         );
     };
+    check_node_options(options.iter().chain(&node_options))?;
     let spare = Spare { address, dir, data: data.clone(), security };
     let (config, id) = (spare.config_path(), spare.wait()?);
     let Some(data) = data else {

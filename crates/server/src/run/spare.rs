@@ -58,6 +58,7 @@ impl Spare {
         let (pending, done) = (spare.file("json"), spare.file("id"));
         if !spare.is_taken() {
             spare.check_empty()?;
+            spare.check_writable()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let result = runtime.block_on(serve(spare.clone()));
             runtime.shutdown_background();
@@ -98,6 +99,12 @@ impl Spare {
             fs::read_dir(data).map_err(|cause| Error::OperatorFile { path: data.clone(), cause })?;
         let is_empty = entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
         if is_empty { Ok(()) } else { Err(Error::SpareHasData(data.clone())) }
+    }
+
+    fn check_writable(&self) -> Result<(), Error> {
+        fs::create_dir_all(&self.dir)
+            .and_then(|()| Ok(rustix::fs::access(&self.dir, rustix::fs::Access::WRITE_OK)?))
+            .map_err(|cause| Error::Unwritable { path: self.dir.clone(), cause })
     }
 
     fn keys(&self) -> Result<Option<Keys>, Error> {

@@ -9,7 +9,7 @@ use skein_cluster::{Error, NodeConfig, NodeId, Spare, keys_of_successor};
 
 use super::{Healer, is_healed};
 use crate::deployment::Deployment;
-use crate::harness::{TIMEOUT, commit_on, eventually, fails_saying, ok, succeeds, text};
+use crate::harness::{SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, succeeds, text};
 
 const NODES: [&str; 3] = ["s0a", "s0b", "s0c"];
 const S0B: NodeId = NodeId { shard: 0, replica: 1 };
@@ -251,4 +251,20 @@ fn the_unit_of_a_spare_leaves_what_the_unit_of_a_node_needs() {
     let id = succeeds(&mut prod.unit_command("skein-spare@.service", "ExecStart=", &address));
     prod.spawn("new", prod.unit_command("skein@.service", "ExecStart=", id.trim()));
     assert_eq!(prod.wait_for_successors(1)[0].id, id.trim());
+}
+
+#[test]
+fn a_spare_that_could_not_become_a_node_says_so_before_it_is_needed() {
+    let scratch = tempfile::TempDir::new().unwrap();
+    fs::write(scratch.path().join("file"), "").unwrap();
+    // Its port is taken, so one that overlooks the mistake fails too, and does not wait for ever.
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("127.0.0.1:{}", taken.local_addr().unwrap().port() - 2);
+    for (words, advice) in
+        [("--dir file", "cannot write file"), ("--dir dir --data data -- --seal off", "'--seal'")]
+    {
+        let mut spare = Command::new(SKEIN);
+        spare.current_dir(&scratch).args(["spare", "--listen", &address]).args(words.split(' '));
+        fails_saying(&mut spare, advice);
+    }
 }
