@@ -74,6 +74,27 @@ Those clients give up after 200 ms, so nodes give all requests a deadline of 150
 | 120 s on one busy core | 0 | 1,450 | 1 |
 | 120 s on two busy cores, clients that wait 4 s | 297 | 1,871 | 1, of a script whose keys kept changing |
 
-So that test asserted speed. Now the same load may not be refused before 150 ms, and a second one with patient clients may be refused only for a script's conflicts.
+So that test asserted speed. In its successor the same load may not be refused before 150 ms, and a second one with patient clients may be refused only for a script's conflicts.
 
 Restarts do add slow requests. Two thirds of those that were not scripts had connected to a node that was still starting, and waited there. The guess that a stopping leader exits before its heir is elected was wrong: the handovers that were read took 5 to 20 ms.
+
+### Review
+
+A model review agreed that the first test asserted speed, and found both the system and the second test at fault too.
+
+Starting nodes [no longer take clients](bugs/restarted-node-takes-clients-early.md) in a rolling restart. The second test would have excused their refusals, and it failed on a busy machine.
+These runs had that fix. Each took 30 s on two cores, at a load average of about 145 on 32.
+
+| Clients | Refusals with no restart | With 54 node restarts |
+| --- | --- | --- |
+| That time out | 9 and 6 | 44 and 88 |
+| That wait | 5 and 4 | 28 and 13 |
+
+So restarts multiply the refusals of a cluster that is swamped already. Whether only the CPU that they take does that was not established.
+Excusing only the kinds of refusal that the controls had seen failed too, in 9 of 10 runs at a load average of 165, once with a refusal of one of the load's first requests.
+
+There are now three checks:
+
+- Under a light load, in which clients go from node to node with writes and reads across all shards, nothing may be refused, on any machine. That held in all five of those starved runs.
+- The second test's rules hold unless a thread that sleeps and syncs beside it is once held up for 20 ms. That is likely on CI's two cores.
+- No node may ever refuse because it is catching up, and every history is audited.

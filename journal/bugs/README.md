@@ -146,6 +146,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Every account on the machine could read a locked node's data](locked-data-readable-by-all.md)
 - [All nodes of a host ran as one user](nodes-of-a-host-share-one-user.md)
 - [Idle connections that never log in use up a node's open files, and it exits](strangers-use-up-open-files.md)
+- [A revoked key could fetch the config, and give one to a new node](revoked-key-exchanges-the-config.md)
 
 ## Clients could stop a node or a shard
 
@@ -240,6 +241,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 - [A popular event starved its buyers](popular-event-starves-its-buyers.md)
 - [One `SCAN` or `RANDOMKEY` took tens of seconds after many deletions](scan-stalls-after-deletes.md)
+- [In a rolling restart, a node took clients before it could serve them](restarted-node-takes-clients-early.md)
 - [Bulk loads were three times slower with four frontends](frontends-hold-the-wide-permits.md)
 - [Keys could be written faster than they expired](expiry-falls-behind.md)
 - [A script was quadratic in strings that differ in a few bytes](script-is-quadratic-in-similar-strings.md)
@@ -309,6 +311,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A shard remembered a transaction of a delegate's former origin for good](former-origins-transaction-is-remembered-for-good.md)
 - [The manual promised cluster-mode clients more than their libraries do](manual-misleads-cluster-mode-clients.md)
 - [A command that was killed as it started a local node left that node untracked](killed-command-loses-a-node.md)
+- [Two commands could each hold a part of a shard's turn](two-commands-split-a-turn.md)
+- [A spare that could not become a node waited as if it were ready](unfit-spare-says-it-is-ready.md)
 - [The README's first command did not run](first-command-finds-no-binary.md)
 - [The simulator's bound on a log counted a retried batch once](log-bound-counts-a-retried-batch-once.md)
 - [A storage seed did not replay](storage-seed-does-not-replay.md)

@@ -49,6 +49,10 @@ pub use zone::Zone;
 /// The longest id of a node. A deployment runs each as the user `skein-ID`, and systemd allows a user's name 31 bytes.
 pub const MAX_ID_BYTES: usize = 25;
 
+/// An empty file in a data folder, from when `skein restart` has stopped its node until the next start. That start takes no clients
+/// before it has caught up, since its peers serve meanwhile.
+pub const RESTARTING_FILE: &str = "restarting";
+
 /// Everything that the nodes of a cluster must agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

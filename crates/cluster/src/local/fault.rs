@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hyper::Method;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use skein_config::NodeConfig;
+use skein_config::{NodeConfig, RESTARTING_FILE};
 
 use super::LocalCluster;
 use super::lifecycle::STOP_TIMEOUT;
@@ -96,7 +96,13 @@ impl LocalCluster {
     /// Stops node `id` as for maintenance, and starts it with this handle's program.
     pub(crate) fn restart_gently(&self, id: &str) -> Result<(), Error> {
         super::process::create_with_folder(&self.restart_note(id))?;
-        self.fault(Fault::Stop, id).and_then(|()| self.fault(Fault::Restart, id))
+        let was_running = self.pid(id).is_some();
+        self.fault(Fault::Stop, id)?;
+        if was_running {
+            // A node restarts without it too, as it must on a full disk.
+            fs::write(self.data_dir(id).join(RESTARTING_FILE), "").ok();
+        }
+        self.fault(Fault::Restart, id)
     }
 
     /// A file that exists from then until the node is back, so that the next rolling restart starts one that this has left down.

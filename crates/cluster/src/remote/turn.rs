@@ -35,11 +35,17 @@ impl Turn {
     }
 
     /// Takes or renews it at all servers that answer, and is false if another command has it at one. They are asked in the
-    /// order of their places, so that two commands never wait for each other.
+    /// order of their places, and a command that fails keeps nothing of what it has just been given. A server that has restarted
+    /// grants the turn to whoever asks first, so two commands could otherwise wait for each other.
     pub fn try_take(&self) -> bool {
-        let path = format!("/turn/take/{}", self.command);
-        let take = |server| http::call(server, self.credentials.as_ref(), Method::POST, &path, TIMEOUT);
-        !self.servers.iter().any(|server| matches!(take(server), Err(Error::Unavailable { .. })))
+        let tell = |action: &str, server| {
+            let path = format!("/turn/{action}/{}", self.command);
+            http::call(server, self.credentials.as_ref(), Method::POST, &path, TIMEOUT)
+        };
+        let refuses = |server| matches!(tell("take", server), Err(Error::Unavailable { .. }));
+        let Some(refuser) = self.servers.iter().position(refuses) else { return true };
+        self.servers[..refuser].iter().for_each(|server| drop(tell("end", server)));
+        false
     }
 
     /// Renews it. True if a majority of the servers have granted it, and to no other command since.

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_config::Config;
+use skein_config::{Config, RESTARTING_FILE};
 use skein_disk::{Disk, DiskState, ForceApply, Host};
 use skein_protocol::{Replica, Settings};
 use skein_storage::{DataDir, Loaded, Reader};
@@ -63,6 +63,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
     let (me, own) = config.find(id)?;
     let hangups = reload::catch_hangups()?;
     let keys = security.keys(&config, me, own)?.map(Arc::new);
+    let is_rolling = take_restarting_file(data);
     let (folder, dir) = DataFolder::enter(data, &config, me, own)?;
     let mut signals = stopping::catch_signals()?;
 
@@ -93,7 +94,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
     });
 
     let is_checked = ports::try_check_not_running(&connector).await?;
-    let Listeners { clients, cluster_clients, peers, http } = Listeners::open(membership.own())?;
+    let Listeners { clients, peers, http } = Listeners::open(membership.own(), is_rolling)?;
     folder.check_place(&membership, &dir)?;
     membership.check_not_replaced()?;
 
@@ -123,26 +124,33 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
     let (time_note, store) = (TimeNote::start(dir.clone()), observer.store.get_or_init(|| reader));
     let readers = (store.clone(), KeyCounts::new(connector.clone(), host.stats.clone(), store.clone()));
-    start_threads(&host, (replica, time_note), disk, readers.clone(), keys.clone(), pollers, inboxes)?;
+    start_threads(&host, (replica, time_note), disk, readers.clone(), keys, pollers, inboxes)?;
 
-    let accepting =
-        tokio::spawn(ports::accept_clients(clients, cluster_clients, keys, host.frontends.clone()));
+    let accepting = tokio::spawn(clients.serve(observer.clone()));
     tokio::spawn(monitor::run(observer.clone(), FileWatch::start(store.clone(), folder, dir.quarantine())?));
     tokio::spawn(ports::accept_peers(peers, host, readers, observer.clone()));
     connector.join();
     tokio::spawn(stopping::on_signal(observer.clone(), signals, accepting));
     let result = ended.recv().await.unwrap_or(Ok(()));
-    off_main_thread(move || mark_for_quarantine(&dir, &observer.disk, result)).await?
+    off_main_thread(move || mark_for_next_start(&dir, &observer.disk, result)).await?
 }
 
-/// Has the next start set the data aside, if that is what the node has ended for.
-fn mark_for_quarantine(dir: &DataDir, disk: &DiskState, result: Result<(), Error>) -> Result<(), Error> {
+/// Returns whether there was one. The folder has not been checked yet, so a file that holds anything is somebody else's.
+fn take_restarting_file(data: &Path) -> bool {
+    let path = data.join(RESTARTING_FILE);
+    path.symlink_metadata().is_ok_and(|file| file.len() == 0) && std::fs::remove_file(path).is_ok()
+}
+
+/// Has the next start set the data aside, or keep clients out at first, if the node has ended for a reason that calls for it.
+fn mark_for_next_start(dir: &DataDir, disk: &DiskState, result: Result<(), Error>) -> Result<(), Error> {
     if result.as_ref().is_err_and(Error::needs_restart) {
         disk.seal.get().inspect(|seal| seal.set(None));
     }
     match &result {
         Err(Error::Diverged(_)) => dir.mark_foreign()?,
         Err(error) if error.is_damage() => dir.mark_damaged()?,
+        // It restarts without the file too, as it must on a full disk.
+        Err(Error::RestartAsked) => drop(std::fs::write(RESTARTING_FILE, "")),
         _ => {}
     }
     result

@@ -8,12 +8,13 @@ use std::time::Duration;
 use rustix::io::Errno;
 use skein_config::{Address, NodeConfig};
 use skein_disk::Transfer;
+use skein_protocol::Role;
 use skein_storage::Reader;
 use skein_trust::{Channel, Keys, Port};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk_host::DiskHost;
 use crate::error::Error;
@@ -46,36 +47,87 @@ pub(super) async fn try_check_not_running(connector: &Arc<Connector>) -> Result<
     }
 }
 
+/// A node that `skein restart` has stopped takes clients after this long even if it has not caught up, so that it can say why.
+const MAX_CLOSED: Duration = Duration::from_secs(10);
+
 /// All of a node's ports.
 pub(super) struct Listeners {
-    pub clients: TcpListener,
-    pub cluster_clients: Option<TcpListener>,
+    pub clients: ClientPorts,
     pub peers: TcpListener,
     pub http: TcpListener,
 }
 
 impl Listeners {
-    pub fn open(own: &NodeConfig) -> Result<Self, Error> {
+    /// In a rolling restart the client ports stay closed for now. A client that cannot connect turns to another node at once.
+    pub fn open(own: &NodeConfig, is_rolling: bool) -> Result<Self, Error> {
+        let port = |setting, address: &Address| match is_rolling {
+            true => Reserved::new(setting, address).map(ClientPort::Closed),
+            false => listen(setting, address).map(ClientPort::Open),
+        };
+        let cluster = own.cluster_client().map(|address| port("cluster_port", &address)).transpose()?;
         Ok(Self {
-            cluster_clients: own
-                .cluster_client()
-                .map(|address| listen("cluster_port", &address))
-                .transpose()?,
-            clients: listen("client", &own.client)?,
+            clients: ClientPorts { plain: port("client", &own.client)?, cluster },
             peers: listen("peer", &own.peer)?,
             http: listen("http", &own.http)?,
         })
     }
 }
 
+pub(super) struct ClientPorts {
+    plain: ClientPort,
+    cluster: Option<ClientPort>,
+}
+
+enum ClientPort {
+    Open(TcpListener),
+    Closed(Reserved),
+}
+
+impl ClientPorts {
+    /// Opens them, if they are closed, once the replica has caught up, and accepts clients from then on.
+    pub async fn serve(self, node: Arc<Observer>) {
+        if matches!(self.plain, ClientPort::Closed(_)) {
+            let deadline = Instant::now() + MAX_CLOSED;
+            while node.stats.loop_stats.lock().role() == Role::Recovering && Instant::now() < deadline {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        let open = |port| match port {
+            ClientPort::Open(listener) => Ok(listener),
+            ClientPort::Closed(reserved) => reserved.listen(),
+        };
+        match (self.cluster.map(open).transpose(), open(self.plain)) {
+            (Ok(cluster), Ok(plain)) => {
+                accept_clients(plain, cluster, node.keys.clone(), node.frontends.clone()).await
+            }
+            (Err(error), _) | (_, Err(error)) => node.shutdown.end(Err(error)),
+        }
+    }
+}
+
+/// A port that is bound, so that no outgoing connection gets it, and refuses connections.
+struct Reserved {
+    setting: &'static str,
+    address: SocketAddr,
+    socket: TcpSocket,
+}
+
+impl Reserved {
+    fn new(setting: &'static str, address: &Address) -> Result<Self, Error> {
+        let address = local_address(address);
+        let socket = bind(address).map_err(|cause| Error::Listen { setting, address, cause })?;
+        Ok(Self { setting, address, socket })
+    }
+
+    fn listen(self) -> Result<TcpListener, Error> {
+        let Self { setting, address, socket } = self;
+        socket.listen(BACKLOG).map_err(|cause| Error::Listen { setting, address, cause })
+    }
+}
+
 /// `setting` is the address's name in the config.
 pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
-    let address = local_address(address);
-    bind(address).and_then(|socket| socket.listen(BACKLOG)).map_err(|cause| Error::Listen {
-        setting,
-        address,
-        cause,
-    })
+    Reserved::new(setting, address)?.listen()
 }
 
 /// Even `localhost` may have only an IPv6 address.
@@ -103,7 +155,7 @@ fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-pub(super) async fn accept_clients(
+async fn accept_clients(
     listener: TcpListener,
     cluster_listener: Option<TcpListener>,
     keys: Option<Arc<Keys>>,

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 
+use super::refusals::{WatchedLoad, refuses_nobody};
 use super::*;
 
 fn is_at_newest(cluster: &Cluster, id: &str) -> bool {
@@ -18,33 +19,44 @@ fn post(cluster: &Cluster, id: &str, path: &str) -> String {
 
 #[test]
 fn an_upgrade_rolls_forward_back_and_forward_under_load_and_nobody_is_refused() {
-    roll_back_and_forth(true);
+    let (cluster, old) = of_previous_release(Spec::default(), 3);
+    refuses_nobody(&cluster, || roll_back_and_forth(&cluster, &old, || {}));
 }
 
 #[test]
-fn an_upgrade_rolls_forward_back_and_forward_under_clients_that_time_out() {
-    roll_back_and_forth(false);
+fn an_upgrade_rolls_forward_back_and_forward_under_contending_clients_that_wait() {
+    roll_under_contention(true);
 }
 
-fn roll_back_and_forth(is_patient: bool) {
+#[test]
+fn an_upgrade_rolls_forward_back_and_forward_under_contending_clients_that_time_out() {
+    roll_under_contention(false);
+}
+
+fn roll_under_contention(is_patient: bool) {
     let (cluster, old) = of_previous_release(Spec::default(), 3);
-    let (load, identity) = (cluster.load_of(is_patient), cluster.identity("s0a"));
+    let watched = WatchedLoad::start(&cluster, is_patient);
+    roll_back_and_forth(&cluster, &old, || commit_on(&watched.load));
+    watched.audit();
+}
+
+fn roll_back_and_forth(cluster: &Cluster, old: &Path, after_each_step: impl Fn()) {
+    let identity = cluster.identity("s0a");
     for (program, newest) in
-        [(Path::new(SKEIN), Level::NEWEST), (&old, PREVIOUS), (Path::new(SKEIN), Level::NEWEST)]
+        [(Path::new(SKEIN), Level::NEWEST), (old, PREVIOUS), (Path::new(SKEIN), Level::NEWEST)]
     {
         assert!(succeeds(cluster.tool("restart").arg("--binary").arg(program)).contains("Restarted 9 of 9"));
         assert_eq!(cluster.of_each(|it| (it.levels.bound, it.levels.newest)), [(PREVIOUS, newest); 9]);
         assert_eq!(cluster.identity("s0a"), identity);
-        commit_on(&load);
+        after_each_step();
     }
     assert!(succeeds(&mut cluster.tool("upgrade")).contains("can still be rolled back"));
     for _ in 0..2 {
         succeeds(&mut cluster.tool("upgrade --finalize"));
         assert_eq!(cluster.of_each(|it| it.levels.active), [Level::NEWEST; 9]);
     }
-    fails_saying(cluster.tool("restart").arg("--binary").arg(&old), "is too old");
-    commit_on(&load);
-    audit_strictly(load, is_patient);
+    fails_saying(cluster.tool("restart").arg("--binary").arg(old), "is too old");
+    after_each_step();
     let active = cluster.metric("s2c", "skein_level", |labels| labels.contains("\"active\""));
     assert_eq!(active, u64::from(Level::NEWEST.0));
 }

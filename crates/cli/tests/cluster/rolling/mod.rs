@@ -2,6 +2,7 @@
 
 mod groups;
 mod levels;
+mod refusals;
 mod restarts;
 
 use std::fs;
@@ -9,7 +10,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use skein_check::Load;
 use skein_cluster::{ClusterStatus, Fault, NodeStatus, Spec};
 use skein_data::Level;
 
@@ -41,24 +41,7 @@ fn of_previous_release(spec: Spec, shards: u16) -> (Cluster, PathBuf) {
     (cluster, old)
 }
 
-/// Checks the history, and that no restart has had a request refused. A slow machine causes two kinds of refusal with no restart at all: of
-/// a script that keeps losing its conflicts, and at the short deadline that nodes give to clients who keep timing out.
-#[track_caller]
-fn audit_strictly(load: Load, is_patient: bool) {
-    let (violations, mut refusals) = load.audit_with_refusals(TIMEOUT);
-    refusals.retain(|(waited, what)| {
-        *waited < Duration::from_millis(150) || (is_patient && !what.contains("keep changing"))
-    });
-    assert!(violations.is_empty() && refusals.is_empty(), "{refusals:#?}\n{violations:#?}");
-}
-
 impl Cluster {
-    fn load_of(&self, is_patient: bool) -> Load {
-        let load = Load::start_with(self.local.config(), 1, is_patient);
-        commit_on(&load);
-        load
-    }
-
     fn tool(&self, words: &str) -> Command {
         skein(self.local.dir(), words)
     }

@@ -1,8 +1,13 @@
 //! `skein restart` and `/safe-to-stop`.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use skein_cluster::Turn;
+
+use super::refusals::WatchedLoad;
 use super::*;
 
 fn safe_to_stop(cluster: &Cluster, id: &str) -> bool {
@@ -69,8 +74,11 @@ fn nodes_without_a_supervisor_restart_themselves_for_two_commands_at_once() {
 
 fn restart_twice_at_once(is_patient: bool) {
     let cluster = Cluster::start(2);
-    let (before, pid, load) =
-        (cluster.of_each(|it| it.started_ms), cluster.local.pid("s0a"), cluster.load_of(is_patient));
+    let (before, pid, load) = (
+        cluster.of_each(|it| it.started_ms),
+        cluster.local.pid("s0a"),
+        WatchedLoad::start(&cluster, is_patient),
+    );
     let commands = ["s1a", "s1b"].map(|id| {
         let address = cluster.node(id).client.to_string();
         let mut command = Command::new(SKEIN);
@@ -85,7 +93,42 @@ fn restart_twice_at_once(is_patient: bool) {
         assert!(output.status.success(), "{}", crate::harness::printed(&output));
     }
     assert!(all_differ(&before, &cluster.of_each(|it| it.started_ms)) && cluster.local.pid("s0a") == pid);
-    audit_strictly(load, is_patient);
+    load.audit();
+}
+
+#[test]
+fn a_command_keeps_its_turn_although_another_is_the_first_to_ask_a_restarted_node() {
+    let cluster = Cluster::start(1);
+    let place = cluster.local.config().find("s0a").unwrap().0;
+    let [first, second] = [(); 2].map(|()| Turn::new(cluster.local.remote(), place));
+    assert!(first.try_take());
+    cluster.fault(Fault::Restart, "s0a");
+    assert!(first.keep() && !second.try_take());
+    assert!(first.try_take());
+}
+
+#[test]
+fn a_restarted_node_takes_no_client_until_it_has_loaded_and_caught_up() {
+    let cluster = Cluster::start(1);
+    let (data, node) = (cluster.local.data_dir("s0c"), cluster.node("s0c"));
+    let ports = [node.client.clone(), node.cluster_client().unwrap()];
+    let are_open = || ports.each_ref().map(|port| TcpStream::connect(port.to_connect()).is_ok());
+    let started_ms = cluster.of_each(|it| it.started_ms)[2];
+    // Loading ends with a read of this file, which waits for a writer. Catching up waits for the peers.
+    let pipe = data.join("force-apply");
+    succeeds(Command::new("mkfifo").arg(&pipe));
+    let mut http = TcpStream::connect(node.http.to_connect()).unwrap();
+    write!(http, "POST /restart/{started_ms} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    let writer = fs::File::create(&pipe).unwrap();
+    assert_eq!((cluster.get("s0c", "/live").0, are_open()), (200, [false; 2]));
+
+    ["s0a", "s0b"].into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    drop(writer);
+    assert_eq!((cluster.get("s0c", "/status").0, are_open()), (200, [false; 2]));
+    eventually("the port of a node that stays behind to open", || are_open()[0]);
+    assert!(cluster.connect("s0c").call("GET key").unwrap().is_error("REFUSED"));
+    ["s0a", "s0b"].into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    assert_eq!(cluster.ask("s0c", &["SET key 1"]), ok());
 }
 
 #[test]
