@@ -146,7 +146,7 @@ impl Target {
     /// Closes the cluster, and keeps it so if it is empty.
     async fn claim(&mut self, moment: Moment) -> Result<()> {
         // This spares a cluster that is in use even the pause.
-        if stage_of(&self.status) == RestoreStage::Never {
+        if stage_of(&self.status) == RestoreStage::Never && !self.nodes.cluster.config.awaits_restore {
             ensure!(!self.shows_a_key().await?, IS_USED);
         }
         let close = Control::restore(self.shards(), RestoreStage::Closed, 0);

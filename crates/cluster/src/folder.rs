@@ -76,3 +76,11 @@ pub(crate) fn admin(dir: &Path, config: &Config) -> Result<Option<Credentials>, 
     let path = is_locked(dir, config).then(|| Authority::at(dir).credentials_path(ADMIN));
     path.map(Credentials::load).transpose().map_err(Error::NoAdmin)
 }
+
+/// Notes that the cluster in `dir` has been filled, so that a shard that later loses all its disks awaits no other restore.
+pub fn note_restored(dir: &Path) -> Result<(), Error> {
+    if Config::load(dir.join(CONFIG_FILE))?.awaits_restore {
+        edit(dir, |config| Ok(std::mem::take(&mut config.awaits_restore)))?;
+    }
+    Ok(())
+}

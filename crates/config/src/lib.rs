@@ -100,6 +100,9 @@ pub struct Config {
     /// unlocked cluster's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub locked: bool,
+    /// Whether `skein restore` has made the cluster, and has yet to fill it. It then serves no key from its very start.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_restore: bool,
     /// Whether a node obeys requests to cut itself off.
     #[serde(default)]
     pub fault_injection: bool,
@@ -273,6 +276,7 @@ impl Config {
             behind_proxy: false,
             one_machine: false,
             locked: false,
+            awaits_restore: false,
             fault_injection: false,
             founding_shards: None,
             founding_level: Level::NEWEST,

@@ -44,6 +44,8 @@ pub struct Settings {
     pub sealed_epoch: Option<crate::Epoch>,
     /// The names of the seals that peers have left in this machine's memory.
     pub kept_seals: [Option<u64>; crate::MAX_REPLICAS],
+    /// Whether the founding shards serve no key before a restore has filled them.
+    pub awaits_restore: bool,
     /// Whether any two nodes of the cluster have the same host.
     pub shares_hosts: bool,
     /// Only leaders talk to other shards, unless one fails. That takes a fifth of the links, and pays where hundreds of nodes share a machine. Elsewhere it
@@ -79,6 +81,7 @@ impl Settings {
             starts_as_learner: false,
             sealed_epoch: None,
             kept_seals: Default::default(),
+            awaits_restore: false,
             shares_hosts: true,
             spares_links: false,
             order: Order::ConflictAware,

@@ -34,6 +34,7 @@ pub(crate) fn settings(membership: &Membership) -> Settings {
         generation: membership.own().generation,
         starts_as_learner: membership.is_learner(),
         rollback_tolerance: config.rollback_tolerance(),
+        awaits_restore: config.awaits_restore,
         order: config.delivery,
         limits,
         run_scripts: Some(run_scripts),

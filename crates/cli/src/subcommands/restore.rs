@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use skein_backup::{Place, Restore, Time};
-use skein_cluster::{CONFIG_FILE, LocalCluster, RemoteCluster, Spec};
+use skein_cluster::{CONFIG_FILE, LocalCluster, RemoteCluster, Spec, note_restored};
 
 use super::backup::{PLACES, RateArgs, block_on};
 
@@ -57,13 +57,14 @@ pub fn run(Args { from, dir, until, shards, replicas, port, locked, rate }: Args
         let keep_tokens = restore.keep_tokens();
         let cluster = LocalCluster::create(
             &dir,
-            &Spec { shards, replicas, port, locked, keep_tokens, ..Spec::default() },
+            &Spec { shards, replicas, port, locked, keep_tokens, awaits_restore: true, ..Spec::default() },
         )?;
         fs::write(dir.join(UNFINISHED), "")?;
         // If this command fails, it must not stop nodes that were already running.
         let guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };
         cluster.start()?;
         let time_ms = restore.fill(cluster.remote(), true).await?;
+        note_restored(&dir)?;
         guard.into_iter().for_each(|guard| guard.release());
         fs::remove_file(dir.join(UNFINISHED))?;
         Ok(time_ms)

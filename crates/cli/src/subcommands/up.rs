@@ -74,6 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let interrupt = Interrupt::catch()?;
     let started = Instant::now();
     let spec = Spec {
+        awaits_restore: false,
         shards,
         replicas,
         port,

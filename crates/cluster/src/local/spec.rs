@@ -42,6 +42,8 @@ pub struct Spec {
     pub level: Option<Level>,
     /// Whether to give it certificates and users, as a real deployment has. This cannot be changed later.
     pub locked: bool,
+    /// See [`Config::awaits_restore`]. It counts only for a new cluster.
+    pub awaits_restore: bool,
 }
 
 impl Spec {
@@ -54,6 +56,7 @@ impl Spec {
         if config.shards.len() > cores.max(FEW_SHARDS) {
             config.io_threads = 0;
         }
+        config.awaits_restore = self.awaits_restore;
         config.founding_level = self.level.unwrap_or(config.founding_level);
         config.keep_tokens = self.keep_tokens.unwrap_or(config.keep_tokens);
         self.with_settings(config)

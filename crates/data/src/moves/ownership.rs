@@ -61,6 +61,7 @@ pub struct Ownership {
     state: ShardState,
     /// The shard has never taken part in a move, so no delegate can have sent it a key of another.
     is_as_founded: bool,
+    awaits_restore: bool,
 }
 
 fn overlap(a: &RangeInclusive<u16>, b: RangeInclusive<u16>) -> bool {
@@ -71,7 +72,23 @@ impl Ownership {
     /// For `shard` of a cluster that was founded with the map `founding`.
     pub fn new(shard: ShardId, founding: &SlotMap, state: ShardState) -> Self {
         let is_as_founded = state == ShardState::default() && shard < founding.shards();
-        Self { shard, map: founding.with_roster(&state.roster).with_all(&state.moved), state, is_as_founded }
+        Self {
+            shard,
+            map: founding.with_roster(&state.roster).with_all(&state.moved),
+            state,
+            is_as_founded,
+            awaits_restore: false,
+        }
+    }
+
+    /// If it `awaits_restore`, it serves nothing even before the restore has closed it.
+    #[must_use]
+    pub fn awaiting_restore(self, awaits_restore: bool) -> Self {
+        Self { awaits_restore, is_as_founded: self.is_as_founded && !awaits_restore, ..self }
+    }
+
+    fn is_closed(&self) -> bool {
+        self.state.restore.is_closed() || (self.awaits_restore && self.state.restore == RestoreStage::Never)
     }
 
     /// The state.
@@ -90,7 +107,7 @@ impl Ownership {
 
     /// The slots from `slot` on that are served and have its epoch, unless it is not served.
     pub fn served_from(&self, slot: u16) -> Option<SlotRange> {
-        if self.state.restore.is_closed() {
+        if self.is_closed() {
             return None;
         }
         let range = Some(*self.map.range_of(slot)).filter(|range| range.owner == self.shard)?;
@@ -110,7 +127,7 @@ impl Ownership {
         let is_unserved =
             move |&slot: &u16| self.served_from(slot).is_none_or(|it| it.epoch.counter >= clock);
         // A flush names no key, and would remove what a restore has loaded so far.
-        let flushed = (self.state.restore.is_closed() && part.flushes()).then_some(0);
+        let flushed = (self.is_closed() && part.flushes()).then_some(0);
         keys.map(|key| slot_of(&key.name)).filter(is_unserved).chain(flushed)
     }
 

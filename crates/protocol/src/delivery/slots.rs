@@ -52,8 +52,10 @@ pub(crate) struct Slots {
 impl Slots {
     pub(super) fn new(start: Index, clock: u64, env: &Env) -> Self {
         let state = skein_data::ShardState::clone(&env.txn_table.shard_state);
+        let is_founding = env.cx.me.shard < env.cx.founding_slots.shards();
         Self {
-            ownership: Ownership::new(env.cx.me.shard, &env.cx.founding_slots, state),
+            ownership: Ownership::new(env.cx.me.shard, &env.cx.founding_slots, state)
+                .awaiting_restore(env.cx.settings.awaits_restore && is_founding),
             index: start,
             left_index: start,
             last_begun: 0,

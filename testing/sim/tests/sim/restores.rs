@@ -129,3 +129,14 @@ fn a_token_that_the_backup_may_have_forgotten_does_not_run() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_cluster_that_awaits_its_restore_serves_nothing() -> TestResult {
+    let mut cluster = TestCluster::new(skein_protocol::Settings { awaits_restore: true, ..settings(2) })?;
+    for request in ["get x0", "set x0 a", "get x0, get x1", "flush"] {
+        let ticket = cluster.ask("s0a", request)?;
+        cluster.run(2_000_000)?;
+        ensure(matches!(cluster.world.reply(ticket), Some(Err(_))), (request, cluster.world.reply(ticket)))?;
+    }
+    Ok(())
+}

@@ -1,12 +1,12 @@
 //! The clusters that a restore fills, and those that it leaves alone.
 
 use rustix::process::{Pid, Signal, kill_process};
-use skein_cluster::resp::Reply;
-use skein_cluster::{Fault, Spec};
+use skein_cluster::resp::{Connection, Reply};
+use skein_cluster::{Address, Fault, LocalCluster, Ports, Spec};
 use skein_data::RestoreStage;
 
 use super::{Place, Running, export};
-use crate::harness::{Cluster, dated, eventually, fails_saying, ok, skein, succeeds, text};
+use crate::harness::{Cluster, TIMEOUT, dated, eventually, fails_saying, ok, skein, succeeds, text};
 
 #[test]
 fn a_cluster_serves_nothing_until_a_restore_has_finished_whatever_is_killed() {
@@ -137,4 +137,26 @@ fn a_restore_that_another_overtakes_succeeds_and_overwrites_nothing() {
     kill_process(Pid::from_child(&slow.0), Signal::CONT).unwrap();
     assert!(slow.0.wait().unwrap().success());
     assert_eq!(target.ask("s0a", &["DBSIZE"]), Reply::Integer(0));
+}
+
+#[test]
+fn a_client_that_waits_for_a_restores_new_cluster_never_sees_it_empty() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    succeeds(&mut place.backup(&cluster, ""));
+    let (scratch, ports) = (tempfile::tempdir().unwrap(), Ports::reserve(6).unwrap());
+    let (dir, address) = (scratch.path().join("restored"), Address::loopback(ports.first()));
+    let mut restoring =
+        Running(place.restore_into(&dir, &format!("--shards 1 --port {}", address.port)).spawn().unwrap());
+    let mut replies = Vec::new();
+    while restoring.0.try_wait().unwrap().is_none() {
+        replies.extend(Connection::open(&address, TIMEOUT).and_then(|mut client| client.call("GET seat")));
+    }
+    let mut restored = Cluster::adopt(LocalCluster::open(dir).unwrap(), ports, scratch);
+    replies.retain(|reply| *reply != text("ada") && !reply.is_error(""));
+    assert_eq!((replies, restored.local.config().awaits_restore), (vec![], false));
+
+    restored.resize("add-shard");
+    restored.move_slots("0-16383", 1);
+    assert_eq!(restored.ask("s1a", &["GET seat"]), text("ada"));
 }
