@@ -109,6 +109,7 @@ fn if_the_keeper_reboots_too_or_dies_an_operator_can_still_confirm() -> TestResu
         shard.connect(&[links])?;
         shard.reboot(B)?;
         shard.reboot(A)?;
+        ensure(!shard.0.world.has_seal(A), "a seal from a keeper that has rebooted")?;
         shard.confirm_without(&[absent], "s0a")?;
         shard.read_the_write("s0a")?;
     }
