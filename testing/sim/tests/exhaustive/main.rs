@@ -14,16 +14,17 @@
 //! last. It is either shard, and the second transaction is such a script or a plain one. In a fourth the keys also have lifetimes, so
 //! the other shard makes an offer.
 //!
-//! In a fourth, a client also reads at the doomed leader, and asks a follower as its witness, each at any point. That leader may be cut off
+//! In a fifth, a client also reads at the doomed leader, and asks a follower as its witness, each at any point. That leader may be cut off
 //! from everybody, and there is one stall less.
 //!
 //! Timers fire when nothing else can happen. All that is held up comes through after [`STORMY_TICKS`] of them, and by
 //! [`MAX_TICKS`] both clients must have their answers. Disks take no time, and nobody restarts.
 //!
-//! `cargo test` allows no stall. The two names above are environment variables that widen the search:
+//! `cargo test` allows no stall. The two names above are environment variables that widen the search. A wide one keeps tens of
+//! gigabytes until its process ends, so run one test at a time:
 //!
 //! ```sh
-//! STALLS=1 RESUME_ANYWHERE=1 cargo test -p skein-sim --test exhaustive no_course -- --nocapture
+//! STALLS=1 RESUME_ANYWHERE=1 cargo test -p skein-sim --test exhaustive no_course_within -- --nocapture
 //! ```
 
 mod facts;
@@ -416,7 +417,9 @@ fn no_course_within_the_bounds_breaks_an_invariant() {
 
 #[test]
 fn no_course_gives_a_witnessed_read_an_old_value() {
-    search(Case::new(Kind::Witnessed));
+    // A read and a witness at any point multiply the states.
+    let case = Case::new(Kind::Witnessed);
+    search(Case { stalls: case.stalls.saturating_sub(1), ..case });
 }
 
 #[test]
@@ -424,16 +427,25 @@ fn no_dated_course_breaks_an_invariant() {
     search(Case::new(Kind::Dated));
 }
 
-#[test]
-fn no_course_of_scripts_breaks_an_invariant() {
-    for (count, decider) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
-        search(Case::new(Kind::Scripts { count, decider, has_lifetimes: false }));
-    }
+/// A test for each case, so that a wide search can give each a process of its own.
+macro_rules! script_cases {
+    ($has_lifetimes:literal) => {
+        script_cases!($has_lifetimes: one_on_shard_0 1 0, one_on_shard_1 1 1, two_on_shard_0 2 0, two_on_shard_1 2 1);
+    };
+    ($has_lifetimes:literal: $($name:ident $count:literal $decider:literal),*) => {$(
+        #[test]
+        fn $name() {
+            let kind = crate::Kind::Scripts { count: $count, decider: $decider, has_lifetimes: $has_lifetimes };
+            crate::search(crate::Case::new(kind));
+        }
+    )*};
 }
 
-#[test]
-fn no_course_with_offers_breaks_an_invariant() {
-    for (count, decider) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
-        search(Case::new(Kind::Scripts { count, decider, has_lifetimes: true }));
-    }
+mod no_course_of_scripts_breaks_an_invariant {
+    script_cases!(false);
+}
+
+/// CI allows these no stall. With one, a single case outgrows 34 GiB.
+mod no_offer_breaks_an_invariant {
+    script_cases!(true);
 }
