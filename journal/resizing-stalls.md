@@ -26,8 +26,11 @@ Each is one run of `scripts/resize-under-load grow 36000 SECONDS 8GB`, on a fres
 | The same, in memory | 85 | 14 | 161 | 0 | 17.1 | 25.5 | 223 | 23, 27, 34 |
 | The first three changes | 180 | 18 | 245 | 0 | 21.6 | 84.4 | 342 | 26, 44, 232 |
 | All four, and other work up to f1ff4be3 | 180 | 301 | 201 | 0 | 26.7 | 65.2 | 295 | 47, 75, 158 |
+| Up to 2f18ae8e | 180 | 21 | 204 | 0 | 20.1 | **36.9** | 170 | 33, 49, 62 |
 
-The third run had stalls of up to 280 ms in which no node paused and no trace was slow. They were not traced, and none like them was among the fourth's eight worst.
+The third run had stalls of up to 280 ms in which no node paused and no trace was slow. The last run had some too, of up to 156 ms. Their cause was not found.
+
+**So the p99 is within 50 ms, in one run. The pause is still over 30,** and 42 short stalls remain. The load ended before the last removal did. The rebalance takes 49 s instead of about 30.
 
 ## An overloaded shard
 
@@ -37,13 +40,17 @@ The third run had stalls of up to 280 ms in which no node paused and no trace wa
 | --- | --- | --- | --- | --- |
 | 90,000 | 9 | 46, so barely overloaded. The moves then had 4.7% of the run's bookings refused | 17 | 31 |
 | 105,000 | 258 | Refusals | 53 | The load had ended |
+| 105,000, with the rule below | 15 | 74. The moves then had 9.8% of the run's bookings refused | 38 | Under 50, but only 2 s of load were left |
 
 The second showed a fault of the new pacing: loads also wait behind an overloaded source's own clients. Those no longer count as late. No test covers that rule.
 
+**A cure within a minute is therefore shown only for a shard at its limit.** And things get worse before they get better: the source's queue grows while it copies.
+
 ## Copying fast
 
-Controls conflict, so a shard commits one in a round trip. With 512 KiB in each, a pair copied 100 to 160 MB/s on 1 ms links, and a restore loaded 175. Restores and fast moves now send 1.5 MiB.
+Controls conflict, so a shard commits one in a round trip. With 512 KiB in each, a pair copied 100 to 160 MB/s on 1 ms links, and a restore loaded 175. I tried 1.5 MiB.
 In memory, on a machine at a load of 70, single runs gave 117 and 202 MB/s for a move, and 123 and 240 for a restore. A host that withheld 153 s gave 143 and 75.
+A quiet host gave 117 and 143 for moves, against 99 before, and 140 for a restore, against 175. Those were different machines. Fast moves keep the larger loads, and restores do not. **Both miss 200 MB/s,** and the round trip is not the only limit.
 [Four times as much in flight](patches/deeper-copies.patch), or no pauses in the throttle, made no difference that showed in that noise.
 
 At 330 nodes, fast moves left slow followers of their targets behind the log, so that they had to be rebuilt. A leader now takes no rows while a follower that makes progress is 32 MiB behind.

@@ -23,8 +23,8 @@ use crate::progress::Progress;
 use crate::replay::{Cut, PieceRows, Replay};
 use crate::upkeep;
 
-/// The size of a fill. Controls conflict, so a shard commits one in each round trip.
-const FILL_BYTES: usize = 1_536 << 10;
+/// The size of a fill. Three times as much was no faster: see `journal/resizing-stalls.md`.
+const FILL_BYTES: usize = 512 << 10;
 
 /// How many pieces are loaded at once for each shard, and in all.
 const LOADERS: (usize, usize) = (6, 96);
