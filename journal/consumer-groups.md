@@ -75,8 +75,8 @@ Waiting for an id, as `XREAD` does, needed no new message. But it would wake eve
 
 ## Importing
 
-Redis's append-only file rebuilds a group with `XCLAIM … FORCE`, which drops pending entries that the stream has lost. The feed does the same, since its commands must suit any Redis. Adding and deleting
-a stand-in would show its readers entries that never were. An import must find exactly its source when it is run again, so it has a subcommand of its own, `XGROUP RESTORE`.
+Redis's append-only file rebuilds a group with `XCLAIM … FORCE`, which drops pending entries that the stream has lost. The feed's commands must suit any Redis, so it
+[adds and deletes stand-ins](bugs/feed-drops-deleted-pending-entries.md). An import must find exactly its source when it is run again, so it has a subcommand of its own, `XGROUP RESTORE`.
 
 ## What is not solved
 

@@ -84,3 +84,12 @@ The benchmark's transfers have only such reads. On 4 × 3 processes with 300 ske
 - **Total order under overload.** That mode is kept only to show the convoys that the default avoids.
 
 [Large writes on slow links](bugs/large-write-on-slow-link-delays-others.md) and [floods](bugs/floods-delay-other-clients.md) are listed as one issue, since the failing tests of both need a large part to be logged in pieces. That was not tried.
+
+## A model review
+
+It found that [a pause could be taken for a distance, and let a write land late](bugs/pause-taken-for-distance-lets-a-write-land-late.md). These held, on 3 × 3 processes:
+
+- **Offers.** In 5,587 sales from wallets that lived 150 ms, through 174 pauses and restarts, none was paid from a wallet whose end had been seen.
+- **Dropped replies.** 3,996 random scripts gave the same replies, errors and data whether they dropped their calls' replies or kept them. One that is too expensive gets the error for reading too much if it drops them.
+
+Voting last has a price: in `hot_reads`, an add whose other shard is slow to be heard is answered at delay 21, not 17.

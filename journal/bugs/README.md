@@ -14,6 +14,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A write without a token can land late if the network loses its client's close](lost-close-lets-a-write-land-late.md)
 - [A write landed late if its client closed only the TLS session](tls-close-lets-a-write-land-late.md)
 - [A write without a token that is delayed on its way to the leader overwrites later ones](delayed-write-overwrites-later-ones.md)
+- [A write without a token landed late after a shard had seemed distant](pause-taken-for-distance-lets-a-write-land-late.md)
 - [A write that a leader kept across a fence lost its time limit, and overwrote a later one](fence-lifts-a-writes-time-limit.md)
 - [A token took another block for a resend](token-takes-another-block-for-a-resend.md)
 - [A token takes a script for another with the same SHA-1](token-takes-a-script-for-its-sha1-twin.md)
@@ -135,6 +136,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Scripts that commit one after another see the same `TIME`](script-time-repeats.md)
 - [Random members were biased after a scan had drained a set](random-members-are-biased-after-a-drain.md)
 - [A cluster-mode client overlooks a shard that had no slots when it got its map](cluster-client-overlooks-a-refilled-shard.md)
+- [Replaying the feed dropped the deleted pending entries of a copied stream](feed-drops-deleted-pending-entries.md)
 - [A cluster port with two shares showed keys between them](heir-repeats-keys-between-its-shares.md)
 - [A node that has not heard of a removal omits that shard's keys on its cluster port](stale-heir-omits-a-removed-shards-share.md)
 

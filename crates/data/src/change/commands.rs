@@ -1,12 +1,13 @@
 //! The Redis commands that repeat what a step has done to a collection. Conditions, sums, random picks and ids are resolved.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use super::{EditOp, groups};
 use crate::executor::Executor;
 use crate::{
-    Blob, Boundary, CollectionOp, Contents, End, HashOp, Key, ListOp, Output, Score, SetOp, SortedSetOp,
-    Span, StepError, StreamContents, StreamCounters, StreamOp, Value, View,
+    Blob, Boundary, CollectionOp, Contents, End, GroupContents, HashOp, Key, ListOp, Output, Score, SetOp,
+    SortedSetOp, Span, StepError, StreamContents, StreamCounters, StreamId, StreamOp, Value, View,
 };
 
 type Ops = Result<Vec<EditOp>, StepError>;
@@ -173,9 +174,7 @@ fn contents_edits(contents: &Contents) -> Vec<EditOp> {
         Contents::SortedSet(members) => zadd(members.clone()),
         Contents::List(elements) => one("rpush", elements.clone()),
         Contents::Stream(stream) => stream_contents_edits(stream).collect(),
-        Contents::StreamWithGroups(both) => {
-            stream_contents_edits(&both.0).chain(both.1.iter().flat_map(groups::contents_edits)).collect()
-        }
+        Contents::StreamWithGroups(both) => grouped_stream_edits(&both.0, &both.1),
     }
 }
 
@@ -190,4 +189,31 @@ fn stream_contents_edits(
     let add =
         |(id, words): &(_, Vec<Blob>)| EditOp::command("xadd", [word(id)].into_iter().chain(words.clone()));
     entries.iter().map(add).chain(entries.is_empty().then(empty_stream)).chain([xsetid(*counters)])
+}
+
+/// `XCLAIM` skips an entry that the stream lacks. So each deleted entry that is still pending gets a stand-in, until the groups are made.
+fn grouped_stream_edits(stream: &StreamContents, groups: &[GroupContents]) -> Vec<EditOp> {
+    let StreamContents { counters, entries } = stream;
+    let pending = groups.iter().flat_map(|group| &group.consumers).flat_map(|consumer| &consumer.pending);
+    let is_lost = |id: &StreamId| {
+        StreamId::MIN < *id
+            && *id <= counters.last_id
+            && entries.binary_search_by_key(id, |(id, _)| *id).is_err()
+    };
+    let lost = BTreeSet::from_iter(pending.map(|entry| entry.id).filter(is_lost));
+    let mut padded = stream.clone();
+    padded.entries.extend(lost.iter().map(|&id| (id, vec![word("deleted"), word(1)])));
+    padded.entries.sort_by_key(|(id, _)| *id);
+    padded.counters.entries_added = counters.entries_added.max(padded.entries.len() as u64);
+    let mut ops =
+        Vec::from_iter(stream_contents_edits(&padded).chain(groups.iter().flat_map(groups::contents_edits)));
+    if !lost.is_empty() {
+        // The first are trimmed, since `XDEL` raises the greatest deleted id, which Redis cannot set back to zero.
+        let inner = Vec::from_iter(
+            lost.into_iter().filter(|id| entries.first().is_some_and(|(first, _)| first < id)),
+        );
+        ops.extend(inner.chunks(groups::MAX_IDS).map(|ids| EditOp::command("xdel", ids.iter().map(word))));
+        ops.extend([EditOp::command("xtrim", [word("MAXLEN"), word(entries.len())]), xsetid(*counters)]);
+    }
+    ops
 }

@@ -5,7 +5,7 @@ use crate::collection::GroupEvent;
 use crate::{Blob, GroupContents, GroupPosition, PendingEntry};
 
 /// The most ids in one command.
-const MAX_IDS: usize = 10_000;
+pub(super) const MAX_IDS: usize = 10_000;
 
 pub(super) fn group_edits(group: &Blob, event: GroupEvent) -> Vec<EditOp> {
     let command = |name, consumer: Option<&Blob>, words: Vec<String>| {

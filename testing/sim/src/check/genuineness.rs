@@ -28,6 +28,9 @@ pub(crate) struct Genuineness {
     listeners: Vec<(NodeId, RangeInclusive<u16>)>,
     /// Who has asked whom for a leader. One that waits for slow disks answers that with `NotLeader`.
     searches: BTreeSet<[NodeId; 2]>,
+    /// Those that no ping has followed yet, and those that one has.
+    unpinged: BTreeSet<[NodeId; 2]>,
+    pinged: BTreeSet<[NodeId; 2]>,
     /// By ticket, with their keys.
     requests: Vec<(Participants, Vec<Key>)>,
     attempts: Map<TxnId, Attempt>,
@@ -68,6 +71,8 @@ impl Genuineness {
             listeners: Vec::new(),
             smaller: None,
             searches: BTreeSet::new(),
+            unpinged: BTreeSet::new(),
+            pinged: BTreeSet::new(),
             requests: Vec::new(),
             attempts: Map::default(),
         }
@@ -151,6 +156,7 @@ impl Genuineness {
         }
         if matches!(message, Message::Routing(Routing::WhoLeads | Routing::Missing(_))) {
             self.searches.insert([from, to]);
+            self.unpinged.insert([from, to]);
         }
         let requests = self.requests.iter().map(|(participants, _)| *participants);
         let mut all = requests.chain(self.attempts.values().map(|attempt| attempt.participants));
@@ -177,9 +183,12 @@ impl Genuineness {
             {
                 true
             }
-            // A search also measures the distance.
-            [] if matches!(message, Message::Ping(_)) && self.searches.contains(&[from, to]) => true,
-            [] if matches!(message, Message::Pong { .. }) && self.searches.contains(&[to, from]) => true,
+            // A search also measures the distance, with one ping at most.
+            [] if matches!(message, Message::Ping(_)) && self.unpinged.remove(&[from, to]) => {
+                self.pinged.insert([from, to]);
+                true
+            }
+            [] if matches!(message, Message::Pong { .. }) && self.pinged.contains(&[to, from]) => true,
             [] if is_search(message) => {
                 all.chain(self.listeners()).any(|participants| participants.widened().holds([from, to]))
             }

@@ -72,7 +72,8 @@ impl Verdicts {
             proposed.is_dated
                 || proposed.destinations.len() == 1
                 || !depends_on_time
-                || self.offers.was_taken_before(*id, shard, run.true_until_ms),
+                || (part.shows_time() <= Some(skein_data::Precision::Bound)
+                    && self.offers.was_taken_before(*id, shard, run.true_until_ms)),
             Invariant::StableVerdicts,
             "{id:?} depends on the time, but has no date"
         );

@@ -110,6 +110,8 @@ fn wallets_with_lifetimes_need_no_turns() -> TestResult {
     for (source, longest) in [(TICKET, 20), (renewing, 27 * 8)] {
         let crowd = Crowd::new(source, 27, "set wallet 900 for 60000")?.sell(600, longest)?;
         ensure(crowd.times(Mark::AwaitedTurn) == 0 && crowd.answers.len() > 1_000, crowd.answers.len())?;
+        let later_us = crowd.answers[4 * 27..].iter().map(|(.., waited_us)| *waited_us).max();
+        ensure(later_us <= Some(20 * DELAY_US), later_us)?;
     }
     Ok(())
 }

@@ -97,3 +97,16 @@ fn nor_is_it_on_slow_links() {
     let (_, longest, _) = work_off("messages2", 10).unwrap();
     assert!(longest * 10 < MAX_WAIT_MS, "a script waits in line for {longest} delays");
 }
+
+/// The same bug, on the fastest links that show it.
+#[test]
+#[should_panic(expected = "a request is refused")]
+fn nor_is_it_on_links_of_three_milliseconds() {
+    for messages in ["messages1", "messages2"] {
+        let (_, longest, refused) = work_off(messages, 3).unwrap();
+        assert!(
+            refused == 0 && longest * 3 < MAX_WAIT_MS,
+            "a request is refused: {refused}, after {longest} delays"
+        );
+    }
+}

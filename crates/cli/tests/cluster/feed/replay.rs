@@ -260,3 +260,27 @@ fn replaying_the_feed_rebuilds_all_types_while_it_and_leaders_are_killed_and_slo
     }
     assert!(copy.ops.len() >= 22 && ticket > 100, "{:?}", copy.ops);
 }
+
+#[test]
+fn a_copied_stream_keeps_its_deleted_pending_entries() {
+    let spec = || Spec { replicas: Some(1), ..Spec::default() };
+    let (cluster, target) = (Cluster::start_like(spec(), 1), Cluster::start_like(spec(), 1));
+    let mut copy =
+        Copy { cluster: target, unsent: Vec::new(), deadlines: BTreeMap::new(), ops: BTreeMap::new() };
+    let mut feed = Lines::start(&cluster);
+    let mut run = |command: &str| {
+        cluster.ask("s0a", &[command]);
+        feed.transaction().as_array().unwrap().iter().for_each(|change| copy.apply(change));
+    };
+    (0..6).for_each(|_| run("XADD jobs 1-* a b"));
+    run("XGROUP CREATE jobs g 0");
+    run("XREADGROUP GROUP g ann COUNT 3 STREAMS jobs >");
+    run("XREADGROUP GROUP g bob STREAMS jobs >");
+    for (loss, to) in
+        [("XTRIM jobs MAXLEN 4", "trimmed"), ("XDEL jobs 1-3 1-5", "holed"), ("XTRIM jobs MAXLEN 0", "empty")]
+    {
+        run(loss);
+        run(&format!("COPY jobs {to}"));
+    }
+    copy.assert_equals(&cluster);
+}

@@ -70,6 +70,28 @@ fn a_write_that_has_committed_is_not_refused_however_late_its_node_asks() -> Tes
     cluster.committed_after_us(ticket).map(drop)
 }
 
+/// Shard 0 twice hears nothing of shard 1 for a while. The first time makes that seem distant.
+#[test]
+fn a_write_does_not_land_late_because_a_shard_once_seemed_distant() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let write_unheard = |cluster: &mut TestCluster, steps, for_us| {
+        for from in ["s1a", "s1b", "s1c"] {
+            for to in ["s0a", "s0b", "s0c"] {
+                cluster.world.hold(node(from)?, node(to)?, for_us);
+            }
+        }
+        cluster.ask("s2b", steps)
+    };
+    cluster.call("s2b", "set y0 a, set y1 a")?;
+    write_unheard(&mut cluster, "set y0 b, set y1 b", 300 * DELAY_US)?;
+    cluster.run(5 * SECOND_US)?;
+    let abandoned = write_unheard(&mut cluster, "set x0 old, set x1 old", 2_500 * DELAY_US)?;
+    cluster.run(2_100 * DELAY_US)?;
+    let found = cluster.call("s0b", "get x0")?;
+    cluster.run(3 * SECOND_US)?;
+    ensure(cluster.call("s0b", "get x0")? == found, (found, cluster.world.reply(abandoned)))
+}
+
 #[test]
 fn a_large_write_has_time_to_cross_a_slow_link() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
