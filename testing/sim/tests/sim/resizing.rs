@@ -106,6 +106,34 @@ fn a_leaving_shard_that_is_down_keeps_no_other_from_being_removed() -> TestResul
 }
 
 #[test]
+fn a_shard_is_removed_only_once_it_has_confirmed_the_end_of_its_transactions() -> TestResult {
+    // A sweep asks for the confirmations, and the first comes long after the first request for removal.
+    const SWEEP_US: u64 = 20_000_000;
+    let mut settings = Settings { listed_shards: vec![0, 1, 2], ..settings(2) };
+    settings.timing.forget_us = SWEEP_US;
+    let (mut cluster, leader) = (TestCluster::new(settings)?, node("s1a")?);
+    cluster.call("s0a", "set x0 a, set x1 b")?;
+    let order = MoveOrder { first: SLOTS / 2, last: SLOTS - 1, to: 0, bytes_per_s: u64::MAX };
+    cluster.world.move_slots(leader, order);
+    cluster.run_until("s1a", "ends its order: Ok")?;
+    for (wait_us, change, is_removed) in [
+        (SWEEP_US / 4, RosterChange::Leave(1), false),
+        (0, RosterChange::Remove(1), false),
+        (SWEEP_US, RosterChange::Remove(1), true),
+    ] {
+        cluster.run(wait_us)?;
+        cluster.world.change_roster(leader, change);
+        cluster.run(500 * DELAY_US)?;
+        let map = cluster.world.latest_map();
+        ensure(
+            map.roster().is_closed(1) && map.roster().is_removed(1) == is_removed,
+            (wait_us, map.roster()),
+        )?;
+    }
+    Ok(())
+}
+
+#[test]
 fn no_seed_with_resizing_fails() {
     let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
     let run = |number| skein_sim::run(skein_sim::seed_with_resizing(number));

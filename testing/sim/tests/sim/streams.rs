@@ -120,3 +120,17 @@ fn a_script_on_a_node_with_a_wrong_clock_commits_with_the_shards_time() -> TestR
     let ids = cluster.stream_ids()?;
     ensure(ids.iter().map(|id| id.ms / HOUR_MS).eq([1; 6]), ids)
 }
+
+/// Whether a script pins its node's time depends on what it has fetched, so this submits such steps itself.
+#[test]
+fn a_pinned_time_counts_only_near_the_shards() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.set_clocks("s0a s0b s0c", HOUR_MS)?;
+    for pinned_ms in [1, HOUR_MS, 2 * HOUR_MS] {
+        let (id, words) = (NewId::Pinned(pinned_ms), vec!["f".into(), "v".into()]);
+        let ticket = cluster.ask_stream("s1b", StreamOp::Add { id, words, creates: true, trim: None }, "")?;
+        cluster.wait_for(ticket)?;
+    }
+    let ids = cluster.stream_ids()?;
+    ensure(ids.iter().map(|id| id.ms / HOUR_MS).eq([1; 3]), ids)
+}
