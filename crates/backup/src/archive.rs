@@ -6,7 +6,7 @@
 //! runs/RUN/base           its Pieces, if it has taken a base
 //! runs/RUN/rows/SLOT-A-N  the Rows of the piece that begins at that slot
 //! runs/RUN/changes/N      a segment: the Parts of consecutive transactions
-//! closed/RUN              nothing: pruning has been about to delete this run's base
+//! closed/RUN              nothing: pruning has been about to delete this run's base, or all of it while it was unfinished
 //! ```
 //!
 //! A **run** is one command's work, and only that command writes to its folder. So commands need no lock. It writes its head before anything else,

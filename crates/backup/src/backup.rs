@@ -45,9 +45,9 @@ pub struct Backup {
     open_for_ms: u64,
 }
 
-/// The error of a run that has added to a [closed](Chain::is_closed) chain.
+/// The error of a run that has added to a [closed](Chain::is_closed) chain, or has been taken to be abandoned.
 #[derive(Debug, thiserror::Error)]
-#[error("its base is being pruned")]
+#[error("a part of this backup has been pruned meanwhile; take another")]
 struct Pruned;
 
 fn is_long(chain: &Chain) -> bool {
@@ -229,7 +229,7 @@ impl Backup {
         let mark = mark.await??;
         run.chain.base_bytes = base_bytes;
         run.finish(mark).await?;
-        ensure!(!run.chain.is_closed(place).await?, Pruned);
+        ensure!(!run.chain.is_closed(place).await? && !place.has(&id.closing()).await?, Pruned);
         Ok(run)
     }
 }

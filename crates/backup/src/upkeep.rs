@@ -62,8 +62,9 @@ impl Place {
             return Ok((0, spans(&archive)));
         }
         check(self, &[archive.choose(None)?], progress).await.context("nothing was deleted")?;
-        for base in &plan.bases {
-            self.put(&base.closing(), &()).await?;
+        let abandoned = plan.runs.iter().filter(|run| !archive.chains.contains_key(run));
+        for run in plan.bases.iter().chain(abandoned) {
+            self.put(&run.closing(), &()).await?;
         }
         let again = Plan::new(&Archive::load(self).await?, keep).await?;
         for base in &plan.bases & &again.bases {

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde_json::{Value, json};
 use skein_check::unix_ms;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, LocalCluster, Spec};
 
-use super::{Place, export, exported};
+use super::{Place, Running, export, exported};
 use crate::harness::{Cluster, TIMEOUT, dated, eventually, ok, skein, succeeds, text};
 
 const DEADLINE_MS: i64 = 4_102_444_800_000;
@@ -265,4 +265,32 @@ fn what_a_stalled_backup_adds_to_a_pruned_base_hides_no_other_backup() {
     kill_process(Pid::from_child(&following.0), Signal::CONT).unwrap();
     eventually("a new base", || reach_ms(&place) > pruned_ms);
     assert_eq!(place.restore(1, "").ask("s0a", &["GET seat"]), text("ann"));
+}
+
+#[test]
+fn a_backup_whose_rows_were_pruned_as_abandoned_does_not_succeed() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    succeeds(&mut place.backup(&cluster, ""));
+    let earlier = place.files();
+    for number in 0..8 {
+        assert_eq!(cluster.ask("s0a", &[format!("SET past:{number} {}", "x".repeat(1_000_000))]), ok());
+    }
+    let mut slow = Running(place.backup(&cluster, "--full --rate 1MB").spawn().unwrap());
+    let own_files = || place.files().into_iter().filter(|file| !earlier.contains(file));
+    let pid = Pid::from_child(&slow.0);
+    // An upload that is under way would fail by itself. Its file has a `#` in its name.
+    eventually("a stall between two uploads", || {
+        kill_process(pid, Signal::CONT).unwrap();
+        sleep(Duration::from_millis(100));
+        kill_process(pid, Signal::STOP).unwrap();
+        waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+        own_files().any(|file| file.parent().unwrap().ends_with("rows"))
+            && !own_files().any(|file| file.to_string_lossy().contains('#'))
+    });
+    own_files().for_each(|file| fs::File::open(file).unwrap().set_modified(UNIX_EPOCH).unwrap());
+    assert!(succeeds(&mut place.command("prune-backup --keep 1h --from")).contains("Deleted 1"));
+    kill_process(pid, Signal::CONT).unwrap();
+    let has_succeeded = slow.0.wait().unwrap().success();
+    let verified = place.command("verify-backup --from").output().unwrap();
+    assert!(!has_succeeded && verified.status.success(), "{has_succeeded} {verified:?}");
 }
