@@ -19,7 +19,8 @@ pub struct Args {
     target: TargetArgs,
     /// The shards of which you know that no running node is on a snapshot, backup or other copy of its disk, and that no copy
     /// of its disk has run. Both count from when the node last caught up on that disk. A disk that starts while its seal survives
-    /// elsewhere counts as a copy. If the statement is false, commits can be lost
+    /// elsewhere counts as a copy. After a planned reboot that seal may be at the absent peer, so first delete it there, or
+    /// reboot that machine. If the statement is false, commits can be lost
     #[arg(required_unless_present = "all", value_name = "SHARD")]
     shards: Vec<ShardId>,
     /// State it for every shard that waits
