@@ -1,7 +1,7 @@
 //! `skein move`
 
 use std::ops::RangeInclusive;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -55,29 +55,46 @@ fn parse_rate(text: &str) -> Result<u64, String> {
 }
 
 pub fn run(Args { target, slots, to, pace }: Args) -> anyhow::Result<()> {
-    let cluster = target.find()?.remote().refreshed()?;
+    let mut cluster = target.find()?.remote().refreshed()?;
     let (shards, began) = (cluster.config.shards.len(), Instant::now());
     ensure!(usize::from(to) < shards, "there is no shard {to}; the last is {}", shards - 1);
-    let (bytes, took) = (transfer(&cluster, &SharedPoll::new(), &slots, to, pace)?, began.elapsed());
-    wait_for_leftovers(&cluster, &slots).context("the slots have moved")?;
+    let (bytes, took) = (transfer(&Followed::new(&mut cluster), &slots, to, pace)?, began.elapsed());
+    wait_for_leftovers(&mut cluster, &slots).context("the slots have moved")?;
     let (first, last) = slots.into_inner();
     say!("Shard {to} has slots {first}-{last}. Copied {} in {:.1} s.", ByteSize(bytes), took.as_secs_f64());
     Ok(())
 }
 
+/// A cluster whose servers may be replaced while slots move.
+struct Followed<'a> {
+    /// For giving orders, which go to the addresses in a status.
+    at_start: RemoteCluster,
+    latest: Mutex<&'a mut RemoteCluster>,
+    /// Fifty polls of 330 nodes at once would all time out.
+    polls: SharedPoll<ClusterStatus>,
+}
+
+impl<'a> Followed<'a> {
+    fn new(cluster: &'a mut RemoteCluster) -> Self {
+        Self { at_start: cluster.clone(), latest: cluster.into(), polls: SharedPoll::new() }
+    }
+
+    fn status(&self) -> Result<Arc<ClusterStatus>, Error> {
+        self.polls.fresh(|| self.latest.lock().expect("no poll panics").follow(ClusterStatus::TIMEOUT))
+    }
+}
+
 /// Makes these moves, at once where they have no shard in common. Returns the bytes that were copied.
-pub fn carry_out(cluster: &RemoteCluster, mut plan: Vec<Transfer>, pace: Pace) -> anyhow::Result<u64> {
+pub fn carry_out(cluster: &mut RemoteCluster, mut plan: Vec<Transfer>, pace: Pace) -> anyhow::Result<u64> {
     let ((done, ends), mut busy, mut result) = (mpsc::channel(), Vec::new(), Ok(0));
-    // Fifty polls of 330 nodes at once would all time out.
-    let polls = &SharedPoll::new();
+    let cluster = &Followed::new(cluster);
     std::thread::scope(|scope| {
         loop {
             let is_free = |it: &Transfer| !busy.contains(&it.from) && !busy.contains(&it.to);
             if let Some(at) = plan.iter().position(is_free).filter(|_| result.is_ok()) {
                 let (Transfer { slots, from, to, .. }, done) = (plan.remove(at), done.clone());
                 busy.extend([from, to]);
-                scope
-                    .spawn(move || drop(done.send(([from, to], transfer(cluster, polls, &slots, to, pace)))));
+                scope.spawn(move || drop(done.send(([from, to], transfer(cluster, &slots, to, pace)))));
             } else if busy.is_empty() {
                 return result;
             } else {
@@ -90,23 +107,19 @@ pub fn carry_out(cluster: &RemoteCluster, mut plan: Vec<Transfer>, pace: Pace) -
 }
 
 /// Gives the slots to the shard `to`, from wherever they are. Returns the bytes that were copied.
-fn transfer(
-    cluster: &RemoteCluster,
-    polls: &SharedPoll<ClusterStatus>,
-    slots: &RangeInclusive<u16>,
-    to: ShardId,
-    pace: Pace,
-) -> anyhow::Result<u64> {
+fn transfer(cluster: &Followed, slots: &RangeInclusive<u16>, to: ShardId, pace: Pace) -> anyhow::Result<u64> {
     let whole = MoveOrder { first: *slots.start(), last: *slots.end(), to, bytes_per_s: pace.rate };
     let (mut advanced_at, mut last_seen, mut bytes) = (Instant::now(), None, 0);
     loop {
-        let status = polls.fresh(|| cluster.status(ClusterStatus::TIMEOUT))?;
+        let status = cluster.status()?;
         let target = status.shards.get(to.into()).filter(|shard| !shard.is_leaving);
         let target = target
             .with_context(|| format!("shard {to} is leaving or has been removed, and takes no slots"))?;
         let next = next_order(&status, whole);
         let outcome = match next {
-            Some((source, order)) => give(cluster, source, order).map(|report| bytes += report.bytes),
+            Some((source, order)) => {
+                give(&cluster.at_start, source, order).map(|report| bytes += report.bytes)
+            }
             None if target.is_serving() => return Ok(bytes),
             // Without it, nobody may know that the slots have since gone elsewhere.
             None => Err(Failure::Passing(format!("shard {to} is unavailable"))),
@@ -173,11 +186,11 @@ fn give(cluster: &RemoteCluster, source: &ShardStatus, order: MoveOrder) -> Resu
 }
 
 /// Waits until the former owners have deleted their copies, unless they are unavailable. They would go on by themselves.
-pub fn wait_for_leftovers(cluster: &RemoteCluster, slots: &RangeInclusive<u16>) -> anyhow::Result<()> {
+pub fn wait_for_leftovers(cluster: &mut RemoteCluster, slots: &RangeInclusive<u16>) -> anyhow::Result<()> {
     let overlaps = |first, last| first <= *slots.end() && *slots.start() <= last;
     loop {
         std::thread::sleep(PAUSE);
-        let status = cluster.status(ClusterStatus::TIMEOUT)?;
+        let status = cluster.follow(ClusterStatus::TIMEOUT)?;
         let leaders = status.shards.iter().filter(|shard| shard.is_serving()).filter_map(ShardStatus::leader);
         let mut leftovers = leaders.flat_map(|leader| &leader.status).flat_map(|status| &status.leftovers);
         if !leftovers.any(|left| overlaps(left.first, left.last)) {

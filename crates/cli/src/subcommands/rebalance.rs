@@ -62,8 +62,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         say!("That is {} in all. Nothing has been moved.", ByteSize(plan.iter().map(|it| it.bytes).sum()));
     } else {
-        let (bytes, took) = (carry_out(&cluster, plan, args.pace)?, began.elapsed());
-        wait_for_leftovers(&cluster, &(0..=SLOTS - 1))?;
+        let (bytes, took) = (carry_out(&mut cluster, plan, args.pace)?, began.elapsed());
+        wait_for_leftovers(&mut cluster, &(0..=SLOTS - 1))?;
         say!("Moved {moves} ranges of slots. Copied {} in {:.1} s.", ByteSize(bytes), took.as_secs_f64());
     }
     Ok(())
@@ -74,14 +74,14 @@ fn wait_for_rest(cluster: &mut RemoteCluster) -> anyhow::Result<()> {
     let moves = |status: &ClusterStatus| {
         Vec::from_iter(status.shards.iter().filter_map(ShardStatus::moving).map(|it| it.id))
     };
-    let mut status = cluster.refresh(ClusterStatus::TIMEOUT)?;
+    let mut status = cluster.follow(ClusterStatus::TIMEOUT)?;
     let (left, mut seen_at) = (moves(&status), Instant::now());
     if !left.is_empty() {
         say_err!("Waiting for the moves that are under way.\n");
     }
     while !left.is_empty() && seen_at.elapsed() < BETWEEN_PIECES {
         std::thread::sleep(BETWEEN_PIECES / 20);
-        status = cluster.refresh(ClusterStatus::TIMEOUT)?;
+        status = cluster.follow(ClusterStatus::TIMEOUT)?;
         for id in moves(&status) {
             ensure!(
                 left.contains(&id),

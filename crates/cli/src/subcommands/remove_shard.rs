@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use skein_cluster::{ClusterStatus, NodeStatus, RemoteCluster, Target, update_folder};
+use skein_cluster::{ClusterStatus, LocalCluster, NodeStatus, RemoteCluster, Target, update_folder};
 use skein_data::{RosterChange, ShardId};
 
 use super::feed::with_source;
@@ -29,12 +29,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let status = cluster.wait_until_serving()?;
     let listed =
         cluster.config.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
-    let nodes = Vec::from_iter(listed.nodes.iter().map(|node| node.id.clone())).join(", ");
     if !listed.removed {
-        drain(&cluster, &status, id, args.pace)?;
+        drain(&mut cluster, &status, id, args.pace)?;
         cluster.resize(&RosterChange::Leave(id))?;
         say_err!("Shard {id} has no slots, and sends its clients away.\n");
-        wait_for_farewell(&cluster, id)?;
+        wait_for_farewell(&mut cluster, id)?;
         with_source(&cluster, async |source| Ok(source.hand_over(id).await?))
             .context("cannot save its recent changes for feeds and backups")?;
         cluster.resize(&RosterChange::Remove(id))?;
@@ -42,8 +41,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(dir) = &args.target.dir {
         update_folder(dir, &cluster.config)?;
     }
+    let nodes = &cluster.config.shards[usize::from(id)].nodes;
+    let nodes = Vec::from_iter(nodes.iter().map(|node| node.id.as_str())).join(", ");
     if let Target::Local(local) = target {
         local.stop_shard(id)?;
+        // The folder no longer has the shard's learners, but it has the successors that came meanwhile.
+        LocalCluster::open(local.dir())?.stop_shard(id)?;
         say!("Shard {id} has been removed. The data folders of {nodes} can be deleted.");
     } else {
         say!(
@@ -53,24 +56,25 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn drain(cluster: &RemoteCluster, status: &ClusterStatus, id: ShardId, pace: Pace) -> anyhow::Result<()> {
+fn drain(cluster: &mut RemoteCluster, status: &ClusterStatus, id: ShardId, pace: Pace) -> anyhow::Result<()> {
     let mut others = status.shards.iter().filter(|shard| shard.id != id && !shard.is_leaving);
     ensure!(
         others.next().is_some(),
         "shard {id} is the only one, and its slots could go nowhere; add another first"
     );
     if !status.shards[id.into()].slots.is_empty() {
-        carry_out(cluster, cluster.usage(status)?.drain(id), pace)?;
+        let plan = cluster.usage(status)?.drain(id);
+        carry_out(cluster, plan, pace)?;
     }
     Ok(())
 }
 
 /// A node that is down never says that it has its outcomes, so this does not wait for ever.
-fn wait_for_farewell(cluster: &RemoteCluster, id: ShardId) -> anyhow::Result<()> {
+fn wait_for_farewell(cluster: &mut RemoteCluster, id: ShardId) -> anyhow::Result<()> {
     let (began, is_done) =
         (Instant::now(), |it: &NodeStatus| it.has_closed_clients && it.remembered_transactions == 0);
     while began.elapsed() < FAREWELL {
-        let status = cluster.status(ClusterStatus::TIMEOUT)?;
+        let status = cluster.follow(ClusterStatus::TIMEOUT)?;
         if status.nodes().flat_map(|node| &node.status).filter(|node| node.shard == id).all(is_done) {
             break;
         }

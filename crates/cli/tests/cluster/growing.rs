@@ -1,8 +1,10 @@
 //! `skein add-shard`, `remove-shard` and `rebalance`, on real processes.
 
 use std::fs;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use rustix::process::{Pid, Signal, kill_process};
 use skein_client::Client;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Fault, LocalCluster};
@@ -322,4 +324,43 @@ fn an_heir_shows_each_key_of_its_shares_once_or_refuses() {
     assert_eq!(cluster.count_by_masters(), 3_000);
     let Reply::Array(keys) = awake.call("KEYS *").unwrap() else { panic!() };
     assert_eq!(awake.call("DBSIZE").unwrap(), Reply::Integer(keys.len() as i64));
+}
+
+#[test]
+fn a_move_follows_the_successors_of_its_source() {
+    let (cluster, _) = run_while_shard_1_is_replaced("move --slots 0-16383 --to 0");
+    assert_eq!(cluster.slots(), [vec![[0, 16383]], vec![]]);
+}
+
+#[test]
+fn a_rebalance_follows_the_successors_of_its_source() {
+    assert!(run_while_shard_1_is_replaced("rebalance").1.contains("ranges of slots"));
+}
+
+#[test]
+fn a_removal_follows_the_successors_of_its_shard() {
+    let (cluster, said) = run_while_shard_1_is_replaced("remove-shard 1");
+    assert_eq!(cluster.slots(), [[[0, 16383]]]);
+    assert!(said.contains("The data folders of s1a-"), "{said}");
+}
+
+/// Shard 1 begins with all slots. The command is paused in its first move, until none of the servers that it knows there is left.
+fn run_while_shard_1_is_replaced(words: &str) -> (Cluster, String) {
+    let mut cluster = Cluster::start(2);
+    cluster.move_slots("0-16383", 1);
+    cluster.write_keys(8_000);
+    let mut command = skein(cluster.local.dir(), &format!("{words} --rate 1MB"));
+    let running = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    cluster.wait_until(|status| status.shards[1].moving().is_some());
+    kill_process(Pid::from_child(&running), Signal::STOP).unwrap();
+    for id in ["s1a", "s1b", "s1c"] {
+        cluster.fault(Fault::Kill, id);
+        cluster.local = cluster.local.replace(id, Some(cluster.node(id).client.port)).unwrap();
+        cluster.wait_until(ClusterStatus::is_healthy);
+    }
+    kill_process(Pid::from_child(&running), Signal::CONT).unwrap();
+    let output = running.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", printed(&output));
+    assert_eq!(cluster.ask("s0a", &["DBSIZE"]), Reply::Integer(8_000));
+    (cluster, printed(&output))
 }

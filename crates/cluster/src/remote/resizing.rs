@@ -17,7 +17,7 @@ impl RemoteCluster {
     pub fn wait_until_serving(&mut self) -> Result<ClusterStatus, Error> {
         let began = Instant::now();
         loop {
-            let status = self.refresh(ClusterStatus::TIMEOUT)?;
+            let status = self.follow(ClusterStatus::TIMEOUT)?;
             match status.shards.iter().find(|shard| !shard.is_serving() && !shard.is_leaving) {
                 None => return Ok(status),
                 Some(down) if began.elapsed() > PATIENCE => return Err(Error::ShardUnavailable(down.id)),
@@ -31,7 +31,7 @@ impl RemoteCluster {
     pub fn resize(&mut self, change: &RosterChange) -> Result<(), Error> {
         let began = Instant::now();
         loop {
-            let status = self.refresh(ClusterStatus::TIMEOUT)?;
+            let status = self.follow(ClusterStatus::TIMEOUT)?;
             let (is_done, proposer) = match *change {
                 RosterChange::Add(first, _) => (
                     self.config.shards.len() > first.into(),

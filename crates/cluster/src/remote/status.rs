@@ -127,6 +127,24 @@ impl RemoteCluster {
         }
     }
 
+    /// As [`refresh`](Self::refresh), and also takes in the successors of servers that seem to be down.
+    pub fn follow(&mut self, timeout: Duration) -> Result<ClusterStatus, Error> {
+        let status = self.refresh(timeout)?;
+        if status.is_healthy() {
+            return Ok(status);
+        }
+        // A successor tells every node of itself. Its own shard is asked too, in case it is cut off from the others.
+        let (serving, others): (Vec<_>, Vec<_>) = status.shards.iter().partition(|shard| shard.is_serving());
+        let answering = others.iter().filter_map(|shard| shard.nodes.iter().find(|it| it.status.is_some()));
+        let before = self.config.clone();
+        for node in answering.chain(serving.iter().find_map(|shard| shard.leader())) {
+            if let Ok(told) = self.config_of(before.find(&node.id)?.1, timeout) {
+                told.nodes().for_each(|(place, server)| self.config.learn_successor(place, server));
+            }
+        }
+        if self.config == before { Ok(status) } else { self.refresh(timeout) }
+    }
+
     /// The id of each replica of `shard`, with its status if it answers.
     pub(crate) fn replicas_of(
         &self,
