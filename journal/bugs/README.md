@@ -238,6 +238,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A restarted node's large messages kept its former transaction's keys locked](large-messages-keep-an-orphan-in-doubt.md)
 - [A leaving shard that is down can block the removal of another](leaving-shard-that-is-down-blocks-another-removal.md)
 - [A rebalance of 110 shards drowned in its own polls](rebalance-floods-a-large-cluster-with-polls.md)
+- [A running move said that a shard had no leader once a successor led it](move-overlooks-successors.md)
+- [A new node said that an upgrade had not been finalized](new-node-denies-the-clusters-level.md)
 
 ## Requests never ended, or took too long
 

@@ -248,6 +248,9 @@ impl Interpreter {
     }
 
     fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
+        if command.since > node.level() && !node.knows_level() {
+            return Err(Error::Refused("this node has not heard the cluster's level yet; try again".into()));
+        }
         Error::unless_active(command.since, node.level())?;
         let only_listens = self.only_listens();
         Ok(Some(match (command.action, &mut self.block) {

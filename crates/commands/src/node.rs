@@ -79,6 +79,10 @@ pub trait NodeInfo: ScriptHost {
     fn level(&self) -> Level {
         Level::NEWEST
     }
+    /// Whether that is the cluster's. A node that has just started may not have heard yet.
+    fn knows_level(&self) -> bool {
+        true
+    }
     /// The scripts that it knows.
     fn scripts(&self) -> &ScriptCache;
     /// A shard's nodes, with the one believed to lead first. One that is leaving, or has left, has none.

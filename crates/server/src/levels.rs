@@ -5,8 +5,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU16};
 
 use parking_lot::Mutex;
 use skein_data::{Level, Levels};
@@ -19,6 +19,7 @@ use crate::release::release;
 pub(crate) struct OwnLevels {
     active: AtomicU16,
     bound: AtomicU16,
+    has_asked: AtomicBool,
     /// Locked for as long as a save takes, even if nobody waits for that any more.
     dir: Arc<tokio::sync::Mutex<DataDir>>,
     /// The levels of each peer, as of its last handshake.
@@ -31,6 +32,7 @@ impl OwnLevels {
         Self {
             active: active.0.into(),
             bound: bound.0.into(),
+            has_asked: false.into(),
             dir: Arc::new(dir.into()),
             peers: Mutex::default(),
         }
@@ -39,6 +41,16 @@ impl OwnLevels {
     /// The one place that says what this node may use.
     pub fn active(&self) -> Level {
         Level(self.active.load(SeqCst))
+    }
+
+    /// Whether its active level is the cluster's. A disk that is new, empty or restored may be behind.
+    pub fn is_known(&self) -> bool {
+        self.has_asked.load(SeqCst) || self.active() >= release().newest
+    }
+
+    /// Nodes that know the cluster's level have told it theirs.
+    pub fn note_asked(&self) {
+        self.has_asked.store(true, SeqCst);
     }
 
     pub fn get(&self) -> Levels {

@@ -128,6 +128,10 @@ impl NodeInfo for SessionHost {
         self.membership.levels.active()
     }
 
+    fn knows_level(&self) -> bool {
+        self.membership.levels.is_known()
+    }
+
     fn testimony(&self) -> Option<[u64; 3]> {
         self.replica.testimony.lock().map(|it| [it.term.0, it.replica.into(), it.replicas.into()])
     }

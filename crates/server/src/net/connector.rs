@@ -419,11 +419,37 @@ impl Connector {
     /// Called once the node listens. A successor announces itself, unless it is still a learner.
     pub fn join(self: &Arc<Self>) {
         self.runtime.spawn(self.clone().ask_if_removed());
+        self.runtime.spawn(self.clone().ask_for_level());
         if self.membership.is_learner() {
             self.runtime.spawn(self.clone().follow_predecessor());
         } else if self.membership.own().generation > 0 {
             self.announce(|_| true);
         }
+    }
+
+    /// Shakes hands with a majority of the oldest shard, since its own peers may be as new as it is. A learner talks only to its
+    /// predecessor.
+    async fn ask_for_level(self: Arc<Self>) {
+        let (me, levels, mut backoff) = (self.membership.me, &self.membership.levels, FIRST_BACKOFF);
+        while !levels.is_known() && !self.membership.is_learner() {
+            let (config, mut asked) = (self.membership.current(), tokio::task::JoinSet::new());
+            for (node, _) in config.nodes().take(config.replicas()) {
+                let own = self.clone();
+                asked.spawn(async move {
+                    node == me || (!own.is_cut() && own.open(node, Purpose::Ping).await.is_ok())
+                });
+            }
+            let mut answers = 0;
+            while let Some(answer) = asked.join_next().await {
+                answers += usize::from(answer.unwrap_or(false));
+                if answers > config.replicas() / 2 {
+                    return levels.note_asked();
+                }
+            }
+            tokio::time::sleep(backoff).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+        levels.note_asked();
     }
 
     /// A node that was down when its shard was removed would wait for its peers for ever. Any other shard's node tells it.

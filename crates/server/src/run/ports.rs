@@ -50,6 +50,9 @@ pub(super) async fn try_check_not_running(connector: &Arc<Connector>) -> Result<
 /// A node that `skein restart` has stopped takes clients after this long even if it has not caught up, so that it can say why.
 const MAX_CLOSED: Duration = Duration::from_secs(10);
 
+/// How long the first clients wait for the node to hear the cluster's level. Commands of a later level are then refused until it has.
+const MAX_WAIT_FOR_LEVEL: Duration = Duration::from_secs(1);
+
 /// All of a node's ports.
 pub(super) struct Listeners {
     pub clients: ClientPorts,
@@ -91,6 +94,10 @@ impl ClientPorts {
             while node.stats.loop_stats.lock().role() == Role::Recovering && Instant::now() < deadline {
                 sleep(Duration::from_millis(1)).await;
             }
+        }
+        let deadline = Instant::now() + MAX_WAIT_FOR_LEVEL;
+        while !node.membership.levels.is_known() && Instant::now() < deadline {
+            sleep(Duration::from_millis(1)).await;
         }
         let open = |port| match port {
             ClientPort::Open(listener) => Ok(listener),

@@ -62,3 +62,35 @@ fn streams_work_on_mixed_nodes_and_groups_only_once_that_is_finalized() {
         );
     }
 }
+
+#[test]
+fn a_node_of_an_added_shard_does_not_deny_groups_before_it_has_heard_the_level() {
+    let mut cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 1);
+    succeeds(&mut cluster.tool("upgrade --finalize"));
+    cluster.resize("add-shard");
+    let (old, new) = (["s0a", "s0b", "s0c"], ["s1a", "s1b", "s1c"]);
+    let start_empty = || {
+        for fault in [Fault::Kill, Fault::Wipe, Fault::Restart] {
+            new.into_iter().for_each(|id| cluster.fault(fault, id));
+        }
+        eventually("its port", || {
+            std::net::TcpStream::connect(cluster.node("s1c").client.to_string()).is_ok()
+        });
+        cluster.connect("s1c")
+    };
+    let read = "XREADGROUP GROUP workers ann STREAMS jobs >";
+
+    // It hears only nodes that are at the founding level too.
+    old.into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    let reply = start_empty().call(read).unwrap();
+    assert!(reply.is_error("REFUSED"), "{reply:?}");
+
+    // Its first clients wait for a second.
+    let began = std::time::Instant::now();
+    let mut client = start_empty();
+    let queuing = std::thread::spawn(move || client.pipeline(&["MULTI", read]).unwrap().pop().unwrap());
+    old.into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    let reply = queuing.join().unwrap();
+    let has_given_up = reply.is_error("REFUSED") && began.elapsed() > Duration::from_secs(1);
+    assert!(!reply.is_error("") || has_given_up, "{reply:?}");
+}
