@@ -6,7 +6,7 @@ and the last column has the exception that the documents made then. An exception
 
 The refusal was called `TRYAGAIN` then, and is `REFUSED` now. For P44 to P46, P51 and P53, a shard now [waits in more cases](counting-every-replica.md), so as not to lose a commit.
 For P56, a node now answers a write without a token before it hangs up.
-For P10 and P11, [founders](founders.md) have replaced the plain `bootstrap`. For P25, `REQUIRE` is now tested where it stands. [P74 to P87](#added-at-70117475), [P88 to P101](#added-with-seals-deciders-and-moves) and [P102 to P125](#added-with-resizing-backups-feeds-and-queues) came later.
+For P10 and P11, [founders](founders.md) have replaced the plain `bootstrap`. For P25, `REQUIRE` is now tested where it stands. [P74 to P87](#added-at-70117475), [P88 to P101](#added-with-seals-deciders-and-moves), [P102 to P125](#added-with-resizing-backups-feeds-and-queues) and [P126 to P141](#added-with-levels-healing-groups-and-witnesses) came later.
 For P44 and P45, only a reboot now waits beside a dead peer (P88). For P6, a disk that starts while its seal survives elsewhere counts as old, and so does an unused formatted folder after a forced start.
 For P33 and P35, a suspended machine must measure its sleep truly. For P78, a close that waits behind over 32 MiB of input is excepted.
 
@@ -183,3 +183,26 @@ The work on encodings, batches, threads and packets promises nothing new. For P8
 | P123 | On the cluster ports, a scan by any old slot map finds each key once. | Repeats in a scan that spans a `remove-shard`. |
 | P124 | Only the roles `backup` and `admin` can use the feed, backups and exports. `CLIENT KILL`, `CLIENT UNBLOCK` and `SLOWLOG RESET` need an admin. | |
 | P125 | Alerts report a named feed that is a minute behind, and a backup that is 26 hours old. | |
+
+## Added with levels, healing, groups and witnesses
+
+The link thread, the pacing and the cures for needless refusals promise nothing new. They must keep P1 to P4 and P19 to P21. For P70, a reload is now enough (P131).
+
+| # | Promise | Exception at the time |
+| --- | --- | --- |
+| P126 | Until `skein upgrade --finalize`, a new program keeps to the cluster's level. It refuses newer commands, runs beside the previous release, and can be rolled back. | Not with 0.1.0. |
+| P127 | Finalizing needs every node, and can be repeated. Afterwards every node has the new level, also one that joins later. | |
+| P128 | After that, an older program refuses its folder, and its peers turn it away. | |
+| P129 | `skein restart` changes no answer. It takes one replica of a shard at a time, skips a shard that has none to spare, and can be repeated. | `--force`. |
+| P130 | `/safe-to-stop` is 200 only if the other replicas would serve without the node. | It reserves nothing. |
+| P131 | SIGHUP reloads users and keys, and closes connections whose password, role or certificate no longer holds. If a file is unfit, nothing changes. | |
+| P132 | Passwords, nodes' keys and the authority can be changed while the cluster serves. A revoked key is refused. | |
+| P133 | `skein heal` replaces a server that stays dead, and loses no commit. Healers can be stopped or run twice. An old server that returns exits. | Until the copy ends, the shard can lose no other disk. |
+| P134 | A healer never confirms or forces. It waits while it can reach the server, another replica is unsound, a zone is mostly down, or a limit is reached. | |
+| P135 | A machine that is shut down cleanly beside a dead peer needs no operator after its reboot. The seal that it leaves with a peer vouches for no old disk. | That peer's machine must be up, and not have rebooted. |
+| P136 | A consumer group gives each new entry to one consumer, through failovers and moves. If that reply is lost, the entry stays pending. | |
+| P137 | `XACK` commits together with the other writes of its block or script. Backups keep groups and their pending entries. | |
+| P138 | A `WITNESSED` read is fresh once its leader and the witnesses of its term are a majority. | The witnesses must be asked no earlier than the read. |
+| P139 | Skein's Rust client uses no answer that is not confirmed, so its reads keep P21. | |
+| P140 | The `TTL`s of several shards in one answer are of one instant, or are refused. | As for P76. |
+| P141 | A subscriber whose node cannot reach a channel's shard is disconnected after about 5 s. | It stays if that node's peers cannot either, and it has channels on other shards. |

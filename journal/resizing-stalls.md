@@ -69,7 +69,7 @@ A fixed default rate would slow the backup of an idle cluster for nothing. So a 
 
 ## The two errors of `restore --until`
 
-[The check that met them](promise-check.md#what-failed) did not keep their messages, so their cause cannot be proved. I repeated its conditions but for wrong clocks: 40 faults of leaders, 22 kills of the following backup, two other backups, moves, and two shards added and removed.
+[The check that met them](promise-check-earlier.md#what-failed-at-4f91da50) did not keep their messages, so their cause cannot be proved. I repeated its conditions but for wrong clocks: 40 faults of leaders, 22 kills of the following backup, two other backups, moves, and two shards added and removed.
 The archive had no gap. Of 31 restores, 29 gave the right moment. The other two had asked for a time before the first base was complete, and said so.
 
 The code shows one more way. If a leader's clock is ahead while a base is taken, that chain's first moment is as far ahead, and earlier times get the same error.
