@@ -27,3 +27,4 @@ No Redis command adds an entry below a stream's last id. So the line of an `XGRO
 ## Attempts that failed
 
 None. Putting `XGROUP RESTORE` in the feed was not tried, since a Redis would reject the whole block.
+Nor was rebuilding the stream in that line: each `XGROUP RESTORE` of a deleted entry would repeat all entries and groups, and an import sends at least one for each consumer.

@@ -6,7 +6,7 @@
 //! runs/RUN/base           its Pieces, if it has taken a base
 //! runs/RUN/rows/SLOT-A-N  the Rows of the piece that begins at that slot
 //! runs/RUN/changes/N      a segment: the Parts of consecutive transactions
-//! closed/RUN              nothing: pruning has been about to delete this run's base, or all of it while it was unfinished
+//! closed/RUN              nothing: pruning has been about to delete this run
 //! ```
 //!
 //! A **run** is one command's work, and only that command writes to its folder. So commands need no lock. It writes its head before anything else,
@@ -14,7 +14,7 @@
 //!
 //! Only pruning touches the folders of others, and a stalled command may still add to the chain that it deletes. So pruning **closes** a base
 //! before it reads the heads for the last time, and a command looks for that after it has written a head. At least one of them sees the other.
-//! A head whose base is closed and gone counts for nothing.
+//! A head whose base is closed and gone counts for nothing. Nor does a label whose run is closed and gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -255,6 +255,7 @@ impl Archive {
 }
 
 async fn read_head(place: &Place, label: &Label, run: RunId) -> Result<Option<Chain>> {
+    let may_be_gone = async || anyhow::Ok(label.latest != Some(run) || place.has(&run.closing()).await?);
     match place.get::<Option<Chain>>(&run.head()).await {
         Ok(Some(chain)) if chain.cluster != label.cluster => {
             bail!("{place}/{} is from another cluster", run.folder())
@@ -262,8 +263,8 @@ async fn read_head(place: &Place, label: &Label, run: RunId) -> Result<Option<Ch
         Ok(Some(chain)) if chain.is_closed(place).await? && !place.has(&chain.base().base()).await? => {
             Ok(None)
         }
-        // A kill can leave an empty folder.
-        Err(_) if label.latest != Some(run) && place.objects(&run.folder()).await?.is_empty() => Ok(None),
+        // A kill can leave an empty folder, and a stalled command can name a pruned run in the label.
+        Err(_) if may_be_gone().await? && place.objects(&run.folder()).await?.is_empty() => Ok(None),
         head => head.context("a backup cannot be read"),
     }
 }

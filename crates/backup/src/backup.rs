@@ -190,6 +190,8 @@ impl Backup {
         let run = self.run(id, parent).await;
         if let Ok(run) = &run {
             Label { cluster: self.nodes.id(), latest: Some(id) }.save(&self.place).await?;
+            // Only the label makes pruning spare it. It is not deleted here, since another run may have added to it by now.
+            run.check_unpruned().await?;
             report(self.nodes.clone(), run.chain.span.to_ms).await;
         } else {
             // If this fails too, pruning deletes it.
@@ -229,7 +231,7 @@ impl Backup {
         let mark = mark.await??;
         run.chain.base_bytes = base_bytes;
         run.finish(mark).await?;
-        ensure!(!run.chain.is_closed(place).await? && !place.has(&id.closing()).await?, Pruned);
+        run.check_unpruned().await?;
         Ok(run)
     }
 }
@@ -282,6 +284,12 @@ impl Run {
             latest_ms,
             delayed,
         }
+    }
+
+    async fn check_unpruned(&self) -> Result<()> {
+        let Self { id, chain, place, .. } = self;
+        ensure!(!chain.is_closed(place).await? && !place.has(&id.closing()).await?, Pruned);
+        Ok(())
     }
 
     /// Takes in the next batch, within half a second.

@@ -62,8 +62,7 @@ impl Place {
             return Ok((0, spans(&archive)));
         }
         check(self, &[archive.choose(None)?], progress).await.context("nothing was deleted")?;
-        let abandoned = plan.runs.iter().filter(|run| !archive.chains.contains_key(run));
-        for run in plan.bases.iter().chain(abandoned) {
+        for run in plan.bases.union(&plan.runs) {
             self.put(&run.closing(), &()).await?;
         }
         let again = Plan::new(&Archive::load(self).await?, keep).await?;

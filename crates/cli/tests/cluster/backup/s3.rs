@@ -1,14 +1,16 @@
 //! Backups in a SeaweedFS, which speaks S3 and lives for one test.
 
-use std::fs;
-use std::io::Write;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::{fs, thread};
 
 use skein_cluster::Ports;
 
 use super::bookings::survive_faults;
 use super::{Place, Running};
-use crate::harness::{eventually, printed, succeeds};
+use crate::harness::{Cluster, TIMEOUT, eventually, ok, printed, succeeds, text};
 
 const USERS: &str = r#"{"identities": [{"name": "skein", "actions": ["Admin"],
     "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}]}]}"#;
@@ -47,7 +49,7 @@ fn start_server(place: &mut Place, ports: &Ports) -> Option<Running> {
         assert!(std::env::var_os("CI").is_none(), "SeaweedFS's weed is not installed");
         return None;
     };
-    eventually("the server", || std::net::TcpStream::connect(("127.0.0.1", port + 6)).is_ok());
+    eventually("the server", || TcpStream::connect(("127.0.0.1", port + 6)).is_ok());
     eventually("a bucket", || {
         let mut shell = weed(&format!(
             "shell -master=127.0.0.1:{port}.{} -filer=127.0.0.1:{}.{}",
@@ -79,4 +81,71 @@ fn a_bucket_holds_backups_that_are_taken_under_faults() {
     assert_eq!(succeeds(&mut place.command("verify-backup --from")).matches("It can restore").count(), 1);
     place.variables[0].1 = "wrong".to_owned();
     place.restores_nothing("", "403");
+}
+
+/// Starts a backup behind a proxy, which holds each upload of the label until the sender that it gives for it is dropped.
+fn stall_at_labels(mut backup: Command, ports: &Ports) -> (Running, Receiver<Sender<()>>) {
+    let (proxy, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), ports.first() + 6);
+    backup.env("AWS_ENDPOINT_URL", format!("http://{}", proxy.local_addr().unwrap()));
+    let (stalled, stalls) = channel();
+    let relay = move |mut client: TcpStream| -> io::Result<()> {
+        let (mut server, mut bytes) = (TcpStream::connect(("127.0.0.1", port))?, [0; 4096]);
+        let (mut from, mut to) = (server.try_clone()?, client.try_clone()?);
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        while let length @ 1.. = client.read(&mut bytes)? {
+            if bytes[..length].starts_with(b"PUT /backups/rail/prod/skein-backup") {
+                let (hold, held) = channel();
+                stalled.send(hold).unwrap();
+                _ = held.recv();
+            }
+            server.write_all(&bytes[..length])?;
+        }
+        Ok(())
+    };
+    thread::spawn(move || {
+        for client in proxy.incoming() {
+            let relay = relay.clone();
+            thread::spawn(move || relay(client?));
+        }
+    });
+    (Running(backup.stderr(Stdio::piped()).spawn().unwrap()), stalls)
+}
+
+#[test]
+fn a_full_backup_that_is_pruned_before_its_label_fails_and_hides_no_other() {
+    let (mut place, ports) = (Place::folder(), Ports::reserve(3).unwrap());
+    let Some(_server) = start_server(&mut place, &ports) else { return };
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    let following = place.follow(&cluster);
+    let (mut slow, stalls) = stall_at_labels(place.backup(&cluster, "--full"), &ports);
+    let stall = stalls.recv_timeout(TIMEOUT).unwrap();
+    eventually("the older backup to reach further", || {
+        succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 1")
+    });
+    drop((following, stall));
+    let said = io::read_to_string(slow.0.stderr.take().unwrap()).unwrap();
+    assert_eq!(place.restore(1, "").ask("s0a", &["GET seat"]), text("ann"));
+    succeeds(&mut place.command("verify-backup --from"));
+    assert!(!slow.0.wait().unwrap().success() && said.contains("pruned meanwhile; take another"), "{said}");
+}
+
+#[test]
+fn an_incremental_backup_that_is_pruned_before_its_label_takes_a_new_base() {
+    let (mut place, ports) = (Place::folder(), Ports::reserve(3).unwrap());
+    let Some(_server) = start_server(&mut place, &ports) else { return };
+    let cluster = Cluster::start(1);
+    succeeds(&mut place.backup(&cluster, ""));
+    let (mut slow, stalls) = stall_at_labels(place.backup(&cluster, ""), &ports);
+    let stall = stalls.recv_timeout(TIMEOUT).unwrap();
+    succeeds(&mut place.backup(&cluster, "--full"));
+    assert!(succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 2"));
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    drop(stall);
+    let stall = stalls.recv_timeout(TIMEOUT).expect("a new base");
+    // The label now names the pruned run.
+    succeeds(&mut place.command("verify-backup --from"));
+    drop(stall);
+    assert!(slow.0.wait().unwrap().success());
+    assert_eq!(place.restore(1, "").ask("s0a", &["GET seat"]), text("ann"));
 }
