@@ -31,6 +31,22 @@ The first cluster had twelve generators of four cores. Every run offered 157,000
 
 The first run with reads in two delays **failed its audit**, because our script wiped the nodes and founded a new cluster while the audit read. The nodes' logs show that at 20:07:46, and the audit ended at 20:07:49. The other audits were clean.
 
+## Which rules pay
+
+The second cluster had 24 generators of two cores, and calmer hosts. These are runs of 25 s with 4 million riders, of f1ff4be3 with switches. Every booking was answered, and every audit was clean.
+
+| Variant | Median | Cross-shard p99 | Elections | CPU, µs |
+| --- | --- | --- | --- | --- |
+| As it is, with the machines' BBR | 11.8, 11.2 | 68.9, 68.4 | 67, 61 | 378, 357 |
+| With CUBIC | 12.3, 11.0 | **59.1, 49.5** | 59, 55 | 354, 355 |
+| Leaving slow machines sooner | 12.8, 10.9 | 76.4, 71.5 | 661, 571 | 363, 359 |
+| Always summaries of acks | 11.5 | 62.3 | 52 | 360 |
+| The former pacing | 12.0 | 56.6 | 62 | 338 |
+| That, and reads in four delays | 16.3 | 70.3 | 50 | 313 |
+
+Reads in two delays take a quarter off the median. No rule of ours moved the p99 by more than the noise. CUBIC halved the time that traced slow requests waited, in both pairs.
+I suppose that BBR paces a connection at the rate that it has seen, and so drains the backlog after a stall slowly. That was not examined. It is no gain of Skein's, and 0.1.0 got it too.
+
 ## 2 TB
 
 **The rehearsal** was one replica with 33 GB, beside eight compilers. It took 436 s to load. Under 6,000 bookings and 1,000 cold reads a second it used 530 MiB, and after a kill it committed again in 6.0 s. The audit was clean.
