@@ -30,6 +30,7 @@ A few words come up everywhere:
 - [Surges at a busy leader](surges.md)
 - [The figures on one machine, beside their goals](one-machine-figures.md)
 - [The release build beside 0.1.0, and while it resizes or is backed up](release-build-figures.md)
+- [The figures of 0.2.0 on one machine](final-figures.md)
 - [A backlog must drain](backlogs.md)
 - [Retry storms](retry-storms.md)
 - [One age and one deadline](deadlines.md)
