@@ -84,3 +84,36 @@ The platform lost four servers in those 17 minutes, and does not say whether it 
   Two workers with a move between their starts fail in the same ways on one machine, and pass now that all take the first one's map.
 
 None of these fixes but the first has run at that size.
+
+## The release on 180 servers
+
+A third cluster ran plain builds of c92758bb and 0.1.0 in turn, each with its own generator on 24 machines. It had CUBIC and 40 million riders. Every audit was clean. The commits that followed are fixes from reviews, and were not measured here.
+
+| Build, in order | Offered | Length, s | Unanswered | Median | p99 | Cross-shard p99 | Elections | CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| New | 157,000 | 60 | 0 | 12.0 | 54.0 | 61.0 | 106 | 380 |
+| 0.1.0 | 157,000 | 60 | 0 | 17.4 | 63.1 | 71.2 | 279 | 331 |
+| 0.1.0, as a script | 157,000 | 60 | 0 | 10.6 | 43.2 | 50.2 | 297 | 345 |
+| New, a killed leader | 157,000 | 60 | 0 | 13.2 | 61.6 | 69.2 | 167 | 372 |
+| New, a paused leader | 157,000 | 60 | 0 | 12.0 | 59.9 | 65.0 | 100 | 373 |
+| New, as a script | 157,000 | 60 | 0 | 10.0 | 46.4 | 53.4 | 149 | 376 |
+| 0.1.0 | 157,000 | 60 | 0 | 17.6 | 67.9 | 76.6 | 267 | 339 |
+| New | 314,000 | 30 | 1.6% | 31.9 | no answer | no answer | 242 | 201 |
+| New, a zone killed | 157,000 | 45 | 0 | 13.9 | 52.7 | 60.4 | 125 | 329 |
+| New, `skein restart` | 157,000 | 60 | 0 | 12.7 | 57.4 | 68.0 | 397 | 1,018, not checked across restarts |
+| 0.1.0 | 157,000 | 60 | 0 | 19.3 | 79.6 | 87.7 | 277 | 341 |
+| New | 100,000 | 60 | 0 | 9.3 | 30.0 | 34.5 | 61 | 600 |
+| New | 235,000 | 30 | 0.9% | 19.2 | 823 | 838 | 170 | 252 |
+| New, a killed leader | 100,000 | 60 | 0 | 10.0 | 35.7 | 39.1 | 56 | 587 |
+| New, a paused leader | 100,000 | 60 | 0 | 10.3 | 34.1 | 37.7 | 50 | 582 |
+| New | 130,000 | 60 | 0 | 11.0 | 38.4 | 44.0 | 77 | 460 |
+
+I called off runs at 470,000 and 630,000 once 314,000 had failed.
+
+- **The goals of 35 and 20 ms are missed, and so is the bound of 50.** The median is a third shorter than in 0.1.0, for a tenth more CPU. A script gains nothing.
+- **Faults.** At 157,000 the busiest shard committed again 125 ms after the kill and 152 after the pause, and their bystanders' p99 was 48 and 38. At 100,000 those were 138, 161, 30 and 39.
+  The benchmark still says that the pause at 100,000 did not hold, because it also judges unplanned transfers, and two had bystanders at 55 and 61.
+- **A zone.** All 60 of its servers were killed within a second, and the slowest shard committed again after 286 ms. From 5 s later the typical tenth of a second had a p99 of 38 to 47, as before the loss.
+- **A rolling restart** of all 180 took 13.8 s.
+- **The ceiling** lies between 157,000 and 235,000, and the busiest shard probably sets it. At 235,000 its two generators had 21 and 61% of their bookings late, and most others under 4%.
+  At 314,000 one of its machines was 72% busy, and its host withheld most of the rest.
