@@ -1,37 +1,42 @@
-# The check of the promises, at 39dd1b0b
+# The check of the promises, at 8b080db8
 
 This is a model's check of [the 141 promises](promise-list.md). The model wrote none of the code. **It saw no lost write or split commit on any build.**
-It found [three bugs](#what-failed), one of them a wrong answer. All three have fixes, and that of the wrong answer has been checked.
+It found [three bugs](#what-failed), one of them a wrong answer. All three are fixed, and **nothing failed on the last build.**
 
-A promise counts as broken if an [open bug](../docs/known-issues.md) breaks it, whether or not the check met that bug. So **8 are broken,** by stops, refusals or delays.
-**82 held,** 33 of them only in part, and **51 were not checked.** [The table](#each-promise) has each.
+A promise counts as broken if an [open bug](../docs/known-issues.md) breaks it, whether or not the check met that bug. So **9 are broken,** by stops, refusals or delays.
+**81 held,** 32 of them only in part, and **51 were not checked.** [The table](#each-promise) has each.
 
 A clean record does not show that there is no bug. A model review found [a write that could land late](bugs/pause-taken-for-distance-lets-a-write-land-late.md) in the builds up to 39dd1b0b, and the record did not.
 [The earlier checks](promise-check-earlier.md) have their own page.
 
 ## The runs
 
-They took an hour on 8 January 2027, on optimized builds, at load averages of up to 220 on 32 cores. Each node was a process on one machine, so they say nothing about latency.
+They took an hour on 8 January 2027, on optimized builds, at load averages of up to 220 on 32 cores. Each node was a process on one machine, so they say little about latency.
+The last build was made at 57e34765, whose programs have the same source as those of 8b080db8.
 **The record** holds what clients sent and got. A checker that shares no code with Skein seeks one order that keeps real time and explains every reply.
 In a *random* round, nodes, links, disks and clocks fail for a minute. A *staged* round [combines features](#features-together).
 
 | Build | Random rounds | Staged rounds | Requests | Random faults | Restores | Result |
 | --- | --- | --- | --- | --- | --- | --- |
-| 39dd1b0b, patched | 3 | 3 | 103,770 | 195 | 7 | Held |
-| c92758bb | 11 | 4 | 377,495 | 1,117 | 20 | Held, but for one false alarm |
+| **8b080db8** | 6 | 10 | 439,237 | 667 | 25 | Held |
+| 99c431a7 | 0 | 4 | 82,835 | 0 | 9 | Held |
+| 39dd1b0b, patched | 9 | 3 | 309,034 | 747 | 15 | The third bug, once |
+| c92758bb | 13 | 4 | 441,588 | 1,327 | 23 | Held, but for one false alarm |
 | The first: main at 20:45 | 17 | 19 | 756,893 | 2,299 | 43 | Three bugs, and [false alarms](#faults-of-the-recorder) |
 
 | Other checks | Build | Result |
 | --- | --- | --- |
+| `skein-lab check`, and with `--resize`, 2 minutes each | 8b080db8 | Clean: 442 faults, 81,659 commits |
+| `skein bench` at 10,000 bookings a second on 4 × 3, with a paused leader, once | 57e34765 | Clean audit. Bystanders had a p99 of 15 ms, and 25 ms as it resumed |
 | `skein-lab check --resize`, 30 minutes | The first | Clean: 2,952 faults, 468,398 commits, 117 shards added or removed |
 | `skein-lab check --upgrade`, 4 minutes, beside the same program with a capped level | The first | Clean: 478 faults, 73,993 commits |
 | `skein-lab check --replicas 5`, 4 minutes | c92758bb | Clean: 548 faults, 87,007 commits |
 | The cluster test of power cuts, with `POWER_CUTS=100` | eac03321 | Passed |
-| Ten scripts that showed wrong answers and stalls at 4ed77cb2 | The first | All held |
+| Ten scripts that showed wrong answers and stalls at 4ed77cb2 | The first, and 8b080db8 | All held |
 
 ## Features together
 
-The record's clients ran throughout. Each round ended with a crash of all nodes and an audit, and its backups were then restored into 1 to 5 shards.
+The record's clients ran throughout. Each round ended with a crash of all nodes and an audit, and its backups were then restored into 1 to 5 shards. Every stage but the last ran once on 8b080db8, and held.
 
 | Stage | Result |
 | --- | --- |
@@ -44,7 +49,8 @@ The record's clients ran throughout. Each round ended with a crash of all nodes 
 | Finalizing during `add-shard`; then a restart, a rebalance and a backup at once | Held |
 | A healer and a following backup beside finalizing, `add-shard`, `restart` and `remove-shard` | The second and third bugs |
 | Reloads that change passwords, roles, a node's key and the authority, and one of an unfit file | Held |
-| 30 power cuts during moves, each of one machine, one shard or all, on ext4 that really loses unsynced writes | Held |
+| Pruning several times a second beside full and incremental backups, moves and failing leaders | Held |
+| 30 power cuts in a round, during moves, each of one machine, one shard or all, on ext4 that really loses unsynced writes | Held |
 | `skein bench` far beyond capacity on 2 × 3, with a leader killed or paused, four times | Held, with clean audits. Of the bookings, 42 to 83% got no answer in time |
 
 The unchanged program started its [link thread](link-thread.md) in only one run. So the build of 39dd1b0b was patched to lend each leader's links and recall them twice a second.
@@ -55,13 +61,13 @@ These requests are not counted above. The figures are for all builds.
 
 | Addition | What is required | Count |
 | --- | --- | --- |
-| Moves, rolling restarts, finalizing and backups, all at once amid the random faults | The same order as without | 855 moves, 51 restarts |
-| Planned reboots beside dead peers. Half are followed by an old disk, if the tolerance allows one | Otherwise the shard serves within 15 s | 46 |
-| A consumer group that forgets and claims entries, and acknowledges each in a script with a write to another shard | No entry is new or acknowledged twice. At the end each is done once, pending or new | 74,340 entries |
-| `WITNESSED` reads at any process, also a deposed leader or a twin | A confirmed answer is fresh | 54,980 confirmed. Another 16,491 were stale, and found too few witnesses |
-| Reads by Skein's Rust client | None is older than an acknowledged write or an earlier read | 1,493,650. Those with witnesses were not counted apart |
-| `TTL`s of two shards, as they change | None is short, and a key stays gone. Without faults or moves, the answers fit one order | 63,716 pairs |
-| Restores | Each fits the order as one read during its backup. A token near that moment is `COMMITTED` just if its writes are there, and a resend applies it at most once | 6,873 tokens |
+| Moves, rolling restarts, finalizing and backups, all at once amid the random faults | The same order as without | 1,333 moves, 77 restarts |
+| Planned reboots beside dead peers. Half are followed by an old disk, if the tolerance allows one | Otherwise the shard serves within 15 s | 60 |
+| A consumer group that forgets and claims entries, and acknowledges each in a script with a write to another shard | No entry is new or acknowledged twice. At the end each is done once, pending or new | 121,966 entries |
+| `WITNESSED` reads at any process, also a deposed leader or a twin | A confirmed answer is fresh | 91,788 confirmed. Another 18,810 were stale, and found too few witnesses |
+| Reads by Skein's Rust client | None is older than an acknowledged write or an earlier read | 2,419,997. Those with witnesses were not counted apart |
+| `TTL`s of two shards, as they change | None is short, and a key stays gone. Without faults or moves, the answers fit one order | 134,367 pairs |
+| Restores | Each fits the order as one read during its backup. A token near that moment is `COMMITTED` just if its writes are there, and a resend applies it at most once | 12,304 tokens |
 
 To show that the new checks can fail, one round counted items twice, asked too much of reads and lifetimes, and gave backups a later time. Each check failed.
 
@@ -70,11 +76,13 @@ To show that the new checks can fail, one round counted items twice, asked too m
 1. **The cluster that `skein restore` made served while it was still empty,** between its start and the step that closes it. A client that kept trying its port got nil for a saved key, and a resent token ran again, with another answer.
    The restore then refused to go on, in 11 of 11 tries. Fixed in 2f18ae8e.
 2. **A running `move` or `remove-shard` did not learn of successors.** Once one led its shard, the command failed with "shard 1 has no leader". A repeat worked. Fixed in 32fc7fca.
-3. **A new node denied the cluster's level.** For under 0.1 s after its start, it answered a group's read with "the cluster is at level 1", although level 2 had been finalized. That was seen twice. Fixed in be64d622.
+3. **A new node denied the cluster's level.** Just after its start, it answered a group's read with "the cluster is at level 1", although level 2 had been finalized. That was seen twice after an `add-shard`, and once 0.8 s after a learner had been started. Fixed in be64d622.
+
+Short scripts showed the first two, and show them no more. The third is rare in the record, so its absence there proves little. It has [a directed test](bugs/new-node-denies-the-clusters-level.md).
 
 ## Faults of the recorder
 
-Another model checked the first two corrections, and asked for the cut in the third. Four rounds that were run again after a correction are counted once.
+Another model checked the first two corrections, and asked for the cut in the third. The fourth and fifth had no such check. It judged the sixth weaker, so that was undone. Four rounds that were run again after a correction are counted once.
 
 - It could take a witness's answer to an earlier question, from a connection on which reads had piled up. That gave one alarm of a stale read. In a round of 120 cuts and pauses of leaders it gave 84, and with separate connections none.
 - It judged 4ed77cb2 by today's meaning of `REQUIRE`. It now uses each program's own.
@@ -91,7 +99,7 @@ Another model checked the first two corrections, and asked for the cut in the th
 | Held | P1 to P9, P19 to P29, P32, P33, P35 to P41, P47, P74, P83, P88, P94, P95, P97, P102 | The record. Old disks stay within the tolerance. A loop device has no cache of its own |
 | Held | P86, P104, P108, P116, P117, P127, P129, P135 to P139 | Its additions, and the stages |
 | Held in part | P30, P31, P34, P42, P43, P79, P81, P89, P90, P96 | Only the record's commands, clients, stops and seals. It does not see which scripts had a decider |
-| Held in part | P48, P50 to P52 | Refusals come within 3 s, and writes commit within 15 s beside failed shards or a failed minority |
+| Held in part | P50 to P52 | Writes commit within 15 s beside failed shards or a failed minority |
 | Held in part | P59 | No node exited without cause |
 | Held in part | P75, P77, P78, P99 to P101 | One script for each |
 | Held in part | P76, P140 | Two keys at a time |
@@ -99,5 +107,5 @@ Another model checked the first two corrections, and asked for the cut in the th
 | Held in part | P105, P109 to P111 | Local clusters and folders only. A following backup may lag by 3 s. No deadlines were compared, and no restore was interrupted |
 | Held in part | P126 | No real previous release exists that can run beside this one |
 | Held in part | P133, P134 | Local clusters only, so without `skein spare`, zones or the healer's limits |
-| **Broken** | P12, P44, P46, P49, P53, P54, P58, P61 | [The known issues](../docs/known-issues.md) |
+| **Broken** | P12, P44, P46, P48, P49, P53, P54, P58, P61 | [The known issues](../docs/known-issues.md) |
 | Not checked | P10, P11, P13 to P18, P45, P55 to P57, P60, P62 to P69, P71 to P73, P80, P82, P84, P85, P87, P91 to P93, P98, P103, P106, P107, P112 to P115, P118 to P125, P128, P130, P141 | Among them are the feed, pub/sub, exports and `restore --until`, which have [older results](promise-check-earlier.md) |
