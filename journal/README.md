@@ -90,6 +90,7 @@ A few words come up everywhere:
 - [A transfer of leadership in one message delay](succession.md)
 - [A noisy fleet on one machine](noisy-fleet.md)
 - [The target's size: 180 servers, and 2 TB](full-scale.md)
+- [Two hours with restarts](soak.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Idle shards](idle-shards.md)
 - [The slot map without a full mesh](slot-map-gossip.md)
