@@ -3,6 +3,10 @@
 One file for each bug: how it showed, its cause, the fix, its test, what the fix cost, and the attempts that failed. They are listed by harm, worst first.
 Each file's status line says whether the bug is fixed, and [the known issues](../../docs/known-issues.md) list those that are open.
 
+## Unexplained
+
+- [Twelve of 250,000 simulated runs with resizing fail a check](rare-resizing-seeds-fail.md)
+
 ## Acknowledged writes were lost or undone
 
 - [A copy from a stop that was cut short got the seal of the next stop](unused-ticket-lets-an-old-copy-resume.md)
