@@ -20,6 +20,8 @@ Status: open.
 ## Cause
 
 Not traced. Each may be a fault of Skein or of its checker. The first six would be wrong answers, or wrong backups and feeds, if they are Skein's.
+In 77147198 the trace shows no client's write between the watch and the commit, so the check may have counted a move's copy.
+In 77046935 and 77168300 a shard had been removed before the flush, and the check may have read its old store. Neither guess was tested.
 Half an hour of `skein-lab check --resize` on real processes found nothing.
 
 ## Fix
