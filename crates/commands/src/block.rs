@@ -2,15 +2,21 @@
 //!
 //! Commands are planned as they are queued. Guards, from `EXEC`'s conditions and then from `WATCH`, go after
 //! all of them, so a command's positions are the same in a resend that has lost its watches.
+//!
+//! A command that uses the node's state must not do so before `EXEC`. It and all that follow it are **deferred**: they are kept as
+//! words, and planned when the block's turn has come.
 
-use skein_data::TokenUse;
+use std::collections::VecDeque;
+
 use skein_data::limits::MAX_STEPS;
 use skein_data::script::Eval;
+use skein_data::{Blob, TokenUse};
 
 use crate::Args;
 use crate::error::Error;
 use crate::family::{conditions, scripts};
 use crate::fingerprint::Fingerprint;
+use crate::limits::MAX_PENDING_BYTES;
 use crate::plan::Plan;
 use crate::reply::{Queued, ReplyFormat, Shape};
 
@@ -20,6 +26,9 @@ const USUAL_COMMANDS: usize = 10;
 pub(crate) struct Block {
     plan: Box<Plan>,
     queued: Vec<Queued>,
+    /// Each begins with its name.
+    deferred: VecDeque<Box<[Blob]>>,
+    deferred_bytes: usize,
     /// Of the commands so far, without `ONCE`.
     fingerprint: Fingerprint,
     /// The first error, which `EXEC` will return. Once there is one, further commands are discarded.
@@ -29,15 +38,42 @@ pub(crate) struct Block {
 impl Block {
     pub fn new() -> Self {
         let (plan, queued) = (Plan::for_block(USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
-        Self { plan: Box::new(plan), queued, fingerprint: Fingerprint::new(), error: None }
+        Self {
+            plan: Box::new(plan),
+            queued,
+            deferred: VecDeque::new(),
+            deferred_bytes: 0,
+            fingerprint: Fingerprint::new(),
+            error: None,
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.queued.len()
+        self.queued.len() + self.deferred.len()
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.plan.size_bytes() + size_of_val(&self.queued[..])
+        self.plan.size_bytes() + size_of_val(&self.queued[..]) + self.deferred_bytes
+    }
+
+    pub fn defer(&mut self, name: &str, args: Args) {
+        if self.error.is_some() {
+            return;
+        }
+        let words = Box::from_iter([name.as_bytes()].iter().chain(args).map(|word| Blob::new(word)));
+        self.deferred_bytes += size_of_words(&words);
+        self.deferred.push_back(words);
+        if self.len() > MAX_STEPS || self.deferred_bytes > MAX_PENDING_BYTES {
+            self.abort(Error::TransactionTooLarge.in_command(self.len() - 1).aborts());
+        }
+    }
+
+    pub fn first_deferred(&self) -> Option<&[Blob]> {
+        self.deferred.front().map(|words| &words[..])
+    }
+
+    pub fn take_deferred(&mut self) -> Option<Box<[Blob]>> {
+        self.deferred.pop_front().inspect(|words| self.deferred_bytes -= size_of_words(words))
     }
 
     /// Queues the command that `plan` plans. As in Redis, a bad argument shows only at `EXEC`.
@@ -91,7 +127,7 @@ impl Block {
     }
 
     pub fn queue_once(&mut self, args: Args) -> Result<(), Error> {
-        if !self.queued.is_empty() {
+        if self.len() > 0 {
             return Err(Error::Invalid("ONCE must be the first command after MULTI"));
         }
         if self.error.is_none() {
@@ -106,7 +142,7 @@ impl Block {
     pub fn abort(&mut self, reply: Error) {
         self.error.get_or_insert_with(|| Box::new(reply));
         *self.plan = Plan::default();
-        self.queued = Vec::new();
+        (self.queued, self.deferred, self.deferred_bytes) = Default::default();
     }
 
     /// Ends the block with `EXEC` and its arguments.
@@ -122,6 +158,10 @@ impl Block {
         }
         Ok((self.plan, ReplyFormat::Block(self.queued)))
     }
+}
+
+fn size_of_words(words: &[Blob]) -> usize {
+    size_of_val(words) + words.iter().map(|word| word.len()).sum::<usize>()
 }
 
 fn check_has_no_token(plan: &Plan, command: &str) -> Result<(), Error> {

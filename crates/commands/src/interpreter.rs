@@ -1,7 +1,7 @@
 //! Interprets each command according to the connection's state, which `MULTI`, `ASYNC` and `HELLO` change.
 //!
 //! Nothing here waits for an answer, so a whole pipeline can be interpreted while its first command runs.
-//! What does depend on answers, which is the watched keys, is left to the session.
+//! What does depend on answers, which is the watched keys, is left to the session. So is holding a command back until its [`Turn`].
 
 use std::borrow::Cow;
 
@@ -21,7 +21,7 @@ use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Protocol, RawCommand, Writer};
 use crate::subscribers::Kind;
 use crate::survey::SessionRow;
-use crate::table::{self, Action, Command, Control, Local, Scope};
+use crate::table::{self, Action, Command, Control, Local, Scope, Uses};
 use crate::{Args, NodeInfo, procedure};
 
 /// A reply that is already encoded in RESP.
@@ -78,6 +78,17 @@ pub(crate) struct Tag {
     pub is_witnessed: bool,
 }
 
+/// What must have happened before a command may be interpreted. An `ASYNC` unit does not wait for the pipeline.
+#[derive(Clone, Copy)]
+pub(crate) enum Turn {
+    /// The pipeline has answered all that came before it.
+    InOrder,
+    /// So have the `ASYNC` units.
+    Alone,
+    /// It is in order, and is the `EXEC` of a block whose deferred commands have then been planned.
+    OfBlock,
+}
+
 pub(crate) struct Interpreter {
     client: Client,
     block: Option<Block>,
@@ -123,11 +134,11 @@ impl Interpreter {
     }
 
     pub fn row(&self) -> SessionRow {
-        let Client { id, name, user, library, protocol, .. } = &self.client;
+        let Client { id, name, credential, library, protocol, .. } = &self.client;
         SessionRow {
             id: *id,
             name: name.clone(),
-            user: user.as_deref().unwrap_or("default").into(),
+            user: credential.as_ref().map_or("default", |it| &it.user).into(),
             library: library.as_deref().cloned().unwrap_or_default(),
             protocol: *protocol as u8,
             queued: self.block.as_ref().map(Block::len),
@@ -151,10 +162,8 @@ impl Interpreter {
     }
 
     pub fn has_stale_login(&self, node: &dyn NodeInfo) -> bool {
-        let Client { login: Login::Done(rights), user: Some(user), password, .. } = &self.client else {
-            return false;
-        };
-        node.authenticate(user.as_bytes(), password) != Some(*rights)
+        let subscribed = self.client.subscriptions.iter().flat_map(|all| &all.credentials);
+        self.client.credential.as_deref().into_iter().chain(subscribed).any(|it| it.is_stale(node))
     }
 
     pub fn awaits_login(&self) -> bool {
@@ -166,10 +175,43 @@ impl Interpreter {
         self.block.as_ref().map_or(0, Block::size_bytes)
     }
 
-    /// The unit that `raw` completes. There is none for `ASYNC`, or in the midst of its block.
-    pub fn interpret(&mut self, raw: &RawCommand, node: &dyn NodeInfo) -> Option<Unit> {
+    /// Whether the next command belongs to an `ASYNC` unit.
+    pub fn is_async(&self) -> bool {
+        self.tag.is_some()
+    }
+
+    /// What `command` must wait for, if it comes next.
+    #[inline]
+    pub fn turn_of(&self, command: &Command) -> Option<Turn> {
+        match (command.uses, &self.block, command.action) {
+            (Uses::Login, ..) => Some(Turn::Alone),
+            (Uses::State, None, _) => Some(Turn::InOrder),
+            (_, Some(block), Action::Control(Control::Exec)) => block.first_deferred().map(|_| Turn::OfBlock),
+            _ => None,
+        }
+    }
+
+    /// The first command that the open block has deferred.
+    pub fn next_deferred(&self) -> Option<RawCommand<'_>> {
+        let words = self.block.as_ref()?.first_deferred()?;
+        Some(RawCommand { words: words.iter().map(|word| &word[..]).collect(), oversized: None })
+    }
+
+    /// Plans that command.
+    pub fn plan_deferred(&mut self, node: &dyn NodeInfo) {
+        let Some(words) = self.block.as_mut().and_then(Block::take_deferred) else { return };
+        let command = table::find(&words[0]).expect("only known commands are queued");
+        self.queue(command, &Vec::from_iter(words[1..].iter().map(|word| &word[..])), node);
+    }
+
+    /// The unit that `raw`, which names `command`, completes. There is none for `ASYNC`, or in the midst of its block.
+    pub fn interpret(
+        &mut self,
+        command: Option<&Command>,
+        raw: &RawCommand,
+        node: &dyn NodeInfo,
+    ) -> Option<Unit> {
         let (name, args) = raw.words.split_first().map_or((&[][..], &[][..]), |(name, args)| (*name, args));
-        let command = table::find(name);
         (self.commands, self.last_command) = (self.commands + 1, command.map_or("NULL", |it| it.name));
         self.commands_before_login = if self.awaits_login() { self.commands_before_login + 1 } else { 0 };
         if self.commands_before_login > MAX_COMMANDS_BEFORE_LOGIN {
@@ -252,36 +294,30 @@ impl Interpreter {
             return Err(Error::Refused("this node has not heard the cluster's level yet; try again".into()));
         }
         Error::unless_active(command.since, node.level())?;
-        let only_listens = self.only_listens();
-        Ok(Some(match (command.action, &mut self.block) {
-            (Action::Data(planner), _) => self.plan(command, args, node, |plan| {
-                plan.level = node.level();
-                planner(plan, args)
-            })?,
-            (Action::Procedure(parse), _) => self.plan(command, args, node, |plan| {
-                procedure::plan(plan, (command.name, command.writes), node.level(), parse, args)
-            })?,
-            (Action::Script(call), Some(block)) => {
-                block.queue_script(call.parse(args, self.client.login.rights(), node), args);
-                Work::Reply(QUEUED)
+        if let Some(block) = self.block.as_mut().filter(|_| is_queued(command.action)) {
+            if command.uses == Uses::Nothing && block.first_deferred().is_none() {
+                self.queue(command, args, node);
+            } else {
+                block.defer(command.name, args);
             }
-            (Action::Script(call), None) => {
+            return Ok(Some(Work::Reply(QUEUED)));
+        }
+        Ok(Some(match command.action {
+            Action::Data(_) | Action::Procedure(_) | Action::Publish(_) => {
+                self.plan_alone(command, args, node)?
+            }
+            Action::Script(call) => {
                 let mut plan = Box::<Plan>::default();
                 let shape = scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node)?)?;
                 Work::Run(plan, ReplyFormat::Command(shape))
             }
-            (Action::Publish(kind), _) => {
-                self.written_bytes += node.subscribers().map_or(0, |all| all.matching_bytes(args[0]));
-                let count = |channel: &[u8], is_sharded| node.receivers(channel, is_sharded);
-                self.plan(command, args, node, |plan| channels::publish(plan, kind, args, count))?
-            }
-            (Action::Subscribe(kind), _) => {
+            Action::Subscribe(kind) => {
                 Work::Subscribe(Box::new(channels::subscribe(&mut self.client, command.name, kind, args)?))
             }
-            (Action::Unsubscribe(kind), _) => {
+            Action::Unsubscribe(kind) => {
                 Work::Subscribe(Box::new(channels::unsubscribe(&mut self.client, command.name, kind, args)))
             }
-            (Action::Local(_), None) if only_listens && args.len() <= 1 => {
+            Action::Local(_) if self.only_listens() && args.len() <= 1 => {
                 let mut pong = Vec::new();
                 Writer { bytes: &mut pong, protocol: Protocol::Resp2 }
                     .array(2)
@@ -289,13 +325,7 @@ impl Interpreter {
                     .bulk(args.first().copied().unwrap_or_default());
                 Work::Reply(pong.into())
             }
-            (Action::Local(local), Some(block)) => {
-                block.queue_local(command.name, args, || {
-                    answer(local, &mut self.client, args, node, &mut self.written_bytes)
-                });
-                Work::Reply(QUEUED)
-            }
-            (Action::Local(local), None) => match Topology::parse(command.name, args) {
+            Action::Local(local) => match Topology::parse(command.name, args) {
                 Some(topology) => Work::Topology(topology),
                 None => {
                     match Inquiry::parse(command.name, args, &self.client)?.filter(|_| self.tag.is_none()) {
@@ -306,25 +336,31 @@ impl Interpreter {
                     }
                 }
             },
-            (Action::Control(control), _) => return self.control(control, args),
+            Action::Control(control) => return self.control(control, args),
         }))
     }
 
-    /// Queues a command in the open block, or else makes it a transaction of its own.
-    fn plan(
-        &mut self,
-        command: &Command,
-        args: Args,
-        node: &dyn NodeInfo,
-        planner: impl FnOnce(&mut Plan) -> Result<Shape, Error>,
-    ) -> Result<Work, Error> {
-        if let Some(block) = &mut self.block {
-            block.queue(command.name, args, planner);
-            return Ok(Work::Reply(QUEUED));
+    /// Plans a command that [is queued](is_queued), as the next of the open block.
+    fn queue(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) {
+        let block = self.block.as_mut().expect("a block is open");
+        match command.action {
+            Action::Script(call) => {
+                block.queue_script(call.parse(args, self.client.login.rights(), node), args)
+            }
+            Action::Local(local) => block.queue_local(command.name, args, || {
+                answer(local, &mut self.client, args, node, &mut self.written_bytes)
+            }),
+            Action::Control(Control::Unwatch) => block.queue(command.name, args, |_| Ok(Shape::Ok)),
+            Action::Control(Control::Time) => block.queue_time(),
+            _ => block.queue(command.name, args, |plan| add_steps(plan, command, args, node)),
         }
+    }
+
+    /// Makes a command a transaction of its own.
+    fn plan_alone(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Work, Error> {
         let mut plan = Box::<Plan>::default();
         plan.visible_shard = self.client.visible_shard.map(|shard| (shard, node.slot_map().clone()));
-        let shape = planner(&mut plan)?;
+        let shape = add_steps(&mut plan, command, args, node)?;
         if let Some(parse) = command.waits {
             plan.waiting = parse(args)?.map(Box::new);
             if plan.waiting.is_some() && self.tag.is_some() {
@@ -379,11 +415,7 @@ impl Interpreter {
                 conditions::watch(args).map_or_else(Work::FailWatch, |(plan, format)| Work::Run(plan, format))
             }
             (Control::Watch, Some(_)) => self.non_fatal_error("WATCH inside MULTI is not allowed")?,
-            (Control::Unwatch, None) => Work::Unwatch(OK),
-            (Control::Unwatch, Some(block)) => {
-                block.queue("unwatch", args, |_| Ok(Shape::Ok));
-                Work::Reply(QUEUED)
-            }
+            (Control::Unwatch, _) => Work::Unwatch(OK),
             (Control::Once, block) => {
                 block.as_mut().expect("the table keeps ONCE inside blocks").queue_once(args)?;
                 Work::Reply(QUEUED)
@@ -393,11 +425,7 @@ impl Interpreter {
                 plan.set_token(args, TokenUse::Outcome)?;
                 Work::Run(plan, ReplyFormat::Command(Shape::Outcome))
             }
-            (Control::Time, None) => Work::Run(Box::default(), ReplyFormat::Command(Shape::Time(0))),
-            (Control::Time, Some(block)) => {
-                block.queue_time();
-                Work::Reply(QUEUED)
-            }
+            (Control::Time, _) => Work::Run(Box::default(), ReplyFormat::Command(Shape::Time(0))),
             (Control::Reset, _) => self.reset(),
             (Control::Quit, _) => Work::Quit(OK),
         }))
@@ -453,6 +481,25 @@ impl Interpreter {
                 _ => Work::Reply(encode_error(&error)),
             },
         })
+    }
+}
+
+/// Whether such a command becomes part of an open block. The others steer it.
+fn is_queued(action: Action) -> bool {
+    !matches!(action, Action::Control(control) if !matches!(control, Control::Unwatch | Control::Time))
+}
+
+fn add_steps(plan: &mut Plan, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Shape, Error> {
+    match command.action {
+        Action::Data(planner) => {
+            plan.level = node.level();
+            planner(plan, args)
+        }
+        Action::Procedure(parse) => {
+            procedure::plan(plan, (command.name, command.writes), node.level(), parse, args)
+        }
+        Action::Publish(kind) => channels::publish(plan, kind, args, 0),
+        _ => unreachable!("{} has no steps", command.name),
     }
 }
 

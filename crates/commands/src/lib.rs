@@ -44,7 +44,7 @@ mod table;
 pub use node::{Member, NodeInfo};
 pub use session::{Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
-pub use subscribers::Subscribers;
+pub use subscribers::{Search, Subscribers};
 pub use survey::{ClientAction, ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};
 
 /// A command's arguments, borrowed from the input. The name is not among them.

@@ -39,19 +39,39 @@ impl Login {
         }
     }
 
-    /// Tries a password. As in Redis, a wrong one leaves the connection as it was.
-    pub fn attempt(&mut self, node: &dyn NodeInfo, user: &[u8], password: &[u8]) -> Result<(), Error> {
-        match self {
-            Self::Unneeded if user == DEFAULT_USER => {}
-            Self::Unneeded => return Err(Error::WrongPassword),
-            _ => *self = Self::Done(node.authenticate(user, password).ok_or(Error::WrongPassword)?),
+    /// Tries a password, and returns it if the node has users. As in Redis, a wrong one leaves the connection as it was.
+    pub fn attempt(
+        &mut self,
+        node: &dyn NodeInfo,
+        user: &[u8],
+        password: &[u8],
+    ) -> Result<Option<Credential>, Error> {
+        if *self == Self::Unneeded {
+            return if user == DEFAULT_USER { Ok(None) } else { Err(Error::WrongPassword) };
         }
-        Ok(())
+        let rights = node.authenticate(user, password).ok_or(Error::WrongPassword)?;
+        *self = Self::Done(rights);
+        Ok(Some(Credential { user: String::from_utf8_lossy(user).into(), password: password.into(), rights }))
     }
 
     /// The state after `RESET`.
     pub fn reset(self) -> Self {
         if self == Self::Unneeded { self } else { Self::Awaited }
+    }
+}
+
+/// What a connection has logged in with, to be tried again when the users change.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Credential {
+    pub user: Box<str>,
+    password: Box<[u8]>,
+    rights: Rights,
+}
+
+impl Credential {
+    /// Whether it now gives other rights, or none.
+    pub fn is_stale(&self, node: &dyn NodeInfo) -> bool {
+        node.authenticate(self.user.as_bytes(), &self.password) != Some(self.rights)
     }
 }
 

@@ -63,26 +63,6 @@ impl Subscribers {
         self.read().by_client.is_empty()
     }
 
-    /// The clients that get a message on this channel, once for each subscription, and with its pattern if it has one.
-    pub fn receivers(&self, channel: &Blob, is_sharded: bool) -> Vec<(u64, Option<Blob>)> {
-        let tables = self.read();
-        let named =
-            tables.by_name[if is_sharded { Kind::Sharded } else { Kind::Channel } as usize].get(channel);
-        let mut receivers = Vec::from_iter(named.into_iter().flatten().map(|&client| (client, None)));
-        let patterns = tables.by_name[Kind::Pattern as usize].iter().zip(tables.globs.values());
-        for ((pattern, clients), glob) in patterns.take_while(|_| !is_sharded) {
-            if glob.matches(channel) {
-                receivers.extend(clients.iter().map(|&client| (client, Some(pattern.clone()))));
-            }
-        }
-        receivers
-    }
-
-    /// Finding those takes about as long as writing this much.
-    pub fn matching_bytes(&self, channel: &[u8]) -> usize {
-        self.read().globs.len() * (MATCH_BYTES + channel.len())
-    }
-
     /// Whether the client could get a message on a channel in these slots.
     pub fn hears(&self, client: u64, slots: &RangeInclusive<u16>) -> bool {
         let overlaps = |own: RangeInclusive<u16>| own.start() <= slots.end() && slots.start() <= own.end();
@@ -118,6 +98,93 @@ impl Subscribers {
     pub(crate) fn enter(&self, client: u64) -> Subscriber {
         self.write().by_client.insert(client, BTreeSet::new());
         Subscriber { all: self.clone(), client }
+    }
+}
+
+/// A channel's name, and whether it is a shard channel.
+type Channel<'a> = (&'a Blob, bool);
+
+/// A search for the subscriptions that one channel matches. There can be too many patterns or subscribers for one go. So each call
+/// takes its work from a budget, stops when that is used up, and the next goes on from there.
+#[derive(Default)]
+pub struct Search {
+    /// The pattern to go on with. `None` stands for the channel's own name, which comes first.
+    pattern: Option<Blob>,
+    /// The first of its subscribers that is left.
+    client: u64,
+    is_done: bool,
+}
+
+impl Search {
+    /// Whether it has found all.
+    pub fn is_done(&self) -> bool {
+        self.is_done
+    }
+
+    /// How many more subscriptions it finds.
+    pub(crate) fn count(&mut self, all: &Subscribers, channel: Channel, budget_bytes: &mut isize) -> u32 {
+        let mut count = 0;
+        self.visit(all, channel, budget_bytes, |_, clients, _, _| {
+            count += clients.len() as u32;
+            None
+        });
+        count
+    }
+
+    /// More clients that get a message, once for each subscription, and with its pattern if it has one. Each costs `each_bytes`.
+    pub fn receivers(
+        &mut self,
+        all: &Subscribers,
+        channel: Channel,
+        each_bytes: impl Fn(u64) -> usize,
+        budget_bytes: &mut isize,
+    ) -> Vec<(u64, Option<Blob>)> {
+        let mut receivers = Vec::new();
+        self.visit(all, channel, budget_bytes, |pattern, clients, first, budget_bytes| {
+            for &client in clients.range(first..) {
+                if *budget_bytes <= 0 {
+                    return Some(client);
+                }
+                *budget_bytes -= each_bytes(client) as isize;
+                receivers.push((client, pattern.cloned()));
+            }
+            None
+        });
+        receivers
+    }
+
+    /// Gives `take` each matching pattern, its clients, and the first of those that is left. That returns the first that it leaves.
+    fn visit(
+        &mut self,
+        all: &Subscribers,
+        (name, is_sharded): Channel,
+        budget_bytes: &mut isize,
+        mut take: impl FnMut(Option<&Blob>, &BTreeSet<u64>, u64, &mut isize) -> Option<u64>,
+    ) {
+        let (tables, from) = (all.read(), self.pattern.take());
+        let kind = if is_sharded { Kind::Sharded } else { Kind::Channel };
+        let named = from.is_none().then_some((kind, name, None));
+        let globs = tables.globs.range(from.clone().unwrap_or_default()..).take_while(|_| !is_sharded);
+        for (kind, text, glob) in
+            named.into_iter().chain(globs.map(|(text, glob)| (Kind::Pattern, text, Some(glob))))
+        {
+            let pattern = glob.map(|_| text);
+            let first = if pattern == from.as_ref() { self.client } else { 0 };
+            let left = if *budget_bytes <= 0 {
+                Some(first)
+            } else {
+                let is_match = glob.is_none_or(|glob| glob.matches(name));
+                let clients = is_match.then(|| tables.by_name[kind as usize].get(text)).flatten();
+                let left = clients.and_then(|clients| take(pattern, clients, first, budget_bytes));
+                *budget_bytes -= (MATCH_BYTES + name.len()) as isize;
+                left
+            };
+            if let Some(client) = left {
+                (self.pattern, self.client) = (pattern.cloned(), client);
+                return;
+            }
+        }
+        self.is_done = true;
     }
 }
 

@@ -20,7 +20,7 @@ const ROUND_US: u64 = 1_000_000;
 /// The history of one connection that eviction depends on.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Activity {
-    /// When it connected, if it has not logged in yet.
+    /// When it connected or logged out, if it has not logged in since.
     unauthenticated_since_us: Option<u64>,
     /// When it last read some of its backlog, or began to have one. `None` if it has no backlog.
     progress_us: Option<u64>,
@@ -65,7 +65,10 @@ impl Evictor {
 
     /// Must be called after anything that may have changed a connection.
     pub fn observe(&mut self, activity: &mut Activity, now: &Observation, now_us: u64) {
-        if !now.awaits_login && activity.unauthenticated_since_us.take().is_some() {
+        if now.awaits_login && activity.unauthenticated_since_us.is_none() {
+            activity.unauthenticated_since_us = Some(now_us);
+            self.unauthenticated += 1;
+        } else if !now.awaits_login && activity.unauthenticated_since_us.take().is_some() {
             self.unauthenticated -= 1;
         }
         let stalled_us = activity.progress_us.filter(|_| activity.sent_bytes == now.sent_bytes);
@@ -151,6 +154,16 @@ mod tests {
             assert_eq!(round(&mut evictor, &all, now_us), []);
         }
         assert_eq!(round(&mut evictor, &all, STALL_US), [(2, EvictionReason::Stalled)]);
+    }
+
+    #[test]
+    fn a_client_that_has_logged_out_must_log_in_again_in_time() {
+        let mut evictor = Evictor::new(MAX_UNAUTHENTICATED);
+        let mut all = [evictor.track(true, 0)];
+        evictor.observe(&mut all[0], &IDLE, 1);
+        evictor.observe(&mut all[0], &Observation { awaits_login: true, ..IDLE }, 2);
+        assert_eq!(round(&mut evictor, &all, 1 + LOGIN_US), []);
+        assert_eq!(round(&mut evictor, &all, 2 + LOGIN_US), [(0, EvictionReason::NoLogin)]);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use super::scan::pattern;
 use super::{Client, Context, Subcommands};
 use crate::Args;
 use crate::error::Error;
+use crate::login::Credential;
 use crate::plan::{Plan, name, value};
 use crate::reply::Shape;
 use crate::resp::Writer;
@@ -35,15 +36,17 @@ fn subscription_bytes(kind: Kind, name: &[u8]) -> usize {
     SUBSCRIPTION_BYTES + name.len() + if kind == Kind::Pattern { size_of::<Glob>() } else { 0 }
 }
 
-/// What a connection has subscribed to, once the commands that it has sent have run.
+/// What a connection has subscribed to, or is subscribing to.
 #[derive(Default)]
 pub(crate) struct Subscriptions {
     /// For each [`Kind`].
     names: [BTreeSet<Blob>; 3],
     pub size_bytes: usize,
+    /// Those of the users who have subscribed. A subscription outlives `AUTH` as another.
+    pub credentials: Vec<Credential>,
 }
 
-/// A change of subscriptions, which takes effect in its turn.
+/// A change of subscriptions.
 pub(crate) struct Change {
     pub client: u64,
     pub kind: Kind,
@@ -101,6 +104,7 @@ pub fn subscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -> 
         return Err(Error::Invalid("too many subscriptions: the limit is 100000 channels and 1000 patterns"));
     }
     let (all, mut reply) = (client.subscriptions.get_or_insert_default(), Vec::new());
+    all.credentials.extend(client.credential.as_deref().filter(|it| !all.credentials.contains(it)).cloned());
     for name in &names {
         if all.names[kind as usize].insert(name.clone()) {
             all.size_bytes += subscription_bytes(kind, name);
@@ -136,16 +140,9 @@ pub fn unsubscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -
     }
 }
 
-/// As in Redis Cluster, the reply counts only the subscribers of this node.
-pub fn publish(
-    plan: &mut Plan,
-    kind: Kind,
-    args: Args,
-    count: impl FnOnce(&[u8], bool) -> u32,
-) -> Result<Shape, Error> {
-    let is_sharded = kind == Kind::Sharded;
-    let receivers = count(&name(args[0])?, is_sharded);
-    let publish = Publish { message: value(args[1]), is_sharded, receivers };
+/// It replies `receivers`. For a client's own command that is 0 here, and the session counts them when the transaction starts.
+pub fn publish(plan: &mut Plan, kind: Kind, args: Args, receivers: u32) -> Result<Shape, Error> {
+    let publish = Publish { message: value(args[1]), is_sharded: kind == Kind::Sharded, receivers };
     plan.push(args[0], Op::Publish(Box::new(publish))).map(|()| Shape::First)
 }
 

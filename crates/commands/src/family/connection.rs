@@ -25,11 +25,7 @@ const CLIENT: Subcommands = Subcommands {
 };
 
 fn log_in(client: &mut Client, node: &dyn NodeInfo, user: &[u8], password: &[u8]) -> Result<(), Error> {
-    client.login.attempt(node, user, password)?;
-    client.user = Some(String::from_utf8_lossy(user).into());
-    if client.login != Login::Unneeded {
-        client.password = password.into();
-    }
+    client.credential = client.login.attempt(node, user, password)?.map(Box::new);
     Ok(())
 }
 

@@ -32,7 +32,7 @@ use skein_data::ShardId;
 
 use crate::NodeInfo;
 use crate::error::{Error, quote};
-use crate::login::Login;
+use crate::login::{Credential, Login};
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
 
@@ -47,10 +47,8 @@ pub(crate) struct Client {
     /// See [`Plan::visible_shard`](crate::plan::Plan::visible_shard).
     pub visible_shard: Option<ShardId>,
     pub name: String,
-    /// `None` until it logs in.
-    pub user: Option<Box<str>>,
-    /// What it has logged in with, to be tried again when the users change.
-    pub password: Box<[u8]>,
+    /// `None` until it logs in, and on a node without users.
+    pub credential: Option<Box<Credential>>,
     /// Its name and its version.
     pub library: Option<Box<[String; 2]>>,
     /// `None` while it has none.
@@ -65,8 +63,7 @@ impl Client {
             login,
             visible_shard: None,
             name: String::new(),
-            user: None,
-            password: Box::default(),
+            credential: None,
             library: None,
             subscriptions: None,
         }

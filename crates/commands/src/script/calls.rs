@@ -12,10 +12,11 @@ use crate::family::connection::{self, Database};
 use crate::limits::is_too_long;
 use crate::login::Login;
 use crate::one_clock::OneClock;
-use crate::plan::{Plan, is};
+use crate::plan::{Plan, is, name};
 use crate::procedure::{Access, Procedure};
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
+use crate::subscribers::Kind;
 use crate::table::{self, Action, Command, Scope};
 
 /// The calls of one script.
@@ -113,9 +114,8 @@ impl<'r, 'a> Calls<'r, 'a> {
         match (command.action, command.scope, command.name) {
             (Action::Data(planner), Scope::Anywhere | Scope::InBlock, _) => self.run(planner, args, out)?,
             (Action::Publish(kind), ..) => {
-                let source = self.recorder.source();
-                let count = |channel: &[u8], is_sharded| source.receivers(channel, is_sharded);
-                self.run(|plan, args| publish(plan, kind, args, count), args, out)?
+                let receivers = self.recorder.source().receivers(&name(args[0])?, kind == Kind::Sharded);
+                self.run(|plan, args| publish(plan, kind, args, receivers), args, out)?
             }
             (Action::Procedure(parse), ..) => {
                 let (Procedure { shape, body, .. }, position) =

@@ -2,10 +2,12 @@
 
 mod blocked;
 mod combine;
+mod counting;
 mod overdue;
 mod pace;
 mod pages;
 mod pipeline;
+mod reading;
 mod reporting;
 mod scripts;
 mod subscribed;
@@ -19,27 +21,23 @@ use std::fmt::Display;
 
 use skein_data::{Answer, AwaitedKey, Map, Output, ShardId};
 
+use self::counting::Counting;
 use self::pages::Pages;
 use self::pipeline::Pipeline;
 pub use self::scripts::SlowScript;
-use self::scripts::{AMPLE_BUDGET_BYTES, Need, Scripts};
+use self::scripts::{Need, Scripts};
 use crate::NodeInfo;
-use crate::error::{Error, ProtocolError};
+use crate::error::Error;
 use crate::family::cluster::Topology;
-use crate::family::scripts::may_compile_long;
-use crate::interpreter::{Interpreter, Tag, Unit, Work};
+use crate::interpreter::{Interpreter, Tag, Turn, Unit, Work};
 use crate::limits::{
-    MAX_ASYNC_MAPS, MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN,
-    MAX_UNREAD_OUTPUT_BYTES, PAUSE_OUTPUT_BYTES,
+    MAX_ASYNC_MAPS, MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_UNREAD_OUTPUT_BYTES, PAUSE_OUTPUT_BYTES,
 };
 use crate::login::Login;
 use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 use crate::script::Attempt;
 use crate::survey::Survey;
-
-/// Formatting a reply takes about as long as copying it this many times.
-const FORMATTING_FACTOR: usize = 4;
 
 /// At most this much output is held back to be written together with an awaited answer.
 const HELD_OUTPUT_BYTES: usize = 1 << 10;
@@ -111,6 +109,10 @@ enum Phase {
 pub struct Session {
     reader: Reader,
     interpreter: Interpreter,
+    /// Set while the next command of the input waits for this.
+    awaited_turn: Option<Turn>,
+    /// A request that has been started, and is not ready to leave.
+    counting: Option<Box<Counting>>,
     pipeline: Pipeline,
     pipeline_request: Option<RequestId>,
     async_units: Map<RequestId, AsyncUnit>,
@@ -134,6 +136,8 @@ impl Session {
         Self {
             reader: Reader::default(),
             interpreter: Interpreter::new(client_id, Login::Unneeded),
+            awaited_turn: None,
+            counting: None,
             pipeline: Pipeline::default(),
             pipeline_request: None,
             async_units: Map::default(),
@@ -231,7 +235,7 @@ impl Session {
 
     /// Whether it has more than one command to answer in order. A refusal of the first is then followed by more requests.
     pub fn has_queued_commands(&self) -> bool {
-        self.pipeline.len() > 1
+        self.pipeline.len() + usize::from(self.awaited_turn.is_some()) > 1
     }
 
     /// The bytes to write to the client.
@@ -289,7 +293,7 @@ impl Session {
                     self.pipeline_request = None;
                     self.pipeline.split();
                 }
-                None => match self.next_request(node, budget_bytes)? {
+                None => match self.next_counted_request(node, budget_bytes)? {
                     (id, Request::Run(Attempt { transaction, .. }))
                         if transaction.scripts().next().is_some() =>
                     {
@@ -303,6 +307,23 @@ impl Session {
                 },
             }
         }
+    }
+
+    fn next_counted_request(
+        &mut self,
+        node: &impl NodeInfo,
+        budget_bytes: &mut isize,
+    ) -> Option<(RequestId, Request)> {
+        if self.counting.is_none() {
+            match self.next_request(node, budget_bytes)? {
+                (id, Request::Run(attempt)) if Counting::is_needed_by(&attempt.transaction) => {
+                    self.counting = Some(Box::new(Counting::new(id, attempt.transaction)));
+                }
+                other => return Some(other),
+            }
+        }
+        let counted = self.counting.take_if(|counting| counting.finish(node, budget_bytes))?;
+        Some((counted.id, Request::Run(counted.transaction.into())))
     }
 
     fn next_request(
@@ -463,47 +484,6 @@ impl Session {
         RequestId(self.ids_issued)
     }
 
-    fn next_unit(&mut self, node: &dyn NodeInfo, budget_bytes: &mut isize) -> Option<Unit> {
-        if !matches!(self.phase, Phase::Open | Phase::InputEnded) || !self.has_room() {
-            return None;
-        }
-        loop {
-            if *budget_bytes <= 0 {
-                return None;
-            }
-            let next = self.reader.next();
-            if *budget_bytes < AMPLE_BUDGET_BYTES
-                && matches!(&next, Ok(Some(raw)) if may_compile_long(&raw.words))
-            {
-                drop(next);
-                self.reader.put_back();
-                *budget_bytes = 0;
-                return None;
-            }
-            let unit = match next {
-                Ok(Some(ref raw)) => {
-                    if !std::mem::replace(&mut self.has_read_a_request, true) && is_proxy_header(&raw.words) {
-                        self.is_proxied = true;
-                        continue;
-                    }
-                    let work_bytes = raw.work_bytes();
-                    let unit = self.interpreter.interpret(raw, node);
-                    let written_bytes = std::mem::take(&mut self.interpreter.written_bytes);
-                    *budget_bytes -= (work_bytes + FORMATTING_FACTOR * written_bytes) as isize;
-                    unit
-                }
-                Ok(None) => break,
-                Err(error) => Some(self.interpreter.protocol_error(error)),
-            };
-            if unit.is_some() {
-                return unit;
-            }
-        }
-        let is_too_large =
-            self.awaits_login() && self.reader.buffered_bytes() > MAX_REQUEST_BYTES_BEFORE_LOGIN;
-        is_too_large.then(|| self.interpreter.protocol_error(ProtocolError::Unauthenticated))
-    }
-
     fn accept(&mut self, Unit { work, tag, protocol }: Unit) -> Option<(RequestId, Request)> {
         match (work, tag) {
             (Work::Drop, _) => self.disconnect(),
@@ -566,11 +546,6 @@ impl Session {
         );
         Some((id, request))
     }
-}
-
-/// Version 1 of the PROXY protocol begins with what reads as an inline command. It gets no reply.
-fn is_proxy_header(words: &[&[u8]]) -> bool {
-    matches!(words, [b"PROXY", b"TCP4" | b"TCP6" | b"UNKNOWN", ..])
 }
 
 fn is_page(answer: &Result<Answer, Error>) -> bool {

@@ -17,6 +17,7 @@ use super::watches::{Watches, invites_resend};
 use super::window::Window;
 use crate::NodeInfo;
 use crate::error::Error;
+use crate::family::channels::Effect;
 use crate::interpreter::Work;
 use crate::limits::MAX_MERGED_COMMANDS;
 use crate::reply::{Outputs, ReplyFormat, Shape, take_before};
@@ -141,8 +142,15 @@ impl Pipeline {
         stamp_us: u64,
         output: &mut Buffer,
     ) {
-        if let (Work::Reply(text), true) = (&work, self.queue.is_empty()) {
-            return output.tail().extend_from_slice(text);
+        match &work {
+            Work::Reply(text) if self.queue.is_empty() => return output.tail().extend_from_slice(text),
+            // No message may come between this change and its reply.
+            Work::Subscribe(change) if change.effect != Effect::Add => {
+                assert!(self.queue.is_empty(), "it has waited for its turn");
+                change.remove_from(&mut self.subscriber, &mut self.watches);
+                return output.tail().extend_from_slice(&change.reply);
+            }
+            _ => {}
         }
         let size_bytes = work.size_bytes();
         self.size_bytes += size_bytes;
@@ -232,10 +240,9 @@ impl Pipeline {
                     }
                 }
                 Work::Subscribe(change) => {
-                    match change.begin(&mut self.subscriber, &mut self.watches, node) {
-                        true => _ = out.raw(&change.reply),
-                        false => return Some(self.start(node)),
-                    }
+                    let enter = || node.subscribers().cloned().unwrap_or_default().enter(change.client);
+                    self.subscriber.get_or_insert_with(enter);
+                    return Some(self.start(node));
                 }
                 Work::Topology(_) => return Some(self.start(node)),
                 Work::Inquiry(inquiry) => {

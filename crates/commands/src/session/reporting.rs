@@ -12,15 +12,20 @@ impl Session {
 
     /// Its part of a line of `CLIENT LIST`.
     pub fn row(&self) -> SessionRow {
+        let mut row = self.interpreter.row();
+        // The interpreter may have read further, and into a later block.
+        if self.pipeline.len() > 0 {
+            (row.last_command, row.queued) = (self.pipeline.first_command(), None);
+        }
         SessionRow {
             is_blocked: self.has_waited(),
             input_bytes: self.reader.buffered_bytes(),
             output_bytes: self.output().len(),
-            ..self.interpreter.row()
+            ..row
         }
     }
 
-    /// Whether the password with which it has logged in now gives other rights, or none.
+    /// Whether a password with which it has logged in or subscribed now gives other rights, or none.
     pub fn has_stale_login(&self, node: &impl NodeInfo) -> bool {
         self.interpreter.has_stale_login(node)
     }

@@ -7,30 +7,19 @@ use skein_data::{Blob, Publication};
 use super::pipeline::Pipeline;
 use super::watches::Watches;
 use super::{Phase, RequestId, Session};
-use crate::NodeInfo;
 use crate::error::Error;
 use crate::family::channels::{Change, Effect, write_message};
 use crate::resp::{Protocol, Writer};
 use crate::subscribers::Subscriber;
 
 impl Change {
-    /// Returns whether that completes it. Otherwise the node must first listen.
-    pub(super) fn begin(
-        &self,
-        subscriber: &mut Option<Subscriber>,
-        watches: &mut Watches,
-        node: &dyn NodeInfo,
-    ) -> bool {
+    pub(super) fn remove_from(&self, subscriber: &mut Option<Subscriber>, watches: &mut Watches) {
         match self.effect {
-            Effect::Add => {
-                _ = subscriber
-                    .get_or_insert_with(|| node.subscribers().cloned().unwrap_or_default().enter(self.client))
-            }
+            Effect::Add => {}
             Effect::Remove => subscriber.iter().for_each(|all| all.remove(self.kind, &self.names)),
             Effect::RemoveLast => *subscriber = None,
             Effect::Reset => (*subscriber, *watches) = Default::default(),
         }
-        self.effect != Effect::Add
     }
 }
 
@@ -52,7 +41,7 @@ impl Session {
         }
     }
 
-    /// Gives it a message of which it is a [receiver](crate::Subscribers::receivers).
+    /// Gives it a message of which it is a [receiver](crate::Search::receivers).
     pub fn deliver(&mut self, publication: &Publication, pattern: Option<&Blob>) {
         if self.phase != Phase::Dropped {
             write_message(

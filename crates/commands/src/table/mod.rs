@@ -64,6 +64,17 @@ pub(crate) enum Scope {
     TopLevel,
 }
 
+/// What a command uses besides its words, the data and the open block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Uses {
+    /// So it can be interpreted long before it runs.
+    Nothing,
+    /// It reads or changes the state of the node or the connection.
+    State,
+    /// It may change the login or the protocol, on which all other work of the connection rests.
+    Login,
+}
+
 /// Which words are keys, counting the name as 0.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Keys {
@@ -98,6 +109,7 @@ pub(crate) struct Command {
     /// The level that must be active.
     pub since: Level,
     pub scope: Scope,
+    pub uses: Uses,
     pub action: Action,
     /// Only a blocking command has one.
     pub waits: Option<WaitParser>,
@@ -122,6 +134,10 @@ impl Command {
             needs,
             since: Level::FIRST,
             scope: Scope::Anywhere,
+            uses: match action {
+                Action::Local(_) | Action::Subscribe(_) | Action::Unsubscribe(_) => Uses::State,
+                _ => Uses::Nothing,
+            },
             action,
             waits: None,
             summary,
@@ -150,6 +166,10 @@ impl Command {
 
     const fn only(self, scope: Scope) -> Self {
         Self { scope, ..self }
+    }
+
+    const fn uses(self, uses: Uses) -> Self {
+        Self { uses, ..self }
     }
 
     const fn since(self, since: Level) -> Self {
@@ -406,14 +426,14 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
         ("connection", &[
             control("async", -2, Async, "Lets the next command or transaction be answered out of order."),
             local("witness", 1, connection::witness, "Names the leadership that this node follows."),
-            control("reset", 1, Reset, "Makes the connection as new.").only(NotAsync).before_login(),
+            control("reset", 1, Reset, "Makes the connection as new.").only(NotAsync).before_login().uses(Uses::Login),
             control("quit", -1, Quit, "Closes the connection.").only(NotAsync).before_login(),
-            local("auth", -2, connection::auth, "Logs in.").only(TopLevel).before_login(),
-            local("hello", -1, connection::hello, "Chooses RESP2 or RESP3.").only(TopLevel).before_login(),
+            local("auth", -2, connection::auth, "Logs in.").only(TopLevel).before_login().uses(Uses::Login),
+            local("hello", -1, connection::hello, "Chooses RESP2 or RESP3.").only(TopLevel).before_login().uses(Uses::Login),
             local("client", -2, connection::client, "Names the connection, or lists or closes this node's.").only(TopLevel),
-            local("ping", -1, connection::ping, "Returns PONG, or its argument."),
-            local("echo", 2, connection::echo, "Returns its argument."),
-            local("select", 2, connection::select, "Selects database 0, the only one."),
+            local("ping", -1, connection::ping, "Returns PONG, or its argument.").uses(Uses::Nothing),
+            local("echo", 2, connection::echo, "Returns its argument.").uses(Uses::Nothing),
+            local("select", 2, connection::select, "Selects database 0, the only one.").uses(Uses::Nothing),
         ]),
         ("server", &[
             data("dbsize", 1, scan::dbsize, "Counts all keys, one by one.").only(OutsideBlock),
@@ -429,8 +449,8 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
         ]),
         ("cluster", &[
             local("cluster", -2, cluster::cluster, "Tells which nodes hold which keys."),
-            local("readonly", 1, connection::accept, "Changes nothing: every node serves fresh reads."),
-            local("readwrite", 1, connection::accept, "Changes nothing: every node serves writes."),
+            local("readonly", 1, connection::accept, "Changes nothing: every node serves fresh reads.").uses(Uses::Nothing),
+            local("readwrite", 1, connection::accept, "Changes nothing: every node serves writes.").uses(Uses::Nothing),
         ]),
     ]
 };

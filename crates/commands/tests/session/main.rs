@@ -10,3 +10,4 @@ mod resends;
 mod scripts;
 mod stamps;
 mod transcripts;
+mod turns;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
-use skein_commands::{ClientRow, Member, NodeInfo, Request, RequestId, Session, Survey};
+use skein_commands::{ClientRow, Member, NodeInfo, Request, RequestId, Session, Subscribers, Survey};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
     Answer, Due, Key, MapStore, Output, Record, Records, RetryReason, Rights, ShardId, SlotMap, Space,
@@ -34,6 +34,9 @@ pub struct Memory {
     pub round_trip_us: u64,
     pub cpu_us: Cell<u64>,
     pub wide_pipelines: Arc<()>,
+    pub subscribers: Subscribers,
+    /// The user with this role has been removed.
+    pub removed: Option<Rights>,
 }
 
 impl Memory {
@@ -118,6 +121,10 @@ impl ScriptHost for Memory {
         Some(self.guesses.as_ref()?.get(key).cloned())
     }
 
+    fn subscribers(&self) -> Option<&Subscribers> {
+        Some(&self.subscribers)
+    }
+
     fn monotonic_us(&self) -> u64 {
         self.window.now_ms * 1_000
     }
@@ -154,7 +161,8 @@ impl NodeInfo for Memory {
 
     /// There is a user for each role, named after it.
     fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
-        Rights::ALL.into_iter().find(|rights| rights.name().as_bytes() == user && password == b"secret")
+        let mut roles = Rights::ALL.into_iter().filter(|&rights| self.removed != Some(rights));
+        roles.find(|rights| rights.name().as_bytes() == user && password == b"secret")
     }
 
     fn scripts(&self) -> &ScriptCache {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use skein_commands::script::ScriptHost;
-use skein_commands::{RequestId, Subscribers};
+use skein_commands::{RequestId, Search, Subscribers};
 use skein_data::{Map, Publication, SLOTS};
 use skein_protocol::{Heard, Refusal};
 
@@ -16,8 +16,11 @@ use crate::host::Host;
 /// A subscriber with more unread output is disconnected. So are all, if their frontend is this far behind.
 const MAX_BEHIND_BYTES: usize = 32 << 20;
 
-/// A turn passes on no further message once it has written this much.
-const TURN_BYTES: usize = 1 << 20;
+/// A turn serves no further subscriber once it has written this much.
+const TURN_BYTES: isize = 1 << 20;
+
+/// The work of passing over a subscriber of another frontend.
+const SKIP_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Audience {
@@ -27,6 +30,8 @@ pub(super) struct Audience {
     heard: VecDeque<Heard>,
     /// How many messages of the first have been passed on.
     passed_on: usize,
+    /// For the receivers of the next.
+    search: Search,
     heard_bytes: usize,
 }
 
@@ -47,7 +52,7 @@ impl<H: Host> Clients<H> {
         if audience.heard_bytes > MAX_BEHIND_BYTES {
             audience.heard.retain(|heard| !matches!(heard, Heard::Messages(_)));
             audience.heard.push_front(Heard::Missed(0..=SLOTS - 1));
-            (audience.passed_on, audience.heard_bytes) = (0, 0);
+            (audience.passed_on, audience.search, audience.heard_bytes) = Default::default();
         }
     }
 
@@ -64,14 +69,17 @@ impl<H: Host> Clients<H> {
     }
 
     pub(super) fn pass_on_heard(&mut self) {
-        let mut written_bytes = 0;
-        while let Some(heard) = self.audience.heard.pop_front_if(|_| written_bytes < TURN_BYTES) {
+        let mut budget_bytes = TURN_BYTES;
+        while let Some(heard) = self.audience.heard.pop_front_if(|_| budget_bytes > 0) {
             match &heard {
                 Heard::Messages(messages) => match messages.get(self.audience.passed_on) {
                     Some(message) => {
-                        written_bytes += message.size_bytes() + self.deliver(message);
-                        self.audience.heard_bytes -= message.size_bytes();
-                        self.audience.passed_on += 1;
+                        if self.deliver(message, &mut budget_bytes) {
+                            budget_bytes -= message.size_bytes() as isize;
+                            self.audience.heard_bytes -= message.size_bytes();
+                            self.audience.passed_on += 1;
+                            self.audience.search = Search::default();
+                        }
                         self.audience.heard.push_front(heard);
                     }
                     None => self.audience.passed_on = 0,
@@ -98,13 +106,15 @@ impl<H: Host> Clients<H> {
         self.poll_soon(key);
     }
 
-    /// Returns the work in bytes, as if it had served the receivers on the whole node.
-    fn deliver(&mut self, message: &Publication) -> usize {
-        let Some(all) = self.host.node().subscribers().filter(|_| !self.audience.keys.is_empty()) else {
-            return 0;
+    /// Serves further receivers of a message. Returns false if the budget runs out before the last.
+    fn deliver(&mut self, message: &Publication, budget_bytes: &mut isize) -> bool {
+        let Audience { keys, search, .. } = &mut self.audience;
+        let Some(all) = self.host.node().subscribers().filter(|_| !keys.is_empty()) else {
+            return true;
         };
-        let receivers = all.receivers(&message.channel, message.is_sharded);
-        let work_bytes = all.matching_bytes(&message.channel) + message.size_bytes() * receivers.len();
+        let each_bytes = |serial| if keys.contains_key(&serial) { message.size_bytes() } else { SKIP_BYTES };
+        let receivers =
+            search.receivers(all, (&message.channel, message.is_sharded), each_bytes, budget_bytes);
         for (serial, pattern) in &receivers {
             let Some(&key) = self.audience.keys.get(serial) else { continue };
             let Some(client) = self.find((key, *serial)) else { continue };
@@ -120,7 +130,7 @@ impl<H: Host> Clients<H> {
                 self.evict_due(now_us);
             }
         }
-        work_bytes
+        self.audience.search.is_done()
     }
 
     /// The node has failed these subscribers, as by a refusal. So they are sent away if it is [not ready](Self::on_not_ready).

@@ -61,6 +61,26 @@ fn a_removed_user_is_cut_off_whatever_they_are_doing() {
 }
 
 #[test]
+fn a_later_login_does_not_save_what_a_removed_user_has_begun() {
+    let cluster = locked(1);
+    let (app, mut admin) = (user(&cluster, "app"), cluster.connect("s0a"));
+    let other = format!("AUTH monitor {}", user(&cluster, "monitor").password());
+    let mut connections = ["RESET", &other, &format!("HELLO 2 {other}")].map(|change| {
+        let mut connection = log_in(&cluster, &app).unwrap();
+        connection.send(&["BLPOP jobs 0", "GET secret", change]).unwrap();
+        connection
+    });
+    eventually(
+        "the clients to block",
+        || matches!(admin.call("CLIENT LIST").unwrap(), Reply::Text(list) if list.matches("flags=b").count() == 3),
+    );
+    change(&cluster, "user app --remove");
+    // Each frontend hears of the reload before it is asked for its connections.
+    assert!(matches!(admin.call("CLIENT LIST").unwrap(), Reply::Text(list) if !list.contains("flags=b")));
+    assert!(connections.iter_mut().all(is_hung_up_on));
+}
+
+#[test]
 fn an_http_request_that_is_under_way_ends_with_its_user() {
     let cluster = locked(1);
     change(&cluster, "user ann --role admin");
