@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use skein_data::{ShardId, TokenUse, parse_integer};
+use skein_data::{Blob, ShardId, TokenUse, parse_integer};
 
 use crate::block::Block;
 use crate::error::{Error, ProtocolError};
@@ -30,6 +30,9 @@ pub(crate) type Encoded = Cow<'static, [u8]>;
 const OK: Encoded = Cow::Borrowed(b"+OK\r\n");
 const QUEUED: Encoded = Cow::Borrowed(b"+QUEUED\r\n");
 const RESET: Encoded = Cow::Borrowed(b"+RESET\r\n");
+
+/// Formatting a reply takes about as long as copying it this many times.
+const FORMATTING_FACTOR: usize = 4;
 
 /// The work that is needed to answer one request.
 pub(crate) enum Work {
@@ -101,10 +104,9 @@ pub(crate) struct Interpreter {
     /// That of the `ASYNC` unit that is being read.
     tag: Option<Tag>,
     commands_before_login: usize,
-    /// The size of the replies that the interpreter has formatted itself. The session resets it, and charges it to its
-    /// budget.
-    pub written_bytes: usize,
-    /// How many it has read. The session resets this too.
+    /// The size of the replies that the interpreter has formatted itself.
+    written_bytes: usize,
+    /// How many it has read. The session resets it.
     pub commands: u64,
     pub last_command: &'static str,
 }
@@ -170,9 +172,10 @@ impl Interpreter {
         self.client.login == Login::Awaited
     }
 
-    /// Roughly the memory that an unfinished block takes.
+    /// Roughly the memory that an unfinished block or command takes.
     pub fn size_bytes(&self) -> usize {
         self.block.as_ref().map_or(0, Block::size_bytes)
+            + self.client.channel_list.as_ref().map_or(0, |it| it.size_bytes())
     }
 
     /// Whether the next command belongs to an `ASYNC` unit.
@@ -191,17 +194,35 @@ impl Interpreter {
         }
     }
 
-    /// The first command that the open block has deferred.
-    pub fn next_deferred(&self) -> Option<RawCommand<'_>> {
-        let words = self.block.as_ref()?.first_deferred()?;
-        Some(RawCommand { words: words.iter().map(|word| &word[..]).collect(), oversized: None })
+    /// Returns false if the budget has run out before this command, which has its turn, may be interpreted.
+    pub fn prepare(&mut self, words: Args, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
+        self.client.prepare(words, node, budget_bytes)
     }
 
-    /// Plans that command.
-    pub fn plan_deferred(&mut self, node: &dyn NodeInfo) {
-        let Some(words) = self.block.as_mut().and_then(Block::take_deferred) else { return };
-        let command = table::find(&words[0]).expect("only known commands are queued");
-        self.queue(command, &Vec::from_iter(words[1..].iter().map(|word| &word[..])), node);
+    /// Plans the commands that the open block has deferred. Returns false if the budget runs out first.
+    pub fn plan_deferred(&mut self, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
+        fn raw(words: &[Blob]) -> RawCommand<'_> {
+            RawCommand { words: words.iter().map(|word| &word[..]).collect(), oversized: None }
+        }
+        while let Some(words) = self.block.as_ref().and_then(Block::first_deferred) {
+            if !self.client.prepare(&raw(words).words, node, budget_bytes) {
+                return false;
+            }
+            let words = self.block.as_mut().and_then(Block::take_deferred).expect("it is still there");
+            let raw = raw(&words);
+            self.queue(
+                table::find(raw.words[0]).expect("only known commands are queued"),
+                &raw.words[1..],
+                node,
+            );
+            *budget_bytes -= (raw.work_bytes() + self.take_formatting_bytes()) as isize;
+        }
+        true
+    }
+
+    /// The work of the replies that it has formatted since the last call.
+    pub fn take_formatting_bytes(&mut self) -> usize {
+        FORMATTING_FACTOR * std::mem::take(&mut self.written_bytes)
     }
 
     /// The unit that `raw`, which names `command`, completes. There is none for `ASYNC`, or in the midst of its block.
@@ -456,6 +477,7 @@ impl Interpreter {
 
     /// Answers an invalid command, and makes the block or the `EXEC` that depends on it fail.
     fn fail(&mut self, command: Option<&Command>, error: Error) -> Option<Work> {
+        self.client.channel_list = None;
         let action = command.map(|command| command.action);
         let needs_block = command.is_some_and(|command| command.scope == Scope::InBlock);
         self.lacks_multi |= needs_block && self.block.is_none() && !self.awaits_login();

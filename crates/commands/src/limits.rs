@@ -45,6 +45,11 @@ pub const PAUSE_OUTPUT_BYTES: usize = 32 << 20;
 /// The connection is dropped when the replies to units already running take its unread output past this.
 pub const MAX_UNREAD_OUTPUT_BYTES: usize = 128 << 20;
 
+/// With less than this left of its budget, a connection runs only quick scripts. A longer script uses the budget up,
+/// which moves the connection to the frontend's queue of busy ones. Otherwise thousands of connections could each take
+/// a millisecond in the queue of quiet ones.
+pub(crate) const AMPLE_BUDGET_BYTES: isize = 64 << 10;
+
 /// The longest script.
 pub const MAX_SCRIPT_BYTES: usize = 256 << 10;
 /// The most steps of one run of a transaction's scripts. A step is about one instruction, and this is about half a second.

@@ -50,14 +50,6 @@ pub trait ScriptHost {
     fn subscribers(&self) -> Option<&crate::Subscribers> {
         None
     }
-    /// How many of those a message on this channel reaches.
-    fn receivers(&self, channel: &[u8], is_sharded: bool) -> u32 {
-        let count = |all| {
-            crate::Search::default()
-                .count(all, (&skein_data::Blob::new(channel), is_sharded), &mut { isize::MAX })
-        };
-        self.subscribers().map_or(0, count)
-    }
     /// The keys that have lately changed under its scripts. A host without them fetches more, and its scripts take no turns.
     fn hot_keys(&self) -> Option<&HotKeys> {
         None

@@ -7,7 +7,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use skein_data::{Blob, Glob, Map, SLOTS, slot_of};
 
 /// The work of trying a pattern, besides reading the channel's name.
-const MATCH_BYTES: usize = 32;
+pub(crate) const MATCH_BYTES: usize = 32;
 
 /// The three families of subscriptions, whose names have nothing to do with each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +89,10 @@ impl Subscribers {
 
     pub(crate) fn names(&self, kind: Kind) -> Vec<Blob> {
         self.read().by_name[kind as usize].keys().cloned().collect()
+    }
+
+    pub(crate) fn patterns(&self) -> usize {
+        self.read().globs.len()
     }
 
     pub(crate) fn count(&self, kind: Kind, name: &[u8]) -> usize {

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use skein_cluster::Fault;
-use skein_cluster::resp::Reply;
+use skein_cluster::resp::{Connection, Reply};
 
 use crate::harness::{Cluster, eventually, ok, text};
 
@@ -87,6 +87,25 @@ fn an_operator_ends_a_wait_with_a_timeout_or_an_error() {
             })
         });
         assert_eq!(rest_of(worker), format!("+OK\r\n{reply}\r\n+OK\r\n"));
+    }
+}
+
+#[test]
+fn a_clients_id_names_nobody_on_another_node_or_after_a_restart() {
+    let cluster = Cluster::start(1);
+    let id = |connection: &mut Connection| match connection.call("CLIENT ID").unwrap() {
+        Reply::Integer(id) if (1..1 << 53).contains(&id) => id,
+        other => panic!("{other:?}"),
+    };
+    let ids = [(); 20].map(|()| id(&mut cluster.connect("s0a")));
+    cluster.fault(Fault::Kill, "s0a");
+    cluster.fault(Fault::Restart, "s0a");
+    for node in ["s0a", "s0b"] {
+        let mut bystanders = [(); 20].map(|()| cluster.connect(node));
+        bystanders.iter_mut().for_each(|it| _ = id(it));
+        for id in ids {
+            assert_eq!(cluster.ask(node, &[format!("CLIENT KILL ID {id}")]), Reply::Integer(0));
+        }
     }
 }
 

@@ -154,21 +154,17 @@ pub fn write_message(publication: &Publication, pattern: Option<&Blob>, out: &mu
     out.bulk(&publication.channel).bulk(&publication.message);
 }
 
-pub fn pubsub(Context { node, out, work_bytes, .. }: &mut Context, args: Args) -> Result<(), Error> {
+pub fn pubsub(Context { client, node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
+    if let Some(list) = client.channel_list.take() {
+        return list.write(out);
+    }
     let (all, word) = (node.subscribers().cloned().unwrap_or_default(), args[0].to_ascii_lowercase());
     let kind = if word.starts_with(b"shard") { Kind::Sharded } else { Kind::Channel };
     match (&word[..], &args[1..]) {
-        (b"channels" | b"shardchannels", filter @ ([] | [_])) => {
-            let (filter, mut names) = (pattern(filter.first().copied().unwrap_or(b"*"))?, all.names(kind));
-            **work_bytes += SUBSCRIPTION_BYTES * names.len();
-            let glob = Glob::new(&filter);
-            names.retain(|name| glob.matches(name));
-            names.iter().fold(out.array(names.len()), |out, name| out.bulk(name))
-        }
         (b"numsub" | b"shardnumsub", names) => names
             .iter()
             .fold(out.array(2 * names.len()), |out, name| out.bulk(name).integer(all.count(kind, name))),
-        (b"numpat", []) => out.integer(all.names(Kind::Pattern).len()),
+        (b"numpat", []) => out.integer(all.patterns()),
         _ => return PUBSUB.fall_back(args[0], out),
     };
     Ok(())

@@ -3,6 +3,7 @@
 pub(crate) mod algebra;
 pub(crate) mod bits;
 pub(crate) mod blocking;
+pub(crate) mod channel_list;
 pub(crate) mod channels;
 mod clients;
 pub(crate) mod cluster;
@@ -30,11 +31,13 @@ pub(crate) mod strings;
 
 use skein_data::ShardId;
 
-use crate::NodeInfo;
 use crate::error::{Error, quote};
+use crate::limits::AMPLE_BUDGET_BYTES;
 use crate::login::{Credential, Login};
+use crate::plan::is;
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
+use crate::{Args, NodeInfo};
 
 /// The release of Redis whose replies Skein gives. Clients choose features by it.
 const REDIS_VERSION: &str = "7.0.15";
@@ -53,6 +56,8 @@ pub(crate) struct Client {
     pub library: Option<Box<[String; 2]>>,
     /// `None` while it has none.
     pub subscriptions: Option<Box<channels::Subscriptions>>,
+    /// What has been prepared for its next command.
+    pub channel_list: Option<Box<channel_list::ChannelList>>,
 }
 
 impl Client {
@@ -66,7 +71,19 @@ impl Client {
             credential: None,
             library: None,
             subscriptions: None,
+            channel_list: None,
         }
+    }
+
+    /// Does the part of its next command that is too long for one go. Returns false if the command must wait for a new budget.
+    pub fn prepare(&mut self, words: Args, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
+        if *budget_bytes < AMPLE_BUDGET_BYTES && scripts::may_compile_long(words) {
+            *budget_bytes = 0.min(*budget_bytes);
+        }
+        if self.channel_list.is_none() && is(words[0], "PUBSUB") && self.login != Login::Awaited {
+            self.channel_list = channel_list::ChannelList::begin(&words[1..], node).map(Box::new);
+        }
+        self.channel_list.as_mut().is_none_or(|list| list.filter(budget_bytes)) && *budget_bytes > 0
     }
 
     pub fn reset(&mut self) {

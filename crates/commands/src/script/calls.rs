@@ -36,6 +36,10 @@ pub(super) struct Calls<'r, 'a> {
     plan: Plan,
     outputs: Vec<(u32, Output)>,
     pub has_read_time: bool,
+    /// It has seen the reply to a `PUBLISH`.
+    pub has_counted: bool,
+    /// The work that it may yet spend on counting subscribers.
+    pub counting_bytes: isize,
     /// The error that has stopped the script.
     pub fatal: Option<Error>,
 }
@@ -58,6 +62,7 @@ impl Host for Calls<'_, '_> {
             // These can leave a command half done, or the transaction without room, so no `pcall` may go on.
             Err(
                 error @ (Error::TooExpensive
+                | Error::ScriptTooLong
                 | Error::TransactionTooLarge
                 | Error::PttlOfTwoShards
                 | Error::FieldsCollide
@@ -90,6 +95,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         recorder: &'r mut Recorder<'a>,
         clock: &'r mut OneClock<'a>,
         unix_us: u64,
+        counting_bytes: isize,
     ) -> Self {
         let (plan, outputs) = (Plan::for_block(0), Vec::new());
         Self {
@@ -105,6 +111,8 @@ impl<'r, 'a> Calls<'r, 'a> {
             plan,
             outputs,
             has_read_time: false,
+            has_counted: false,
+            counting_bytes,
             fatal: None,
         }
     }
@@ -114,7 +122,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         match (command.action, command.scope, command.name) {
             (Action::Data(planner), Scope::Anywhere | Scope::InBlock, _) => self.run(planner, args, out)?,
             (Action::Publish(kind), ..) => {
-                let receivers = self.recorder.source().receivers(&name(args[0])?, kind == Kind::Sharded);
+                let receivers = if self.is_statement { 0 } else { self.count_receivers(args[0], kind)? };
                 self.run(|plan, args| publish(plan, kind, args, receivers), args, out)?
             }
             (Action::Procedure(parse), ..) => {
@@ -133,6 +141,16 @@ impl<'r, 'a> Calls<'r, 'a> {
             _ => return Err(Error::Invalid("This Redis command is not allowed from script")),
         }
         Ok(())
+    }
+
+    fn count_receivers(&mut self, channel: &[u8], kind: Kind) -> Result<u32, Error> {
+        self.has_counted = true;
+        let count = self.recorder.source().receivers(
+            &name(channel)?,
+            kind == Kind::Sharded,
+            &mut self.counting_bytes,
+        );
+        count.ok_or(Error::ScriptTooLong)
     }
 
     fn admit<'w>(&self, words: Args<'w>) -> Result<(&'static Command, Args<'w>), Error> {

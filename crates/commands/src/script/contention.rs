@@ -200,7 +200,11 @@ impl Execution {
         host: &dyn ScriptHost,
     ) -> Option<Box<[Write]>> {
         let slots = host.slot_map();
-        if self.is_slow || !run.writes() || (self.program.token.is_none() && run.has_one_shard(slots)) {
+        if self.is_slow
+            || run.has_counted
+            || !run.writes()
+            || (self.program.token.is_none() && run.has_one_shard(slots))
+        {
             return None;
         }
         // A decider has not helped, and would keep the other shards' keys locked for longer.

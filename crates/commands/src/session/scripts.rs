@@ -10,12 +10,8 @@ use super::pace::Pace;
 use super::{Request, RequestId};
 use crate::NodeInfo;
 use crate::error::Error;
+use crate::limits::AMPLE_BUDGET_BYTES;
 use crate::script::{Execution, Next, ScriptHost};
-
-/// With less than this left of its budget, a connection runs only quick scripts. A longer script uses the budget up,
-/// which moves the connection to the frontend's queue of busy ones. Otherwise thousands of connections could each take
-/// a millisecond in the queue of quiet ones.
-pub(super) const AMPLE_BUDGET_BYTES: isize = 64 << 10;
 
 const LARGE_RESULT_BYTES: usize = 32 << 10;
 

@@ -24,6 +24,10 @@ use crate::worker::Mailbox;
 /// A ticket has the number of its frontend in its low bits.
 const FRONTEND_BITS: u32 = 8;
 
+/// A connection's serial number is its `CLIENT ID`. Behind a load balancer an id can come back to another node, or after a restart, and
+/// must name nobody there. So each process counts from a random number, below this so that JavaScript and Lua keep ids exact.
+const MAX_FIRST_SERIAL: u64 = 1 << 52;
+
 /// The ticket under which the replica knows a frontend's request.
 pub(super) fn ticket(frontend: usize, request: Ticket) -> Ticket {
     request << FRONTEND_BITS | frontend as Ticket
@@ -58,7 +62,7 @@ impl Frontends {
         Self {
             traffic: mailboxes.iter().map(|_| Mutex::default()).collect(),
             mailboxes,
-            accepted: 0.into(),
+            accepted: (getrandom::u64().expect("the system has random numbers") % MAX_FIRST_SERIAL).into(),
             connection_count: Arc::default(),
             newcomers: Newcomers::default(),
             is_cut_off: watch::Sender::new(false),

@@ -1,6 +1,6 @@
 //! Frontends on real sockets, with the test in the place of the replica.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
@@ -319,4 +319,31 @@ fn matching_messages_against_many_patterns_is_spread_over_turns() {
     let (turns, output) = turns_until(&mut frontend, "hello\r\n");
     assert_eq!(output, "*4\r\n$8\r\npmessage\r\n$3\r\n7:*\r\n$3\r\n7:a\r\n$5\r\nhello\r\n");
     assert!(turns > 20, "{turns}");
+}
+
+#[test]
+fn a_large_message_to_many_subscribers_is_spread_over_turns() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let mut frontend = node.clients(&poll);
+    let mut streams =
+        Vec::from_iter(["SUBSCRIBE c", "PSUBSCRIBE c*", "PSUBSCRIBE *"].repeat(3).iter().map(|command| {
+            let mut stream =
+                BufReader::new(connect(&node, &mut frontend, &format!("CLIENT ID\r\n{command}\r\n")));
+            take_up(&mut frontend, 1);
+            let mut lines = stream.by_ref().lines().map(Result::unwrap);
+            frontend.on_heard(Heard::Joined(lines.next().unwrap()[1..].parse().unwrap()));
+            take_up(&mut frontend, 1);
+            assert!(lines.any(|line| line == ":1"));
+            stream
+        }));
+    let message =
+        Publication { channel: Blob::new(b"c"), is_sharded: false, message: vec![0; 1 << 20].into() };
+    frontend.on_heard(Heard::Messages([message].into()));
+    let turns = (1..100).find(|_| {
+        take_up(&mut frontend, 1);
+        frontend.traffic().output_bytes >> 20 == streams.len() as u64
+    });
+    assert_eq!(turns, Some(streams.len()));
+    assert!(streams.iter_mut().all(|stream| stream.lines().nth(2).unwrap().unwrap().ends_with("message")));
 }
