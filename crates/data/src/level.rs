@@ -16,8 +16,10 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// Streams have consumer groups.
     pub const GROUPS: Self = Self(2);
+    /// The corrections that nodes of 0.2.0 would not understand, or would not repeat.
+    pub const THIRD: Self = Self(3);
     /// The highest that this release can read.
-    pub const NEWEST: Self = Self::GROUPS;
+    pub const NEWEST: Self = Self::THIRD;
 
     /// Whether it is [`FIRST`](Self::FIRST).
     pub fn is_first(&self) -> bool {

@@ -7,7 +7,7 @@ use crate::harness::text;
 
 #[test]
 fn streams_work_on_mixed_nodes_and_groups_only_once_that_is_finalized() {
-    let (mut cluster, old) = of_previous_release(Spec::default(), 2);
+    let (mut cluster, old) = of_release(Level::FIRST, Spec::default(), 2);
     // Each release leads one shard, and follows in the other.
     ["s0a", "s1b"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
     ["s0a", "s1a"].into_iter().for_each(|id| cluster.make_leader(id));
@@ -65,7 +65,7 @@ fn streams_work_on_mixed_nodes_and_groups_only_once_that_is_finalized() {
 
 #[test]
 fn a_node_of_an_added_shard_does_not_deny_groups_before_it_has_heard_the_level() {
-    let mut cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 1);
+    let mut cluster = Cluster::start_like(Spec { level: Some(Level::FIRST), ..Spec::default() }, 1);
     succeeds(&mut cluster.tool("upgrade --finalize"));
     cluster.resize("add-shard");
     let (old, new) = (["s0a", "s0b", "s0c"], ["s1a", "s1b", "s1c"]);

@@ -25,16 +25,26 @@ fn program_in(folder: &Path, lines: &str) -> PathBuf {
 }
 
 fn previous_program(scratch: &Path) -> PathBuf {
-    let stand_in = format!("SKEIN_NEWEST_LEVEL={PREVIOUS} exec {SKEIN:?} \"$@\"");
+    program_of(PREVIOUS, scratch)
+}
+
+/// The release whose newest level is `newest`.
+fn program_of(newest: Level, scratch: &Path) -> PathBuf {
+    let stand_in = format!("SKEIN_NEWEST_LEVEL={newest} exec {SKEIN:?} \"$@\"");
     std::env::var_os("SKEIN_PREVIOUS")
+        .filter(|_| newest == PREVIOUS)
         .map_or_else(|| program_in(&scratch.join("old"), &stand_in), PathBuf::from)
 }
 
 /// A cluster that the previous release has founded and runs, and that program. Its faults start the new one.
 fn of_previous_release(spec: Spec, shards: u16) -> (Cluster, PathBuf) {
-    let (spec, mut old) = (Spec { level: Some(PREVIOUS), ..spec }, PathBuf::new());
+    of_release(PREVIOUS, spec, shards)
+}
+
+fn of_release(newest: Level, spec: Spec, shards: u16) -> (Cluster, PathBuf) {
+    let (spec, mut old) = (Spec { level: Some(newest), ..spec }, PathBuf::new());
     let mut cluster = Cluster::start_after(spec, shards, |local, scratch| {
-        old = previous_program(scratch);
+        old = program_of(newest, scratch);
         local.with_program(&old)
     });
     cluster.local = cluster.local.clone().with_program(SKEIN);
