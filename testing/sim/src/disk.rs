@@ -1,6 +1,6 @@
 //! A model of a node's disk.
 
-use skein_data::{MapStore, Records, ShardState, Space, Write};
+use skein_data::{MapStore, Records, ShardState, SlotMap, Space, Write};
 use skein_format::FolderId;
 use skein_protocol::{Checkpoint, HardState, Position, Save, Stored};
 
@@ -85,6 +85,11 @@ impl Disk {
 }
 
 impl StoreImage {
+    /// `map`, with what this store knows of shards and slots.
+    pub fn add_to(&self, map: &SlotMap) -> SlotMap {
+        map.with_roster(&self.shard_state.roster).with_all(&self.shard_state.moved)
+    }
+
     /// Takes the writes of one delivery.
     pub fn write(&mut self, writes: Vec<Write>) {
         self.data.write(writes);

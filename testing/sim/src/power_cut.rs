@@ -28,7 +28,7 @@ const WALLET_BYTES: usize = 700;
 /// Returns whether this run has the phase.
 pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult<bool> {
     let mut rng = Rng::new(world.rng.any());
-    let shard = rng.index(world.settings.slots.shards().into()) as ShardId;
+    let shard = rng.pick(&Vec::from_iter(world.latest_map().active()));
     let mut replicas = Vec::from_iter(world.replicas_of(shard));
     if !rng.percent(PERCENT) {
         let overlaps = world.settings.limits.checkpoint_bytes >= OVERLAP_CHECKPOINT_BYTES;

@@ -26,6 +26,8 @@ pub(crate) struct Genuineness {
     routes: Vec<(ShardId, ShardId)>,
     /// The nodes with subscribers, and the slots of their channels.
     listeners: Vec<(NodeId, RangeInclusive<u16>)>,
+    /// Who has sent whom a tick. Like any request, that may get a `NotLeader`.
+    ticks: BTreeSet<[NodeId; 2]>,
     /// Who has asked whom for a leader. One that waits for slow disks answers that with `NotLeader`.
     searches: BTreeSet<[NodeId; 2]>,
     /// Those that no ping has followed yet, and those that one has.
@@ -70,6 +72,7 @@ impl Genuineness {
             routes: Vec::new(),
             listeners: Vec::new(),
             smaller: None,
+            ticks: BTreeSet::new(),
             searches: BTreeSet::new(),
             unpinged: BTreeSet::new(),
             pinged: BTreeSet::new(),
@@ -173,7 +176,13 @@ impl Genuineness {
             }
             // A source has its target record changes, just ahead of the move's first control.
             [] if matches!(message, Message::Request(Request::Tick(_))) => {
+                self.ticks.insert([from, to]);
                 self.routes.contains(&(from.shard, to.shard))
+            }
+            [] if matches!(message, Message::Routing(Routing::NotLeader(_)))
+                && self.ticks.contains(&[to, from]) =>
+            {
+                true
             }
             [] if is_for_listener(message) && self.listeners().any(|listener| listener.holds([from, to])) => {
                 true

@@ -14,7 +14,7 @@ use skein_data::{
 };
 
 use super::deletions::{Deletions, window};
-use super::history::{Call, CallRole, History};
+use super::history::{Call, CallRole, Decided, History};
 use super::stream_ids::without_timed_ids;
 use super::verdicts::Verdicts;
 use super::{CheckResult, Invariant, Violation, ensure, hidden, scripts};
@@ -57,11 +57,10 @@ pub(crate) fn check(history: &History, shards: &Verdicts) -> CheckResult {
     // A scan reads no values, so no cost limit applies to it.
     let first_scan = history.calls.len() + history.expiries.len();
     candidates.iter_mut().for_each(|one| one.shards = (one.ticket < first_scan).then_some(shards));
-    let ran_at = |call: &Call| call.decided.filter(|decided| !decided.expired).map(|decided| decided.instant);
-    candidates.sort_by_key(|candidate| ran_at(candidate.call).unwrap_or(u64::MAX));
-    let all = (0..candidates.len()).collect();
     let mut search = Search { candidates, wrong_guesses: 0, best: (usize::MAX, 0) };
-    let found = search.extend(all, &State::new());
+    // After a failover, outcomes can become known in another order than they took effect.
+    let found = search.guided_by(|decided| decided.instant)
+        || (search.wrong_guesses > MAX_WRONG_GUESSES && search.guided_by(|decided| decided.timestamp));
     let (ticket, gave_up) = (search.best.1, search.wrong_guesses > MAX_WRONG_GUESSES);
     let verdict = if gave_up { "no order was found that explains" } else { "no order explains" };
     ensure!(found, Invariant::StrictSerializability, "{verdict} the answer to #{ticket}");
@@ -221,6 +220,16 @@ fn without_times(mut answer: Answer, transaction: &Transaction) -> Answer {
 }
 
 impl Search<'_> {
+    /// Whether some order explains all answers. `rank` says only which orders are tried first.
+    fn guided_by<R: Ord>(&mut self, rank: impl Fn(Decided) -> R) -> bool {
+        self.candidates.sort_by_key(|one| {
+            let rank = one.call.decided.filter(|decided| !decided.expired).map(&rank);
+            (rank.is_none(), rank)
+        });
+        self.wrong_guesses = 0;
+        self.extend((0..self.candidates.len()).collect(), &State::new())
+    }
+
     /// The one that was answered first. Nothing asked after that can be placed before it.
     fn most_urgent(&self, unplaced: &[usize]) -> Option<&Candidate<'_>> {
         let answered = unplaced.iter().map(|&at| &self.candidates[at]).filter(|one| one.answer.is_some());

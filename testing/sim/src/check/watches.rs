@@ -4,9 +4,7 @@
 //! misses what that misses. This checker goes by the times of the clients' requests, and takes what a `WATCH` returns for an
 //! opaque name.
 
-use skein_data::{
-    Answer, Condition, Key, Map, Op, Output, Part, Records, Space, Step, Verdict, Watched, Write,
-};
+use skein_data::{Answer, Condition, Key, Map, Op, Output, Part, Space, Step, Verdict, Watched, Write};
 use skein_protocol::Delivery;
 
 use super::history::Call;
@@ -35,13 +33,14 @@ impl Watches {
         }
     }
 
-    /// Called once for each delivery, in the order of its shard's log. `before` is the shard's data.
-    pub fn on_delivery(
+    /// Called once for each delivery, in the order of its shard's log. `served` are the keys that the shard has and owns.
+    /// Any others are copies that a move has made or left, and their owner has the same flush at its own place in the order.
+    pub fn on_delivery<'a>(
         &mut self,
         delivery: &Delivery,
         asked: u64,
-        writes: &[Write],
-        before: &Records,
+        writes: &'a [Write],
+        served: impl Iterator<Item = &'a Key>,
     ) -> CheckResult {
         for Step { key, op, .. } in accepted_steps(delivery) {
             let Op::Guard(Condition::Unchanged(watched)) = op else { continue };
@@ -54,7 +53,7 @@ impl Watches {
             );
         }
         let flushes = writes.iter().any(|(key, _)| key.space == Space::All);
-        let flushed = before.keys().take_while(|_| flushes);
+        let flushed = flushes.then_some(served).into_iter().flatten();
         for key in writes.iter().map(|(key, _)| key).chain(flushed).filter(|key| key.space == Space::Data) {
             let written = self.written.entry(key.clone()).or_default();
             *written = asked.max(*written);

@@ -36,7 +36,7 @@ pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     let mut liveness = LivenessPhase { deadline_us: world.now_us() + patience_us, world, nemesis };
 
     if let Some(leaver) = nemesis.leaver {
-        liveness.finish_resizing(leaver)?;
+        liveness.finish_resizing(leaver, patience_us)?;
         liveness.deadline_us = liveness.world.now_us() + patience_us;
         auditor = Some(auditor)
             .filter(|it| it.shard != leaver)
@@ -65,6 +65,8 @@ pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     if liveness.world.rng.percent(25) {
         liveness.wait_for(settled::check_forgotten)?;
     }
+    // An answer can come before any store has its transaction, or before anybody has reported an expiry that preceded it.
+    liveness.wait_for(|world| settled::check_settled(world).and_then(|()| settled::check_reaped(world)))?;
     liveness.world.check_history()?;
     liveness.world.check_changes(nemesis.tick_us)
 }

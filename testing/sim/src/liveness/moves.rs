@@ -1,6 +1,8 @@
 //! What must hold of slots once the faults have stopped.
 
-use skein_data::{Ownership, ShardId, SlotMap, Space};
+use std::collections::BTreeSet;
+
+use skein_data::{MoveId, Ownership, ShardId, SlotMap, Space};
 use skein_protocol::{MoveOrder, NodeId};
 
 use super::{LivenessPhase, settled};
@@ -10,9 +12,13 @@ use crate::world::World;
 /// The owners by the latest epochs in any store.
 fn true_map(world: &World) -> SlotMap {
     let stores = world.nodes().filter_map(|node| settled::store(world, node));
-    stores.fold(world.founding.clone(), |map, store| {
-        map.with_roster(&store.shard_state.roster).with_all(&store.shard_state.moved)
-    })
+    stores.fold(world.founding.clone(), |map, store| store.add_to(&map))
+}
+
+/// The moves that some store knows to be under way, each with its source.
+fn moves_under_way(world: &World) -> BTreeSet<(ShardId, MoveId)> {
+    let moves = world.nodes().filter_map(|node| settled::store(world, node)?.shard_state.moving);
+    moves.map(|moving| (moving.handover.from, moving.id)).collect()
 }
 
 /// Every move has ended without an operator, each slot has one owner, and no other shard has its keys.
@@ -51,9 +57,15 @@ pub(super) fn check_moves_ended(world: &World) -> CheckResult {
 }
 
 impl LivenessPhase<'_> {
-    /// Finishes adding the new shard and removing this one, which must succeed now.
-    pub(super) fn finish_resizing(&mut self, leaver: ShardId) -> CheckResult {
+    /// Finishes adding the new shard and removing this one, which must succeed now. A move that the faults have doomed must end first, so
+    /// the time counts anew from then. No move that begins later gets more time by failing.
+    pub(super) fn finish_resizing(&mut self, leaver: ShardId, patience_us: u64) -> CheckResult {
+        let mut inherited = moves_under_way(self.world);
         while !crate::nemesis::resize(self.world, leaver) {
+            let left = &inherited & &moves_under_way(self.world);
+            if left.len() < inherited.len() {
+                (inherited, self.deadline_us) = (left, self.world.now_us() + patience_us);
+            }
             let (is_in_time, map) = (self.world.now_us() < self.deadline_us, self.world.latest_map());
             ensure!(
                 is_in_time,

@@ -57,7 +57,7 @@ struct PersistentPhase<'a> {
 /// Runs the phase on one shard, and then clears the fault.
 pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     let mut rng = Rng::new(world.rng.any());
-    let shard = rng.index(world.settings.slots.shards().into()) as ShardId;
+    let shard = rng.pick(&Vec::from_iter(world.latest_map().active()));
     let victims = choose_victims(world, shard, &mut rng);
     if victims.is_empty() {
         return Ok(());

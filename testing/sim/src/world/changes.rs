@@ -47,7 +47,7 @@ impl World {
         stores.sort_by_key(|(shard, store)| (*shard, std::cmp::Reverse(store.deliveries)));
         stores.dedup_by_key(|(shard, _)| *shard);
         let (stores, mut rng) =
-            (Vec::from_iter(stores.iter().map(|(_, store)| &store.data)), self.rng.clone());
+            (Vec::from_iter(stores.iter().map(|(shard, store)| (*shard, &store.data))), self.rng.clone());
         let check = |changes: &crate::check::changes::Changes| {
             changes.check(
                 self.founding.shards(),

@@ -1,5 +1,7 @@
 //! Carries out a replica's effects as a server would, and models the disk work that they start.
 
+use std::cell::LazyCell;
+
 use skein_data::{MapStore, Space};
 use skein_protocol::{Checkpoint, Delivery, Effect, Event, Index, NodeId, Save};
 
@@ -226,7 +228,9 @@ impl World {
                     .filter(|(_, record)| record.as_ref().is_some_and(|it| it.deadline_ms.is_some()));
                 self.checkers.history.mortal.extend(mortal.map(|(key, _)| key.clone()));
                 let asked = self.checkers.history.asked(delivery.id);
-                self.checkers.watches.on_delivery(delivery, asked, &writes, &process.store.data)?;
+                let map = LazyCell::new(|| process.store.add_to(&self.founding));
+                let served = process.store.data.keys().filter(|key| map.shard_of(&key.name) == node.shard);
+                self.checkers.watches.on_delivery(delivery, asked, &writes, served)?;
                 if let Some(changes) = &mut self.checkers.changes {
                     changes.on_delivery(node.shard, delivery, &writes, &process.store.data);
                 }

@@ -24,6 +24,8 @@ pub(crate) struct Changes {
     /// Where each process's last stretch has ended. A process can move to a spare machine.
     ends: BTreeMap<u32, Index>,
     marks: Vec<u64>,
+    /// Each shard has forgotten the tokens that are dated before this. Its stores drop them, each at its own pace.
+    token_floors_ms: BTreeMap<ShardId, u64>,
 }
 
 impl Changes {
@@ -56,6 +58,8 @@ impl Changes {
                 );
             }
             Effect::Checkpoint(checkpoint) => {
+                let floor_ms = self.token_floors_ms.entry(machine.shard).or_default();
+                *floor_ms = checkpoint.token_floor_ms.max(*floor_ms);
                 let index = checkpoint.position.index;
                 let holds = !is_recorded(index) || self.ends.get(&process_id) == Some(&index);
                 ensure!(
@@ -105,7 +109,7 @@ impl Changes {
         &self,
         founding_shards: ShardId,
         roster: &skein_data::Roster,
-        stores: &[&Records],
+        stores: &[(ShardId, &Records)],
         history: &History,
         rng: &mut Rng,
     ) -> CheckResult {
@@ -128,7 +132,7 @@ impl Changes {
             .flat_map(|(&shard, log)| log.changes.iter().map(move |change| (shard, change)))
             .collect();
         all.sort_by_key(|&(shard, change)| (change.timestamp, shard));
-        replay::check(&all, stores)?;
+        replay::check(&all, stores, &self.token_floors_ms)?;
         reader::check(&self.logs, founding_shards, roster, &all, rng)?;
         self.check_marks(&all, history)
     }

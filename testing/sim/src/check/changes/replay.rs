@@ -6,9 +6,14 @@ use skein_data::{Blob, Change, EditOp, Key, MapStore, Records, ShardId, Space, p
 
 use crate::check::{CheckResult, Invariant, ensure};
 
-pub(super) fn check(all: &[(ShardId, &Change)], stores: &[&Records]) -> CheckResult {
+pub(super) fn check(
+    all: &[(ShardId, &Change)],
+    stores: &[(ShardId, &Records)],
+    token_floors_ms: &BTreeMap<ShardId, u64>,
+) -> CheckResult {
     // A collection's commands need a server, so here it only has to exist.
     let (mut rows, mut keys) = (Records::new(), BTreeMap::<Blob, Option<Blob>>::new());
+    let mut saved_tokens = Vec::new();
     for parts in all.chunk_by(|one, next| one.1.timestamp == next.1.timestamp) {
         if parts.iter().any(|(_, change)| change.flushes) {
             rows.write(vec![(Key::all(), None)]);
@@ -17,12 +22,27 @@ pub(super) fn check(all: &[(ShardId, &Change)], stores: &[&Records]) -> CheckRes
         for (_, change) in parts {
             for (key, row) in change.rows() {
                 let record = row.after(rows.get(&key), change.timestamp);
+                let token = record.as_ref().filter(|_| key.space == Space::Token);
+                saved_tokens.extend(token.map(|it| (key.clone(), it.value.clone())));
                 rows.write(vec![(key, record)]);
             }
             change.edits.iter().for_each(|edit| apply(&mut keys, edit.key.clone(), &edit.op));
         }
     }
-    let stored = || stores.iter().copied().flatten();
+    // A move neither copies nor drops a forgotten token, so another owner may have saved its name anew.
+    let mut kept = Vec::new();
+    for &(shard, store) in stores {
+        let floor_ms = token_floors_ms.get(&shard).copied();
+        let (forgotten, rest): (Records, Records) = store
+            .clone()
+            .into_iter()
+            .partition(|(key, it)| key.space == Space::Token && it.deadline_ms < floor_ms);
+        for token in forgotten.into_iter().map(|(key, record)| (key, record.value)) {
+            ensure!(saved_tokens.contains(&token), Invariant::Changes, "no row makes {token:?}");
+        }
+        kept.push(rest);
+    }
+    let stored = || kept.iter().flatten();
     for (key, record) in stored().filter(|(key, _)| matches!(key.space, Space::Data | Space::Token)) {
         let pages = record.value.collection().into_iter().flat_map(|collection| collection.page_keys(key));
         for key in pages.chain([key.clone()]) {
@@ -30,7 +50,7 @@ pub(super) fn check(all: &[(ShardId, &Change)], stores: &[&Records]) -> CheckRes
             let show = |records: &Records| {
                 records.get(&key).map(|it| (it.value.clone(), it.version, it.deadline_ms.is_some()))
             };
-            let (replayed, held) = (show(&rows), stores.iter().find_map(|store| show(store)));
+            let (replayed, held) = (show(&rows), kept.iter().find_map(show));
             ensure!(
                 replayed == held,
                 Invariant::Changes,
