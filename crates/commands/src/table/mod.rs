@@ -442,10 +442,10 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("memory", -2, inspect::memory, "Estimates the bytes that a key takes.").reads(Second),
             local("info", -1, server::info, "Describes this node."),
             local("slowlog", -2, server::slowlog, "Returns this node's latest slow requests."),
-            local("latency", -2, server::latency, "Returns no events: the latency monitor is off."),
+            local("latency", -2, server::latency, "Returns no events: the latency monitor is off.").uses(Uses::Nothing),
             control("time", 1, Time, "Returns this node's wall clock."),
-            local("config", -2, server::config, "Returns the settings that Redis's tools ask for."),
-            local("command", -1, describe::command, "Describes commands."),
+            local("config", -2, server::config, "Returns the settings that Redis's tools ask for.").uses(Uses::Nothing),
+            local("command", -1, describe::command, "Describes commands.").uses(Uses::Nothing),
         ]),
         ("cluster", &[
             local("cluster", -2, cluster::cluster, "Tells which nodes hold which keys."),

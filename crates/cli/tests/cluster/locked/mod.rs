@@ -3,6 +3,7 @@
 mod expiry;
 mod peers;
 mod reload;
+mod rights;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
@@ -43,9 +44,14 @@ fn rival(cluster: &Cluster) -> PathBuf {
 
 /// TLS, but no password yet.
 fn encrypted(cluster: &Cluster, address: &Address) -> Channel {
+    encrypted_for(&user(cluster, "monitor"), address)
+}
+
+fn encrypted_for(user: &Credentials, address: &Address) -> Channel {
     let tcp = TcpStream::connect(address.to_connect()).unwrap();
+    tcp.set_nodelay(true).unwrap();
     tcp.set_read_timeout(Some(TIMEOUT)).unwrap();
-    user(cluster, "monitor").secure_blocking(&address.host, tcp).unwrap()
+    user.secure_blocking(&address.host, tcp).unwrap()
 }
 
 fn is_hung_up_on(connection: &mut Connection) -> bool {
@@ -94,9 +100,9 @@ fn request(mut stream: impl Read + Write, line: &str, user: Option<&Credentials>
     let login = pair.map_or_else(String::new, |pair| format!("Authorization: Basic {pair}\r\n"));
     let head = format!("{line} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n{login}{more}\r\n");
     stream.write_all(head.as_bytes()).unwrap();
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
-    response
+    let mut response = Vec::new();
+    stream.read_to_end(&mut response).unwrap();
+    String::from_utf8_lossy(&response).into_owned()
 }
 
 #[test]

@@ -21,7 +21,7 @@ pub(super) fn reload(cluster: &Cluster, ids: &[&str]) {
     }
 }
 
-fn change(cluster: &Cluster, words: &str) -> String {
+pub(super) fn change(cluster: &Cluster, words: &str) -> String {
     let said = succeeds(&mut skein(cluster.local.dir(), words));
     reload(cluster, &cluster.ids());
     said
