@@ -24,7 +24,7 @@ pub fn ask(memory: &mut Memory, session: &mut Session, pipeline: &str) -> String
 /// Sends a pipeline, and leaves its first request unanswered.
 fn start(memory: &Memory, session: &mut Session, pipeline: &str) -> (RequestId, Request) {
     send(session, pipeline);
-    let request = session.poll_request(memory).unwrap();
+    let request = session.poll_request(memory).expect("it needs the node");
     assert_eq!(session.poll_request(memory), None);
     request
 }
