@@ -41,3 +41,14 @@ A session's limits bound one connection, and 10,000 of them could still hold hun
 the sum were considered. Pausing all reads can deadlock, when the memory is held by requests that are half received.
 Closing whoever holds the most always makes room, and to the client is only a lost connection. While adding this we
 found that an open `MULTI` block and watched keys, up to 8 MiB each, were not counted as buffered at all.
+
+## What stays open on purpose
+
+A model went through the manual's warnings, and asked of each whether it lets somebody in, or leaks data, under default settings.
+
+| Warning | Decision |
+| --- | --- |
+| A locked node listens on every interface | It lets nobody in: a stranger gets a TLS handshake, and the status codes of three probes. Binding the configured address would break NAT, and health checks over loopback. |
+| `skein up` trusts every local user | It does let them in, as a new Redis does. A password would keep out plain `redis-cli`, and checking the caller's user id would keep out a local HAProxy, Prometheus or container. `--locked` is for shared machines. |
+| `monitor` sees some keys' names | That takes its password, and finding a hot or stuck key is what the role is for. |
+| Strangers can use the processor | They learn nothing by it. |

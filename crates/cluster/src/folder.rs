@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use skein_config::Config;
 use skein_data::Rights;
-use skein_trust::{Authority, Credentials};
+use skein_trust::{Authority, Credentials, PeerIdentity};
 
 use crate::Error;
 use crate::error::Context;
@@ -36,11 +36,13 @@ pub(crate) fn save(config: &Config, path: &Path, scratch: &Path) -> Result<(), E
         .while_trying_to("write", path)
 }
 
-/// Changes the config under the folder's lock, and keeps `nodes.txt` in step with it.
+/// Changes the config under the folder's lock, and keeps `nodes.txt` and what clients trust in step with it.
 pub(crate) fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, Error>) -> Result<T, Error> {
     let _lock = fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir)).while_trying_to("lock", dir)?;
     let mut config = Config::load(dir.join(CONFIG_FILE))?;
+    let before = config.clone();
     let result = change(&mut config)?;
+    retire_servers(dir, &before, &config)?;
     save(&config, &dir.join(CONFIG_FILE), dir)?;
     let list = dir.join("nodes.txt");
     if let Ok(text) = fs::read_to_string(&list) {
@@ -52,10 +54,31 @@ pub(crate) fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, 
     Ok(result)
 }
 
+fn retire_servers(dir: &Path, before: &Config, after: &Config) -> Result<(), Error> {
+    let (authority, mut gone, present) = (Authority::at(dir), identities(before), identities(after));
+    if gone == present || !authority.keys_dir().exists() {
+        return Ok(());
+    }
+    gone.retain(|server| !present.contains(server));
+    authority.retire(&gone, &present)?;
+    publish_trust(&authority, after)
+}
+
+/// The id and the identity of each node and learner.
+pub fn identities(config: &Config) -> Vec<(&str, PeerIdentity)> {
+    config.servers().map(|(place, node)| (&*node.id, node.identity(place))).collect()
+}
+
+/// [Renews](Authority::publish) the files that tell clients which servers to trust.
+pub fn publish_trust(authority: &Authority, config: &Config) -> Result<(), Error> {
+    Ok(authority.publish(&config.servers().flat_map(|(_, node)| node.hosts()).collect())?)
+}
+
 /// Makes an authority in `dir`, keys for every node, and the first users.
 pub(crate) fn lock(dir: &Path, config: &Config) -> Result<(), Error> {
     let authority = Authority::at(dir);
     authority.create()?;
+    publish_trust(&authority, config)?;
     config.nodes().try_for_each(|(_, node)| issue_certificate(&authority, config, &node.id).map(drop))?;
     Ok(FIRST_USERS.into_iter().try_for_each(|(user, role)| authority.set_user(user, role).map(drop))?)
 }

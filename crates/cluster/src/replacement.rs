@@ -140,9 +140,15 @@ pub fn promote_learner(dir: &Path, id: &str) -> Result<(), Error> {
     })
 }
 
-/// Removes learner `id` from the cluster.toml in `dir`. It can do no harm after that, because it never promotes itself.
+/// Removes learner `id` from the cluster.toml in `dir`, and revokes its key there. It never promotes itself.
 pub fn cancel_learner(dir: &Path, id: &str) -> Result<(), Error> {
-    edit(dir, |config| take_learner(config, id).map(drop))
+    edit(dir, |config| {
+        let (LearnerConfig { replaces, node }, authority) = (take_learner(config, id)?, Authority::at(dir));
+        if authority.keys_dir().exists() {
+            authority.revoke(node.identity(config.find(&replaces)?.0))?;
+        }
+        Ok(())
+    })
 }
 
 fn take_learner(config: &mut Config, id: &str) -> Result<LearnerConfig, Error> {
@@ -151,6 +157,20 @@ fn take_learner(config: &mut Config, id: &str) -> Result<LearnerConfig, Error> {
 }
 
 impl RemoteCluster {
+    /// Has every server of a locked cluster refuse the key of a cancelled learner. Returns the ids of those that have not confirmed it.
+    pub fn revoke_learner(&self, place: NodeId, learner: &NodeConfig) -> Vec<&str> {
+        let path = &format!("/revoke/{}/{}/{}", place.shard, place.replica, learner.generation);
+        let others =
+            self.config.servers().filter(|(_, it)| it.id != learner.id && self.credentials.is_some());
+        std::thread::scope(|scope| {
+            let tell = |node| {
+                scope.spawn(move || self.call(node, Method::POST, path, crate::remote::TIMEOUT).is_ok())
+            };
+            let calls = Vec::from_iter(others.map(|(_, node)| (&*node.id, tell(node))));
+            calls.into_iter().filter_map(|(id, call)| (!call.join().unwrap_or(false)).then_some(id)).collect()
+        })
+    }
+
     /// Tells a learner that the folder has promoted it. This does nothing to a node that has taken its place already.
     pub fn notify_promotion(&self, learner: &NodeConfig) -> Result<(), Error> {
         self.call(learner, Method::POST, &format!("/promote/{}", learner.id), ClusterStatus::TIMEOUT)

@@ -1,6 +1,7 @@
 //! A seal as a locked file on a tmpfs, mapped into the process.
 
 use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -58,7 +59,37 @@ impl Mapping {
 
 /// Where this user's nodes keep their seals, unless they are told otherwise.
 pub fn default_folder() -> PathBuf {
-    format!("/dev/shm/skein-{}", geteuid().as_raw()).into()
+    own_folder_in(Path::new("/dev/shm"))
+}
+
+/// That is `skein-UID`. But any user can take that name first. It then gets a suffix that nobody can guess, and is found again by its owner.
+fn own_folder_in(shared: &Path) -> PathBuf {
+    let usual = shared.join(format!("skein-{}", geteuid().as_raw()));
+    let find = || {
+        let all = fs::read_dir(shared).into_iter().flatten().flatten().map(|entry| entry.path());
+        all.filter(|path| path.with_extension("") == usual && is_private(path)).min()
+    };
+    let make = |path: &Path| {
+        // Another process of this user's may be making one too.
+        _ = DirBuilder::new().mode(0o700).create(path);
+        find()
+    };
+    let unguessable = || usual.with_extension(format!("{:016x}", RandomState::new().hash_one(())));
+    find().or_else(|| make(&usual)).or_else(|| make(&unguessable())).unwrap_or(usual)
+}
+
+fn is_private(folder: &Path) -> bool {
+    fs::symlink_metadata(folder)
+        .is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw() && it.mode() & 0o022 == 0)
+}
+
+/// Whether any other user could put something else in the place of this link, or of what is in this folder.
+fn is_exposed(path: &Path) -> io::Result<bool> {
+    const STICKY: u32 = 0o1000;
+    // In a user namespace, root's files may have another owner.
+    let (found, root) = (fs::symlink_metadata(path)?, fs::metadata("/")?.uid());
+    let is_open = found.is_dir() && found.mode() & (STICKY | 0o002) == 0o002;
+    Ok(is_open || ![0, root, geteuid().as_raw()].contains(&found.uid()))
 }
 
 /// The file of a node's seal.
@@ -73,9 +104,14 @@ pub fn prepare_folder(folder: &Path) -> io::Result<()> {
         return Err(io::Error::other("it is not on a tmpfs"));
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let found = fs::symlink_metadata(folder)?;
-    if !found.is_dir() || found.uid() != geteuid().as_raw() || found.mode() & 0o022 != 0 {
+    if !is_private(folder) {
         return Err(io::Error::other("it must be a folder of this user's, to which no other can write"));
+    }
+    for above in std::path::absolute(folder)?.ancestors().chain(folder.canonicalize()?.ancestors()) {
+        if is_exposed(above)? {
+            let why = "must belong to this user or to root, and be sticky if everybody can write to it";
+            return Err(io::Error::other(format!("{} {why}", above.display())));
+        }
     }
     Ok(())
 }
@@ -120,6 +156,34 @@ mod tests {
     #[test]
     fn a_folder_that_is_not_in_memory_is_refused() {
         assert!(prepare_folder(Path::new("/proc/self/seals")).unwrap_err().to_string().contains("tmpfs"));
+    }
+
+    #[test]
+    fn a_user_who_takes_the_usual_name_first_costs_no_seal() {
+        let shared = TempDir::new_in("/dev/shm").unwrap();
+        let usual = own_folder_in(shared.path());
+        assert_eq!(usual, shared.path().join(format!("skein-{}", geteuid().as_raw())));
+        // A test cannot act as another user. This is as unfit as a folder of theirs.
+        fs::set_permissions(&usual, fs::Permissions::from_mode(0o777)).unwrap();
+        let own = own_folder_in(shared.path());
+        prepare_folder(&own).unwrap();
+        fs::remove_dir(&usual).unwrap();
+        assert_eq!(own_folder_in(shared.path()), own);
+    }
+
+    #[test]
+    fn a_folder_that_others_can_exchange_is_refused() {
+        let scratch = TempDir::new_in("/dev/shm").unwrap();
+        let (above, link) = (scratch.path().join("a"), scratch.path().join("link"));
+        prepare_folder(&above.join("b/c")).unwrap();
+        symlink(above.join("b"), &link).unwrap();
+        for (mode, is_safe) in [(0o777, false), (0o1777, true)] {
+            fs::set_permissions(&above, fs::Permissions::from_mode(mode)).unwrap();
+            assert_eq!(
+                [above.join("b/c"), link.join("c")].map(|it| prepare_folder(&it).is_ok()),
+                [is_safe; 2]
+            );
+        }
     }
 
     #[test]

@@ -4,19 +4,21 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, io, net};
 
+use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::{Channel, Error, Expiry, Stream, TlsSession, files, tls};
+use crate::revoked::Revoked;
+use crate::{Channel, Error, Expiry, Stream, TlsSession, files, identity, tls};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct CredentialsFile {
     pub user: String,
     pub password: String,
-    /// The authority's certificate, as PEM.
+    /// The authority's certificate, as PEM, and [any revocations](Revoked::after).
     pub ca: String,
 }
 
@@ -36,6 +38,7 @@ pub struct Credentials {
     user: Arc<str>,
     password: Arc<str>,
     connector: TlsConnector,
+    revoked: Arc<Revoked>,
     expiry: Option<Expiry>,
 }
 
@@ -47,8 +50,15 @@ impl Credentials {
         let config = tls::tls13(ClientConfig::builder_with_provider(tls::provider()))
             .with_root_certificates(tls::roots(&ca, path)?)
             .with_no_client_auth();
+        let revoked = Revoked::within(&ca, path)?.into();
         let expiry = Expiry::of(&ca, "the authority's certificate in your credentials");
-        Ok(Self { user: user.into(), password: password.into(), connector: tls::connector(config), expiry })
+        Ok(Self {
+            user: user.into(),
+            password: password.into(),
+            connector: tls::connector(config),
+            revoked,
+            expiry,
+        })
     }
 
     /// When their copy of the authority's certificate expires.
@@ -68,7 +78,16 @@ impl Credentials {
 
     /// Encrypts a new connection, if the other end proves to be a node of the cluster on `host`.
     pub async fn secure(&self, host: &str, tcp: TcpStream) -> io::Result<Stream> {
-        tls::connect(&self.connector, host, tcp).await
+        let stream = tls::connect(&self.connector, host, tcp).await?;
+        self.check(identity::certificate(&stream)).map(|()| stream)
+    }
+
+    fn check(&self, shown: Option<&CertificateDer>) -> io::Result<()> {
+        if shown.is_some_and(|shown| !self.revoked.has(shown)) {
+            return Ok(());
+        }
+        let why = "its certificate has been revoked; if it is still a node, give it its latest key, and send it SIGHUP";
+        Err(io::Error::new(io::ErrorKind::ConnectionRefused, why))
     }
 
     /// As [`secure`](Self::secure), for a blocking socket.
@@ -78,6 +97,7 @@ impl Credentials {
         while client.is_handshaking() {
             client.complete_io(&mut tcp)?;
         }
+        self.check(client.peer_certificates().and_then(<[_]>::first))?;
         Ok(Channel { tcp, cipher: Some(TlsSession::new(client.into())) })
     }
 }

@@ -25,6 +25,11 @@ pub(crate) fn read(path: &Path) -> Result<String, Error> {
     fs::read_to_string(path).map_err(|cause| Error::File { action: "read", path: path.to_owned(), cause })
 }
 
+/// A file that does not exist counts as empty.
+pub(crate) fn read_if_any(path: &Path) -> Result<String, Error> {
+    if path.exists() { read(path) } else { Ok(String::new()) }
+}
+
 /// The file's group may read it, as that is how service managers hand secrets over.
 pub(crate) fn read_secret(path: &Path) -> Result<String, Error> {
     match fs::metadata(path) {

@@ -3,13 +3,17 @@
 use rustls::client::verify_server_name;
 use rustls::pki_types::CertificateDer;
 use rustls::server::ParsedCertificate;
+use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 
 use crate::{Stream, tls};
 
+/// No real host is under `.invalid`.
+pub(crate) const DOMAIN: &str = "skein.invalid";
+
 /// The identity under which the protocol counts a node's votes. A certificate is valid for one identity, so
 /// whoever takes over one server cannot pose as a majority, nor as its successor once it has been replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerIdentity {
     /// Its shard.
     pub shard: ShardId,
@@ -20,10 +24,10 @@ pub struct PeerIdentity {
 }
 
 impl PeerIdentity {
-    /// The DNS name that stands for it in a certificate. No real host is under `.invalid`.
+    /// The DNS name that stands for it in a certificate.
     pub(crate) fn name(self) -> String {
         let Self { shard, replica, generation } = self;
-        format!("generation-{generation}.replica-{replica}.shard-{shard}.skein.invalid")
+        format!("generation-{generation}.replica-{replica}.shard-{shard}.{DOMAIN}")
     }
 
     /// Whether the other end of `stream` has shown this identity's certificate.

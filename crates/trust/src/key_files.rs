@@ -22,7 +22,7 @@ impl KeyFiles {
         Ok(Self {
             ca: files::read(&dir.join(files::CA))?,
             users: files::read(&dir.join(files::USERS))?,
-            revoked: Revoked::load(dir)?.to_text(),
+            revoked: Revoked::load(&dir.join(files::REVOKED))?.to_text(),
             node: files::read_secret(&dir.join(files::of_node(id)))?,
         })
     }

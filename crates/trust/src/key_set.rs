@@ -70,7 +70,8 @@ impl KeySet {
             let name = tls::server_name(name).map_err(|_| invalid(rustls::Error::UnsupportedNameType))?;
             servers.verify_server_cert(&own, &[], &name, &[], CHECKED_AT).map_err(invalid)?;
         }
-        let (users, revoked) = (Users::load(&dir.join(files::USERS))?, Revoked::load(dir)?);
+        let (users, revoked) =
+            (Users::load(&dir.join(files::USERS))?, Revoked::load(&dir.join(files::REVOKED))?);
         if revoked.has(&own) {
             return Err(Error::Revoked(path));
         }

@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 use crate::key_set::{KeySet, Source};
+use crate::revoked::Revoked;
 use crate::{Error, Expiry, PeerIdentity, Stream, files, identity, tls};
 
 /// A peer's shard, and its position there.
@@ -52,6 +53,8 @@ pub struct Keys {
     current: watch::Sender<Arc<KeySet>>,
     /// The certificates that peers have shown and the current set trusts. It is locked while that set is exchanged.
     shown: Mutex<HashMap<CertificateDer<'static>, Arc<Place>>>,
+    /// Those that no file need list. A reload keeps them.
+    revoked: Mutex<Revoked>,
     reload_error: Mutex<Option<String>>,
 }
 
@@ -88,7 +91,13 @@ impl Keys {
         let dirs = dirs.iter().map(|dir| std::path::absolute(dir).unwrap_or_else(|_| dir.clone())).collect();
         let source = Source { dirs, file, names };
         let current = watch::Sender::new(KeySet::load(&source)?.into());
-        Ok(Self { source, current, shown: Mutex::default(), reload_error: Mutex::default() })
+        Ok(Self {
+            source,
+            current,
+            shown: Mutex::default(),
+            revoked: Mutex::default(),
+            reload_error: Mutex::default(),
+        })
     }
 
     /// Reads the files again, and returns the peers that have shown a certificate which is no longer trusted. If any
@@ -103,6 +112,17 @@ impl Keys {
             shown.extract_if(|certificate, _| !set.trusts(certificate)).map(|(_, peer)| *peer).collect();
         self.current.send_replace(set.into());
         Ok(gone)
+    }
+
+    /// Ends the trust in every certificate of `identity`. Returns whether a peer has shown one.
+    pub fn revoke(&self, identity: PeerIdentity) -> bool {
+        let (mut shown, mut revoked) = (self.shown.lock(), self.revoked.lock());
+        revoked.add_all(identity);
+        shown.extract_if(|certificate, _| revoked.has(certificate)).count() > 0
+    }
+
+    fn trusts(&self, certificate: &CertificateDer) -> bool {
+        self.current().trusts(certificate) && !self.revoked.lock().has(certificate)
     }
 
     /// Why the last reload failed, if it did.
@@ -157,17 +177,14 @@ impl Keys {
 
     /// As [`admit`](Self::admit), for one short exchange with a server whose place is not known.
     pub fn check(&self, stream: &Stream) -> io::Result<()> {
-        identity::certificate(stream)
-            .filter(|shown| self.current().trusts(shown))
-            .map(drop)
-            .ok_or_else(distrusted)
+        identity::certificate(stream).filter(|shown| self.trusts(shown)).map(drop).ok_or_else(distrusted)
     }
 
     /// Fails unless the certificate that `peer` has shown on `stream` is trusted at this moment.
     pub fn admit(&self, peer: Place, stream: &Stream) -> io::Result<Pass> {
         let (certificate, mut shown) =
             (identity::certificate(stream).ok_or_else(distrusted)?, self.shown.lock());
-        if !shown.contains_key(certificate) && !self.current().trusts(certificate) {
+        if !shown.contains_key(certificate) && !self.trusts(certificate) {
             return Err(distrusted());
         }
         Ok(Pass(Some(Arc::downgrade(shown.entry(certificate.clone()).or_insert_with(|| peer.into())))))

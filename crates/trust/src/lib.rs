@@ -10,7 +10,9 @@
 //! keys/revoked.txt         the certificates that have been replaced              │
 //! keys/node-ID.pem         one node's private key and certificate                ┘
 //! keys/spare-HOST.pem      the key with which a spare waits to become a node
-//! credentials/USER.toml    one user's name and password, and the authority's certificate
+//! credentials/USER.toml    one user's name and password, the authority's certificate, and the revocations
+//! crl.pem                  the revocations, for other clients
+//! browser-ca.pem           the authority's certificate, limited to the cluster's hosts
 //! ```
 //!
 //! Nodes prove who they are by certificate, to clients and to each other. Users prove it by password, inside TLS,

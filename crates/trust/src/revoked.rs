@@ -10,41 +10,77 @@ use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
 use crate::{Error, PeerIdentity, files};
 
+/// Begins the list in a user's credentials. It follows the authority's certificate there, where any reader of PEM passes over it.
+const HEADING: &str = "# Certificates that end before these Unix times have been replaced.\n";
+
 #[derive(Default)]
 pub(crate) struct Revoked(BTreeMap<String, i64>);
 
 impl Revoked {
-    /// The folder need not have the file.
-    pub fn load(dir: &Path) -> Result<Self, Error> {
-        let path = dir.join(files::REVOKED);
-        let text = if path.exists() { files::read(&path)? } else { String::new() };
+    /// The file need not exist.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        Self::parse(&files::read_if_any(path)?, path)
+    }
+
+    /// The authority's certificate, followed by the list.
+    pub fn after(&self, ca: &str) -> String {
+        if self.0.is_empty() { ca.to_owned() } else { format!("{}\n{}", ca.trim_end(), self.to_text()) }
+    }
+
+    /// Reads [that](Self::after), which came from the file `path`.
+    pub fn within(ca: &str, path: &Path) -> Result<Self, Error> {
+        Self::parse(ca.split_once(HEADING.trim_end()).map_or("", |(_, list)| list), path)
+    }
+
+    fn parse(text: &str, path: &Path) -> Result<Self, Error> {
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
         let entry = |line: &str| {
             let (name, end) = line.split_once(' ')?;
             Some((name.to_owned(), end.parse().ok()?))
         };
         let entries = lines.map(entry).collect::<Option<_>>();
-        entries.map(Self).ok_or(()).map_err(files::malformed(&path, "a list of revoked certificates"))
+        entries.map(Self).ok_or(()).map_err(files::malformed(path, "a list of revoked certificates"))
     }
 
-    pub fn save(&self, dir: &Path) -> Result<(), Error> {
-        files::write(&dir.join(files::REVOKED), &self.to_text())
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        files::write(path, &self.to_text())
     }
 
     pub fn to_text(&self) -> String {
         let lines = String::from_iter(self.0.iter().map(|(name, end_s)| format!("{name} {end_s}\n")));
-        format!("# Certificates that end before these Unix times have been replaced.\n{lines}")
+        format!("{HEADING}{lines}")
     }
 
     /// Revokes the certificates of `identity` that end before `end_s`.
     pub fn add(&mut self, identity: PeerIdentity, end_s: i64) {
-        let least_s = self.0.entry(identity.name()).or_default();
+        self.add_named(identity.name(), end_s);
+    }
+
+    fn add_named(&mut self, name: String, end_s: i64) {
+        let least_s = self.0.entry(name).or_default();
         *least_s = end_s.max(*least_s);
+    }
+
+    /// Revokes every certificate of `identity`.
+    pub fn add_all(&mut self, identity: PeerIdentity) {
+        self.add(identity, i64::MAX);
+    }
+
+    pub fn remove(&mut self, identity: PeerIdentity) {
+        self.0.remove(&identity.name());
+    }
+
+    pub fn union(mut self, other: Self) -> Self {
+        other.0.into_iter().for_each(|(name, end_s)| self.add_named(name, end_s));
+        self
     }
 
     /// One that cannot be read counts as revoked.
     pub fn has(&self, der: &[u8]) -> bool {
-        let Ok((_, certificate)) = X509Certificate::from_der(der) else { return true };
+        X509Certificate::from_der(der).ok().is_none_or(|(_, certificate)| self.covers(&certificate))
+    }
+
+    pub fn covers(&self, certificate: &X509Certificate) -> bool {
         let end_s = certificate.validity().not_after.timestamp();
         let names = certificate.subject_alternative_name().ok().flatten();
         names.iter().flat_map(|names| &names.value.general_names).any(|name| {

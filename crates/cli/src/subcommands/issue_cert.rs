@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::Context;
-use skein_cluster::{Authority, CONFIG_FILE, Config, Spare, issue_certificate};
+use skein_cluster::{Authority, CONFIG_FILE, Config, Spare, identities, issue_certificate, publish_trust};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("what").required(true)))]
@@ -31,7 +31,7 @@ pub struct Args {
 
 pub fn run(Args { dir, node, new_authority, retire_old, spare, .. }: Args) -> anyhow::Result<()> {
     let (config, authority) = (Config::load(dir.join(CONFIG_FILE))?, Authority::at(&dir));
-    let mut nodes = Vec::from_iter(config.servers().map(|(place, node)| (&*node.id, node.identity(place))));
+    let mut nodes = identities(&config);
     let dir = dir.display();
     if let Some(node) = node {
         let path = issue_certificate(&authority, &config, &node)?;
@@ -41,6 +41,7 @@ pub fn run(Args { dir, node, new_authority, retire_old, spare, .. }: Args) -> an
         say!(
             "Then, to shut out its old key, copy {dir}/keys/revoked.txt to every host, and send each node SIGHUP."
         );
+        say!("Give each client its new file from {dir}/credentials, or {dir}/crl.pem.");
     } else if let Some(spare) = spare {
         let spare = Spare::parse(spare.trim()).context("give the spare's name or IP address as --spare")?;
         let path = authority.issue_to_spare(&spare.host.name)?;
@@ -67,6 +68,7 @@ pub fn run(Args { dir, node, new_authority, retire_old, spare, .. }: Args) -> an
         say!("Give each client the new ca.pem, or its new file from {dir}/credentials.");
         say!("The old keys work until you run the command with --retire-old.");
     }
+    publish_trust(&authority, &config)?;
     if let Some(warning) = authority.expiry().and_then(|expiry| expiry.warning(SystemTime::now())) {
         say_err!("warning: {warning}\n");
     }

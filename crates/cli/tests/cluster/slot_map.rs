@@ -5,7 +5,7 @@ use std::time::Instant;
 use skein_cluster::Fault;
 use skein_cluster::resp::{Connection, Reply};
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, TIMEOUT, eventually, skein, succeeds};
 
 const SHARDS: u16 = 6;
 /// Two in its own shard, and four in others.
@@ -54,4 +54,25 @@ fn every_node_comes_to_name_a_new_leader_and_talks_only_to_its_neighbours() {
         let news = 2 * (began.elapsed().as_secs() + 1) + elections + 1;
         assert!(heard <= 2 * news * NEIGHBOURS, "{id} heard {heard} messages");
     }
+}
+
+/// See `journal/bugs/cluster-mode-scan-repeats-keys.md`.
+#[test]
+#[should_panic(expected = "the key came twice")]
+fn a_scan_of_each_master_across_a_removal_repeats_no_key() {
+    let cluster = Cluster::start(2);
+    cluster.ask("s0a", &[format!("SET {} 1", cluster.key(1, "only"))]);
+    let scan = |id| {
+        let (address, mut page) = (cluster.node(id).cluster_client().unwrap(), Reply::Null);
+        eventually("a page", || {
+            page = Connection::open(&address, TIMEOUT)
+                .and_then(|mut it| it.call("SCAN 0"))
+                .unwrap_or(Reply::Null);
+            matches!(page, Reply::Array(_))
+        });
+        page
+    };
+    let first = scan("s1a");
+    succeeds(&mut skein(cluster.local.dir(), "remove-shard 1"));
+    assert_ne!(scan("s0a"), first, "the key came twice");
 }

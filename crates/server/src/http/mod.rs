@@ -9,6 +9,7 @@ mod metrics;
 mod moves;
 mod origin;
 mod probes;
+mod revocations;
 mod safe_to_stop;
 mod traces;
 mod turn;
@@ -63,6 +64,7 @@ pub(crate) async fn serve(
         .route("/resize", post(moves::resize))
         .route("/claim", post(claims::open))
         .route("/claim/withdraw/{generation}", post(claims::withdraw))
+        .route("/revoke/{shard}/{replica}/{generation}", post(revocations::serve))
         .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<turn::Turn>::default()))

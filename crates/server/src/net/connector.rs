@@ -25,7 +25,7 @@ use super::learners::CurrentLearner;
 use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
 use super::names::Names;
-use super::{config_fetch, preauth};
+use super::{config_fetch, preauth, revocations};
 use crate::clock;
 use crate::error::Error;
 use crate::levels::mismatch;
@@ -121,6 +121,7 @@ impl Connector {
         stats: Arc<Stats>,
         shutdown: Shutdown,
     ) -> Self {
+        keys.iter().for_each(|keys| revocations::recall(&membership.dir, keys));
         let partition = AtomicU8::new(Partition::None as u8);
         Self {
             membership,

@@ -12,6 +12,7 @@ pub(crate) mod open_files;
 pub(crate) mod overload;
 mod peers;
 pub(crate) mod preauth;
+pub(crate) mod revocations;
 pub(crate) mod sending;
 pub(crate) mod socket;
 pub(crate) mod tcp_state;

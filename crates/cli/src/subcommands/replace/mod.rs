@@ -86,6 +86,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(learner) if args.cancel => {
             check_not_promoted(&cluster, &status, place, &learner.id)?;
             cancel(&args, learner)?;
+            let untold = cluster.revoke_learner(place, learner).join(", ");
+            if !untold.is_empty() {
+                say_err!(
+                    "warning: {untold} may still accept the key of {}; copy {}/keys/revoked.txt there, and send SIGHUP\n",
+                    learner.id,
+                    args.dir.display()
+                );
+            }
             Ok(cluster.withdraw_claim(&status, place, learner)?)
         }
         None if args.cancel => bail!("{} has no learner, so there is nothing to cancel", args.node),
@@ -318,7 +326,7 @@ fn cancel(args: &Args, learner: &NodeConfig) -> anyhow::Result<()> {
             say!("Cancelled. {} has been stopped, and its data deleted.", learner.id);
         }
         None => say!(
-            "Cancelled. {} will never be promoted; disable its service, and delete its data and its key.",
+            "Cancelled. {} will never be promoted; disable its service, and delete its data.",
             learner.id
         ),
     }

@@ -29,7 +29,15 @@ fn knock(
 ) -> std::io::Result<String> {
     let (shape, from, to, purpose) =
         ((1_usize, 3_usize), (0_u16, replica), (0_u16, 0_u8), (1_u8, None::<u64>));
-    let hello = (cluster.local.config().cluster, shape, from, to, (generation, 0_u64), purpose, [2_u16; 3]);
+    let hello = (
+        cluster.local.config().cluster,
+        shape,
+        from,
+        to,
+        (generation, 0_u64),
+        purpose,
+        [skein_data::Level::NEWEST; 3],
+    );
     let (hello, length) = (postcard::to_stdvec(&hello).unwrap(), (news.len() as u32).to_le_bytes());
     let greeting = [b"skein\x12", &[hello.len() as u8][..], &hello, &length, news.as_bytes()].concat();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -96,6 +104,33 @@ fn a_key_that_has_been_issued_anew_opens_nothing_after_a_reload() {
     reload::reload(&cluster, &["s0a"]);
     assert!(answer(&cluster, Some(&old), S0C).contains("has been revoked"));
     assert_eq!(answer(&cluster, Some(&keys_of_s0c(cluster.local.dir())), S0C), "");
+}
+
+#[test]
+fn a_cancelled_learners_key_opens_nothing() {
+    let cluster = locked(1);
+    let (dir, list) = (cluster.local.dir(), cluster.local.dir().join("keys/revoked.txt"));
+    let host = skein_cluster::Host { name: "127.0.0.1".into(), zone: None };
+    let port =
+        cluster.local.config().nodes().filter_map(|(_, it)| it.cluster_port).max().map(|last| last + 1);
+    let learner =
+        skein_cluster::add_successor(dir, "s0c", &host, port, skein_cluster::Start::AsLearner).unwrap();
+    let keys = Keys::load_unplaced(&[dir.join("keys")], &learner.id).unwrap();
+    let refusal = || answer(&cluster, Some(&keys), Claim { generation: learner.generation, ..S0C });
+    assert_eq!(refusal(), "");
+    assert!(!succeeds(&mut skein(dir, "replace s0c --cancel")).contains("warning"));
+    assert!(refusal().contains("has been revoked"));
+
+    // The node's own note and the folder's list are each enough.
+    for lost in [list, cluster.local.data_dir("s0a").join("cancelled.note")] {
+        cluster.fault(Fault::Kill, "s0a");
+        let text = fs::read(&lost).unwrap();
+        fs::remove_file(&lost).unwrap();
+        cluster.fault(Fault::Restart, "s0a");
+        cluster.wait_until(ClusterStatus::is_healthy);
+        assert!(refusal().contains("has been revoked"), "without {lost:?}");
+        fs::write(lost, text).unwrap();
+    }
 }
 
 struct Process(Child);

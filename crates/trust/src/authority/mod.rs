@@ -1,5 +1,7 @@
 //! Issues a cluster's certificates and manages its users.
 
+mod for_clients;
+
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -36,7 +38,7 @@ impl Authority {
     pub fn create(&self) -> Result<(), Error> {
         let key = new_key()?;
         files::write(&self.ca_path(), &own_params(&key)?.self_signed(&key)?.pem())?;
-        Revoked::default().save(&self.keys_dir())?;
+        Revoked::default().save(&self.revoked_path())?;
         Users::default().save(&self.users_path())?;
         files::write(&self.dir.join(KEY), &key.serialize_pem())
     }
@@ -89,11 +91,28 @@ impl Authority {
     /// Revokes each of these nodes' certificates from before the one that is in the folder.
     pub fn revoke_earlier(&self, nodes: &[(&str, PeerIdentity)]) -> Result<(), Error> {
         let _lock = files::lock(&self.keys_dir())?;
-        let mut revoked = Revoked::load(&self.keys_dir())?;
+        let mut revoked = Revoked::load(&self.revoked_path())?;
         for &(id, identity) in nodes {
             revoked.add(identity, end_of(&self.node_path(id))?);
         }
-        revoked.save(&self.keys_dir())
+        revoked.save(&self.revoked_path())
+    }
+
+    /// Revokes every certificate of a server that will never be a node.
+    pub fn revoke(&self, identity: PeerIdentity) -> Result<(), Error> {
+        let _lock = files::lock(&self.keys_dir())?;
+        let mut revoked = Revoked::load(&self.revoked_path())?;
+        revoked.add_all(identity);
+        revoked.save(&self.revoked_path())
+    }
+
+    fn revoked_path(&self) -> PathBuf {
+        self.keys_dir().join(files::REVOKED)
+    }
+
+    fn credentials_paths(&self) -> impl Iterator<Item = PathBuf> {
+        let paths = std::fs::read_dir(self.dir.join(CREDENTIALS)).into_iter().flatten().flatten();
+        paths.map(|entry| entry.path()).filter(|path| path.extension() == Some("toml".as_ref()))
     }
 
     /// Splits `ca.pem` into the certificates of `key`, and the others.
@@ -108,11 +127,10 @@ impl Authority {
 
     /// Puts these certificates in `ca.pem`, and in the users' credentials that are in its folder.
     fn trust(&self, ca: &str) -> Result<(), Error> {
-        let paths = std::fs::read_dir(self.dir.join(CREDENTIALS)).into_iter().flatten().flatten();
-        let paths = paths.map(|entry| entry.path()).filter(|path| path.extension() == Some("toml".as_ref()));
-        let users = paths.map(|path| Ok((CredentialsFile::load(&path)?, path)));
+        let revoked = self.revoked_for_clients()?;
+        let users = self.credentials_paths().map(|path| Ok((CredentialsFile::load(&path)?, path)));
         let mut users = users.collect::<Result<Vec<_>, Error>>()?.into_iter();
-        users.try_for_each(|(old, path)| CredentialsFile { ca: ca.to_owned(), ..old }.save(&path))?;
+        users.try_for_each(|(old, path)| CredentialsFile { ca: revoked.after(ca), ..old }.save(&path))?;
         files::write(&self.ca_path(), ca)
     }
 
@@ -186,6 +204,7 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(own_params(&own_key)?, own_key))?;
+        self.keep_certificate(&path)?;
         files::write(&path, &(key.serialize_pem() + &certificate.pem()))?;
         Ok(path)
     }
@@ -206,7 +225,8 @@ impl Authority {
         let mut users = Users::load(&self.users_path())?;
         let former = users.role_of(user);
         if let Some(password) = users.change(user, role, change)? {
-            let file = CredentialsFile { user: user.to_owned(), password, ca: files::read(&self.ca_path())? };
+            let ca = self.revoked_for_clients()?.after(&files::read(&self.ca_path())?);
+            let file = CredentialsFile { user: user.to_owned(), password, ca };
             file.save(&self.credentials_path(user))?;
         }
         users.save(&self.users_path())?;
@@ -246,11 +266,14 @@ fn new_key() -> Result<KeyPair, Error> {
 }
 
 /// The name comes from the key, so that two clusters' authorities differ and the key is all that has to be kept.
+fn name_of(key: &KeyPair) -> String {
+    format!("Skein authority {}", hex::encode(&key.public_key_raw()[1..9]))
+}
+
 fn own_params(key: &KeyPair) -> Result<CertificateParams, Error> {
-    let mut params =
-        params(&format!("Skein authority {}", hex::encode(&key.public_key_raw()[1..9])), vec![])?;
+    let mut params = params(&name_of(key), vec![])?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     // Browsers refuse a renewed certificate that has the old one's serial number.
     params.serial_number = Some(params.not_after.unix_timestamp().unsigned_abs().into());
     Ok(params)

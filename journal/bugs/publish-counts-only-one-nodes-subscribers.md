@@ -1,0 +1,23 @@
+# `PUBLISH` and `PUBSUB` count only one node's subscribers
+
+Status: open. The manual lists it, and a model reproduced it.
+
+## How it shows
+
+A client subscribes at one node, and another publishes at a second. The message arrives, but `PUBLISH` answers 0. So do `PUBSUB NUMSUB` and its relatives.
+
+## Cause
+
+Only its own node knows of a subscription. A node asks a shard for the messages of whole slots, and names no channel or pattern.
+
+## Why it is open
+
+Two designs were weighed, and neither was built.
+
+- Asking every node makes each `PUBLISH` wait for the slowest node of the cluster, and fail with any that is down.
+- Registering each subscription at its channel's leader, and each pattern at all leaders, needs new messages behind a level. `UNSUBSCRIBE` would have to wait for the leader, and a new leader could not answer a `PUBLISH`
+  until every node had registered again or timed out.
+
+## Test
+
+`channels::publish_counts_the_subscribers_of_other_nodes` is expected to fail.
