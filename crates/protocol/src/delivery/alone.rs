@@ -15,6 +15,7 @@ use super::certify::Run;
 use super::delivering::Unannounced;
 use super::flow::PartCosts;
 use super::overlay::Located;
+use super::timekeeping::TokenDate;
 use super::{Env, Open, Owner, Scheduler};
 use crate::context::Context;
 use crate::{Decision, Event, Mark, PreparedPart, TxnId};
@@ -52,12 +53,12 @@ impl Scheduler {
         &mut self,
         id: TxnId,
         part: &PreparedPart,
-        timestamp: Timestamp,
+        (window, timestamp): (TokenWindow, Timestamp),
         applied: Applied,
         env: &mut Env,
     ) -> Unannounced {
         let decide = |verdict| Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false };
-        self.deliver_unvoted(id, part, applied, decide, 0, env)
+        self.deliver_unvoted(id, part, applied, decide, TokenDate::new(window, window), env)
     }
 
     /// Logs the delivery of a part that has been run and settled. `decide` makes the decision of its verdict.
@@ -67,7 +68,7 @@ impl Scheduler {
         part: &PreparedPart,
         applied: Applied,
         decide: impl FnOnce(Verdict) -> Decision,
-        token_delay_ms: u64,
+        date: TokenDate,
         env: &mut Env,
     ) -> Unannounced {
         let work_bytes = part.run_bytes(&applied) + part.logging_bytes(&applied.verdict);
@@ -79,10 +80,9 @@ impl Scheduler {
         let timestamp = decision.timestamp;
         env.cx.trace(|| Event::RanAhead(id, timestamp));
         env.cx.tracer.on_evaluated(id, Some(env.group.log().tail().index + 1), env.cx.monotonic_us);
-        let token_delay_ms = part.has_token().then_some(token_delay_ms);
+        let token = part.has_token().then_some(date);
         let published = part.publications(&decision.verdicts);
-        let index =
-            self.log_delivery((id, published), decision.clone(), true, (writes, cost), token_delay_ms, env);
+        let index = self.log_delivery((id, published), decision.clone(), true, (writes, cost), token, env);
         env.group.reserve(self.leader.clock_to_save(timestamp), &[]);
         (index, decision)
     }
@@ -123,10 +123,10 @@ impl Scheduler {
             return self.abandon(id, Mark::AbandonedOutdated, env);
         }
         let (part, timestamp) = (part.clone(), proposed.timestamp);
-        let mut window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
-        if needs_date {
-            window.now_ms = self.time_ms(env.cx);
-        }
+        let window = match needs_date {
+            true => self.present_window(id, env.cx),
+            false => self.timekeeper.dating_token(proposed.window),
+        };
         let Some(applied) = self.run_alone(&part, window, timestamp, self.allowance(env), store, env) else {
             self.throttle.charge_attempt(env.cx);
             return self.throttle.defer(id, None, false, env.cx);
@@ -162,14 +162,7 @@ impl Scheduler {
             let verdicts = if others.is_empty() { smallvec![verdict] } else { verdicts };
             Decision { timestamp, verdicts, spans_origins: false }
         };
-        let delivered = self.deliver_unvoted(
-            id,
-            &part,
-            applied,
-            decide,
-            window.token_clock_ms - logged.token_clock_ms,
-            env,
-        );
+        let delivered = self.deliver_unvoted(id, &part, applied, decide, TokenDate::new(logged, window), env);
         self.announce_on_commit(id, Some(delivered));
         let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
         open.progress.end();

@@ -46,6 +46,23 @@ pub(super) struct Timekeeper {
     inherited_floor_ms: u64,
 }
 
+/// The token clock at a transaction's delivery.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct TokenDate {
+    clock_ms: u64,
+    /// How far it has advanced since the proposal.
+    pub delay_ms: u64,
+}
+
+impl TokenDate {
+    pub fn new(proposed: TokenWindow, delivered: TokenWindow) -> Self {
+        Self {
+            clock_ms: delivered.token_clock_ms,
+            delay_ms: delivered.token_clock_ms - proposed.token_clock_ms,
+        }
+    }
+}
+
 impl Timekeeper {
     pub fn new(logged: TokenWindow, history: TokenHistory) -> Self {
         let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..logged };
@@ -95,15 +112,17 @@ impl Timekeeper {
         TokenWindow { is_sent_in_future: sent_ms > wall_ms + MAX_SENT_AHEAD_MS, ..self.window(cx) }
     }
 
-    /// The date for a token that is saved now.
-    pub fn token_clock_ms(&self) -> u64 {
-        self.window.token_clock_ms
+    /// `window`, with the date for a token that is saved now.
+    pub fn dating_token(&self, window: TokenWindow) -> TokenWindow {
+        TokenWindow { token_clock_ms: self.window.token_clock_ms, ..window }
     }
 
-    /// Records that the block `index` holds a token with the current date.
-    pub fn on_token_logged(&mut self, index: Index) {
+    /// Records that the block `index` holds a token of this date. Reading the time can advance the token clock and sample it,
+    /// so a token is dated only after that.
+    pub fn on_token_logged(&mut self, index: Index, date: TokenDate) {
+        debug_assert_eq!(date.clock_ms, self.window.token_clock_ms, "a sample may be above a token's date");
         if self.uncommitted.back().is_none_or(|&(last, _)| last < index) {
-            self.uncommitted.push_back((index, self.window.token_clock_ms));
+            self.uncommitted.push_back((index, date.clock_ms));
         }
     }
 

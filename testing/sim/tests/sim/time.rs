@@ -201,7 +201,38 @@ fn a_token_is_kept_from_when_its_entry_commits() -> TestResult {
     Ok(())
 }
 
-/// The same entry commits only after a power cut. The shard's time then starts from the log, and leaps as that is replayed.
+/// A transaction that has waited for a key with a lifetime reads the time when its turn comes, which may sample the token clock.
+#[test]
+fn a_token_is_kept_from_its_commit_although_a_sample_was_due_at_its_turn() -> TestResult {
+    const SAMPLE_MS: u64 = KEEP_MS / 16;
+    const PAUSE_MS: u64 = 400;
+    for early_ms in 0..6 {
+        let mut shard = Shard::new()?;
+        shard.run(1_000)?;
+        let due_ms = shard.now_ms() + SAMPLE_MS;
+        shard.hold(60_000)?;
+        shard.run(due_ms - early_ms - shard.now_ms())?;
+        shard.0.ask("s0b", "append busy0 a")?;
+        shard.0.run(3 * DELAY_US / 2)?;
+        let sent_ms = Some(shard.now_ms());
+        let token = Token { key: Key::token("t"), sent_ms, purpose: TokenUse::Once { fingerprint: 1 } };
+        let book = |shard: &mut Shard| {
+            shard.0.ask_under(Some(token.clone()), "s0a", "append busy0 b, append seat0 b")
+        };
+        let first = book(&mut shard)?;
+        shard.0.run(DELAY_US + DELAY_US / 4)?;
+        for follower in ["s0b", "s0c"] {
+            shard.0.world.pause(node(follower)?, PAUSE_MS * 1_000);
+        }
+        let answer = shard.0.wait_for(first)?;
+        shard.run(KEEP_MS - PAUSE_MS / 4)?;
+        let again = book(&mut shard)?;
+        assert_eq!(shard.0.wait_for(again)?, answer);
+    }
+    Ok(())
+}
+
+/// An entry commits only after a power cut. The shard's time then starts from the log, and leaps as that is replayed.
 #[test]
 fn a_token_is_kept_from_when_its_entry_commits_after_a_power_cut() -> TestResult {
     let mut settings = Settings { keep_tokens_ms: KEEP_MS, ..settings(1) };
