@@ -52,6 +52,8 @@ struct LeaderEntry {
     origin: Option<OriginTag>,
     /// The shard's time that a leader last named, counted on from when that arrived.
     clock: ShardClock,
+    /// It is not asked again to verify that leader before then.
+    verify_us: u64,
     /// Its leader is not asked for the time again before then.
     ask_time_us: u64,
     /// Until then the shard is believed to take no more data.
@@ -153,14 +155,16 @@ impl Directory {
         self.missing.on_needed(shard, cx);
     }
 
-    /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it.
+    /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it. A timer repeats that, and not an
+    /// answer that leaves the leader unverified, as all do while this node's own replica of the shard follows nobody.
     pub fn verify(&mut self, shard: ShardId, cx: &mut Context) -> bool {
-        let LeaderEntry { state, verified_us, .. } = self.shards[usize::from(shard)];
+        let LeaderEntry { state, verified_us, verify_us, .. } = self.shards[usize::from(shard)];
         // An idle shard's disks may have hung for a `quorum_us` before they were probed.
         let quorums = if shard == cx.me.shard && self.is_own_muted { 1 } else { VERIFIED_QUORUMS };
         let valid_us = quorums * cx.timing.quorum_us;
         let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us);
-        if !is_verified && matches!(state, State::Trusted) {
+        if !is_verified && matches!(state, State::Trusted) && cx.now_us >= verify_us {
+            self.shards[usize::from(shard)].verify_us = cx.now_us + cx.timing.retry_us;
             let only = cx.settings.spares_links.then(|| self.leader(shard));
             let asked = cx.replicas_of(shard).filter(|&node| only.is_none_or(|leader| node == leader));
             asked.for_each(|node| cx.send(node, Routing::WhoLeads));
@@ -309,7 +313,7 @@ impl Directory {
             // An heir has been sent everything already.
             let is_heirs = entry.heir.is_some()
                 && (ballot.owner, ballot.round) == (entry.heir, entry.ballot.round.wrapping_add(1));
-            *entry = LeaderEntry { ballot, heir: None, state: State::Trusted, ..*entry };
+            *entry = LeaderEntry { ballot, heir: None, state: State::Trusted, verify_us: 0, ..*entry };
             self.found.extend((!is_heirs).then_some(shard));
         }
     }
@@ -320,7 +324,13 @@ impl Directory {
         let entry = &mut self.shards[usize::from(heir.shard)];
         let is_news = ballot > entry.ballot || ballot == entry.ballot && entry.heir.is_none();
         if is_news && heir.replica < cx.settings.replicas {
-            *entry = LeaderEntry { ballot, heir: Some(heir.replica), state: State::Trusted, ..*entry };
+            *entry = LeaderEntry {
+                ballot,
+                heir: Some(heir.replica),
+                state: State::Trusted,
+                verify_us: 0,
+                ..*entry
+            };
             self.found.push(heir.shard);
         }
     }
