@@ -7,11 +7,16 @@ pub const PTTL_OF_TWO_SHARDS: &str = "ERR PTTL can read only one shard in a bloc
     or put the keys on one shard with hash tags";
 
 impl Transaction {
+    /// The first `PTTL` of a second shard.
+    pub fn second_clock(&self, slots: &SlotMap) -> Option<&Step> {
+        let mut pttls = self.steps.iter().filter(|step| step.shows_time() == Some(Precision::Millis));
+        let shard = slots.shard_of(&pttls.next()?.key.name);
+        pttls.find(|step| slots.shard_of(&step.key.name) != shard)
+    }
+
     /// Turns such a block without scripts into one that only fails. It is still sent, because its token may have saved another answer.
     pub fn fail_if_two_clocks(&mut self, slots: &SlotMap) {
-        let mut pttls = self.steps.iter().filter(|step| step.shows_time() == Some(Precision::Millis));
-        let Some(shard) = pttls.next().map(|first| slots.shard_of(&first.key.name)) else { return };
-        if let Some(step) = pttls.find(|step| slots.shard_of(&step.key.name) != shard) {
+        if let Some(step) = self.second_clock(slots) {
             let key = Key::data(self.token.as_ref().map_or(&step.key, |token| &token.key).name.clone());
             self.steps = vec![Step { position: step.position, key, op: Op::Fail(PTTL_OF_TWO_SHARDS.into()) }];
         }

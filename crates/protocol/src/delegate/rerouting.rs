@@ -73,6 +73,10 @@ impl Delegate {
             return self.reply(job, Ok(Answer::Stale(Box::default())), cx);
         }
         let mut transaction = Transaction::join(job.parts.iter().map(|(_, part)| Part::clone(part)));
+        // Each member has an answer of its own, so their session must send them apart.
+        if transaction.is_batch() && transaction.second_clock(&cx.settings.slots).is_some() {
+            return self.reply(job, Ok(Answer::Stale(Box::default())), cx);
+        }
         transaction.fail_if_two_clocks(&cx.settings.slots);
         let parts = transaction.split(&cx.settings.slots);
         let (is_sparse, is_urgent) = (job.footprint.is_sparse, job.is_urgent());

@@ -259,16 +259,22 @@ impl Scheduler {
             ControlOp::Flip { token_floor_ms, .. } if is_target => {
                 cx.mark(Mark::SlotsArrived);
                 self.timekeeper.raise_floor(token_floor_ms);
-                self.overlay.reload(control.handover.slots(), slots.bypassed);
+                self.take_over(control.handover.slots(), cx);
             }
-            ControlOp::Adopt(_) if is_target => self.overlay.reload(control.handover.slots(), slots.bypassed),
+            ControlOp::Adopt(_) if is_target => self.take_over(control.handover.slots(), cx),
             ControlOp::Restore { next: RestoreStage::Restored(_), token_floor_ms: floor_ms, .. } => {
                 self.timekeeper.raise_floor(floor_ms);
-                self.overlay.reload(0..=skein_data::SLOTS - 1, slots.bypassed);
+                self.take_over(0..=skein_data::SLOTS - 1, cx);
             }
             _ if control.rows().is_some_and(|rows| !rows.is_empty()) => slots.bypassed = index,
             _ => {}
         }
+    }
+
+    /// Drops what it has known of the keys of slots that have arrived.
+    fn take_over(&mut self, slots: std::ops::RangeInclusive<u16>, cx: &mut Context) {
+        self.awaited.on_arrived(&slots, cx);
+        self.overlay.reload(slots, self.slots.bypassed);
     }
 
     /// Logs who owns slots that this shard neither gains nor loses, so that its nodes still know after a restart.

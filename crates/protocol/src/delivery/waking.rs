@@ -1,13 +1,13 @@
 //! Wakes the [blocked clients](crate::waiters) of all nodes when their keys have something for them.
 //!
-//! A waiter holds no lock. Its key is looked at when it arrives, after each write, and whenever another waiter gives a wake-up back.
+//! A waiter holds no lock. Its key is looked at when it arrives, after each write, when its slot comes back, and whenever another waiter gives a wake-up back.
 //! A list or a sorted set wakes as many as it has elements, the oldest first. A stream wakes all that it has entries for,
 //! but of each consumer group only as many as it has entries that are new to that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use skein_data::{Blob, Key, Map, Offer, Space, StreamId, Value, View, WaiterId, Want, Write};
+use skein_data::{Blob, Key, Map, Offer, Space, StreamId, Value, View, WaiterId, Want, Write, slot_of};
 
 use super::Scheduler;
 use crate::context::Context;
@@ -186,6 +186,13 @@ impl AwaitedKeys {
                 line.ask_for_look(&key.name, &mut self.to_look_at);
             }
         }
+    }
+
+    /// Their rows were loaded, and so have passed no [write](Self::on_written).
+    pub fn on_arrived(&mut self, slots: &RangeInclusive<u16>, cx: &mut Context) {
+        cx.count_steps(self.lines.len());
+        let arrived = self.lines.iter_mut().filter(|(key, _)| slots.contains(&slot_of(key)));
+        arrived.for_each(|(key, line)| line.ask_for_look(key, &mut self.to_look_at));
     }
 
     pub fn wake_us(&self) -> u64 {

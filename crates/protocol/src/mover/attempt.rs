@@ -130,6 +130,10 @@ impl Attempt {
         if let Some(answer) = answer {
             self.on_answer(answer.map_err(MoveError::Refused)?)?;
         }
+        // A shard leaves only once it has cancelled its side of the move, and it may never answer again.
+        if !tools.env.cx.settings.slots.is_active(self.handover.to) {
+            return Err(MoveError::Cancelled);
+        }
         if now_us > self.deadline_us {
             return Err(MoveError::TooSlow);
         }

@@ -176,6 +176,48 @@ fn a_waiter_whose_node_has_missed_a_move_is_sent_on() -> TestResult {
 }
 
 #[test]
+fn a_waiter_is_woken_although_its_slot_has_been_away_unseen() -> TestResult {
+    let mut stage = Stage::new()?;
+    let worker = stage.send("s2b", "BLPOP b 0")?;
+    stage.cluster.world.pause(node("s2b")?, 1_500_000);
+    stage.move_key()?;
+    let producer = stage.send("s1c", "RPUSH b x")?;
+    stage.expect(producer, &[":1"])?;
+    let back = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 0, bytes_per_s: 1 << 30 };
+    stage.cluster.world.move_slots(node("s1a")?, back);
+    stage.run(1_000)?;
+    let moves = stage.cluster.world.move_results();
+    ensure(matches!(moves, [Ok(_), Ok(_)]), moves)?;
+    stage.run(3_000)?;
+    stage.expect(worker, &["*2 $1 b $1 x"])
+}
+
+/// `b` and `f` begin on one shard.
+#[test]
+fn a_move_that_separates_the_pttls_of_a_pipeline_changes_no_answer() -> TestResult {
+    const BLOCK: &str = "MULTI\r\nONCE {a}t SENT 100\r\nINCR a\r\nEXEC";
+    for first in [BLOCK, "OUTCOME {a}t SENT 100"] {
+        let mut stage = Stage::new()?;
+        stage.send("s2b", BLOCK)?;
+        let pipeline = format!("{first}\r\nPTTL b\r\nPTTL f\r\n").repeat(4);
+        let client = stage.send("s2b", &pipeline)?;
+        let texts = Vec::from_iter(stage.sessions.replies(client).iter().map(|reply| reply.text.clone()));
+        ensure(texts.iter().all(|text| !text.starts_with('-')), &texts)?;
+        let order = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 1, bytes_per_s: 1 << 30 };
+        stage.cluster.world.move_slots(node("s0a")?, order);
+        while stage.cluster.world.move_results().is_empty() {
+            stage.run(1)?;
+        }
+        let known = stage.cluster.world.slot_map(node("s2b")?);
+        ensure([b"b", b"f"].map(|key| known.shard_of(key)) == [0, 0], known)?;
+        stage.sessions.send(client, &pipeline);
+        stage.run(500)?;
+        stage.expect(client, &Vec::from_iter(texts.iter().chain(&texts).map(String::as_str)))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_timeout_waits_for_the_attempt_that_is_under_way() -> TestResult {
     let mut stage = Stage::new()?;
     stage.send("s2b", "RPUSH b x")?;

@@ -4,7 +4,7 @@ use skein_data::{
     Answer, Condition, Control, ControlOp, Handover, MapChanges, Op, Output, Ownership, Rejection,
     RosterChange, SLOTS, Verdict, Walk,
 };
-use skein_protocol::{MoveOrder, Settings};
+use skein_protocol::{MoveError, MoveOrder, Settings};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -192,4 +192,26 @@ fn a_move_slows_down_while_its_loads_are_late() -> TestResult {
         ensure(expected_ms.contains(&took_ms), (lateness_us, took_ms))?;
     }
     Ok(())
+}
+
+#[test]
+fn a_move_ends_once_its_target_has_been_removed() -> TestResult {
+    const SECOND_US: u64 = 1_000_000;
+    let mut cluster = TestCluster::new(Settings { listed_shards: vec![0, 1], ..settings(1) })?;
+    let (source, target) = (node("s0a")?, node("s1a")?);
+    cluster.call("s0a", &format!("set x0 {}", "a".repeat(200_000)))?;
+    cluster.world.change_roster(source, RosterChange::Add(1, vec!["s1".into()]));
+    cluster.run(500 * DELAY_US)?;
+    // The rows never arrive, so the target cancels its side.
+    cluster.world.hold_bulk(source, target, 600 * SECOND_US);
+    cluster.world.move_slots(source, MoveOrder { first: 0, last: SLOTS - 1, to: 1, bytes_per_s: u64::MAX });
+    for change in [RosterChange::Leave(1), RosterChange::Remove(1)] {
+        cluster.run(4 * SECOND_US)?;
+        cluster.world.change_roster(target, change);
+    }
+    cluster.run(SECOND_US)?;
+    ensure(cluster.world.latest_map().roster().is_removed(1), "it stays")?;
+    cluster.world.take_away(1);
+    cluster.run(2 * SECOND_US)?;
+    ensure(cluster.world.move_results() == [Err(MoveError::Cancelled)], cluster.world.move_results())
 }
