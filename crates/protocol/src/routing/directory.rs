@@ -155,8 +155,7 @@ impl Directory {
         self.missing.on_needed(shard, cx);
     }
 
-    /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it. A timer repeats that, and not an
-    /// answer that leaves the leader unverified, as all do while this node's own replica of the shard follows nobody.
+    /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it.
     pub fn verify(&mut self, shard: ShardId, cx: &mut Context) -> bool {
         let LeaderEntry { state, verified_us, verify_us, .. } = self.shards[usize::from(shard)];
         // An idle shard's disks may have hung for a `quorum_us` before they were probed.
@@ -164,7 +163,6 @@ impl Directory {
         let valid_us = quorums * cx.timing.quorum_us;
         let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us);
         if !is_verified && matches!(state, State::Trusted) && cx.now_us >= verify_us {
-            self.shards[usize::from(shard)].verify_us = cx.now_us + cx.timing.retry_us;
             let only = cx.settings.spares_links.then(|| self.leader(shard));
             let asked = cx.replicas_of(shard).filter(|&node| only.is_none_or(|leader| node == leader));
             asked.for_each(|node| cx.send(node, Routing::WhoLeads));
@@ -176,7 +174,11 @@ impl Directory {
     /// Records that `node` has just done something that only a leader does.
     pub fn saw_leading(&mut self, node: NodeId, cx: &Context) {
         if node == self.leader(node.shard) {
-            self.shards[usize::from(node.shard)].verified_us = Some(cx.monotonic_us);
+            let entry = &mut self.shards[usize::from(node.shard)];
+            // A replica that follows nobody forgets this of its own shard at once. Each answer would then cause further questions.
+            if entry.verified_us.replace(cx.monotonic_us).is_none() {
+                entry.verify_us = cx.now_us + cx.timing.retry_us;
+            }
         }
     }
 
