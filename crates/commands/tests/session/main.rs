@@ -1,6 +1,7 @@
 //! Sessions, driven through their public interface against a database in memory.
 
 mod bounds;
+mod channels;
 mod fetching;
 mod guesses;
 mod loops;
@@ -10,3 +11,4 @@ mod resends;
 mod scripts;
 mod stamps;
 mod transcripts;
+mod turns;
