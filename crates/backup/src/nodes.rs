@@ -9,7 +9,8 @@ use http_body_util::BodyExt;
 use hyper::Method;
 use hyper::body::Incoming;
 use skein_client::HttpConnection;
-use skein_cluster::{ClusterStatus, Error, NodeReport, RemoteCluster};
+use skein_client::feed::Source;
+use skein_cluster::{ClusterStatus, Error, NodeConfig, NodeReport, RemoteCluster};
 use skein_format::PieceFrame;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,13 +36,15 @@ pub(crate) struct Nodes {
 struct Known {
     cluster: RemoteCluster,
     status: Option<(Instant, Arc<ClusterStatus>)>,
+    /// From the first status on. It keeps track of the cluster even if all servers are replaced before the next.
+    source: Option<Source>,
 }
 
 impl Nodes {
     pub fn new(cluster: &RemoteCluster) -> Self {
         Self {
             cluster: cluster.clone().into(),
-            known: Arc::new(Known { cluster: cluster.clone(), status: None }.into()),
+            known: Arc::new(Known { cluster: cluster.clone(), status: None, source: None }.into()),
         }
     }
 
@@ -55,9 +58,18 @@ impl Nodes {
             return Ok(status.clone());
         }
         let mut cluster = known.cluster.clone();
-        let ask = move || cluster.refresh(STATUS_TIMEOUT).map(|status| (cluster, Arc::new(status)));
+        let heard_of = known.source.as_ref().map(Source::addresses).unwrap_or_default();
+        let ask = move || {
+            learn_of(&mut cluster, &heard_of);
+            cluster.follow(STATUS_TIMEOUT).map(|status| (cluster, Arc::new(status)))
+        };
         let (cluster, status) = tokio::task::spawn_blocking(ask).await??;
-        *known = Known { cluster, status: Some((Instant::now(), status.clone())) };
+        if known.source.is_none() {
+            let answering =
+                status.nodes().filter(|node| node.status.is_some()).map(|node| node.http.to_string());
+            known.source = Source::at(Vec::from_iter(answering), cluster.credentials.clone()).await.ok();
+        }
+        (known.cluster, known.status) = (cluster, Some((Instant::now(), status.clone())));
         Ok(status)
     }
 
@@ -85,6 +97,19 @@ impl Nodes {
             link,
             received: Vec::new(),
         })
+    }
+}
+
+/// Takes in the config of each server at these HTTP addresses that `cluster` lacks.
+fn learn_of(cluster: &mut RemoteCluster, addresses: &[String]) {
+    for http in addresses.iter().filter_map(|address| address.parse().ok()) {
+        let any = cluster.config.nodes().next().expect("a cluster has a node").1.clone();
+        if cluster.config.nodes().all(|(_, node)| node.http != http)
+            && let Ok(told) = cluster.config_of(&NodeConfig { http, ..any }, STATUS_TIMEOUT)
+            && told.cluster == cluster.config.cluster
+        {
+            cluster.config.learn_from(&told);
+        }
     }
 }
 

@@ -158,6 +158,7 @@ impl Client {
     ///
     /// It gives [`Error::Refused`] or [`Error::Rejected`] only if no copy of the transaction, from this call or another, can be
     /// applied under the token. To be sure of a rejection it may [`settle`](Self::settle) the token, so use a new one after that.
+    /// If an earlier call has committed under the token, and the node finds this transaction invalid, it gives [`Error::Unexpected`].
     pub async fn commit_as(&self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
         if let Some(flaw) = transaction.flaw.or(token.flaw()) {
             return Err(Error::Rejected(flaw.into()));
@@ -218,7 +219,7 @@ impl Client {
         let route = self.shard(shards[0]).route.get_or_init(spawn);
         let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
         let deadline = Instant::now() + self.retry_timeout;
-        let mut in_doubt = false;
+        let (mut in_doubt, mut has_committed) = (false, false);
         let mut backoff = FIRST_BACKOFF;
         loop {
             let response =
@@ -243,6 +244,15 @@ impl Client {
                 return response.reply;
             }
             if let Some(token) = token.filter(|_| !is_refusal) {
+                // If it was this call that committed, its commands are valid, and some node will take them again.
+                if let Reply::Error(reason) = &response.reply
+                    && has_committed
+                    && token.has_other_calls()
+                {
+                    return Reply::Status(format!(
+                        "COMMITTED by an earlier call, whose replies are withheld: {reason}"
+                    ));
+                }
                 // Another copy may have committed, or may yet. If it has, a resend gets its replies.
                 let mut outcome = Vec::new();
                 token.encode(b"OUTCOME", &mut outcome);
@@ -252,6 +262,7 @@ impl Client {
                     .reply
                 {
                     Reply::Status(status) if status == "ABORTED" => return response.reply,
+                    Reply::Status(status) if status == "COMMITTED" => has_committed = true,
                     Reply::Error(text) if text.starts_with("EXPIRED ") => return Reply::Error(text),
                     _ => {}
                 }

@@ -76,7 +76,7 @@ impl Command {
         output
     }
 
-    /// Why a [`Client`](crate::Client) must not send it. It could make the node close or misread the connection that all
+    /// Why a [`Client`](crate::Client) must not send it. It could make the node close, misread or lock the connection that all
     /// requests share, and would be sent again on the next one.
     pub(crate) fn flaw(&self, is_in_block: bool) -> Option<&'static str> {
         let name = self.encoded.split(|&byte| byte == b'\n').nth(1).filter(|_| self.script.is_none());
@@ -86,6 +86,9 @@ impl Command {
             Some("ERR the command has too many words")
         } else if ["MULTI", "EXEC", "DISCARD", "ONCE", "ASYNC", "POST", "Host:"].into_iter().any(is) {
             Some("ERR this command cannot be sent on a shared connection")
+        } else if is("SELECT") && !self.encoded.eq_ignore_ascii_case(&Self::new("SELECT").integer(0).encoded)
+        {
+            Some("ERR there is only database 0")
         } else {
             (!is_in_block && is("REQUIRE")).then_some("ERR REQUIRE can only be a step of a transaction")
         }

@@ -28,8 +28,8 @@ pub enum Error {
         /// What the system said.
         source: std::io::Error,
     },
-    /// The reply is not one that Skein gives to this request.
-    #[error("unexpected reply; check that the server is Skein: {0:?}")]
+    /// The reply is not one that Skein gives to such a request, or only says that its token has committed before. The request may have been applied.
+    #[error("unexpected reply, from another server than Skein or for a token that was used before: {0:?}")]
     Unexpected(Reply),
 }
 

@@ -47,6 +47,9 @@
 //! the new leader and sends everything unanswered again. A `REFUSED` comes back to [`Client`], which backs
 //! off and retries as long as the *budgets* of the request's shards allow.
 //!
+//! A client follows servers that are replaced, even while it is idle: its [`ClusterMap`] keeps one connection, and asks there once a second.
+//! If every server that it has heard of goes at once, as a cluster's only one does, requests are refused until its seed leads to a new one.
+//!
 //! A route that reads also connects to the shard's followers. They are *witnesses* that the leader still leads, which spares that a round trip.
 
 mod budget;
@@ -54,6 +57,7 @@ mod by_shard;
 mod client;
 mod command;
 mod connection;
+mod contacts;
 mod encode;
 mod error;
 #[cfg(any(test, feature = "fake-cluster"))]
@@ -66,6 +70,7 @@ mod reply;
 mod route;
 mod script;
 mod search;
+mod stagger;
 #[cfg(test)]
 mod tests;
 mod transaction;

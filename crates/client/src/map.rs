@@ -1,5 +1,6 @@
 //! Which shard owns which slots, and where its replicas are.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{
     AtomicU16,
@@ -9,8 +10,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skein_data::{SLOTS, ShardId, slot_of};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 
 use crate::by_shard::ByShard;
+use crate::contacts::Contacts;
 use crate::{Command, Connection, Credentials, Error, Reply};
 
 /// How long one seed gets to give the map before the next is tried.
@@ -20,13 +24,15 @@ const SEED_TIMEOUT: Duration = Duration::from_secs(2);
 const REMOVAL_SUSPECTED_AFTER: Duration = Duration::from_millis(250);
 
 /// The cluster as one node described it. Clones are cheap. While a client uses one, they all follow the slots that move, and
-/// the shards that are added.
+/// the shards that are added. Until the last is dropped, a task on the runtime that fetched it follows replaced servers.
 #[derive(Clone, Debug)]
 pub struct ClusterMap {
     owners: Arc<[AtomicU16]>,
     shards: Arc<Shards>,
     /// The node that gave the map. It may be a load balancer, and outlast every shard.
     seed: Arc<str>,
+    pub(crate) contacts: Arc<Contacts>,
+    _keeping_in_touch: Arc<JoinSet<()>>,
     credentials: Option<Credentials>,
 }
 
@@ -45,10 +51,10 @@ struct Listing {
 }
 
 impl Listing {
-    async fn ask(node: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
+    async fn ask(node: &str, credentials: Option<&Credentials>) -> Result<(Self, Connection), Error> {
         let mut connection = Connection::open_as(node, credentials).await?;
         let reply = connection.call(&[Command::new("CLUSTER").arg("SHARDS").arg("STANDALONE")]).await?;
-        Self::parse(&reply).ok_or(Error::Unexpected(reply))
+        Ok((Self::parse(&reply).ok_or(Error::Unexpected(reply))?, connection))
     }
 
     /// It must leave no slot out.
@@ -92,11 +98,19 @@ impl ClusterMap {
         let mut failure = unreached("an empty list of nodes", io::ErrorKind::InvalidInput);
         for seed in seeds {
             match tokio::time::timeout(SEED_TIMEOUT, Listing::ask(seed.as_ref(), credentials)).await {
-                Ok(Ok(listing)) => {
+                Ok(Ok((listing, connection))) => {
                     let (owners, seed) =
                         ((0..SLOTS).map(|_| AtomicU16::new(0)).collect(), seed.as_ref().into());
-                    let map =
-                        Self { owners, shards: Arc::default(), seed, credentials: credentials.cloned() };
+                    let (contacts, mut task) = (Arc::<Contacts>::default(), JoinSet::new());
+                    task.spawn(contacts.clone().keep_in_touch(connection, credentials.cloned()));
+                    let map = Self {
+                        owners,
+                        shards: Arc::default(),
+                        seed,
+                        contacts,
+                        _keeping_in_touch: task.into(),
+                        credentials: credentials.cloned(),
+                    };
                     map.take_in(&listing);
                     return Ok(map);
                 }
@@ -138,6 +152,7 @@ impl ClusterMap {
     }
 
     fn take_in(&self, listing: &Listing) {
+        self.contacts.note(listing.replicas.iter().flat_map(|replicas| replicas.iter()));
         for (shard, replicas) in (0..).zip(&listing.replicas) {
             let replicas = if replicas.is_empty() { listing.stand_ins() } else { replicas };
             self.shards.replicas.get(shard).get_or_init(|| replicas.clone());
@@ -148,37 +163,30 @@ impl ClusterMap {
 
     async fn refresh(&self, node: &str) -> Option<Listing> {
         let asked = tokio::time::timeout(SEED_TIMEOUT, Listing::ask(node, self.credentials())).await;
-        asked.ok()?.ok().inspect(|listing| self.take_in(listing))
+        asked.ok()?.ok().map(|(listing, _)| listing).inspect(|listing| self.take_in(listing))
     }
 
-    /// Asks other shards' nodes, ever less often, until one says that `shard` has left, or has servers that this map lacks.
-    /// Returns the nodes to use instead.
-    pub(crate) async fn await_removal(&self, shard: ShardId) -> Arc<[String]> {
+    /// Asks other nodes, ever less often, whether `shard` has left or has other servers than those `tried`. It never returns, and sends
+    /// the nodes to try next to `tip`.
+    pub(crate) async fn ask_around(
+        self,
+        shard: ShardId,
+        tried: Arc<[String]>,
+        tip: mpsc::Sender<Arc<[String]>>,
+    ) -> Infallible {
         let mut pause = REMOVAL_SUSPECTED_AFTER;
         loop {
             tokio::time::sleep(pause).await;
             pause = SEED_TIMEOUT.min(2 * pause);
-            let others = (0..self.shards())
-                .filter(|&other| other != shard)
-                .flat_map(|other| self.replicas(other).iter());
-            let mut nodes = Vec::from_iter(others.map(String::as_str).chain([&*self.seed]));
-            fastrand::shuffle(&mut nodes);
+            let mut nodes = self.contacts.all();
+            nodes.retain(|node| !tried.contains(node));
+            nodes.push(self.seed.to_string());
             for node in nodes {
-                match self.refresh(node).await {
-                    Some(listing)
-                        if listing.replicas.get(usize::from(shard)).is_some_and(|it| it.is_empty()) =>
-                    {
-                        return listing.stand_ins().clone();
-                    }
-                    Some(ref listing)
-                        if let Some(now) = listing.replicas.get(usize::from(shard))
-                            && now.iter().any(|node| !self.replicas(shard).contains(node)) =>
-                    {
-                        return now.clone();
-                    }
-                    Some(_) => break,
-                    None => {}
+                let Some(listing) = self.refresh(&node).await else { continue };
+                if let Some(now) = listing.replicas.get(usize::from(shard)) {
+                    _ = tip.send(if now.is_empty() { listing.stand_ins() } else { now }.clone()).await;
                 }
+                break;
             }
         }
     }

@@ -22,7 +22,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::link::Link;
-use crate::search::{Found, Goal, search};
+use crate::search::{Found, Goal, search, search_elsewhere};
 use crate::witnesses::Witnesses;
 use crate::{ClusterMap, Credentials, Reply};
 
@@ -263,7 +263,8 @@ impl RouteTask {
         if link.status.leads {
             self.ballot = Some(link.status.ballot);
         }
-        if let Some(replicas) = link.status.replicas.take() {
+        if let Some(replicas) = link.status.replicas.take().filter(|replicas| *replicas != self.replicas) {
+            self.map.iter().for_each(|(map, _)| map.contacts.note(replicas.iter()));
             self.replicas = replicas;
         }
         if let Some(owners) = link.status.owners.take().filter(|owners| *owners != self.owners) {
@@ -351,10 +352,9 @@ impl RouteTask {
             (None, None) => Goal::First,
         };
         self.search.get_or_insert_with(|| {
-            let at_home = search(self.replicas.clone(), self.credentials.clone(), goal);
-            let elsewhere = self.map.clone().filter(|_| self.link.is_none()).map(async |(map, shard)| {
-                search(map.await_removal(shard).await, map.credentials().cloned(), Goal::First).await
-            });
+            let at_home = search(self.replicas.clone(), self.credentials.clone(), goal, mpsc::channel(1));
+            let elsewhere = self.map.clone().filter(|_| self.link.is_none());
+            let elsewhere = elsewhere.map(|(map, shard)| search_elsewhere(map, shard, self.replicas.clone()));
             Box::pin(async {
                 tokio::select! {
                     found = at_home => found,

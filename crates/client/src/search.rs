@@ -7,18 +7,19 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use skein_data::ShardId;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{Command, Connection, Credentials, Reply};
+use crate::{ClusterMap, Command, Connection, Credentials, Reply};
 
 /// The leader named by the map is asked alone for this long, to spare the followers a connection.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// After this long with no leader in sight any replica will do: it may reach a leader that we cannot.
 const ANY_REPLICA_AFTER: Duration = Duration::from_millis(400);
 /// After this long without an answer a replica is asked on a fresh connection.
-const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new leader is found half of this late, on average.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(3);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -84,8 +85,34 @@ pub(crate) struct Found {
     pub connection: Connection,
 }
 
+/// Lists of further nodes that a search should ask.
+type Tips = (mpsc::Sender<Arc<[String]>>, mpsc::Receiver<Arc<[String]>>);
+
+/// Searches among the nodes that others name, once they say that the shard has left, or has a server that has not been `tried`.
+pub(crate) async fn search_elsewhere(map: ClusterMap, shard: ShardId, tried: Arc<[String]>) -> Found {
+    let ((tip, mut tips), credentials) = (mpsc::channel(1), map.credentials().cloned());
+    let asking = map.ask_around(shard, tried.clone(), tip.clone());
+    let searching = async {
+        loop {
+            let named = tips.recv().await.expect("it has a sender itself");
+            if named.iter().any(|node| !tried.contains(node)) {
+                return search(named, credentials, Goal::First, (tip, tips)).await;
+            }
+        }
+    };
+    tokio::select! {
+        never = asking => match never {},
+        found = searching => found,
+    }
+}
+
 /// Asks until `goal` is met. Dropping the future ends the search and closes its connections.
-pub(crate) async fn search(replicas: Arc<[String]>, credentials: Option<Credentials>, goal: Goal) -> Found {
+pub(crate) async fn search(
+    replicas: Arc<[String]>,
+    credentials: Option<Credentials>,
+    goal: Goal,
+    (tip, mut tips): Tips,
+) -> Found {
     if matches!(goal, Goal::First)
         && let Ok(Some((connection, status))) =
             timeout(HEAD_START, ask(&replicas[0], credentials.as_ref(), None)).await
@@ -97,7 +124,7 @@ pub(crate) async fn search(replicas: Arc<[String]>, credentials: Option<Credenti
         Goal::NewerLeader { linked, .. } => vec![linked.clone()],
         _ => Vec::new(),
     };
-    let (mut probes, mut listed, (tip, mut tips)) = (JoinSet::new(), replicas, mpsc::channel(1));
+    let (mut probes, mut listed) = (JoinSet::new(), replicas);
     loop {
         for address in listed.iter() {
             if !asked.contains(address) {

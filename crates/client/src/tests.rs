@@ -219,6 +219,46 @@ async fn an_invalid_write_in_doubt_still_ends() {
 }
 
 #[tokio::test]
+async fn an_invalid_write_under_a_committed_token_ends_and_is_not_called_unapplied() {
+    let cluster = FakeCluster::start(1, correct).unwrap();
+    let (client, token) = (connect(&cluster).await, Token::new("order"));
+    let set = |bytes| Transaction::new().set("n", vec![0; bytes]);
+    assert!(matches!(client.commit_as(&set(1), &token).await, Ok(Outcome::Committed(_))));
+    for invalid in [set(2 << 20), Transaction::new().command(Command::new("NONSENSE"))] {
+        for token in [token.clone(), Token::restore(token.name(), token.sent_ms())] {
+            let ended = timeout(Duration::from_secs(30), client.commit_as(&invalid, &token)).await.unwrap();
+            let error = ended.unwrap_err();
+            assert!(
+                matches!(error, Error::Unexpected(_)) && error.to_string().contains("COMMITTED"),
+                "{error}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_command_changes_the_connection_for_other_requests() {
+    let cluster = FakeCluster::start(1, correct).unwrap();
+    let client = connect(&cluster).await;
+    let commands = "SELECT 1, select -1, SELECT x, SELECT, SELECT 0 0, SELECT 00, SELECT 0, HELLO 3, RESET, QUIT, AUTH a b, WATCH n, \
+        SUBSCRIBE c, PSUBSCRIBE *, SSUBSCRIBE c, UNSUBSCRIBE, CLIENT REPLY OFF, MONITOR, READONLY";
+    for text in commands.split(", ") {
+        let mut words = text.split(' ');
+        let name = Command::new(words.next().unwrap());
+        let command = words.fold(name, Command::arg);
+        for is_read in [true, false] {
+            _ = if is_read {
+                client.read(command.clone()).await
+            } else {
+                client.write(command.clone()).await
+            };
+            let counted = count(&client, "n").await;
+            assert!(matches!(counted, Ok(Reply::Integer(_))), "after {text}: {counted:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_token_that_has_only_been_refused_can_be_refused_again() {
     let cluster = FakeCluster::start(1, |_, _, _| Response::Refuse).unwrap();
     let client = connect(&cluster).await.with_retry_timeout(Duration::ZERO);

@@ -198,6 +198,11 @@ impl Token {
         self.calls.fetch_add(1, SeqCst);
     }
 
+    /// Whether another call than the present one may have sent it, perhaps with other commands.
+    pub(crate) fn has_other_calls(&self) -> bool {
+        self.calls.load(SeqCst) > 1
+    }
+
     /// Ends a call that has applied nothing, unless another call may have. Returns whether it did.
     pub(crate) fn end_sole_call(&self) -> bool {
         self.calls.compare_exchange(1, 0, SeqCst, SeqCst).is_ok()

@@ -26,6 +26,11 @@ pub enum FeedError {
     /// While it was starting, no node answered, or no replica of some shard.
     #[error("cannot start to read changes: {0}")]
     Unreachable(String),
+    /// No node has answered for half a minute. The cluster is down or cut off, or has only servers that the reader never heard of.
+    #[error(
+        "no node of the cluster answers any more; once it is up, start again with its present addresses: {0}"
+    )]
+    Lost(String),
 }
 
 impl From<NewOrigin> for FeedError {

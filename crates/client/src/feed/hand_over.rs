@@ -8,8 +8,8 @@ use skein_changes::Head;
 use skein_data::ShardId;
 
 use super::error::FeedError;
-use super::replicas::{Miss, call};
-use super::source::{START_TIMEOUT, Source};
+use super::request::{Miss, START_TIMEOUT, call};
+use super::source::Source;
 
 /// Keeps the reason of a failure that another node may make up for.
 fn bear<T>(result: Result<T, Miss>, reason: &mut String) -> Result<Option<T>, FeedError> {

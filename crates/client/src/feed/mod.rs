@@ -19,14 +19,16 @@
 //! # }
 //! ```
 //!
-//! A [`Source`] knows a cluster's nodes. Its [`Reader`] polls one replica of each shard and merges what they send, which is all that a
+//! A [`Source`] follows a cluster's nodes. Its [`Reader`] polls one replica of each shard and merges what they send, which is all that a
 //! backup needs. A [`Feed`] turns that into [`Event`]s. On a locked cluster the user needs the role `backup` or `admin`.
 
 mod error;
 mod event;
 mod hand_over;
+mod nodes;
 mod reader;
 mod replicas;
+mod request;
 mod source;
 
 pub use skein_changes::{BadCursor, Commit, Cursor};

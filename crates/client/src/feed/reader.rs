@@ -13,7 +13,9 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::error::FeedError;
-use super::replicas::{Miss, Nodes, Replicas};
+use super::nodes::{LOST_AFTER, Nodes};
+use super::replicas::Replicas;
+use super::request::Miss;
 
 /// How often a replica is asked, unless it has more than one answer holds.
 const POLL_EVERY: Duration = Duration::from_millis(20);
@@ -40,7 +42,8 @@ pub struct Batch {
     pub token_floor_ms: u64,
 }
 
-/// Reads a cluster's changes, through failovers and moves. While a shard is down it waits, since that shard could hold the next transaction.
+/// Reads a cluster's changes, through failovers, moves and replacements. While a shard is down it waits, since that shard could hold the
+/// next transaction. It gives up once it has [lost](FeedError::Lost) all nodes.
 #[derive(Debug)]
 pub struct Reader {
     shared: Arc<Shared>,
@@ -176,6 +179,11 @@ impl Poller {
             Miss::Passing(text) => *reason = text,
             Miss::Gap => gaps.extend(address),
         }
+        let nodes = &self.shared.nodes;
+        if let Some(loss) = nodes.loss().filter(|_| since.elapsed() > LOST_AFTER) {
+            return Err(FeedError::Lost(loss));
+        }
+        gaps.retain(|address| nodes.directory().holders(self.replicas.shard).contains(address));
         if gaps.len() >= count.max(1) || (gaps.len() > count / 2 && since.elapsed() > GAP_AFTER) {
             return Err(FeedError::Gap(self.replicas.shard));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use hyper::Method;
@@ -12,15 +12,11 @@ use skein_data::{ShardId, Timestamp};
 use tokio::task::JoinSet;
 
 use super::error::FeedError;
+use super::nodes::{Nodes, Seed};
 use super::reader::Reader;
-use super::replicas::{Miss, Nodes, Replicas};
-use crate::{Command, Connection, Credentials};
-
-/// How long a start waits for a node or a shard that does not answer.
-pub(super) const START_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// The next seed is asked too if the earlier ones have not answered by then.
-const SEED_DELAY: Duration = Duration::from_millis(50);
+use super::replicas::Replicas;
+use super::request::{Miss, START_TIMEOUT};
+use crate::Credentials;
 
 /// A cluster, as the source of its changes. Clones are cheap.
 #[derive(Clone, Debug)]
@@ -35,18 +31,7 @@ impl Source {
         seeds: impl IntoIterator<Item = impl ToString>,
         credentials: Option<Credentials>,
     ) -> Result<Self, FeedError> {
-        Self::find(seeds, credentials, |seed, credentials| async move {
-            let info = async {
-                let mut connection = Connection::open_as(&seed, credentials.as_ref()).await?;
-                connection.call(&[Command::new("INFO").arg("skein")]).await?.into_value()
-            };
-            let info = info.await.map_err(|error| Miss::Passing(error.to_string()))?.unwrap_or_default();
-            let info = String::from_utf8_lossy(&info);
-            let address = info.lines().find_map(|line| line.strip_prefix("skein_http:"));
-            let address = address.ok_or_else(|| Miss::Passing(format!("{seed} is not a node of Skein")))?;
-            Nodes::fetch(address, credentials.as_ref(), START_TIMEOUT).await
-        })
-        .await
+        Self::find(seeds.into_iter().map(|seed| Seed::Client(seed.to_string())).collect(), credentials).await
     }
 
     /// The same by HTTP ports.
@@ -54,31 +39,16 @@ impl Source {
         seeds: impl IntoIterator<Item = impl ToString>,
         credentials: Option<Credentials>,
     ) -> Result<Self, FeedError> {
-        Self::find(seeds, credentials, |seed, credentials| async move {
-            Nodes::fetch(&seed, credentials.as_ref(), START_TIMEOUT).await
-        })
-        .await
+        Self::find(seeds.into_iter().map(|seed| Seed::Http(seed.to_string())).collect(), credentials).await
     }
 
-    async fn find<F: Future<Output = Result<Nodes, Miss>> + Send + 'static>(
-        seeds: impl IntoIterator<Item = impl ToString>,
-        credentials: Option<Credentials>,
-        ask: impl Fn(String, Option<Credentials>) -> F,
-    ) -> Result<Self, FeedError> {
-        let (mut seeds, mut asked) =
-            (Vec::from_iter(seeds.into_iter().map(|seed| seed.to_string())).into_iter(), JoinSet::new());
-        let mut failure = "no node answers".to_owned();
-        loop {
-            let delay =
-                seeds.next().map(|seed| asked.spawn(ask(seed, credentials.clone()))).map(|_| SEED_DELAY);
-            match tokio::time::timeout(delay.unwrap_or(START_TIMEOUT), asked.join_next()).await {
-                Ok(Some(Ok(Ok(nodes)))) => return Ok(Self { nodes: Arc::new(nodes), name: UNNAMED.into() }),
-                Ok(Some(Ok(Err(Miss::Fatal(error))))) => return Err(error),
-                Ok(Some(Ok(Err(Miss::Passing(reason))))) => failure = reason,
-                _ if delay.is_some() => {}
-                _ => return Err(FeedError::Unreachable(failure)),
-            }
-        }
+    async fn find(seeds: Vec<Seed>, credentials: Option<Credentials>) -> Result<Self, FeedError> {
+        Ok(Self { nodes: Nodes::find(seeds, credentials).await?, name: UNNAMED.into() })
+    }
+
+    /// The HTTP addresses of the cluster's present servers.
+    pub fn addresses(&self) -> Vec<String> {
+        self.nodes.directory().nodes.values().flatten().cloned().collect()
     }
 
     /// Gives its readers a name, under which the nodes report their lag, even after they have stopped.
@@ -112,11 +82,8 @@ impl Source {
                 if stretches.insert(shard, stretch).is_none() {
                     (counter, is_settled) = (counter.max(stretch.to.highest), false);
                 }
-                if !directory.owners.is_subset(&shards) {
-                    shards.extend(&directory.owners);
-                    self.nodes.learn(Arc::new(directory));
-                    is_settled = false;
-                }
+                is_settled &= directory.owners.is_subset(&shards);
+                shards.extend(&directory.owners);
             }
         }
         let origins = Vec::from_iter(stretches.iter().map(|(&shard, stretch)| (shard, stretch.origin)));

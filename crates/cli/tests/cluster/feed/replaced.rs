@@ -1,0 +1,54 @@
+//! Readers and clients that outlive all the servers that they began with.
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use skein_client::Client;
+use skein_client::feed::{FeedError, Source};
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, RemoteCluster, Spec};
+use tokio::runtime::{Builder, Runtime};
+
+use super::{Lines, set};
+use crate::harness::{Cluster, TIMEOUT, eventually, skein, succeeds};
+
+#[test]
+fn a_feed_a_backup_and_idle_clients_follow_the_replacement_of_every_server() {
+    let (cluster, runtime) = (Cluster::start(1), Runtime::new().unwrap());
+    let (dir, mut feed) = (cluster.local.dir(), Lines::start(&cluster));
+    let mut backup =
+        Lines::of(skein(dir, "backup --follow").arg("--to").arg(cluster.scratch.path().join("backups")));
+    assert!(backup.lines.iter().any(|line| line.contains("following")));
+    let connect = || runtime.block_on(Client::connect([cluster.node("s0a").client.to_string()])).unwrap();
+    let [used, unused] = [connect(), connect()].map(|client| client.with_retry_timeout(TIMEOUT));
+    runtime.block_on(used.get("n")).unwrap();
+
+    for id in cluster.ids() {
+        succeeds(&mut skein(dir, &format!("replace {id}")));
+        let now = LocalCluster::open(dir).unwrap();
+        eventually("health", || now.status().is_ok_and(|status| ClusterStatus::is_healthy(&status)));
+    }
+    for (client, name) in [(used, "used"), (unused, "unused")] {
+        runtime.block_on(client.set("n", name)).unwrap();
+        assert_eq!(feed.transaction(), json!([set("n", name)]));
+    }
+    let (now, written_s) = (RemoteCluster::load(dir).unwrap(), skein_check::unix_ms() as f64 / 1e3);
+    let node = now.config.nodes().next().unwrap().1;
+    eventually("the backup to tell the new servers that it has the writes", || {
+        let metrics = now.metrics(node).unwrap_or_default();
+        let mut reached = metrics.lines().filter(|line| line.starts_with("skein_backup_timestamp_seconds"));
+        reached.any(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > written_s)
+    });
+    kill_process(Pid::from_child(&backup.process), Signal::INT).unwrap();
+    assert!(backup.process.wait().unwrap().success());
+}
+
+#[test]
+fn a_reader_that_reaches_no_node_any_more_ends_with_an_error() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 1);
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let source = runtime.block_on(Source::connect([&cluster.node("s0a").client], None)).unwrap();
+    let mut reader = source.read(runtime.block_on(source.now()).unwrap());
+    cluster.fault(Fault::Kill, "s0a");
+    eventually("the reader to give up", || {
+        matches!(runtime.block_on(reader.next()), Err(FeedError::Lost(_)))
+    });
+}

@@ -1,0 +1,60 @@
+//! The nodes by which a client can find its cluster again, however many servers have been replaced since it connected.
+//!
+//! The client port does not tell which of two lists of servers is newer. So a list only ever adds to what is known.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::search::{ASK_TIMEOUT, ask};
+use crate::stagger::first_success;
+use crate::{Connection, Credentials};
+
+/// Replacing all servers of a shard takes far longer.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// Client addresses, those that were named last first.
+#[derive(Debug, Default)]
+pub(crate) struct Contacts(Mutex<Vec<String>>);
+
+impl Contacts {
+    /// Their order is random, so that clients spread out, and none keeps asking a node that is out of date.
+    pub fn note<'a>(&self, named: impl IntoIterator<Item = &'a String>) {
+        let mut named = Vec::from_iter(named.into_iter().cloned());
+        fastrand::shuffle(&mut named);
+        let mut known = self.0.lock().expect("nothing panics with this lock");
+        known.retain(|address| !named.contains(address));
+        known.splice(..0, named);
+    }
+
+    pub fn all(&self) -> Vec<String> {
+        self.0.lock().expect("nothing panics with this lock").clone()
+    }
+
+    /// Follows the servers of one shard, by asking one of them. The others can be found from there once they are needed.
+    pub async fn keep_in_touch(self: Arc<Self>, first: Connection, credentials: Option<Credentials>) {
+        let mut kept = Some(first);
+        loop {
+            sleep(ASK_EVERY).await;
+            let mut answer = None;
+            if let Some(connection) = kept.take() {
+                let address = connection.address().to_owned();
+                answer = timeout(ASK_TIMEOUT, ask(&address, None, Some(connection))).await.ok().flatten();
+            }
+            if answer.is_none() {
+                let ask = |address: String| {
+                    let credentials = credentials.clone();
+                    async move { ask(&address, credentials.as_ref(), None).await.ok_or(()) }
+                };
+                answer = first_success(self.all().into_iter().map(ask).collect(), ASK_TIMEOUT, |()| false)
+                    .await
+                    .ok();
+            }
+            if let Some((connection, status)) = answer {
+                status.replicas.iter().for_each(|replicas| self.note(replicas.iter()));
+                kept = Some(connection);
+            }
+        }
+    }
+}
