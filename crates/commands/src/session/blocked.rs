@@ -131,6 +131,11 @@ impl Blocked {
         }
     }
 
+    /// `$` and `+` stand for the stream's end when the command is sent. A later attempt would skip what has been added since.
+    fn knows_its_start(&self) -> bool {
+        !matches!(&self.goal, Goal::Read { after, .. } if after.contains(&None))
+    }
+
     /// Whether it waits for a higher id than it asks for. The stream could be deleted, and begin again between the two.
     fn could_miss_entries(&self) -> bool {
         matches!(&self.goal, Goal::Read { after, .. } if !after.iter().flatten().eq(&self.passed))
@@ -164,7 +169,7 @@ impl Blocked {
     pub fn on_answer(&mut self, answer: &Result<Answer, Error>) -> Option<Result<Answer, Error>> {
         let pause_us = std::mem::take(&mut self.pause_us);
         self.next = match (answer, self.next, &self.goal) {
-            (Err(refusal @ Error::Refused(_)), ..) if self.outlasts_refusals => {
+            (Err(refusal @ Error::Refused(_)), ..) if self.outlasts_refusals && self.knows_its_start() => {
                 (self.refusal, self.pause_us) =
                     (Some(refusal.clone()), (2 * pause_us).clamp(PAUSES_US.0, PAUSES_US.1));
                 Next::Pause
