@@ -1,5 +1,7 @@
 # A proven age for every command
 
+Renewal, which this entry describes for every connection, is now [only for those that ask](bugs/late-write-lands-by-default.md).
+
 ## The problem
 
 A client that gives up on a write without a token goes on through another node. The write that it left behind must then land soon or never.

@@ -88,9 +88,9 @@ pub struct Config {
     pub io_threads: usize,
     /// Whether clients may connect through a proxy that does not announce itself by version 1 of the PROXY protocol.
     ///
-    /// A proxy acknowledges replies for a client that it has lost, so that client's long pipeline would go on writing. With
-    /// this on, no write without a token starts more than 2 s after its arrival. It is off because that also refuses the end
-    /// of any longer bulk load. See `journal/stamps.md`.
+    /// A proxy acknowledges replies for a client that it has lost, so that client's bulk load would go on writing. With
+    /// this on, a connection that calls itself one gets no more time than any other. It is off because that refuses the end
+    /// of any load without tokens that takes over 2 s. See `journal/stamps.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub behind_proxy: bool,
     /// Whether all nodes run on one machine. A slow leader then keeps the lead, since no other replica would be faster.

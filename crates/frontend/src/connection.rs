@@ -15,7 +15,7 @@ use crate::open_wait::OpenWait;
 use crate::open_walk::OpenWalk;
 use crate::read_ahead::{Chunk, ReadAhead};
 use crate::socket::Socket;
-use crate::stamps::Stamps;
+use crate::stamps::{BULK_LOAD_NAME, Stamps};
 use crate::tokenless::TokenlessWrites;
 
 /// The most output that is buffered between a session and its socket. Beyond this the session's own limits apply.
@@ -186,8 +186,9 @@ impl<S: Socket> Client<S> {
     pub fn on_reply(&mut self, now_us: u64) {
         let has_more =
             self.session.has_commands() || self.read_ahead.size_bytes() > 0 || self.socket.is_readable();
-        let may_renew = has_more && !self.session.is_proxied();
-        self.stamps.on_reply(now_us, || may_renew.then(|| self.socket.progress())?);
+        let may_renew =
+            || has_more && !self.session.is_proxied() && self.session.name().starts_with(BULK_LOAD_NAME);
+        self.stamps.on_reply(now_us, || may_renew().then(|| self.socket.progress())?);
     }
 
     pub fn row(&self, now_us: u64) -> ClientRow {

@@ -1,4 +1,4 @@
-//! A write without a token takes effect soon or never, and yet a live client's long pipeline is not refused.
+//! A write without a token takes effect soon or never, and yet a live client's bulk load is not refused.
 //!
 //! In each case a client leaves `SET name old` behind. Over three seconds later another sets `name` to `new`, which must stay.
 
@@ -20,6 +20,8 @@ use crate::harness::{Cluster, SKEIN, TIMEOUT, dated, ok, succeeds, text};
 use crate::transactions::{is_installed, skip};
 
 const GONE_FOR: Duration = Duration::from_millis(3_500);
+
+const BULK_LOAD: &str = "CLIENT SETNAME bulk-load\r\n";
 
 fn start(delay_ms: u64, locked: bool) -> Cluster {
     Cluster::start_like(Spec { delay: Some(Duration::from_millis(delay_ms)), locked, ..Spec::default() }, 2)
@@ -47,6 +49,13 @@ fn connect(cluster: &Cluster) -> Channel {
     let mut reply = [0; 5];
     channel.write_all(greeting.as_bytes()).and_then(|()| channel.read_exact(&mut reply)).unwrap();
     assert_eq!(&reply, b"+OK\r\n");
+    channel
+}
+
+/// The same for a bulk load, which has the weakest guards.
+fn connect_loader(cluster: &Cluster) -> Channel {
+    let mut channel = connect(cluster);
+    channel.write_all(BULK_LOAD.as_bytes()).and_then(|()| channel.read_exact(&mut [0; 5])).unwrap();
     channel
 }
 
@@ -178,7 +187,7 @@ fn no_write_lands_after_a_pause(locked: bool) {
     ];
     let leavings = [leavings(locked), vec![Leaving::StaysOpen]].concat();
     let cases = inputs.iter().flat_map(|input| leavings.iter().map(move |&leaving| (input, leaving)));
-    let cases = Vec::from_iter(cases.map(|case| (case, connect(&cluster))));
+    let cases = Vec::from_iter(cases.map(|case| (case, connect_loader(&cluster))));
     let mut abandoned = Abandoned::new(&cluster);
     cluster.fault(Fault::Pause, "s0b");
     for (((name, input), leaving), channel) in cases {
@@ -209,7 +218,8 @@ fn no_write_lands_behind_a_stuck_request() {
     let (large, stuck) = (cluster.key(0, "large"), cluster.key(1, "stuck"));
     cluster.ask("s0a", &[format!("SETRANGE {large} 900000 v")]);
     let [_, followers @ ..] = cluster.replicas(1);
-    let (open, mut full, mut abandoned) = (connect(&cluster), connect(&cluster), Abandoned::new(&cluster));
+    let (open, mut full, mut abandoned) =
+        (connect_loader(&cluster), connect_loader(&cluster), Abandoned::new(&cluster));
     full.write_all(format!("GET {large}\r\n").repeat(12).as_bytes()).unwrap();
     sleep(Duration::from_secs(1));
     // A write that its leader has proposed cannot be refused, so it waits for the majority.
@@ -231,12 +241,18 @@ fn no_write_lands_behind_a_long_pipeline(locked: bool) {
     // More than both kernels hold.
     let hiding_the_close = input.clone() + &format!("SCRIPT EXISTS {:a<50000}\r\n", "").repeat(300);
     for leaving in leavings(locked) {
-        abandoned.add("short", connect(&cluster), &input, leaving);
-        abandoned.add("long", connect(&cluster), &hiding_the_close, leaving);
+        abandoned.add("short", connect_loader(&cluster), &input, leaving);
+        abandoned.add("long", connect_loader(&cluster), &hiding_the_close, leaving);
     }
-    abandoned.add("full", connect(&cluster), &("GET large\r\n".repeat(12) + &input), Leaving::StopsReading);
+    abandoned.add("unknown-proxy", connect(&cluster), &input, Leaving::StaysOpen);
+    abandoned.add(
+        "full",
+        connect_loader(&cluster),
+        &("GET large\r\n".repeat(12) + &input),
+        Leaving::StopsReading,
+    );
     if !locked {
-        let announced = format!("PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n{input}");
+        let announced = format!("PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n{BULK_LOAD}{input}");
         abandoned.add("proxy", dial(&cluster), &announced, Leaving::StaysOpen);
     }
     abandoned.overwrite();
@@ -276,34 +292,33 @@ fn quiet_close(locked: bool) -> Leaving {
     if locked { Leaving::ClosesTls } else { Leaving::HalfCloses }
 }
 
-/// Both sides of a limit in `docs/promises.md`. Up to its write, the last client sends what a bulk load does.
-fn only_a_close_behind_32_mib_is_missed(locked: bool) {
+/// The node never sees the last client's close. Up to its write, that sends what a bulk load does, but for the name.
+fn no_write_lands_though_much_input_hides_the_close(locked: bool) {
     let (cluster, leaving) = (start(5, locked), quiet_close(locked));
     let (mut abandoned, input) =
         (Abandoned::new(&cluster), slow_reads() + "SET KEY old\r\n" + &filling_a_session());
-    abandoned.add("seen", connect(&cluster), &(input.clone() + &padding().repeat(31 * 32)), leaving);
-    abandoned.add_then("reset", connect(&cluster), &input, fill, Leaving::Closes);
+    abandoned.add("seen", connect_loader(&cluster), &(input.clone() + &padding().repeat(31 * 32)), leaving);
+    abandoned.add_then("reset", connect_loader(&cluster), &input, fill, Leaving::Closes);
     abandoned.add_then("hidden", connect(&cluster), &input, fill, leaving);
     abandoned.await_closes();
     abandoned.overwrite();
-    let hidden = abandoned.keys[2].clone();
-    assert_eq!(abandoned.landed(), [hidden]);
+    abandoned.assert_none_lands();
 }
 
 #[test]
-fn only_a_half_close_behind_32_mib_is_missed() {
-    only_a_close_behind_32_mib_is_missed(false);
+fn no_write_lands_though_much_input_hides_the_half_close() {
+    no_write_lands_though_much_input_hides_the_close(false);
 }
 
 #[test]
-fn only_a_tls_close_behind_32_mib_is_missed() {
-    only_a_close_behind_32_mib_is_missed(true);
+fn no_write_lands_though_much_input_hides_the_tls_close() {
+    no_write_lands_though_much_input_hides_the_close(true);
 }
 
 /// Here the client has a reason to give up: no reply comes, since a shard has lost its majority.
 fn no_write_lands_after_a_stall_however_far_the_close_is(locked: bool) {
     let (cluster, leaving) = (start(5, locked), quiet_close(locked));
-    let (stuck, channel) = (cluster.key(1, "stuck"), connect(&cluster));
+    let (stuck, channel) = (cluster.key(1, "stuck"), connect_loader(&cluster));
     let ([_, followers @ ..], mut abandoned) = (cluster.replicas(1), Abandoned::new(&cluster));
     assert_eq!(cluster.ask("s0b", &[format!("SET {stuck} 1")]), ok());
     followers.iter().for_each(|id| cluster.fault(Fault::Pause, id));
@@ -334,7 +349,7 @@ fn no_write_lands_behind_a_proxy_that_the_config_tells_of() {
         LocalCluster::open(local.dir()).unwrap().with_program(SKEIN)
     });
     let mut abandoned = Abandoned::new(&cluster);
-    abandoned.add("proxy", connect(&cluster), &(slow_reads() + "SET KEY old\r\n"), Leaving::StaysOpen);
+    abandoned.add("proxy", connect_loader(&cluster), &(slow_reads() + "SET KEY old\r\n"), Leaving::StaysOpen);
     abandoned.overwrite();
     abandoned.assert_none_lands();
 }
@@ -354,7 +369,7 @@ fn an_idle_connection_and_a_slow_upload_are_not_refused() {
 #[test]
 fn a_load_that_is_written_whole_before_any_reply_is_read_is_not_refused() {
     let (cluster, count) = (start(5, false), 600_000);
-    let replies = pipeline(connect(&cluster), &writes("fare", count));
+    let replies = pipeline(connect_loader(&cluster), &writes("fare", count));
     assert_eq!((replies.len(), replies.iter().find(|reply| *reply != "+OK")), (count, None));
 }
 
@@ -365,7 +380,8 @@ fn a_bulk_load_is_not_refused(delay_ms: u64, locked: bool) {
     }
     let (cluster, count) = (start(delay_ms, locked), 1_200 / delay_ms as usize);
     let each = |command: fn(usize) -> String| String::from_iter((0..count).map(command));
-    let input = each(|n| format!("SET a{n} b{n}\r\nSET b{n} 1\r\n"))
+    let input = BULK_LOAD.to_owned()
+        + &each(|n| format!("SET a{n} b{n}\r\nSET b{n} 1\r\n"))
         + &each(|n| format!("EVAL \"redis.call('INCR', redis.call('GET', 'a{n}'))\" 0\r\n"))
         + &each(|n| format!("RENAME b{n} c{n}\r\n"))
         + &writes("fare", 2_000 * count);

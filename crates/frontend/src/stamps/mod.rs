@@ -7,13 +7,14 @@
 //! 1. **Arrival.** Input is stamped with the last time at which its socket was known to be empty.
 //! 2. **Back-pressure.** While the node does not read, input grows old in the sender's buffers. So stamps stand still for
 //!    that time, and lag by it until the node has kept up for a second.
-//! 3. **Renewal.** A closed socket acknowledges no data. So an acknowledged reply advances the stamps of the commands that
-//!    wait, to the time at which it was sent. This lets a long pipeline finish. But:
+//! 3. **Renewal.** This is only for a **bulk load**, which [says so](BULK_LOAD_NAME), because a proxy acknowledges for a client
+//!    that it has lost, and any connection may have one. A closed socket acknowledges no data. So an acknowledged reply advances
+//!    the stamps of the commands that wait, to the time at which it was sent. This lets a long pipeline finish. But:
 //!    - A socket that is half closed, or closed only by TLS, does acknowledge. Its close arrives like input, so no stamp is
 //!      renewed past that of the next unread byte.
-//!    - A **bulk load** may have more input than a node can hold. It is renewed until a close is seen.
+//!    - A load may have more input than a node can hold. It is renewed until a close is seen.
 //!    - A command that has waited for [`MAX_AGE_US`] while no reply went out is never renewed. That is when clients give up.
-//!    - A proxy acknowledges for a client that it has lost. Its connections are never renewed.
+//!    - The connections of a known proxy are never renewed.
 //!
 //! Evidence that is missing or late can only cause a refusal. `journal/stamps.md` has the proof, and its limits.
 
@@ -38,7 +39,10 @@ const STALL_US: u64 = 1_000_000;
 /// How long a sender gets to empty its buffers once the node reads again.
 const SETTLE_US: u64 = 1_000_000;
 
-/// A connection that is this far ahead of the node is a bulk load.
+/// How a bulk load's name begins. Libraries set a name again on each new connection, and any server accepts one.
+pub(crate) const BULK_LOAD_NAME: &str = "bulk-load";
+
+/// A load that is this far ahead of the node may have more input than that can hold.
 pub(crate) const BULK_BYTES: usize = 1 << 20;
 
 /// Replies are noted at most this often, since that takes system calls.

@@ -26,9 +26,17 @@ struct Client {
     node: NodeId,
     /// All its requests are `ASYNC` units.
     is_async: bool,
+    /// It is behind a proxy that the node is not told of. Any other is a bulk load.
     is_proxied: bool,
     requests: Vec<Request>,
     left_us: Option<u64>,
+}
+
+impl Client {
+    /// Those to its requests, and not to its name.
+    fn replies<'a>(&self, sessions: &'a Sessions) -> &'a [super::Reply] {
+        sessions.replies(self.connection).get(usize::from(!self.is_proxied)..).unwrap_or_default()
+    }
 }
 
 pub(crate) struct Workload {
@@ -65,7 +73,7 @@ impl Workload {
         }
         let logs = self.settle(world)?;
         for client in &self.clients {
-            let replies = self.sessions.replies(client.connection);
+            let replies = client.replies(&self.sessions);
             requests::note_outcomes(&client.requests, client.is_async, replies, &mut self.history)?;
             let late = replies.iter().find(|reply| reply.text.contains("without a token"));
             let may_be_late = self.fault_percent > 0 || client.is_proxied || client.left_us.is_some();
@@ -90,15 +98,15 @@ impl Workload {
 
     fn is_waiting(&self, client: &Client) -> bool {
         let awaited = client.requests.iter().map(|request| request.replies).sum();
-        self.is_present(client) && self.sessions.replies(client.connection).len() < awaited
+        self.is_present(client) && client.replies(&self.sessions).len() < awaited
     }
 
     fn connect(&mut self, world: &mut World) {
         let node = any_node(&mut self.rng, world);
         let connection = self.sessions.connect(world, node);
         let (is_async, is_proxied) = (self.rng.percent(20), self.rng.percent(25));
-        if is_proxied {
-            self.sessions.send(connection, "PROXY UNKNOWN\r\n");
+        if !is_proxied {
+            self.sessions.send(connection, "CLIENT SETNAME bulk-load\r\n");
         }
         self.clients.push(Client {
             connection,

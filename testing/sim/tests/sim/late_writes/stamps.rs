@@ -8,6 +8,7 @@ use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
 const SECOND_US: u64 = 1_000_000;
 const WRITE: &str = "SET fare old\r\n";
+const BULK_LOAD: &str = "CLIENT SETNAME bulk-load\r\n";
 
 struct Stage {
     cluster: TestCluster,
@@ -44,8 +45,20 @@ impl Stage {
         Ok(self.sessions.run(&mut self.cluster.world, for_us)?)
     }
 
-    /// The client sends `input`, and soon leaves. Another sets the fare `after_us` later, and that must stay.
+    /// As [`Self::stays_after`], for a bulk load, which has the weakest guards.
     fn never_lands_after(mut self, after_us: u64, input: &str, leaving: Leaving) -> TestResult {
+        self.sessions.send(self.client, BULK_LOAD);
+        self.stays_after(after_us, input, leaving)
+    }
+
+    fn behind_known_proxy() -> TestResult<Self> {
+        let mut stage = Self::new()?;
+        stage.sessions.send(stage.client, "PROXY UNKNOWN\r\n");
+        Ok(stage)
+    }
+
+    /// The client sends `input`, and soon leaves. Another sets the fare `after_us` later, and that must stay.
+    fn stays_after(mut self, after_us: u64, input: &str, leaving: Leaving) -> TestResult {
         self.sessions.send(self.client, input);
         self.run(SECOND_US / 10)?;
         self.sessions.leave(self.client, leaving);
@@ -63,8 +76,9 @@ impl Stage {
         self.never_lands_after(2_200_000, input, leaving)
     }
 
-    /// The client sends `input`, which takes over four seconds, and gets no error.
+    /// The client sends `input` as a bulk load, which takes over four seconds, and gets no error.
     fn never_refuses(mut self, input: &str) -> TestResult {
+        let input = &format!("{BULK_LOAD}{input}");
         let began_us = self.cluster.world.now_us();
         self.sessions.send(self.client, input);
         self.run(30 * SECOND_US)?;
@@ -131,8 +145,8 @@ fn input_that_a_pause_has_kept_at_the_sender_is_old() -> TestResult {
 fn input_that_a_full_node_has_kept_at_a_proxy_is_old() -> TestResult {
     // The session is full for as long as the reads last, and takes a little more input after each.
     let filler = (slow_reads(1) + &"PING\r\n".repeat(100) + &padding(1)).repeat(250);
-    let input = format!("PROXY UNKNOWN\r\n{filler}{}{WRITE}", padding(700));
-    Stage::new()?.never_lands(&input, Leaving::StaysOpen)
+    let input = format!("{filler}{}{WRITE}", padding(700));
+    Stage::behind_known_proxy()?.never_lands(&input, Leaving::StaysOpen)
 }
 
 #[test]
@@ -161,7 +175,12 @@ fn no_stamp_is_renewed_after_a_stall() -> TestResult {
 
 #[test]
 fn no_stamp_is_renewed_by_a_proxy() -> TestResult {
-    Stage::new()?.never_lands(&format!("PROXY UNKNOWN\r\n{}{WRITE}", slow_reads(250)), Leaving::StaysOpen)
+    Stage::behind_known_proxy()?.never_lands(&(slow_reads(250) + WRITE), Leaving::StaysOpen)
+}
+
+#[test]
+fn only_a_bulk_load_is_renewed() -> TestResult {
+    Stage::new()?.stays_after(2_200_000, &(slow_reads(250) + WRITE), Leaving::StaysOpen)
 }
 
 #[test]
