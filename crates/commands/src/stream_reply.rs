@@ -1,8 +1,9 @@
 //! The replies of `XREAD` and `XINFO`.
 
+use std::borrow::Cow;
+
 use skein_data::{Blob, Output};
 
-use crate::error::Error;
 use crate::group_reply::{GROUP_DETAILS, GROUP_FIGURES};
 use crate::resp::Writer;
 
@@ -21,13 +22,20 @@ pub(crate) enum StreamShape {
     Read(Box<[Blob]>),
     /// The outputs are the stream's figures, its first entry and its last.
     Info,
-    /// The outputs are the stream's figures, its first entries and, once their level is active, its groups.
-    FullInfo,
+    /// The outputs are the stream's figures, its first entries and, unless it [is short](crate::saved_answer), its groups.
+    FullInfo { is_short: bool },
     /// The same without the entries.
-    Groups,
+    Groups { is_short: bool },
 }
 
 impl StreamShape {
+    pub fn is_short(&self) -> Option<bool> {
+        match *self {
+            Self::FullInfo { is_short } | Self::Groups { is_short } => Some(is_short),
+            Self::Read(_) | Self::Info => None,
+        }
+    }
+
     pub fn write<'a, 'w>(&self, outputs: &[(u32, Output)], out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
         let items = |step: usize| outputs.get(step).map_or(&[][..], |(_, output)| output.items());
         let item = |step, at: usize| items(step).get(at).unwrap_or(&Output::Nil);
@@ -38,7 +46,14 @@ impl StreamShape {
             out.bulk("recorded-first-entry-id").bulk(first_id.map_or(&b"0-0"[..], |id| id))
         };
         let groups = items(0).get(INFO_NAMES.len());
-        let is_behind = |steps| groups.is_some() && outputs.len() < steps;
+        // An upgrade can overtake a command that was planned at level 1. Its transaction has committed, so no error may show.
+        // Only the number of groups is known then, and all else is null.
+        let groups_at = |step: usize| match groups {
+            Some(&Output::Integer(count)) if outputs.len() <= step => {
+                vec![Output::Nil; count as usize].into()
+            }
+            _ => Cow::from(items(step)),
+        };
         match self {
             Self::Read(keys) => {
                 let all = keys.iter().zip(outputs).map(|(key, (_, entries))| (&key[..], entries));
@@ -53,18 +68,11 @@ impl StreamShape {
                 let out = figures(out, 3).bulk("groups").output(groups.unwrap_or(&Output::Integer(0)));
                 out.bulk("first-entry").output(item(1, 0)).bulk("last-entry").output(item(2, 0))
             }
-            Self::FullInfo if is_behind(3) => out.error(&level_is_new()),
-            Self::Groups if is_behind(2) => out.error(&level_is_new()),
-            Self::FullInfo => {
+            Self::FullInfo { .. } => {
                 let out = figures(out, 2).bulk("entries").array(items(1).len()).outputs(items(1));
-                GROUP_DETAILS.write(items(2), out.bulk("groups"))
+                GROUP_DETAILS.write(&groups_at(2), out.bulk("groups"))
             }
-            Self::Groups => GROUP_FIGURES.write(items(1), out),
+            Self::Groups { .. } => GROUP_FIGURES.write(&groups_at(1), out),
         }
     }
-}
-
-/// Another node has made a group before this one knew that it could ask for any.
-fn level_is_new() -> Error {
-    Error::Refused("an upgrade is being finalized; try again".into())
 }

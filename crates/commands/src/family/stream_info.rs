@@ -25,7 +25,9 @@ const XINFO: Subcommands = Subcommands {
 
 pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
     let at_end = |reverse, limit| Some(StreamOp::at_end(reverse, limit));
-    let groups = |query| (plan.level >= Level::GROUPS).then_some(StreamOp::Groups(query));
+    let is_short = plan.level < Level::GROUPS;
+    let groups =
+        |old, new| (!is_short).then_some(StreamOp::Groups(if plan.level < Level::THIRD { old } else { new }));
     let (reads, shape) = match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
         (b"stream", [_]) => ([at_end(false, 1), at_end(true, 1)], StreamShape::Info),
         (b"stream", [_, full, options @ ..]) if is(full, "FULL") => {
@@ -37,10 +39,19 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
                 },
                 _ => return Err(Error::Syntax),
             };
-            ([at_end(false, limit), groups(GroupsQuery::Details(limit))], StreamShape::FullInfo)
+            (
+                [
+                    at_end(false, limit),
+                    groups(GroupsQuery::Details(limit), GroupsQuery::CountedDetails(limit)),
+                ],
+                StreamShape::FullInfo { is_short },
+            )
         }
         (b"stream", [_, ..]) => return Err(Error::Syntax),
-        (b"groups", [_]) => ([groups(GroupsQuery::Figures), None], StreamShape::Groups),
+        (b"groups", [_]) => (
+            [groups(GroupsQuery::Figures, GroupsQuery::CountedFigures), None],
+            StreamShape::Groups { is_short },
+        ),
         (b"consumers", names @ [_, _]) => {
             Error::unless_active(Level::GROUPS, plan.level)?;
             return groups::on_group(plan, names, GroupAction::Consumers, Form::Consumers);

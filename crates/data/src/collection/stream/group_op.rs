@@ -149,6 +149,10 @@ pub enum GroupsQuery {
     Details(u64),
     /// One string, for [`GroupContents::from_output`].
     Contents,
+    /// As [`Figures`](Self::Figures), but no lag includes trimmed entries. It needs [`Level::THIRD`](crate::Level::THIRD).
+    CountedFigures,
+    /// The same for [`Details`](Self::Details).
+    CountedDetails(u64),
 }
 
 /// Everything in a group.

@@ -52,6 +52,43 @@ impl Extent {
     }
 }
 
+/// Those rules miss the entries that were trimmed before a group had read them. This counts what is really left.
+pub(super) struct LagCounter {
+    /// How many more blocks' sizes one step may add up, for all its groups.
+    spare_blocks: u64,
+}
+
+impl LagCounter {
+    pub fn new() -> Self {
+        Self { spare_blocks: 1 << 16 }
+    }
+
+    /// The lag of a group that has read up to `last_id`, or `None` if that is too far from both ends of the stream.
+    pub fn correct(
+        &mut self,
+        stream: &mut OpenStream<impl View>,
+        last_id: StreamId,
+        lag: i64,
+    ) -> Result<Option<i64>> {
+        let length = stream.state.size.entries;
+        if stream.state.counters.entries_added == length {
+            return Ok(Some(lag));
+        }
+        let Some(next_id) = last_id.next() else { return Ok(Some(0)) };
+        let blocks_before = stream.rank_of(next_id)?;
+        let blocks_after = stream.tail_rank() - blocks_before;
+        let Some(spare_blocks) = self.spare_blocks.checked_sub(blocks_before.min(blocks_after)) else {
+            return Ok(None);
+        };
+        self.spare_blocks = spare_blocks;
+        let unread = match blocks_before < blocks_after {
+            true => length.saturating_sub(stream.count_below(next_id, u64::MAX)?),
+            false => stream.count_after(last_id, u64::MAX)?,
+        };
+        Ok(Some(unread as i64))
+    }
+}
+
 /// Counts no further than a reply can show.
 pub(super) fn one_more(count: u64) -> u64 {
     count.saturating_add(1).min(i64::MAX as u64)

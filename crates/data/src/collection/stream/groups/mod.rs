@@ -9,6 +9,7 @@ mod reports;
 use std::collections::BTreeMap;
 
 use self::delivery::Delivery;
+use self::lag::LagCounter;
 pub(crate) use self::open::GroupEvent;
 use self::open::OpenGroup;
 use self::reports::table;
@@ -137,10 +138,15 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
             return Ok(Output::String(bytes.into()));
         }
         let mut array = ArrayBuilder::for_len(0)?;
+        let counts = matches!(query, GroupsQuery::CountedFigures | GroupsQuery::CountedDetails(_));
+        let mut counter = counts.then(LagCounter::new);
         self.each_group(|stream, name, group| {
-            let (name, progress) = (vec![Output::String(name.clone())], group.progress(stream)?);
+            let (name, progress) =
+                (vec![Output::String(name.clone())], group.progress(stream, counter.as_mut())?);
             let parts = match query {
-                GroupsQuery::Details(limit) => [name, progress, group.details(stream.tree, limit)?],
+                GroupsQuery::Details(limit) | GroupsQuery::CountedDetails(limit) => {
+                    [name, progress, group.details(stream.tree, limit)?]
+                }
                 _ => [name, [group.state.consumers, group.state.pending].map(Output::count).into(), progress],
             };
             array.push(Output::Array(parts.into_iter().flatten().collect()))

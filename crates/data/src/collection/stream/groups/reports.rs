@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use super::lag::Extent;
+use super::lag::{Extent, LagCounter};
 use super::open::OpenGroup;
 use crate::collection::open::{ArrayBuilder, OpenCollection, Result};
 use crate::collection::stream::blocks::OpenStream;
@@ -90,10 +90,18 @@ impl OpenGroup<'_> {
     }
 
     /// Its last id, how many entries it has read, and its lag.
-    pub fn progress(&self, stream: &mut OpenStream<impl View>) -> Result<Vec<Output>> {
+    pub fn progress(
+        &self,
+        stream: &mut OpenStream<impl View>,
+        counter: Option<&mut LagCounter>,
+    ) -> Result<Vec<Output>> {
         let position = self.state.position;
         let (read, lag) =
             (position.entries_read.map(|count| count as i64), Extent::of(stream, position)?.lag(position));
+        let lag = match counter.zip(lag) {
+            Some((counter, lag)) => counter.correct(stream, position.last_id, lag)?,
+            None => lag,
+        };
         Ok(vec![id_output(position.last_id), or_nil(read), or_nil(lag)])
     }
 

@@ -1,0 +1,120 @@
+//! Reads an answer that a token has saved at another level.
+//!
+//! An answer names steps by their positions, so a command must have the same positions at every level and in every release.
+//! `XINFO GROUPS` and `XINFO STREAM FULL` break that rule, and released nodes depend on it: at level 1 they are **short**, and lack
+//! their last step. A level only rises, so the short ones of a block are its first ones.
+
+use skein_data::{Answer, Op, Precision, Rejection, Step, StepError};
+
+use crate::reply::{Queued, Shape};
+
+/// What one command's steps can put in an answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Traces {
+    outputs: u16,
+    can_decline: bool,
+    /// It is a script, or a `PTTL`, which fails like one if it reads a second clock.
+    can_raise: bool,
+}
+
+impl Traces {
+    pub fn of(steps: &[Step]) -> Self {
+        let is_silent = |op: &Op| matches!(op, Op::Set(_) | Op::Add(_) | Op::Require(_) | Op::Flush);
+        Self {
+            outputs: steps.iter().filter(|step| !is_silent(&step.op)).count() as u16,
+            can_decline: matches!(steps, [Step { op: Op::Require(_), .. }, ..]),
+            can_raise: matches!(steps, [step] if matches!(step.op, Op::Eval(_)) || step.shows_time() == Some(Precision::Millis)),
+        }
+    }
+}
+
+/// `None` for a command that has the same steps at every level.
+fn is_short(command: &Queued) -> Option<bool> {
+    if let Shape::Stream(shape) = &command.shape { shape.is_short() } else { None }
+}
+
+/// The answer in the positions of `queued`, or `None` if it has those already.
+pub(crate) fn translate(queued: &[Queued], answer: &Answer) -> Option<Answer> {
+    let forms = queued.iter().filter_map(is_short);
+    let (all, own) = (forms.clone().count(), forms.filter(|&is_short| is_short).count());
+    if all == 0 {
+        return None;
+    }
+    let short = match answer {
+        Answer::Committed(outputs) => {
+            let planned: usize = queued.iter().map(|command| usize::from(command.traces.outputs)).sum();
+            (planned + own).checked_sub(outputs.len())?
+        }
+        // A rejection has one position, which may fit several layouts.
+        _ => [own, all, 0].into_iter().find(|&short| Layout::new(queued, short).explains(answer))?,
+    };
+    if short == own {
+        return None;
+    }
+    let (layout, mut answer) = (Layout::new(queued, short), answer.clone());
+    let translate = |position: &mut u32| *position = layout.own_position(*position);
+    match &mut answer {
+        Answer::Committed(outputs) => outputs.iter_mut().for_each(|(position, _)| translate(position)),
+        Answer::Rejected(Rejection::Declined { position } | Rejection::Failed { position, .. }) => {
+            translate(position)
+        }
+        Answer::ScriptFailed(failure) => translate(&mut failure.position),
+        _ => {}
+    }
+    Some(answer)
+}
+
+/// The positions that a block has if so many of its commands are short.
+struct Layout<'a> {
+    queued: &'a [Queued],
+    /// For each command, the position after its last step.
+    ends: Vec<u32>,
+}
+
+impl<'a> Layout<'a> {
+    fn new(queued: &'a [Queued], short: usize) -> Self {
+        let (mut all, mut own) = (0, 0);
+        let end = |command: &Queued| {
+            if let Some(is_short) = is_short(command) {
+                (all, own) = (all + 1, own + u32::from(is_short));
+            }
+            command.end + own - short.min(all) as u32
+        };
+        Self { queued, ends: queued.iter().map(end).collect() }
+    }
+
+    /// The conditions of `EXEC` come after all commands.
+    fn command_at(&self, position: u32) -> usize {
+        self.ends.partition_point(|&end| end <= position)
+    }
+
+    /// A step that the block's own plan lacks shares the position of the one before it.
+    fn own_position(&self, position: u32) -> u32 {
+        let index = self.command_at(position);
+        let (start, own_start) =
+            index.checked_sub(1).map_or((0, 0), |before| (self.ends[before], self.queued[before].end));
+        (own_start + position - start).min(self.queued.get(index).map_or(u32::MAX, |command| command.end - 1))
+    }
+
+    /// Whether the step that a rejection names could have caused it.
+    fn explains(&self, rejection: &Answer) -> bool {
+        let traces = |position| self.queued.get(self.command_at(position)).map(|command| command.traces);
+        match *rejection {
+            Answer::Rejected(Rejection::Declined { position }) => {
+                traces(position).is_some_and(|it| it.can_decline)
+            }
+            Answer::Rejected(Rejection::Failed { position, error }) => {
+                let index = self.command_at(position);
+                let is_first_step = position == index.checked_sub(1).map_or(0, |before| self.ends[before]);
+                match (self.queued.get(index).map(is_short), error) {
+                    (_, StepError::TooExpensive | StepError::OutputTooLarge) | (Some(None), _) => true,
+                    (Some(Some(_)), StepError::NoSuchKey | StepError::WrongType) => is_first_step,
+                    (Some(Some(_)), _) => false,
+                    (None, _) => error == StepError::WrongType,
+                }
+            }
+            Answer::ScriptFailed(ref failure) => traces(failure.position).is_some_and(|it| it.can_raise),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! A block's answer does not depend on the level of the node that plans it or shows it.
+
+use skein_commands::Session;
+use skein_data::Level;
+
+use crate::memory::Memory;
+
+const KEYS: &str = "XADD s 1-1 a b; RPUSH jobs one two; SET owner ann";
+
+fn levels() -> impl Iterator<Item = Level> {
+    (Level::FIRST.0..=Level::NEWEST.0).map(Level)
+}
+
+/// Sends the commands to a node at `level`, and returns the last one's reply.
+fn ask(memory: &mut Memory, session: &mut Session, level: Level, commands: &str) -> String {
+    memory.level = Some(level);
+    let mut reply = String::new();
+    for command in commands.split("; ") {
+        session.receive(format!("{command}\r\n").as_bytes());
+        memory.serve(session);
+        reply = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
+        session.consume(session.output().len());
+    }
+    reply
+}
+
+fn assert_resend_reads_the_same(commands: &str, start: &str) {
+    let block = format!("MULTI; ONCE t SENT 0; {commands}");
+    for (saved_at, resent_at) in levels().flat_map(|one| levels().map(move |other| (one, other))) {
+        let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+        ask(memory, session, saved_at, KEYS);
+        let first = ask(memory, session, saved_at, &block);
+        assert!(first.starts_with(start), "{commands}: {first}");
+        let again = ask(memory, session, resent_at, &block);
+        assert_eq!(again, first, "the resend differs: {commands}, from level {saved_at} to {resent_at}");
+    }
+}
+
+#[test]
+fn a_saved_answer_reads_the_same_at_every_level() {
+    for info in ["XINFO GROUPS s", "XINFO STREAM s FULL", "XINFO GROUPS s; SET a 1; XINFO STREAM s FULL"] {
+        for (rest, start) in [
+            ("LPOP jobs; GET owner; INCRBY balance 70; EXEC", "*"),
+            ("LRANGE none 0 -1; SET b 1; PING; ADD n 1; MGET b n owner; EXEC", "*"),
+            ("SET b 1 EX 100; MSETNX c 1 d 2; EVAL return(7) 0; GET owner; EXEC", "*"),
+            ("GET owner; REQUIRE owner ABSENT; LPOP jobs; EXEC", "-DECLINED"),
+            ("INCR owner; EXEC", "-EXECABORT"),
+            ("GET owner; EVAL error() 0; LPOP jobs; EXEC", "-EXECABORT"),
+            ("PTTL a; MGET a b; PTTL b; EXEC", "-EXECABORT"),
+            ("LPOP jobs; EXEC NX owner", "*-1"),
+        ] {
+            assert_resend_reads_the_same(&format!("{info}; {rest}"), start);
+        }
+    }
+}
+
+/// The first `REQUIRE` at level 2 has the position of the second at level 1, and a token saves nothing else.
+#[test]
+#[should_panic(expected = "the resend differs")]
+fn a_saved_rejection_that_fits_two_commands_names_the_same_one_at_every_level() {
+    assert_resend_reads_the_same("XINFO GROUPS s; REQUIRE s EXISTS; REQUIRE s ABSENT; EXEC", "-DECLINED");
+}
+
+#[test]
+fn the_level_may_rise_while_a_block_is_queued() {
+    let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+    let (head, tail) = ("MULTI; ONCE t SENT 0; XINFO GROUPS s; LPOP jobs", "XINFO GROUPS s; GET owner; EXEC");
+    ask(memory, session, Level::FIRST, &format!("{KEYS}; {head}"));
+    let first = ask(memory, session, Level::NEWEST, tail);
+    assert_eq!(first, "*5 +OK *0 $3 one *0 $3 ann ");
+    levels().for_each(|level| assert_eq!(ask(memory, session, level, &format!("{head}; {tail}")), first));
+}
+
+#[test]
+fn a_node_that_is_behind_shows_saved_groups_and_no_error_after_a_commit() {
+    for info in ["XINFO GROUPS s", "XINFO STREAM s FULL"] {
+        let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+        let block = |token| format!("MULTI; ONCE {token} SENT 0; {info}; INCR n; EXEC");
+        ask(memory, session, Level::NEWEST, "XGROUP CREATE s mail $ MKSTREAM");
+        for (token, levels) in [("a", [Level::NEWEST, Level::FIRST]), ("b", [Level::FIRST, Level::NEWEST])] {
+            let [first, again] = levels.map(|level| ask(memory, session, level, &block(token)));
+            assert!(first.starts_with("*3") && !first.contains(" -"), "{first}");
+            assert_eq!((&again, first.contains("mail")), (&first, token == "a"));
+        }
+    }
+}
+
+#[test]
+fn a_lag_leaves_out_trimmed_entries_from_the_third_level_on() {
+    for (kept, read) in [(60, 0), (60, 5), (60, 55), (60, 60), (195, 50), (0, 0)] {
+        let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+        let mut ask = |level, commands: &str| ask(memory, session, level, commands);
+        (1..=200).for_each(|id| _ = ask(Level::GROUPS, &format!("XADD s {id} seat {id:0100}")));
+        let take = |count| format!("XREADGROUP GROUP mail w COUNT {count} STREAMS s >");
+        ask(Level::GROUPS, &format!("XGROUP CREATE s mail 0; {}; XTRIM s MAXLEN {kept}", take(4)));
+        (0..read).for_each(|_| _ = ask(Level::GROUPS, &take(1)));
+        for info in ["XINFO GROUPS s", "XINFO STREAM s FULL COUNT 1"] {
+            for (level, lag) in [(Level::GROUPS, 196 - read), (Level::THIRD, kept - read)] {
+                let reply = ask(level, info);
+                assert!(reply.contains(&format!("lag :{lag} ")), "{kept} kept, {read} read: {reply}");
+            }
+        }
+    }
+}
