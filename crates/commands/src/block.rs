@@ -13,6 +13,7 @@ use crate::family::{conditions, scripts};
 use crate::fingerprint::Fingerprint;
 use crate::plan::Plan;
 use crate::reply::{Queued, ReplyFormat, Shape};
+use crate::saved_answer::Traces;
 
 /// The initial capacity of a block. Most blocks never need more.
 const USUAL_COMMANDS: usize = 10;
@@ -79,13 +80,17 @@ impl Block {
     }
 
     fn plan_next(&mut self, plan: impl FnOnce(&mut Plan) -> Result<Shape, Error>) {
+        let first_step = self.plan.steps().len();
         let planned = if self.queued.len() < MAX_STEPS {
             plan(&mut self.plan)
         } else {
             Err(Error::TransactionTooLarge)
         };
         match planned {
-            Ok(shape) => self.queued.push(Queued { shape, end: self.plan.next_position() }),
+            Ok(shape) => {
+                let traces = Traces::of(&self.plan.steps()[first_step..]);
+                self.queued.push(Queued { shape, end: self.plan.next_position(), traces });
+            }
             Err(error) => self.abort(error.in_command(self.queued.len()).aborts()),
         }
     }

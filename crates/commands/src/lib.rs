@@ -31,6 +31,7 @@ mod plan;
 mod procedure;
 mod reply;
 mod resp;
+mod saved_answer;
 pub mod script;
 mod script_cache;
 mod session;

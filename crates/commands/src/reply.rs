@@ -11,6 +11,7 @@ use crate::filter::{Filter, kind_name};
 use crate::group_reply::GroupShape;
 use crate::key_scan::KeyScan;
 use crate::resp::{Writer, score_text};
+use crate::saved_answer::{Traces, translate};
 use crate::stream_reply::StreamShape;
 
 /// The outputs of some steps, with their positions.
@@ -76,6 +77,7 @@ pub(crate) struct Queued {
     pub shape: Shape,
     /// The position after its last step.
     pub end: u32,
+    pub traces: Traces,
 }
 
 /// What a whole transaction's reply looks like.
@@ -99,7 +101,11 @@ impl ReplyFormat {
     }
 
     pub fn write(&self, answer: &Result<Answer, Error>, out: &mut Writer) {
-        match answer {
+        let translated = match (self, answer) {
+            (Self::Block(queued), Ok(answer)) => translate(queued, answer).map(Ok),
+            _ => None,
+        };
+        match translated.as_ref().unwrap_or(answer) {
             Ok(Answer::Committed(outputs)) => self.write_commit(outputs, out),
             Ok(Answer::Rejected(rejection)) => self.write_rejection(*rejection, out),
             Ok(Answer::TokenMisused) => _ = out.error(&Error::TokenMisused),

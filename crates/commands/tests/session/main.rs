@@ -3,6 +3,7 @@
 mod bounds;
 mod fetching;
 mod guesses;
+mod levels;
 mod loops;
 mod memory;
 mod pipelines;

@@ -24,6 +24,8 @@ pub struct Memory {
     pub down: BTreeSet<ShardId>,
     /// The map, once slots have moved.
     pub moved: Option<SlotMap>,
+    /// Its active level, unless that is the newest.
+    pub level: Option<skein_data::Level>,
     pub transactions: u64,
     pub steps: usize,
     pub scripts: ScriptCache,
@@ -146,6 +148,10 @@ impl NodeInfo for Memory {
 
     fn ballot(&self) -> u64 {
         7
+    }
+
+    fn level(&self) -> skein_data::Level {
+        self.level.unwrap_or(skein_data::Level::NEWEST)
     }
 
     fn http_address(&self) -> String {

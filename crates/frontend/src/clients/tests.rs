@@ -447,7 +447,10 @@ fn a_write_behind_late_replies_starts_only_if_its_client_has_stayed_to_acknowled
         (true, false, 1_600_000, 0),
     ] {
         let mut frontend = clients();
-        connect(&mut frontend, "GET k\r\nUNWATCH\r\nGET k\r\nUNWATCH\r\nSET k v\r\n");
+        connect(
+            &mut frontend,
+            "CLIENT SETNAME bulk-load\r\nGET k\r\nUNWATCH\r\nGET k\r\nUNWATCH\r\nSET k v\r\n",
+        );
         frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf };
         let mut started = take_up(&mut frontend, 1);
         for now_us in [1_500_000, later_us] {
