@@ -4,6 +4,7 @@ mod bounds;
 mod channels;
 mod fetching;
 mod guesses;
+mod levels;
 mod loops;
 mod memory;
 mod pipelines;
