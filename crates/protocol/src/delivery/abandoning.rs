@@ -15,7 +15,7 @@ use skein_data::{Applied, ShardId, View};
 
 use super::flow::Objection;
 use super::{Ending, Entry, Env, Open, Owner, Scheduler};
-use crate::{Mark, NodeId, Outcome, Request, Routing, TxnId};
+use crate::{Contention, Mark, NodeId, Notice, Outcome, Request, Routing, TxnId};
 
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
@@ -90,6 +90,10 @@ impl Scheduler {
     pub(super) fn shed_throttled(&mut self, env: &mut Env) {
         for id in self.throttled_before_flush() {
             self.abandon(id, Mark::AbandonedInTheWay, env);
+        }
+        // They must wait in a window of their key's. Here they fill their delegate's window for the shard, which cheap requests need too.
+        for id in self.throttle.take_crowded_reads(env.cx) {
+            env.cx.send(id.delegate, Notice::Contended(id, Contention { at: 0, stalled_us: None }));
         }
         for request in self.throttle.take_overdue(|id| self.open.contains_key(&id), env.cx) {
             if let Request::Part { id, destinations, .. } = request

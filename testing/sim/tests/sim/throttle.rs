@@ -166,3 +166,21 @@ fn only_short_pauses_are_skipped_and_only_while_no_cheap_request_is_about() -> T
     }
     Ok(())
 }
+
+/// The reads are far more than their node's window for the shard, and than the leader can answer before their deadline.
+#[test]
+fn a_crowd_of_readers_of_one_large_value_leaves_room_for_other_keys() -> TestResult {
+    for name in ["s0a", "s0b"] {
+        let mut cluster = TestCluster::new(settings(1))?;
+        cluster.ask("s0a", &format!("set x0 {}", "v".repeat(1_000_000)))?;
+        cluster.run(100 * DELAY_US)?;
+        cluster.world.set_conditions(Conditions::exact(DELAY_US).with_real_processors());
+        (0..1_000).try_for_each(|_| cluster.ask(name, "get x0").map(drop))?;
+        cluster.run(DELAY_US)?;
+        let cheap = cluster.ask(name, "set y0 1")?;
+        cluster.run(1_000 * DELAY_US)?;
+        let wait_us = cluster.committed_after_us(cheap)?;
+        ensure(wait_us < 250_000, (name, wait_us))?;
+    }
+    Ok(())
+}

@@ -17,7 +17,7 @@
 //!
 //! None of this can change a verdict. It only delays steps that the scheduler is free to delay.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use skein_data::{Applied, Cost, Map};
 
@@ -177,6 +177,21 @@ impl Throttle {
         });
         taken.iter().for_each(|(id, _)| self.forget(*id));
         taken.into_iter().filter_map(|(_, request)| request).collect()
+    }
+
+    /// Takes out the reads that have waited long behind another read with the same first key.
+    pub fn take_crowded_reads(&mut self, cx: &mut Context) -> Vec<TxnId> {
+        cx.count_steps(self.queue.len());
+        let (mut keys, mut taken) = (BTreeSet::new(), Vec::new());
+        self.queue.retain(|Queued { id, request, arrived_us }| {
+            let Some(Request::Read(_, part)) = request else { return true };
+            let is_crowded = cx.now_us > arrived_us + cx.timing.patience_us
+                && part.steps.first().is_some_and(|step| !keys.insert(step.key.clone()));
+            taken.extend(is_crowded.then_some(*id));
+            !is_crowded
+        });
+        taken.iter().for_each(|&id| self.forget(id));
+        taken
     }
 
     fn forget(&mut self, id: TxnId) {
