@@ -43,6 +43,12 @@ impl Stage {
         ensure(matches!(self.cluster.world.move_results(), [Ok(_)]), self.cluster.world.move_results())
     }
 
+    fn deafen_shard(&mut self, shard: u16, for_us: u64) {
+        self.cluster.world.nodes().filter(|it| it.shard != shard).for_each(|from| {
+            (0..3).for_each(|replica| self.cluster.world.cut(from, NodeId { shard, replica }, for_us));
+        });
+    }
+
     fn push_reaches(&mut self, worker: Connection, extra_ms: u64) -> TestResult {
         self.send("s1c", "RPUSH b x")?;
         self.run(extra_ms)?;
@@ -165,11 +171,9 @@ fn a_waiter_follows_its_key_to_another_shard_at_once() -> TestResult {
 
 #[test]
 fn a_waiter_whose_node_has_missed_a_move_is_sent_on() -> TestResult {
-    let (mut stage, deaf) = (Stage::new()?, node("s2b")?);
+    let mut stage = Stage::new()?;
     let worker = stage.send("s2b", "BLPOP b 0")?;
-    stage.cluster.world.nodes().filter(|it| it.shard != 2).for_each(|from| {
-        (0..3).for_each(|replica| stage.cluster.world.cut(from, NodeId { replica, ..deaf }, 5_000_000));
-    });
+    stage.deafen_shard(2, 5_000_000);
     stage.move_key()?;
     stage.run(7_000)?;
     stage.push_reaches(worker, 0)
@@ -179,7 +183,7 @@ fn a_waiter_whose_node_has_missed_a_move_is_sent_on() -> TestResult {
 fn a_waiter_is_woken_although_its_slot_has_been_away_unseen() -> TestResult {
     let mut stage = Stage::new()?;
     let worker = stage.send("s2b", "BLPOP b 0")?;
-    stage.cluster.world.pause(node("s2b")?, 1_500_000);
+    stage.deafen_shard(2, 2_000_000);
     stage.move_key()?;
     let producer = stage.send("s1c", "RPUSH b x")?;
     stage.expect(producer, &[":1"])?;
@@ -196,7 +200,7 @@ fn a_waiter_is_woken_although_its_slot_has_been_away_unseen() -> TestResult {
 #[test]
 fn a_move_that_separates_the_pttls_of_a_pipeline_changes_no_answer() -> TestResult {
     const BLOCK: &str = "MULTI\r\nONCE {a}t SENT 100\r\nINCR a\r\nEXEC";
-    for first in [BLOCK, "OUTCOME {a}t SENT 100"] {
+    for (after_ms, first) in (0..40).zip([BLOCK, "OUTCOME {a}t SENT 100"].iter().cycle()) {
         let mut stage = Stage::new()?;
         stage.send("s2b", BLOCK)?;
         let pipeline = format!("{first}\r\nPTTL b\r\nPTTL f\r\n").repeat(4);
@@ -205,11 +209,7 @@ fn a_move_that_separates_the_pttls_of_a_pipeline_changes_no_answer() -> TestResu
         ensure(texts.iter().all(|text| !text.starts_with('-')), &texts)?;
         let order = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 1, bytes_per_s: 1 << 30 };
         stage.cluster.world.move_slots(node("s0a")?, order);
-        while stage.cluster.world.move_results().is_empty() {
-            stage.run(1)?;
-        }
-        let known = stage.cluster.world.slot_map(node("s2b")?);
-        ensure([b"b", b"f"].map(|key| known.shard_of(key)) == [0, 0], known)?;
+        stage.run(after_ms)?;
         stage.sessions.send(client, &pipeline);
         stage.run(500)?;
         stage.expect(client, &Vec::from_iter(texts.iter().chain(&texts).map(String::as_str)))?;

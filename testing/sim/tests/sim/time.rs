@@ -208,7 +208,7 @@ fn a_token_is_kept_from_its_commit_although_a_sample_was_due_at_its_turn() -> Te
     const PAUSE_MS: u64 = 400;
     for early_ms in 0..6 {
         let mut shard = Shard::new()?;
-        shard.run(1_000)?;
+        shard.run(1_400)?;
         let due_ms = shard.now_ms() + SAMPLE_MS;
         shard.hold(60_000)?;
         shard.run(due_ms - early_ms - shard.now_ms())?;
