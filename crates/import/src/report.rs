@@ -63,6 +63,8 @@ pub struct Summary {
     pub(crate) different: Tally,
     /// The cluster has a part of them from an interrupted import, and that is no part of what the source has now.
     pub(crate) abandoned: Tally,
+    /// The cluster has streams there whose groups are too many to be compared.
+    pub(crate) unreadable: Tally,
     /// A stream that is to be written has consumer groups.
     pub(crate) has_groups: bool,
     pub(crate) skipped_groups: Tally,
@@ -110,6 +112,12 @@ impl Summary {
                  that exist, or --keep-existing to leave them as they are.",
                 self.different
             );
+        } else if self.unreadable.count > 0 && !keeps_existing {
+            bail!(
+                "a stream with too many consumer groups to be compared exists already for {}\nAdd --replace to \
+                 overwrite keys that exist, or --keep-existing to leave them as they are.",
+                self.unreadable
+            );
         }
         Ok(())
     }
@@ -127,6 +135,9 @@ impl fmt::Display for Summary {
         }
         if self.different.count > 0 {
             write!(f, "\nKept the cluster's own value for {}", self.different)?;
+        }
+        if self.unreadable.count > 0 {
+            write!(f, "\nKept the cluster's own value, without comparing it, for {}", self.unreadable)?;
         }
         if self.expired > 0 {
             write!(f, "\nLeft out {} that had expired.", keys(self.expired))?;

@@ -84,6 +84,14 @@ impl GroupPart {
 }
 
 impl Element {
+    /// A stream's last element. `XADD` can count beyond what `XSETID` takes, in Redis too, so the count stops there.
+    pub fn of_counters(counters: StreamCounters) -> Self {
+        Self::Counters(StreamCounters {
+            entries_added: counters.entries_added.min(i64::MAX as u64),
+            ..counters
+        })
+    }
+
     /// The elements of a consumer group.
     pub fn of_group(
         GroupContents { name, position, consumers }: GroupContents,
@@ -165,7 +173,7 @@ pub struct StreamCheck {
     consumers: BTreeSet<Blob>,
     pending: BTreeSet<StreamId>,
     /// The last consumer, and its last id.
-    owner: Option<(Blob, StreamId)>,
+    owner: Option<(Blob, Option<StreamId>)>,
 }
 
 impl StreamCheck {
@@ -196,12 +204,12 @@ impl StreamCheck {
                 self.groups.insert(group.clone()) && position.entries_read.is_none_or(fits)
             }
             GroupPart::Consumer { name, seen_ms } => {
-                self.owner = Some((name.clone(), StreamId::MIN));
+                self.owner = Some((name.clone(), None));
                 self.consumers.insert(name.clone()) && fits(*seen_ms)
             }
             GroupPart::Pending(name, PendingEntry { id, delivered_ms, deliveries }) => {
                 let is_next =
-                    |(owner, last): &mut (Blob, _)| owner == name && *id > std::mem::replace(last, *id);
+                    |(owner, last): &mut (Blob, Option<_>)| owner == name && Some(*id) > last.replace(*id);
                 self.owner.as_mut().is_some_and(is_next)
                     && self.pending.insert(*id)
                     && fits(*delivered_ms.max(deliveries))

@@ -38,7 +38,7 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
         };
         (0..self.input.number()?).try_for_each(|_| self.consumer_group(code, entries_up_to))?;
         foreign::skip_producers(&mut self.input, code)?;
-        self.emit(Some(Element::Counters(counters)))
+        self.emit(Some(Element::of_counters(counters)))
     }
 
     fn stream_id(&mut self) -> Result<StreamId> {

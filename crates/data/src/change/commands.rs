@@ -6,8 +6,9 @@ use std::fmt::Display;
 use super::{EditOp, groups};
 use crate::executor::Executor;
 use crate::{
-    Blob, Boundary, CollectionOp, Contents, End, GroupContents, HashOp, Key, ListOp, Output, Score, SetOp,
-    SortedSetOp, Span, StepError, StreamContents, StreamCounters, StreamId, StreamOp, Value, View,
+    Blob, Boundary, CollectionOp, Contents, End, GroupAction, GroupContents, HashOp, Key, ListOp, Output,
+    Score, SetOp, SortedSetOp, Span, StepError, StreamContents, StreamCounters, StreamId, StreamOp, Value,
+    View,
 };
 
 type Ops = Result<Vec<EditOp>, StepError>;
@@ -30,7 +31,8 @@ fn xsetid(StreamCounters { last_id, max_deleted_id, entries_added }: StreamCount
     let args = [
         word(last_id),
         word("ENTRIESADDED"),
-        word(entries_added),
+        // `XADD` can count further than this command takes.
+        word(entries_added.min(i64::MAX as u64)),
         word("MAXDELETEDID"),
         word(max_deleted_id),
     ];
@@ -51,7 +53,11 @@ impl<V: View> Executor<'_, V> {
             CollectionOp::Stream(StreamOp::Group(on)) => {
                 let mut events = Vec::new();
                 self.collection_step_noting(key, op, &mut events)?;
-                events.into_iter().flat_map(|event| groups::group_edits(&on.group, event)).collect()
+                let edits = |event| match on.action {
+                    GroupAction::Restore { .. } => self.restore_edits(key, &on.group, event),
+                    _ => groups::group_edits(&on.group, event),
+                };
+                events.into_iter().flat_map(edits).collect()
             }
             CollectionOp::Stream(stream) => self.stream_edits(key, op, stream)?,
             CollectionOp::Store(contents) => {
@@ -167,7 +173,7 @@ fn list_edits(op: &ListOp, output: &Output, existed: bool) -> Vec<EditOp> {
 }
 
 /// The commands that make these contents of a missing key.
-fn contents_edits(contents: &Contents) -> Vec<EditOp> {
+pub(super) fn contents_edits(contents: &Contents) -> Vec<EditOp> {
     match contents {
         Contents::Hash(fields) => one("hset", fields.iter().cloned().flat_map(<[Blob; 2]>::from)),
         Contents::Set(members) => one("sadd", members.clone()),
@@ -194,12 +200,9 @@ fn stream_contents_edits(
 /// `XCLAIM` skips an entry that the stream lacks. So each deleted entry that is still pending gets a stand-in, until the groups are made.
 fn grouped_stream_edits(stream: &StreamContents, groups: &[GroupContents]) -> Vec<EditOp> {
     let StreamContents { counters, entries } = stream;
+    let can_exist = |id| StreamId::MIN < id && id <= counters.last_id;
     let pending = groups.iter().flat_map(|group| &group.consumers).flat_map(|consumer| &consumer.pending);
-    let is_lost = |id: &StreamId| {
-        StreamId::MIN < *id
-            && *id <= counters.last_id
-            && entries.binary_search_by_key(id, |(id, _)| *id).is_err()
-    };
+    let is_lost = |id: &StreamId| can_exist(*id) && entries.binary_search_by_key(id, |(id, _)| *id).is_err();
     let lost = BTreeSet::from_iter(pending.map(|entry| entry.id).filter(is_lost));
     let mut padded = stream.clone();
     padded.entries.extend(lost.iter().map(|&id| (id, vec![word("deleted"), word(1)])));
@@ -214,6 +217,14 @@ fn grouped_stream_edits(stream: &StreamContents, groups: &[GroupContents]) -> Ve
         );
         ops.extend(inner.chunks(groups::MAX_IDS).map(|ids| EditOp::command("xdel", ids.iter().map(word))));
         ops.extend([EditOp::command("xtrim", [word("MAXLEN"), word(entries.len())]), xsetid(*counters)]);
+    }
+    // No entry ever had these ids, so only Skein's own command can have made them pending.
+    for group in groups {
+        for consumer in &group.consumers {
+            let others =
+                Vec::from_iter(consumer.pending.iter().copied().filter(|entry| !can_exist(entry.id)));
+            ops.extend(groups::restore_edits(&group.name, &consumer.name, &others));
+        }
     }
     ops
 }

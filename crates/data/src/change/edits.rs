@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
+use super::groups::RESTORE;
 use super::{Edit, EditOp};
 use crate::executor::Executor;
 use crate::expected::Expected;
 use crate::{
-    Blob, Budget, Key, Op, Output, Part, Record, Step, StepError, Timestamp, TokenWindow, Value, Verdict,
-    Version, View,
+    Budget, Key, Op, Output, Part, Record, Step, StepError, Timestamp, TokenWindow, Value, Verdict, Version,
+    View,
 };
 
 /// Lists the edits, and returns whether that took a run. Returns `None` if the view has given up.
@@ -58,6 +59,8 @@ pub(super) fn list(
     for steps in steps.chunk_by(|one, next| member(one) == member(next)) {
         // A string is shown once, as its member has left it, however often that has appended to it.
         let mut strings = BTreeMap::new();
+        // So is a stream that Redis's commands cannot [follow](super::pending).
+        let (mut streams, first) = (BTreeMap::new(), edits.len());
         for &step in steps {
             // A script may have caught the error of a step.
             let Ok(done) = executor.run_for_edits(step) else { continue };
@@ -67,9 +70,23 @@ pub(super) fn list(
                 Done::Ops(ops) if ops.is_empty() => {}
                 Done::Ops(ops) => {
                     strings.remove(&step.key);
+                    if ops
+                        .iter()
+                        .any(|op| matches!(op, EditOp::Command { name, .. } if **name == *RESTORE.as_bytes()))
+                    {
+                        streams.insert(&step.key, step);
+                    }
                     edits.extend(ops.into_iter().map(|op| edit(step, op)));
                 }
             }
+        }
+        let whole = streams
+            .into_iter()
+            .filter_map(|(key, step)| Some((&key.name, (step, executor.whole_stream_edits(key)?))));
+        let whole = BTreeMap::from_iter(whole);
+        edits.extract_if(first.., |edit| whole.contains_key(&edit.key)).for_each(drop);
+        for (step, ops) in whole.into_values() {
+            edits.extend(ops.into_iter().map(|op| edit(step, op)));
         }
         for (key, step) in strings {
             let record = executor.stored(key).ok()??;
@@ -111,7 +128,7 @@ impl<V: View> Executor<'_, V> {
             (_, Some(Some(record))) if record.version != Version::default() => match record.value {
                 Value::String(_) => return Ok(Done::String),
                 _ => vec![match self.unix_deadline_ms(&record) {
-                    Some(at_ms) => EditOp::command("pexpireat", [Blob::from(at_ms.to_string())]),
+                    Some(at_ms) => EditOp::expire_at(at_ms),
                     None => EditOp::command("persist", []),
                 }],
             },
@@ -127,7 +144,7 @@ impl<V: View> Executor<'_, V> {
         exists
     }
 
-    fn unix_deadline_ms(&self, record: &Record) -> Option<u64> {
+    pub(super) fn unix_deadline_ms(&self, record: &Record) -> Option<u64> {
         Some(record.deadline_ms?.saturating_add_signed(self.time.offset_ms.saturating_neg()))
     }
 }

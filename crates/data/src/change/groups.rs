@@ -7,14 +7,19 @@ use crate::{Blob, GroupContents, GroupPosition, PendingEntry};
 /// The most ids in one command.
 pub(super) const MAX_IDS: usize = 10_000;
 
+/// The only command in the feed that Redis lacks.
+pub(super) const RESTORE: &str = "xgroup restore";
+
 pub(super) fn group_edits(group: &Blob, event: GroupEvent) -> Vec<EditOp> {
     let command = |name, consumer: Option<&Blob>, words: Vec<String>| {
         let names = [group].into_iter().chain(consumer).cloned();
         EditOp::command(name, names.chain(words.into_iter().map(Blob::from)))
     };
     let at = |name, GroupPosition { last_id, entries_read }, option| {
-        let words =
-            format!("{last_id} ENTRIESREAD {} {option}", entries_read.map_or(-1, |count| count as i64));
+        let words = format!(
+            "{last_id} ENTRIESREAD {} {option}",
+            entries_read.and_then(|count| i64::try_from(count).ok()).unwrap_or(-1)
+        );
         vec![command(name, None, words.split_whitespace().map(str::to_owned).collect())]
     };
     match event {
@@ -41,6 +46,17 @@ pub(super) fn group_edits(group: &Blob, event: GroupEvent) -> Vec<EditOp> {
             entries.chunk_by(are_alike).flat_map(|alike| alike.chunks(MAX_IDS)).map(claim).collect()
         }
     }
+}
+
+/// Skein's own commands that make these entries pending, whether or not the stream has them.
+pub(super) fn restore_edits(group: &Blob, consumer: &Blob, entries: &[PendingEntry]) -> Vec<EditOp> {
+    let restore = |entries: &[PendingEntry]| {
+        let words = entries
+            .iter()
+            .flat_map(|it| [it.id.to_string(), it.delivered_ms.to_string(), it.deliveries.to_string()]);
+        EditOp::command(RESTORE, [group, consumer].into_iter().cloned().chain(words.map(Blob::from)))
+    };
+    entries.chunks(MAX_IDS / 3).map(restore).collect()
 }
 
 /// The commands that make this group.

@@ -6,6 +6,7 @@
 mod commands;
 mod edits;
 mod groups;
+mod pending;
 
 use std::collections::BTreeSet;
 
@@ -80,6 +81,10 @@ impl EditOp {
     fn command(name: &str, args: impl IntoIterator<Item = Blob>) -> Self {
         Self::Command { name: name.into(), args: args.into_iter().collect() }
     }
+
+    fn expire_at(unix_ms: u64) -> Self {
+        Self::command("pexpireat", [Blob::from(unix_ms.to_string())])
+    }
 }
 
 /// What a [`Change`] does to one row of a store.
@@ -107,7 +112,7 @@ impl Row {
 
 impl Change {
     /// What a part changes by its settled `writes`, which `view` must not have yet. The index is left 0.
-    /// Returns `None` if that is nothing, or if the view has [given up](View::try_get).
+    /// Returns `None` if that is nothing. If the view has [given up](View::try_get), the result must not be used.
     pub fn of(
         part: &Part,
         (window, timestamp): (TokenWindow, Timestamp),

@@ -52,6 +52,8 @@ impl From<Group> for GroupContents {
             pending: pending.into_iter().map(entry).collect(),
         };
         let consumers = consumers.into_iter().map(consumer).collect();
+        // As in Redis, a count that has overflowed is unknown.
+        let entries_read = entries_read.filter(|&count| i64::try_from(count).is_ok());
         Self { name: name.0, position: GroupPosition { last_id, entries_read }, consumers }
     }
 }

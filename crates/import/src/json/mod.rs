@@ -14,6 +14,7 @@
 //!   `{"name":"w1","seen_at_ms":1800000000000,"pending":[["1-0",1800000000000,1]]}`, with the time and the number of each delivery.
 //! - A score is a number, `"inf"` or `"-inf"`.
 //! - `expires_at_ms` is a Unix time, and is left out if the key has no lifetime.
+//! - An [`Export`] of several keys has `"export":"first"` in one line, and `"export":"last"` in another. Either alone is an error.
 //!
 //! [`read`] also takes what people tend to write: an object for a hash or a sorted set, an integer for a string, a number in
 //! quotes, a stream without its counters, any white space and order of fields, and one array around all keys.
@@ -27,4 +28,4 @@ mod writer;
 
 pub use reader::read;
 pub(crate) use words::type_named;
-pub use writer::write_key;
+pub use writer::{Export, write_key};

@@ -13,6 +13,7 @@ use skein_rdb::{Element, KeySink};
 
 use super::groups::Group;
 use super::words::{Id, Number, Word, type_named};
+use super::writer::Bound;
 
 /// The most input without an element. The parser holds a whole string in memory, and a value that precedes its key or its type.
 const MAX_HELD_BYTES: usize = 64 << 20;
@@ -24,10 +25,15 @@ pub fn read(input: impl Read, database: u64, sink: &mut impl KeySink) -> serde_j
     let room_bytes = &Cell::new(MAX_HELD_BYTES);
     let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
     let mut parser = serde_json::Deserializer::from_reader(BufReader::new(Metered { text, room_bytes }));
-    let mut keys = Keys { sink, database, room_bytes };
+    let mut keys = Keys { sink, database, room_bytes, open_exports: 0 };
     loop {
         match parser.end() {
             Err(more) if more.is_syntax() => keys.deserialize(&mut parser)?,
+            Ok(()) if keys.open_exports != 0 => {
+                return Err(Error::custom(
+                    r#"an export lacks its first or its last line, so it is incomplete. To import such a part, delete the field "export""#,
+                ));
+            }
             end => return end,
         }
     }
@@ -54,6 +60,8 @@ struct Keys<'a, S> {
     sink: &'a mut S,
     database: u64,
     room_bytes: &'a Cell<usize>,
+    /// The first lines of exports so far, less the last ones.
+    open_exports: i64,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -63,6 +71,7 @@ enum Field {
     Type,
     Value,
     ExpiresAtMs,
+    Export,
 }
 
 impl<'de, S: KeySink> DeserializeSeed<'de> for &mut Keys<'_, S> {
@@ -89,7 +98,7 @@ impl<'de, S: KeySink> Visitor<'de> for &mut Keys<'_, S> {
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
         let (mut name, mut type_name, mut early_value, mut expires_at_ms) =
             (None, None::<String>, None, None);
-        let mut seen = [false; 4];
+        let mut seen = [false; 5];
         while let Some(field) = fields.next_key::<Field>()? {
             match (field, &name, &type_name) {
                 _ if std::mem::replace(&mut seen[field as usize], true) => {
@@ -102,6 +111,10 @@ impl<'de, S: KeySink> Visitor<'de> for &mut Keys<'_, S> {
                 }
                 (Field::Value, ..) => early_value = Some(fields.next_value::<Box<RawValue>>()?),
                 (Field::ExpiresAtMs, ..) => expires_at_ms = plausible(fields.next_value()?)?,
+                (Field::Export, ..) => match fields.next_value()? {
+                    Bound::First => self.open_exports += 1,
+                    Bound::Last => self.open_exports -= 1,
+                },
             }
         }
         let name = &name.ok_or_else(|| Error::missing_field("key"))?;
@@ -209,7 +222,7 @@ impl<'de, S: KeySink> Visitor<'de> for Stream<'_, '_, S> {
             .try_for_each(|it| self.keys.add(it))?;
         let (last_id, entries_added) =
             (last_id.unwrap_or(implied.last_id), entries_added.unwrap_or(implied.entries_added));
-        self.keys.add(Element::Counters(StreamCounters { last_id, entries_added, ..implied }))
+        self.keys.add(Element::of_counters(StreamCounters { last_id, entries_added, ..implied }))
     }
 }
 

@@ -3,7 +3,7 @@ use std::io::{self, Read};
 use skein_data::Score;
 use skein_rdb::{Element, KeySink, Unsupported, ValueSink};
 
-use super::{read, write_key};
+use super::{Export, read, write_key};
 
 /// Writes what it is given as lines again.
 #[derive(Default)]
@@ -68,6 +68,28 @@ fn lines_mean_the_same_however_they_were_saved() {
     }
     for form in forms.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
         assert_eq!(echo(form).unwrap(), LINES);
+    }
+}
+
+#[test]
+fn an_export_that_is_cut_anywhere_is_an_error() {
+    for keys in 1..5 {
+        let mut whole = Vec::new();
+        let mut export = Export::new(&mut whole);
+        (0..keys)
+            .for_each(|key| export.write_key(&[b'a' + key], [Element::String("v".into())], None).unwrap());
+        export.finish().unwrap();
+        let lines = Vec::from_iter(whole.split_inclusive(|&byte| byte == b'\n').rev());
+        for form in [whole.clone(), lines.concat()] {
+            assert_eq!(echo(&form.repeat(2)[..]).unwrap().lines().count(), 2 * usize::from(keys));
+        }
+        for kept in 1..whole.len() - 1 {
+            assert!(
+                echo(&whole[..kept]).is_err() && echo(&whole[kept..]).is_err(),
+                "{kept} bytes of {keys} keys"
+            );
+            assert!(echo(whole[..kept].chain(&whole[..])).is_err());
+        }
     }
 }
 

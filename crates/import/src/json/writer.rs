@@ -1,7 +1,9 @@
-//! Writes a key as a line.
+//! Writes keys as lines.
 
 use std::io::{self, Write};
+use std::iter::Peekable;
 
+use serde::{Deserialize, Serialize};
 use serde_json::to_writer;
 use skein_data::{StreamCounters, ValueType};
 use skein_rdb::Element;
@@ -9,15 +11,74 @@ use skein_rdb::Element;
 use super::groups::Group;
 use super::words::{Id, Number, Word, type_name};
 
-/// Writes the line for a key, one element at a time. It writes nothing if there are no elements.
+/// The field `export` of a line.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Bound {
+    First,
+    Last,
+}
+
+/// Writes a line for each key. If there are several it marks the first and the last, so that a reader can tell whether it has them all.
+pub struct Export<W> {
+    out: W,
+    /// The last of them is not closed yet.
+    lines: u64,
+}
+
+impl<W: Write> Export<W> {
+    /// It must be [finished](Self::finish).
+    pub fn new(out: W) -> Self {
+        Self { out, lines: 0 }
+    }
+
+    /// Writes a key, one element at a time. It writes nothing if there are no elements.
+    pub fn write_key(
+        &mut self,
+        name: &[u8],
+        elements: impl IntoIterator<Item = Element>,
+        expires_at_ms: Option<i64>,
+    ) -> io::Result<()> {
+        let mut elements = elements.into_iter().peekable();
+        let Some(value_type) = elements.peek().map(Element::value_type) else { return Ok(()) };
+        self.close_line((self.lines == 1).then_some(Bound::First))?;
+        self.lines += 1;
+        write_fields(&mut self.out, name, value_type, elements, expires_at_ms)
+    }
+
+    /// Ends the last line, and flushes.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.close_line((self.lines > 1).then_some(Bound::Last))?;
+        self.out.flush()
+    }
+
+    fn close_line(&mut self, bound: Option<Bound>) -> io::Result<()> {
+        if let Some(bound) = bound {
+            write!(self.out, r#","export":"#)?;
+            to_writer(&mut self.out, &bound)?;
+        }
+        if self.lines > 0 { writeln!(self.out, "}}") } else { Ok(()) }
+    }
+}
+
+/// Writes an export of one key, which is a line without a mark.
 pub fn write_key(
-    mut out: impl Write,
+    out: impl Write,
     name: &[u8],
     elements: impl IntoIterator<Item = Element>,
     expires_at_ms: Option<i64>,
 ) -> io::Result<()> {
-    let mut elements = elements.into_iter().peekable();
-    let Some(value_type) = elements.peek().map(Element::value_type) else { return Ok(()) };
+    let mut export = Export::new(out);
+    export.write_key(name, elements, expires_at_ms).and_then(|()| export.finish())
+}
+
+fn write_fields(
+    mut out: impl Write,
+    name: &[u8],
+    value_type: ValueType,
+    mut elements: Peekable<impl Iterator<Item = Element>>,
+    expires_at_ms: Option<i64>,
+) -> io::Result<()> {
     let [open, close] = match value_type {
         ValueType::String => ["", ""],
         ValueType::Stream => [r#"{"entries":["#, "}"],
@@ -64,5 +125,5 @@ pub fn write_key(
     if let Some(expires_at_ms) = expires_at_ms {
         write!(out, r#","expires_at_ms":{expires_at_ms}"#)?;
     }
-    writeln!(out, "}}")
+    Ok(())
 }

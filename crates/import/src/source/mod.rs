@@ -3,6 +3,7 @@
 mod connection;
 mod file;
 mod masters;
+mod replica;
 mod requests;
 mod scan;
 mod server;

@@ -196,9 +196,12 @@ impl Scan<'_, '_> {
         let (counters, has_groups) =
             stream_info(self.server.call(Command::new("XINFO").arg("STREAM").arg(key))?)?;
         if has_groups {
-            self.groups(key)?;
+            self.groups(key).map_err(|error| match error.to_string().contains(" is too ") {
+                true => error.context("its groups or consumers are too many to be listed; import the output of `skein export` instead"),
+                false => error,
+            })?;
         }
-        Ok(self.intake.element(Element::Counters(counters))?)
+        Ok(self.intake.element(Element::of_counters(counters))?)
     }
 
     fn groups(&mut self, key: &[u8]) -> Result<()> {

@@ -9,7 +9,7 @@ use skein_client::Command;
 
 use super::connection::{Connector, info_field, tls_config};
 use super::url::{Address, Url};
-use super::{masters, scan};
+use super::{masters, replica, scan};
 use crate::progress::Stage;
 use crate::staging::Intake;
 
@@ -62,6 +62,7 @@ impl Server {
         );
         let may_sync = !self.scans && !scan::is_skein(&info);
         if info_field(&info, "cluster_enabled") != Some("1") {
+            replica::check(connector, seed, intake.progress)?;
             return self.read_nodes(connector, &[seed], may_sync, intake);
         }
         let masters = masters::find(connector, seed)?;

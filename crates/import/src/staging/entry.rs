@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use skein_data::limits::{ELEMENT_OVERHEAD_BYTES, MAX_COST_BYTES};
 use skein_data::{Blob, ValueType};
 use skein_rdb::Element;
 
@@ -12,12 +13,20 @@ use skein_rdb::Element;
 /// some milliseconds, for which its other clients wait.
 pub(crate) const MAX_WEIGHT: usize = 256 << 10;
 
+/// Making a consumer group reads and writes the list of all the stream's groups. This is what one name in that list adds to the weight
+/// of each later group. A full piece of them then has a quarter of the cost that a transaction may have.
+pub(crate) fn weight_of_listing(group: &[u8]) -> usize {
+    (ELEMENT_OVERHEAD_BYTES + 4 * group.len()).div_ceil(MAX_COST_BYTES as usize / 4 / MAX_WEIGHT)
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub name: Blob,
     pub expires_at_ms: Option<i64>,
     /// The number of elements, which is at least 1.
     pub count: u64,
+    /// The [weight](MAX_WEIGHT) of the last piece.
+    pub last_weight: usize,
     /// Where the spool has all pieces but the last. Only a *large* collection has any.
     pub earlier_pieces: Vec<Range<u64>>,
     pub last_piece: Vec<Element>,
@@ -67,6 +76,6 @@ impl Entry {
 
     /// What it adds to the weight of a batch, unless it is large.
     pub fn weight(&self) -> usize {
-        256 + self.name.len() + self.last_piece.iter().map(|element| self.weight_of(element)).sum::<usize>()
+        256 + self.name.len() + self.last_weight
     }
 }

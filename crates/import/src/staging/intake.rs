@@ -3,12 +3,12 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use skein_data::StreamCounters;
-use skein_data::limits::MAX_KEY_BYTES;
-use skein_rdb::{Element, KeySink, StreamCheck, Unsupported, ValueSink};
+use skein_data::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use skein_data::{Blob, StreamCounters};
+use skein_rdb::{Element, GroupPart, KeySink, StreamCheck, Unsupported, ValueSink};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::entry::{Entry, MAX_WEIGHT};
+use super::entry::{Entry, MAX_WEIGHT, weight_of_listing};
 use super::groups::{Groups, Record};
 use super::spool::Spool;
 use crate::options::{Options, Skip};
@@ -44,10 +44,36 @@ struct OpenKey {
     unsupported: Option<Unsupported>,
     has_consumer_groups: bool,
     stream: StreamCheck,
-    /// Of its last piece.
-    weight: usize,
+    /// The names of its consumer groups so far.
+    groups: GroupList,
     /// Of its value. It depends on the order of the elements only in a list.
     digest: u64,
+}
+
+/// A stream keeps the names of its groups in one record.
+#[derive(Default)]
+struct GroupList {
+    count: usize,
+    names_bytes: usize,
+    weight: usize,
+}
+
+impl GroupList {
+    /// Returns whether that record can hold them all.
+    fn add(&mut self, name: &Blob) -> bool {
+        let mut encoded = Vec::new();
+        skein_data::encode(name, &mut encoded);
+        self.names_bytes += encoded.drain(..).len();
+        (self.count, self.weight) = (self.count + 1, self.weight + weight_of_listing(name));
+        skein_data::encode(&self.count, &mut encoded);
+        self.names_bytes + encoded.len() <= MAX_VALUE_BYTES
+    }
+}
+
+/// The name of the group that this element begins.
+fn new_group(element: &Element) -> Option<&Blob> {
+    let Element::Group(name, part) = element else { return None };
+    matches!(**part, GroupPart::Position(_)).then_some(name)
 }
 
 impl<'a> Intake<'a> {
@@ -123,14 +149,14 @@ impl<'a> Intake<'a> {
     }
 
     fn add_element(&mut self, element: Element) -> io::Result<()> {
-        let OpenKey { entry, weight, digest, .. } = &mut self.key;
+        let OpenKey { entry, groups, digest, .. } = &mut self.key;
         // A stream that has all its entries must be complete, for its counters may look right before they are set.
-        if *weight >= MAX_WEIGHT && !matches!(element, Element::Counters(_)) {
+        if entry.last_weight >= MAX_WEIGHT && !matches!(element, Element::Counters(_)) {
             if self.stage != Stage::Rereading {
                 entry.earlier_pieces.push(self.spool.add_piece(&entry.last_piece)?);
             }
             entry.last_piece.clear();
-            *weight = 0;
+            entry.last_weight = 0;
         }
         if let Some(name) = element.unique_name() {
             self.members.add(name, [])?;
@@ -152,7 +178,7 @@ impl<'a> Intake<'a> {
             xxh3_64_with_seed(details.map(u64::to_le_bytes).as_flattened(), element.value_type() as u64);
         let hash = element.strings().fold(seed, |seed, string| xxh3_64_with_seed(string, seed));
         *digest = digest.wrapping_add(hash);
-        *weight += entry.weight_of(&element);
+        entry.last_weight += entry.weight_of(&element) + new_group(&element).map_or(0, |_| groups.weight);
         entry.count += 1;
         entry.last_piece.push(element);
         Ok(())
@@ -189,7 +215,7 @@ impl ValueSink for Intake<'_> {
                 return Ok(());
             }
         }
-        if !element.fits() {
+        if !element.fits() || new_group(&element).is_some_and(|name| !self.key.groups.add(name)) {
             self.unsupported(Unsupported::ValueTooLarge)?;
         }
         if self.key.other_database.is_some() || self.key.unsupported.is_some() {

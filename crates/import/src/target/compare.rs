@@ -1,18 +1,15 @@
 //! Compares a key of the source with what the cluster has under its name.
 
-use std::collections::HashSet;
-
 use anyhow::Result;
 use bytes::Bytes;
 use skein_client::{Command, Error, Reply};
 use skein_data::{StreamId, ValueType};
-use skein_rdb::{Element, GroupPart};
+use skein_rdb::Element;
 
 use super::cluster::Cluster;
+use super::groups::FoundGroups;
 use super::marker::marker_of;
 use super::pace::Pace;
-use super::writes::pending;
-use crate::group_replies::{ask_consumers, ask_groups, ask_pending, consumers, groups, pending_entry};
 use crate::replies::{integer, items, parse_score, stream_entry, stream_info};
 use crate::staging::{Entry, Spool};
 use crate::time::is_same_deadline;
@@ -25,6 +22,8 @@ pub(super) enum Found {
     Unfinished(Checkpoint),
     /// An import has left something else unfinished there.
     Abandoned,
+    /// A stream with more groups than a reply can list.
+    Unreadable,
 }
 
 /// Where to go on with a large collection.
@@ -41,6 +40,7 @@ enum Overlap {
     /// The cluster has only elements of the source, and among them this many leading pieces.
     Part(usize),
     Other,
+    Unreadable,
 }
 
 pub(super) struct Comparer<'a> {
@@ -70,6 +70,7 @@ impl Comparer<'_> {
                 (Some(mark), Ok(Overlap::Part(pieces))) if entry.is_large() => {
                     return Ok(Found::Unfinished(Checkpoint { mark, pieces }));
                 }
+                (None, Ok(Overlap::Unreadable)) => return Ok(Found::Unreadable),
                 (Some(_), _) => return Ok(Found::Abandoned),
                 (None, _) => return Ok(Found::Different),
             }
@@ -82,6 +83,7 @@ impl Comparer<'_> {
             -2 => return Ok(Overlap::Absent),
             time_ms => (time_ms >= 0).then_some(time_ms),
         };
+        let mut groups = None;
         let length = match entry.value_type() {
             ValueType::String => 1,
             ValueType::List => ask("LLEN").await?,
@@ -90,8 +92,13 @@ impl Comparer<'_> {
             ValueType::Hash => ask("HLEN").await?,
             // Its counters are written with the last of its other elements.
             ValueType::Stream => {
-                let groups = groups(self.cluster.read(ask_groups(&entry.name)).await?)?;
-                let others = ask("XLEN").await? + groups.iter().map(|group| 1 + group.size).sum::<i64>();
+                let groups = match FoundGroups::read(self.cluster, &entry.name).await {
+                    Err(error) if error.downcast_ref().is_some_and(is_over_a_limit) => {
+                        return Ok(Overlap::Unreadable);
+                    }
+                    found => groups.insert(found?),
+                };
+                let others = ask("XLEN").await? + groups.size();
                 others + i64::from(others as u64 + 1 == entry.count)
             }
         } as u64;
@@ -101,7 +108,10 @@ impl Comparer<'_> {
         let (mut matched, mut whole_pieces) = (0, 0);
         for (place, number) in entry.piece_order().into_iter().enumerate() {
             let piece = self.spool.piece(entry, number)?;
-            let count = self.count_matches(entry, &piece, matched as i64).await?;
+            let mut count = self.count_matches(entry, &piece, matched as i64).await?;
+            if let Some(groups) = &groups {
+                count += groups.count_matches(&piece).await?;
+            }
             matched += count as u64;
             whole_pieces += usize::from(count == piece.len() && place == whole_pieces);
             if count < piece.len() && entry.is_ordered() {
@@ -113,7 +123,7 @@ impl Comparer<'_> {
         Ok(Overlap::Other)
     }
 
-    /// How many elements of a piece the cluster has. In a list, the piece begins at the index `start`.
+    /// How many elements of a piece the cluster has, besides those of groups. In a list, the piece begins at the index `start`.
     async fn count_matches(&self, entry: &Entry, piece: &[Element], start: i64) -> Result<usize> {
         let on_key = |name| Command::new(name).key(&entry.name);
         let look_up = |name| piece.iter().filter_map(Element::unique_name).fold(on_key(name), Command::arg);
@@ -135,47 +145,12 @@ impl Comparer<'_> {
             string @ Reply::String(_) => vec![string],
             array => items(array)?,
         };
-        let is_of_group = |element: &&Element| matches!(element, Element::Group(..));
-        let others = piece.iter().filter(|element| !is_of_group(element));
+        let others = piece.iter().filter(|element| !matches!(element, Element::Group(..)));
         if let Some(Element::Counters(_)) = piece.last() {
             replies.resize(others.clone().count() - 1, Reply::Nil);
             replies.push(self.cluster.read(Command::new("XINFO").arg("STREAM").key(&entry.name)).await?);
         }
-        let in_groups =
-            self.count_in_groups(&entry.name, &Vec::from_iter(piece.iter().filter(is_of_group))).await?;
-        Ok(in_groups + others.zip(&replies).filter(|(element, reply)| matches(element, reply)).count())
-    }
-
-    /// How many of these parts of a stream's consumer groups the cluster has, whatever their times are.
-    async fn count_in_groups(&self, key: &[u8], parts: &[&Element]) -> Result<usize> {
-        if parts.is_empty() {
-            return Ok(0);
-        }
-        let groups = groups(self.cluster.read(ask_groups(key)).await?)?;
-        let mut found =
-            HashSet::<_>::from_iter(groups.iter().map(|it| (&it.name, GroupPart::Position(it.position))));
-        let mut listed = HashSet::new();
-        for run in parts.chunk_by(|one, next| pending(one).is_some() && pending(next).is_some()) {
-            let Element::Group(group, part) = run[0] else { continue };
-            match &**part {
-                _ if groups.iter().all(|it| it.name != *group) => {}
-                GroupPart::Consumer { .. } if listed.insert(group) => {
-                    let all = consumers(self.cluster.read(ask_consumers(key, group)).await?, 0)?;
-                    found.extend(
-                        all.into_iter().map(|(name, _)| (group, GroupPart::Consumer { name, seen_ms: 0 })),
-                    );
-                }
-                GroupPart::Pending(consumer, first) => {
-                    let command = ask_pending([key, group, consumer], first.id, run.len() as i64);
-                    for item in items(self.cluster.read(command).await?)? {
-                        found.insert((group, pending_entry(item, 0)?.1.timeless()));
-                    }
-                }
-                _ => {}
-            }
-        }
-        let is_found = |it: &&&Element| matches!(it, Element::Group(group, part) if found.contains(&(group, part.timeless())));
-        Ok(parts.iter().filter(is_found).count())
+        Ok(others.zip(&replies).filter(|(element, reply)| matches(element, reply)).count())
     }
 }
 
@@ -191,12 +166,18 @@ fn matches(element: &Element, reply: &Reply) -> bool {
         (Element::Entry(..), _) => {
             stream_entry(reply.clone()).is_ok_and(|(id, words)| Element::Entry(id, words) == *element)
         }
-        (Element::Counters(own), _) => stream_info(reply.clone()).is_ok_and(|(found, _)| found == *own),
+        (Element::Counters(_), _) => {
+            stream_info(reply.clone()).is_ok_and(|(found, _)| Element::of_counters(found) == *element)
+        }
         _ => false,
     }
 }
 
 /// Whether a read has failed because the key has another type, or values far larger than the source's.
 pub(super) fn shows_other_value(error: &Error) -> bool {
-    matches!(error, Error::Rejected(text) if text.starts_with("WRONGTYPE") || text.contains(" is too "))
+    is_over_a_limit(error) || matches!(error, Error::Rejected(text) if text.starts_with("WRONGTYPE"))
+}
+
+fn is_over_a_limit(error: &Error) -> bool {
+    matches!(error, Error::Rejected(text) if text.contains(" is too "))
 }

@@ -132,6 +132,7 @@ impl<'a> Loader<'a> {
             Found::Absent => return Ok(Some((entry, None))),
             _ if self.replaces() => return Ok(Some((entry, None))),
             Found::Different => summary.different.add(&entry.name),
+            Found::Unreadable => summary.unreadable.add(&entry.name),
             Found::Abandoned => summary.abandoned.add(&entry.name),
         }
         self.settled_elements.update(|elements| elements + entry.count);

@@ -3,6 +3,7 @@
 mod batches;
 mod cluster;
 mod compare;
+mod groups;
 mod loader;
 mod marker;
 mod pace;

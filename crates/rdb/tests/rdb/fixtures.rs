@@ -218,3 +218,20 @@ fn a_file_without_a_checksum_is_read_and_a_future_version_is_not() {
     bytes[..9].copy_from_slice(b"REDIS0018");
     assert!(matches!(read(&bytes), Err(Error::Version(18))));
 }
+
+/// A server with `rdbchecksum no` writes a checksum of 0, which is always right.
+#[test]
+fn no_damage_under_a_right_checksum_gives_a_panic() {
+    let foreign = SERVERS[1..].iter().map(|name| fixture(&format!("{name}-foreign")));
+    let files = Vec::from_iter(SERVERS.map(fixture).into_iter().chain(foreign));
+    let mut accepted = 0;
+    for seed in 0..std::env::var("SEEDS").map_or(2_000, |count| count.parse().unwrap()) {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let mut file = rng.choice(&files).unwrap().clone();
+        file.truncate(file.len() - 8);
+        crate::mutate::mutate(&mut file, rng);
+        file.extend([0; 8]);
+        accepted += usize::from(read(&file).is_ok());
+    }
+    assert!(accepted > 20, "{accepted}");
+}

@@ -3,4 +3,5 @@
 #![allow(clippy::unwrap_used, reason = "in a test's helper too, a panic is the right way to fail")]
 
 mod fixtures;
+mod mutate;
 mod payloads;

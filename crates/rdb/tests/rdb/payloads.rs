@@ -103,12 +103,11 @@ fn a_value_that_breaks_a_rule_is_malformed() {
 
 #[test]
 fn a_stream_whose_parts_do_not_fit_together_is_malformed() {
-    let flaws: [fn(&mut StreamContents); 5] = [
+    let flaws: [fn(&mut StreamContents); 4] = [
         |stream| stream.entries.reverse(),
         |stream| stream.entries[0].0 = StreamId::MIN,
         |stream| stream.entries[1].1.clear(),
         |stream| stream.counters.last_id = stream.entries[0].0,
-        |stream| stream.counters.entries_added = u64::MAX,
     ];
     for flaw in flaws {
         let Contents::Stream(mut stream) = stream(&["a".into()]) else { unreachable!() };
@@ -138,7 +137,7 @@ fn a_short_payload_for_a_huge_value_is_stopped() {
 }
 
 #[test]
-fn no_change_of_a_byte_gives_a_panic_or_a_value_that_breaks_a_rule() {
+fn no_damage_gives_a_panic_or_a_value_that_breaks_a_rule() {
     let packed: [&[u8]; 6] = [
         b"\x09\x0c\x02\x01a\x01\0b\x01c\x01\0d\xff",
         b"\x0b\x0c\x02\0\0\0\x02\0\0\0\x01\0\x02\0",
@@ -151,8 +150,15 @@ fn no_change_of_a_byte_gives_a_panic_or_a_value_that_breaks_a_rule() {
     let payloads = TEMPLATED.into_iter().map(|(payload, _)| payload).chain([&stream[..]]);
     for body in packed.into_iter().chain(payloads.map(|payload| &payload[..payload.len() - 10])) {
         assert!(decode(&seal(body.into(), 17), |_| true).is_ok(), "{body:?}");
-        for (at, byte) in (0..body.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
-            let changed = [&body[..at], &[byte], &body[at + 1..]].concat();
+        let bytes = (0..body.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)));
+        let mutated =
+            (0..std::env::var("SEEDS").map_or(10_000, |count| count.parse().unwrap())).map(|seed| {
+                let mut changed = body.to_vec();
+                crate::mutate::mutate(&mut changed, &mut fastrand::Rng::with_seed(seed));
+                changed
+            });
+        for changed in bytes.map(|(at, byte)| [&body[..at], &[byte], &body[at + 1..]].concat()).chain(mutated)
+        {
             if let Ok(value) = decode(&seal(changed, 17), |_| true) {
                 assert_eq!(decode(&encode(&value), |_| true), Ok(value));
             }

@@ -1,5 +1,6 @@
 //! `skein feed`, and the same in the Rust client, on real processes.
 
+mod pending;
 mod replaced;
 mod replay;
 

@@ -3,7 +3,10 @@
 mod dump;
 mod faults;
 mod files;
+mod limits;
+mod mutated;
 mod servers;
+mod store;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;

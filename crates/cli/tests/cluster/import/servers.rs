@@ -140,3 +140,31 @@ fn one_locked_skein_is_copied_to_another() {
     succeeds(&mut copy(node.client.port, &old, "app"));
     assert_has(new.connect("s0a"), &contents(redis.connect()));
 }
+
+#[test]
+fn a_replica_is_copied_only_while_it_hears_from_its_master() {
+    let Some(master) = Redis::start_with(&["--repl-ping-replica-period", "1"]) else { return };
+    let replica_of = |redis: &Redis| {
+        Redis::start_with(&["--replicaof", "127.0.0.1", &redis.address.port.to_string()]).unwrap()
+    };
+    let (cluster, first) = (Cluster::start(1), replica_of(&master));
+    let second = replica_of(&first);
+    assert_eq!(master.connect().call("SET wallet old").unwrap(), ok());
+    eventually("replication", || second.connect().call("GET wallet").unwrap() == text("old"));
+    assert!(succeeds(&mut import(&cluster, url(&second.address))).contains("Imported 1 key"));
+
+    assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+    master
+        .connect()
+        .pipeline(&["CONFIG SET requirepass other", "CLIENT KILL TYPE replica", "SET wallet new"])
+        .unwrap();
+    eventually("the link to break", || {
+        words(first.connect().call("INFO replication").unwrap())[0].contains("status:down")
+    });
+    for (replica, options) in [(&first, &[][..]), (&first, &["--scan"]), (&second, &["--timeout", "5s"])] {
+        fails_saying(import(&cluster, url(&replica.address)).args(options), "REPLICAOF NO ONE");
+    }
+    assert_has(cluster.connect("s0a"), &Contents::new());
+    assert_eq!(first.connect().call("REPLICAOF NO ONE").unwrap(), ok());
+    assert!(succeeds(&mut import(&cluster, url(&first.address))).contains("Imported 1 key"));
+}
